@@ -1,0 +1,45 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// Errorf returns an error whose code survives wrapping and transmission in an RPC reply.
+func Errorf(code Code, format string, arguments ...any) error {
+	return &rpc.Error{Code: int32(code), Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewNotLeaderError returns a Code_NOT_LEADER error that redirects to leaderAddress, which is empty if unknown.
+func NewNotLeaderError(leaderAddress string) error {
+	return &rpc.Error{Code: int32(Code_NOT_LEADER), Message: "coordinator is not the leader", Redirect: leaderAddress}
+}
+
+// GetCode classifies err. A call that was never sent is Code_UNAVAILABLE. Any other error without a code, such as a
+// broken connection or an expired context, is Code_OUTCOME_UNKNOWN, because the peer may have executed the call.
+func GetCode(err error) Code {
+	if err == nil {
+		return Code_OK
+	}
+	if coded, ok := errors.AsType[*rpc.Error](err); ok {
+		return Code(coded.Code)
+	}
+	switch {
+	case errors.Is(err, rpc.ErrOverloaded):
+		return Code_OVERLOADED
+	case errors.Is(err, rpc.ErrNotSent):
+		return Code_UNAVAILABLE
+	default:
+		return Code_OUTCOME_UNKNOWN
+	}
+}
+
+// GetLeaderAddress returns the address to which a Code_NOT_LEADER error redirects, or "".
+func GetLeaderAddress(err error) string {
+	if coded, ok := errors.AsType[*rpc.Error](err); ok {
+		return coded.Redirect
+	}
+	return ""
+}

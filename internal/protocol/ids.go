@@ -1,0 +1,42 @@
+// Package protocol defines the messages, methods, identifiers and limits that nodes and clients share.
+package protocol
+
+import "fmt"
+
+// The identifier types are aliases, so that generated message fields need no conversion.
+type (
+	// ClusterID is chosen at random when a cluster forms. It is never 0.
+	ClusterID = uint64
+	// VolumeID is assigned by the state machine, from 1, and never reused.
+	VolumeID = uint32
+	// TransactionID holds the leader's term in its high 24 bits and a sequence number, from 1, in its low 40 bits.
+	// IDs therefore rise in log order.
+	TransactionID = uint64
+)
+
+const (
+	sequenceBits = 40
+	// MaxSequence is the last sequence number of a term. A leader that reaches it must start a new term.
+	MaxSequence = 1<<sequenceBits - 1
+	// MaxTerm is the highest term that fits in a TransactionID.
+	MaxTerm = 1<<(64-sequenceBits) - 1
+)
+
+// NewTransactionID packs term and sequence. It panics if either exceeds its maximum.
+func NewTransactionID(term, sequence uint64) TransactionID {
+	if term > MaxTerm || sequence > MaxSequence {
+		panic(fmt.Sprintf("transaction ID overflow: term %d, sequence %d", term, sequence))
+	}
+	return term<<sequenceBits | sequence
+}
+
+// SplitTransactionID is the inverse of NewTransactionID.
+func SplitTransactionID(id TransactionID) (term, sequence uint64) {
+	return id >> sequenceBits, id & MaxSequence
+}
+
+// FormatTransactionID returns id as "term.sequence".
+func FormatTransactionID(id TransactionID) string {
+	term, sequence := SplitTransactionID(id)
+	return fmt.Sprintf("%d.%d", term, sequence)
+}

@@ -1,0 +1,138 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Network creates connections. Production code uses NewTLSNetwork; simulations substitute their own.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Class selects the connections that a method uses.
+type Class int
+
+const (
+	// Control calls to one peer share one connection and arrive in order.
+	Control Class = iota
+	// Bulk calls use other connections, so that payload never delays a Control call.
+	Bulk
+)
+
+const (
+	controlSlot = iota
+	// Small transfers share one connection, which maximizes batching and keeps them from waiting behind large ones.
+	smallTransferSlot
+	// Large transfers use several connections, because one connection encrypts on one core.
+	firstLargeTransferSlot
+	slotCount = firstLargeTransferSlot + 4
+
+	maxSmallTransferBytes = 64 << 10
+	// redialDelay is how long calls fail immediately after a failed dial.
+	redialDelay = 50 * time.Millisecond
+)
+
+// Client holds the outgoing connections of a process. It dials on first use and again after a failure.
+type Client struct {
+	network Network
+	// endpoints maps an address to its *endpoint.
+	endpoints sync.Map
+
+	// mutex orders the creation of connections before Close.
+	mutex      sync.Mutex
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewClient returns a client that dials through network.
+func NewClient(network Network) *Client {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{network: network, ctx: ctx, cancel: cancel}
+}
+
+// GetPeer returns the destination for calls to address. It does not dial.
+func (c *Client) GetPeer(address string) Peer {
+	value, ok := c.endpoints.Load(address)
+	if !ok {
+		value, _ = c.endpoints.LoadOrStore(address, &endpoint{client: c, address: address})
+	}
+	return Peer{endpoint: value.(*endpoint)}
+}
+
+// Close fails all pending calls and waits for the client's goroutines.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	c.goroutines.Wait()
+}
+
+// Peer is the destination of a call.
+type Peer struct {
+	endpoint   *endpoint
+	replyBytes int
+}
+
+// WithReplySize returns a peer for Bulk calls whose reply is expected to have about replyBytes.
+func (p Peer) WithReplySize(replyBytes int) Peer {
+	p.replyBytes = replyBytes
+	return p
+}
+
+type endpoint struct {
+	client  *Client
+	address string
+	slots   [slotCount]atomic.Pointer[clientConnection]
+}
+
+func (e *endpoint) selectSlot(class Class, transferBytes int) int {
+	if class == Control {
+		return controlSlot
+	}
+	if transferBytes <= maxSmallTransferBytes {
+		return smallTransferSlot
+	}
+	bestSlot, bestBytes := 0, int64(0)
+	for slot := firstLargeTransferSlot; slot < slotCount; slot++ {
+		var outstandingBytes int64
+		if connection := e.slots[slot].Load(); connection != nil {
+			outstandingBytes = connection.outstandingBytes.Load()
+		}
+		if slot == firstLargeTransferSlot || outstandingBytes < bestBytes {
+			bestSlot, bestBytes = slot, outstandingBytes
+		}
+	}
+	return bestSlot
+}
+
+func (e *endpoint) getConnection(class Class, transferBytes int) (*clientConnection, error) {
+	slot := &e.slots[e.selectSlot(class, transferBytes)]
+	connection := slot.Load()
+	if connection != nil {
+		failure := connection.failure.Load()
+		if failure == nil {
+			return connection, nil
+		}
+		if time.Now().Before(failure.redialTime) {
+			return nil, failure.err
+		}
+	}
+	e.client.mutex.Lock()
+	defer e.client.mutex.Unlock()
+	if e.client.ctx.Err() != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, net.ErrClosed)
+	}
+	if slot.Load() == connection {
+		replacement := newClientConnection()
+		e.client.goroutines.Go(func() { replacement.run(e.client.ctx, e.client.network, e.address) })
+		slot.Store(replacement)
+	}
+	return slot.Load(), nil
+}

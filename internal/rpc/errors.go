@@ -1,0 +1,64 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+var (
+	// ErrNotSent is wrapped by the error of a call that never left this process.
+	ErrNotSent = errors.New("call was not sent")
+	// ErrOverloaded is wrapped by the error of a call that a full queue refused before any handler ran.
+	ErrOverloaded = errors.New("call queue is full")
+)
+
+// Error is an error that a handler returned. A handler's error that wraps no *Error is sent with CodeInternal.
+type Error struct {
+	Code    int32
+	Message string
+	// Redirect is the address at which the caller should retry, or "".
+	Redirect string
+}
+
+// CodeInternal is the only code that this package assigns. The application defines the others.
+const CodeInternal = 1
+
+func (e *Error) Error() string {
+	return e.Message
+}
+
+// errorMessage encodes an Error as: code uint32 | redirect size uint32 | redirect | message.
+type errorMessage Error
+
+const errorPrefixBytes = 8
+
+func newErrorMessage(err error) *errorMessage {
+	message := &errorMessage{Code: CodeInternal, Message: err.Error()}
+	if coded, ok := errors.AsType[*Error](err); ok {
+		message.Code, message.Redirect = coded.Code, coded.Redirect
+	}
+	return message
+}
+
+func (m *errorMessage) SizeVT() int {
+	return errorPrefixBytes + len(m.Redirect) + len(m.Message)
+}
+
+func (m *errorMessage) MarshalToSizedBufferVT(destination []byte) (int, error) {
+	encoded := binary.LittleEndian.AppendUint32(destination[:0], uint32(m.Code))
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(m.Redirect)))
+	return len(append(append(encoded, m.Redirect...), m.Message...)), nil
+}
+
+func (m *errorMessage) UnmarshalVT(encoded []byte) error {
+	if len(encoded) < errorPrefixBytes {
+		return fmt.Errorf("error frame has %d bytes, expected at least %d", len(encoded), errorPrefixBytes)
+	}
+	redirectBytes, text := int(binary.LittleEndian.Uint32(encoded[4:])), string(encoded[errorPrefixBytes:])
+	if redirectBytes > len(text) {
+		return fmt.Errorf("error frame has a redirect of %d bytes in %d bytes of text", redirectBytes, len(text))
+	}
+	m.Code, m.Redirect, m.Message = int32(binary.LittleEndian.Uint32(encoded)), text[:redirectBytes], text[redirectBytes:]
+	return nil
+}

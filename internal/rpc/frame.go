@@ -1,0 +1,177 @@
+// Package rpc multiplexes calls over stream connections. A call has a protobuf message and an optional payload in
+// each direction. Frames that are queued while a write is in progress share the next write, so batching needs no
+// timer.
+package rpc
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+)
+
+// Wire format, version 1. Integers are little-endian. Each side first sends
+//
+//	"ZALS" | version uint32
+//
+// and then frames:
+//
+//	kind uint8 | method uint8 | call ID uint64 | message size uint32 | payload size uint32 | message | payload
+const (
+	wireMagic   = "ZALS"
+	wireVersion = 1
+	headerBytes = 18
+
+	// MaxMessageBytes bounds the encoded message of a request or reply.
+	MaxMessageBytes = 16 << 20
+	// MaxPayloadBytes bounds the payload of a request or reply.
+	MaxPayloadBytes = 16 << 20
+)
+
+type frameKind uint8
+
+const (
+	// A request with call ID 0 gets no reply.
+	kindRequest frameKind = iota + 1
+	kindResponse
+	// The message is an encoded Error.
+	kindError
+	kindOverloaded
+	kindPing
+	kindPong
+)
+
+var errWireVersion = errors.New("unsupported wire format")
+
+// Message is implemented by the types that vtprotobuf generates. UnmarshalVT must not retain its argument.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(destination []byte) (int, error)
+	UnmarshalVT(encoded []byte) error
+}
+
+type frameHeader struct {
+	kind         frameKind
+	methodID     uint8
+	callID       uint64
+	messageBytes int
+	payloadBytes int
+}
+
+func appendPreamble(destination []byte) []byte {
+	return binary.LittleEndian.AppendUint32(append(destination, wireMagic...), wireVersion)
+}
+
+// appendFrame appends header and message, which may be nil. On failure it returns destination unchanged.
+func appendFrame(destination []byte, header frameHeader, message Message) ([]byte, error) {
+	if message != nil {
+		header.messageBytes = message.SizeVT()
+	}
+	if err := header.validate(); err != nil {
+		return destination, err
+	}
+	encoded := append(slices.Grow(destination, headerBytes+header.messageBytes), byte(header.kind), header.methodID)
+	encoded = binary.LittleEndian.AppendUint64(encoded, header.callID)
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(header.messageBytes))
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(header.payloadBytes))
+	if message == nil {
+		return encoded, nil
+	}
+	start := len(encoded)
+	encoded = encoded[:start+header.messageBytes]
+	if _, err := message.MarshalToSizedBufferVT(encoded[start:]); err != nil {
+		return destination, fmt.Errorf("encode message: %w", err)
+	}
+	return encoded, nil
+}
+
+func (h frameHeader) validate() error {
+	switch {
+	case h.kind < kindRequest || h.kind > kindPong:
+		return fmt.Errorf("unknown frame kind %d", h.kind)
+	case h.messageBytes > MaxMessageBytes:
+		return fmt.Errorf("message of %d bytes exceeds the limit of %d", h.messageBytes, MaxMessageBytes)
+	case h.payloadBytes > MaxPayloadBytes:
+		return fmt.Errorf("payload of %d bytes exceeds the limit of %d", h.payloadBytes, MaxPayloadBytes)
+	}
+	return nil
+}
+
+// frameReader decodes one direction of a connection. After readFrame, the caller consumes the frame's payload with
+// readPayload or discardPayload.
+type frameReader struct {
+	input *bufio.Reader
+}
+
+func newFrameReader(input io.Reader) frameReader {
+	return frameReader{input: bufio.NewReader(input)}
+}
+
+func (r frameReader) readPreamble() error {
+	preamble, err := r.readBytes(len(wireMagic) + 4)
+	if err != nil {
+		return err
+	}
+	if magic := preamble[:len(wireMagic)]; string(magic) != wireMagic {
+		return fmt.Errorf("%w: connection starts with %q, expected %q", errWireVersion, magic, wireMagic)
+	}
+	if version := binary.LittleEndian.Uint32(preamble[len(wireMagic):]); version != wireVersion {
+		return fmt.Errorf("%w: peer uses version %d, this release uses %d", errWireVersion, version, wireVersion)
+	}
+	return nil
+}
+
+// readFrame returns the next header and its encoded message, which is valid until the next read.
+func (r frameReader) readFrame() (frameHeader, []byte, error) {
+	encoded, err := r.readBytes(headerBytes)
+	if err != nil {
+		return frameHeader{}, nil, err
+	}
+	header := frameHeader{
+		kind:         frameKind(encoded[0]),
+		methodID:     encoded[1],
+		callID:       binary.LittleEndian.Uint64(encoded[2:]),
+		messageBytes: int(binary.LittleEndian.Uint32(encoded[10:])),
+		payloadBytes: int(binary.LittleEndian.Uint32(encoded[14:])),
+	}
+	if err := header.validate(); err != nil {
+		return frameHeader{}, nil, err
+	}
+	message, err := r.readBytes(header.messageBytes)
+	return header, message, err
+}
+
+func (r frameReader) readBytes(size int) ([]byte, error) {
+	if size > r.input.Size() {
+		data := make([]byte, size)
+		_, err := io.ReadFull(r.input, data)
+		return data, err
+	}
+	data, err := r.input.Peek(size)
+	if err != nil {
+		return nil, err
+	}
+	_, err = r.input.Discard(size)
+	return data, err
+}
+
+func (r frameReader) readPayload(header frameHeader) (*buffer.Buffer, error) {
+	if header.payloadBytes == 0 {
+		return nil, nil
+	}
+	payload := buffer.Get(header.payloadBytes)
+	if _, err := io.ReadFull(r.input, payload.Bytes()); err != nil {
+		payload.Release()
+		return nil, err
+	}
+	return payload, nil
+}
+
+func (r frameReader) discardPayload(header frameHeader) error {
+	_, err := r.input.Discard(header.payloadBytes)
+	return err
+}

@@ -1,0 +1,114 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A server refuses calls beyond these limits. A call counts until its reply is queued.
+	maxActiveCalls        = 1 << 16
+	maxActiveRequestBytes = 512 << 20
+
+	handshakeTimeout = 10 * time.Second
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// requestHandler consumes one request, payload included, and eventually finishes call. An error ends the connection.
+type requestHandler func(ctx context.Context, call serverCall, message []byte, reader frameReader) error
+
+// Server dispatches the calls that arrive on a listener. Handlers may be added while it is serving.
+type Server struct {
+	logger             *slog.Logger
+	handlers           [256]atomic.Pointer[requestHandler]
+	activeCallCount    atomic.Int64
+	activeRequestBytes atomic.Int64
+	goroutines         sync.WaitGroup
+}
+
+// NewServer returns a server without handlers.
+func NewServer(logger *slog.Logger) *Server {
+	return &Server{logger: logger}
+}
+
+// Serve accepts connections until ctx is done. It then closes listener and all connections, and returns after every
+// handler has.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	defer s.goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.goroutines.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
+	for {
+		connection, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.goroutines.Go(func() { s.serveConnection(ctx, connection) })
+		case ctx.Err() != nil || errors.Is(err, net.ErrClosed):
+			return
+		default:
+			s.logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) serveConnection(ctx context.Context, connection net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	writer := newFrameWriter()
+	context.AfterFunc(ctx, func() {
+		writer.close()
+		_ = connection.Close()
+	})
+	_ = connection.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	s.goroutines.Go(func() {
+		defer cancel()
+		_ = writer.run(connection)
+	})
+	reader := newFrameReader(connection)
+	err := reader.readPreamble()
+	if errors.Is(err, errWireVersion) {
+		s.logger.Warn("connection refused", "peer", connection.RemoteAddr(), "error", err)
+	}
+	_ = connection.SetReadDeadline(time.Time{})
+	for err == nil {
+		err = s.dispatchFrame(ctx, reader, writer)
+	}
+	s.logger.Debug("connection ended", "peer", connection.RemoteAddr(), "error", err)
+}
+
+func (s *Server) dispatchFrame(ctx context.Context, reader frameReader, writer *frameWriter) error {
+	header, message, err := reader.readFrame()
+	if err != nil {
+		return err
+	}
+	if header.kind == kindPing {
+		return errors.Join(writer.enqueue(frameHeader{kind: kindPong}, nil, nil), reader.discardPayload(header))
+	}
+	if header.kind != kindRequest {
+		return fmt.Errorf("frame of kind %d is not a request", header.kind)
+	}
+	call := serverCall{server: s, writer: writer, header: header}
+	callCount := s.activeCallCount.Add(1)
+	requestBytes := s.activeRequestBytes.Add(call.getRequestBytes())
+	// Small requests are exempt from the byte limit, so that payload cannot crowd out control calls.
+	isLarge := header.payloadBytes > 0 || header.messageBytes > reader.input.Size()
+	switch handler := s.handlers[header.methodID].Load(); {
+	case header.callID != 0 && (callCount > maxActiveCalls || isLarge && requestBytes > maxActiveRequestBytes):
+		call.finish(nil, nil, ErrOverloaded)
+	case handler == nil:
+		call.finish(nil, nil, fmt.Errorf("this node does not serve method %d", header.methodID))
+	default:
+		return (*handler)(ctx, call, message, reader)
+	}
+	return reader.discardPayload(header)
+}

@@ -1,0 +1,90 @@
+package rpc
+
+import (
+	"net"
+	"sync"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+)
+
+const (
+	socketWriteBytes   = 256 << 10
+	minSocketReadBytes = 4 << 10
+	maxSocketReadBytes = 256 << 10
+)
+
+// bufferedSocket buffers a TCP connection in both directions. Its buffers come from the pool and are held only while
+// they contain data or a read is pending, so thousands of idle connections stay cheap.
+type bufferedSocket struct {
+	net.Conn
+
+	// crypto/tls serializes reads.
+	input     *buffer.Buffer
+	readBytes int
+
+	// crypto/tls also writes from the reading goroutine, to send alerts.
+	outputMutex sync.Mutex
+	output      *buffer.Buffer
+	outputBytes int
+}
+
+func (s *bufferedSocket) Read(destination []byte) (int, error) {
+	if s.input == nil {
+		input := buffer.Get(max(s.readBytes, minSocketReadBytes))
+		count, err := s.Conn.Read(input.Bytes())
+		if count == 0 {
+			input.Release()
+			return 0, err
+		}
+		// The read size grows quickly with traffic and decays slowly.
+		s.readBytes = min(max(4*count, s.readBytes-s.readBytes/8), maxSocketReadBytes)
+		input.Trim(0, count)
+		s.input = input
+	}
+	count := copy(destination, s.input.Bytes())
+	s.input.Trim(count, s.input.Len())
+	if s.input.Len() == 0 {
+		s.input.Release()
+		s.input = nil
+	}
+	return count, nil
+}
+
+func (s *bufferedSocket) Write(data []byte) (int, error) {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if s.outputBytes+len(data) > s.output.Len() {
+		if err := s.flushOutput(); err != nil {
+			return 0, err
+		}
+	}
+	if len(data) > s.output.Len() {
+		return s.Conn.Write(data)
+	}
+	s.outputBytes += copy(s.output.Bytes()[s.outputBytes:], data)
+	return len(data), nil
+}
+
+func (s *bufferedSocket) flushOutput() error {
+	if s.outputBytes == 0 {
+		return nil
+	}
+	_, err := s.Conn.Write(s.output.Bytes()[:s.outputBytes])
+	s.outputBytes = 0
+	return err
+}
+
+func (s *bufferedSocket) beginBatch() {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	s.output = buffer.Get(socketWriteBytes)
+}
+
+func (s *bufferedSocket) endBatch() error {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	err := s.flushOutput()
+	s.output.Release()
+	s.output = nil
+	return err
+}

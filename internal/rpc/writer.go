@@ -1,0 +1,180 @@
+package rpc
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+)
+
+const (
+	// maxQueuedBytes bounds the frames, with payload, that wait for one connection.
+	maxQueuedBytes = 128 << 20
+	// maxRetainedBatchBytes bounds the encoding buffer that an idle connection keeps.
+	maxRetainedBatchBytes = 1 << 20
+	// writeTimeout is the time in which the peer must accept writeSliceBytes.
+	writeTimeout    = 10 * time.Second
+	writeSliceBytes = 512 << 10
+)
+
+// batchWriter is implemented by connections that can combine several writes into one system call.
+type batchWriter interface {
+	beginBatch()
+	endBatch() error
+}
+
+// frameBatch holds encoded frames. Payload is not copied: each entry belongs at an offset of encoded.
+type frameBatch struct {
+	encoded  []byte
+	payloads []queuedPayload
+}
+
+type queuedPayload struct {
+	offset  int
+	payload *buffer.Buffer
+}
+
+// reset releases the batch's payload and returns the number of bytes that the batch held.
+func (b *frameBatch) reset() int {
+	totalBytes := len(b.encoded)
+	for _, queued := range b.payloads {
+		totalBytes += queued.payload.Len()
+		queued.payload.Release()
+	}
+	clear(b.payloads)
+	b.encoded, b.payloads = b.encoded[:0], b.payloads[:0]
+	if cap(b.encoded) > maxRetainedBatchBytes {
+		b.encoded = nil
+	}
+	return totalBytes
+}
+
+// frameWriter is the send queue of one connection.
+type frameWriter struct {
+	wakeup chan struct{}
+	// writtenSliceCount rises while the peer accepts a large payload.
+	writtenSliceCount atomic.Uint64
+
+	mutex       sync.Mutex
+	pending     frameBatch
+	queuedBytes int
+	isClosed    bool
+}
+
+func newFrameWriter() *frameWriter {
+	preamble := appendPreamble(nil)
+	return &frameWriter{wakeup: make(chan struct{}, 1), pending: frameBatch{encoded: preamble}, queuedBytes: len(preamble)}
+}
+
+// enqueue encodes message, retains payload and returns without blocking. A full queue refuses all frames but those
+// that consist of a header, so that a refusal can still be reported.
+func (w *frameWriter) enqueue(header frameHeader, message Message, payload *buffer.Buffer) error {
+	header.payloadBytes = payload.Len()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isClosed {
+		return fmt.Errorf("%w: %w", ErrNotSent, net.ErrClosed)
+	}
+	if w.queuedBytes > maxQueuedBytes && message != nil {
+		return ErrOverloaded
+	}
+	previousBytes := len(w.pending.encoded)
+	encoded, err := appendFrame(w.pending.encoded, header, message)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	w.pending.encoded = encoded
+	if header.payloadBytes > 0 {
+		w.pending.payloads = append(w.pending.payloads, queuedPayload{offset: len(encoded), payload: payload.Retain()})
+	}
+	w.queuedBytes += len(encoded) - previousBytes + header.payloadBytes
+	if previousBytes == 0 {
+		w.signalWakeup()
+	}
+	return nil
+}
+
+func (w *frameWriter) signalWakeup() {
+	select {
+	case w.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// close drops the queued frames and makes run return.
+func (w *frameWriter) close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isClosed = true
+	w.pending.reset()
+	w.signalWakeup()
+}
+
+// run writes frames to connection until a write fails or close is called.
+func (w *frameWriter) run(connection net.Conn) error {
+	var batch frameBatch
+	writtenBytes := 0
+	for {
+		w.mutex.Lock()
+		w.queuedBytes -= writtenBytes
+		batch, w.pending = w.pending, batch
+		isClosed := w.isClosed
+		w.mutex.Unlock()
+		if isClosed {
+			return net.ErrClosed
+		}
+		if len(batch.encoded) == 0 {
+			writtenBytes = 0
+			<-w.wakeup
+			continue
+		}
+		err := w.writeBatch(connection, &batch)
+		writtenBytes = batch.reset()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (w *frameWriter) writeBatch(connection net.Conn, batch *frameBatch) error {
+	if err := connection.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	batcher, canBatch := connection.(batchWriter)
+	if canBatch {
+		batcher.beginBatch()
+	}
+	offset := 0
+	for _, queued := range batch.payloads {
+		if err := w.writeBytes(connection, batch.encoded[offset:queued.offset]); err != nil {
+			return err
+		}
+		if err := w.writeBytes(connection, queued.payload.Bytes()); err != nil {
+			return err
+		}
+		offset = queued.offset
+	}
+	if err := w.writeBytes(connection, batch.encoded[offset:]); err != nil || !canBatch {
+		return err
+	}
+	return batcher.endBatch()
+}
+
+func (w *frameWriter) writeBytes(connection net.Conn, data []byte) error {
+	for slice := range slices.Chunk(data, writeSliceBytes) {
+		if _, err := connection.Write(slice); err != nil {
+			return err
+		}
+		if len(slice) == writeSliceBytes {
+			w.writtenSliceCount.Add(1)
+			if err := connection.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
