@@ -1,0 +1,125 @@
+// Package consensus replicates a state machine with etcd/raft. It owns the log, linearizable reads, checkpoint
+// transfer, cluster formation, membership, and the rules that make an old or empty disk safe (R15 to R17). It does
+// not interpret commands. docs/consensus.md describes the mechanisms.
+package consensus
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// MaxCommandBytes bounds one proposed command.
+const MaxCommandBytes = 8 << 20
+
+var (
+	// ErrNotLeader means that the node is not the leader of the given term and that nothing was logged.
+	ErrNotLeader = errors.New("coordinator is not the leader")
+	// ErrOutcomeUnknown means that a command may still be applied, under another leader.
+	ErrOutcomeUnknown = errors.New("leadership ended before the command was applied")
+	// ErrOverloaded means that a full queue refused the request.
+	ErrOverloaded = errors.New("consensus queue is full")
+	// ErrCommandTooLarge means that a command exceeds MaxCommandBytes.
+	ErrCommandTooLarge = errors.New("command is too large")
+	// ErrUnavailable is wrapped by the error of a read that this member cannot serve now. Another member may.
+	ErrUnavailable = errors.New("coordinator cannot serve linearizable reads")
+)
+
+// Entry is one committed log entry. Every index is delivered, so Commands may be empty.
+type Entry struct {
+	Index, Term uint64
+	// LogTime is the number of milliseconds for which the cluster has had a leader (R5). It never falls.
+	LogTime int64
+	// UnixMillis is the proposing leader's wall clock. It is 0 in an entry without commands.
+	UnixMillis int64
+	// Commands must not be modified.
+	Commands [][]byte
+}
+
+// AppliedState is what the state machine stores atomically with the effect of the entries up to Index.
+type AppliedState struct {
+	Index, Term uint64
+	// Group is opaque to the state machine. It encodes the members, the witnesses and the log time.
+	Group []byte
+}
+
+// StateMachine is the replicated state. An error from any method stops the node.
+type StateMachine interface {
+	// Apply applies consecutive entries atomically with state, and returns one result per command. The effect is
+	// visible to readers on return, but need not be durable.
+	Apply(entries []Entry, state AppliedState) (results []any, err error)
+	// GetAppliedState returns the state of the last Apply or RestoreCheckpoint, or the zero value for a new store.
+	GetAppliedState() AppliedState
+	// GetFlushedIndex returns an applied index that survives a crash (R15). It is concurrent with Apply.
+	GetFlushedIndex() uint64
+	// Flush makes everything that was applied before the call durable. It is concurrent with Apply.
+	Flush() error
+	// CreateCheckpoint creates directory, which does not exist, as a flat directory of files that hold a copy of the
+	// state, and returns the applied state of that copy. It is concurrent with Apply.
+	CreateCheckpoint(directory string) (AppliedState, error)
+	// RestoreCheckpoint durably and crash-atomically replaces the state, and consumes directory. It is concurrent
+	// with the state machine's own readers, but not with Apply, Flush or CreateCheckpoint.
+	RestoreCheckpoint(directory string) error
+}
+
+// Proposal receives the outcome of an accepted command.
+type Proposal interface {
+	// OnApplied is called once, never within Propose, and must not block. err is nil, ErrNotLeader or
+	// ErrOutcomeUnknown.
+	OnApplied(result any, err error)
+}
+
+// Config holds the dependencies of a Node.
+type Config struct {
+	FS vfs.FS
+	// Directory holds the log and checkpoints in transit. It shares a file system with the state machine.
+	Directory string
+	// Address is the address at which the other members reach this one.
+	Address string
+	// Peers holds the addresses of the 1, 3 or 5 initial members. A node whose Address is not among them never forms
+	// a cluster: it waits until AddMember admits it.
+	Peers        []string
+	Client       *rpc.Client
+	Server       *rpc.Server
+	StateMachine StateMachine
+	// OnLeadership is called with true after an entry of the node's own term has been applied, and with false when
+	// that term's leadership has ended. Calls alternate and are serialized with Apply. It may be nil.
+	OnLeadership func(term uint64, isLeader bool)
+	// GetVolumeClusterID returns a cluster ID that some volume has named, or 0. It may be nil.
+	GetVolumeClusterID func() uint64
+	Logger             *slog.Logger
+	Registerer         prometheus.Registerer
+}
+
+// Witness is a volume that holds a copy of the witness register (R17).
+type Witness struct {
+	VolumeID uint32
+	Address  string
+}
+
+// Member describes one coordinator.
+type Member struct {
+	Address   string
+	IsLearner bool
+	// MatchIndex is the last index that the member is known to hold. Only the leader reports it.
+	MatchIndex uint64
+}
+
+// Status is a recent view of a node. Its slices are shared and must not be modified.
+type Status struct {
+	// ClusterID is 0 until the node belongs to a cluster.
+	ClusterID uint64
+	Term      uint64
+	// LeaderAddress is empty if no leader is known.
+	LeaderAddress string
+	IsLeader      bool
+	// LogTime estimates the current log time, in milliseconds.
+	LogTime      int64
+	AppliedIndex uint64
+	Members      []Member
+	Witnesses    []Witness
+}
