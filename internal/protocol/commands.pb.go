@@ -36,6 +36,7 @@ type Command struct {
 	//	*Command_MarkDamaged
 	//	*Command_DeletionsDone
 	//	*Command_Expire
+	//	*Command_SetRepairSettings
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -168,6 +169,15 @@ func (x *Command) GetExpire() *Expire {
 	return nil
 }
 
+func (x *Command) GetSetRepairSettings() *RepairSettings {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetRepairSettings); ok {
+			return x.SetRepairSettings
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -212,6 +222,10 @@ type Command_Expire struct {
 	Expire *Expire `protobuf:"bytes,10,opt,name=expire,proto3,oneof"`
 }
 
+type Command_SetRepairSettings struct {
+	SetRepairSettings *RepairSettings `protobuf:"bytes,15,opt,name=set_repair_settings,json=setRepairSettings,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Operation() {}
 
 func (*Command_Commit) isCommand_Operation() {}
@@ -231,6 +245,8 @@ func (*Command_MarkDamaged) isCommand_Operation() {}
 func (*Command_DeletionsDone) isCommand_Operation() {}
 
 func (*Command_Expire) isCommand_Operation() {}
+
+func (*Command_SetRepairSettings) isCommand_Operation() {}
 
 // ChunkWrite describes a client's write of one chunk.
 type ChunkWrite struct {
@@ -879,7 +895,7 @@ var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xd5\x04\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xa4\x05\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -892,7 +908,8 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\fmark_damaged\x18\b \x01(\v2\x18.zalstore.v1.MarkDamagedH\x00R\vmarkDamaged\x12C\n" +
 	"\x0edeletions_done\x18\t \x01(\v2\x1a.zalstore.v1.DeletionsDoneH\x00R\rdeletionsDone\x12-\n" +
 	"\x06expire\x18\n" +
-	" \x01(\v2\x13.zalstore.v1.ExpireH\x00R\x06expireB\v\n" +
+	" \x01(\v2\x13.zalstore.v1.ExpireH\x00R\x06expire\x12M\n" +
+	"\x13set_repair_settings\x18\x0f \x01(\v2\x1b.zalstore.v1.RepairSettingsH\x00R\x11setRepairSettingsB\v\n" +
 	"\toperation\"\xab\x02\n" +
 	"\n" +
 	"ChunkWrite\x12.\n" +
@@ -967,15 +984,16 @@ var file_internal_protocol_commands_proto_goTypes = []any{
 	(*DeletionsDone)(nil),  // 9: zalstore.v1.DeletionsDone
 	(*Expire)(nil),         // 10: zalstore.v1.Expire
 	(*Mutation)(nil),       // 11: zalstore.v1.Mutation
-	(*Request)(nil),        // 12: zalstore.v1.Request
-	(*Owner)(nil),          // 13: zalstore.v1.Owner
-	(*Header)(nil),         // 14: zalstore.v1.Header
-	(*Condition)(nil),      // 15: zalstore.v1.Condition
-	(*Digests)(nil),        // 16: zalstore.v1.Digests
-	(*Replica)(nil),        // 17: zalstore.v1.Replica
-	(*Vote)(nil),           // 18: zalstore.v1.Vote
-	(VolumeState)(0),       // 19: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),   // 20: zalstore.v1.OwnedReplica
+	(*RepairSettings)(nil), // 12: zalstore.v1.RepairSettings
+	(*Request)(nil),        // 13: zalstore.v1.Request
+	(*Owner)(nil),          // 14: zalstore.v1.Owner
+	(*Header)(nil),         // 15: zalstore.v1.Header
+	(*Condition)(nil),      // 16: zalstore.v1.Condition
+	(*Digests)(nil),        // 17: zalstore.v1.Digests
+	(*Replica)(nil),        // 18: zalstore.v1.Replica
+	(*Vote)(nil),           // 19: zalstore.v1.Vote
+	(VolumeState)(0),       // 20: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),   // 21: zalstore.v1.OwnedReplica
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	2,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
@@ -988,22 +1006,23 @@ var file_internal_protocol_commands_proto_depIdxs = []int32{
 	8,  // 7: zalstore.v1.Command.mark_damaged:type_name -> zalstore.v1.MarkDamaged
 	9,  // 8: zalstore.v1.Command.deletions_done:type_name -> zalstore.v1.DeletionsDone
 	10, // 9: zalstore.v1.Command.expire:type_name -> zalstore.v1.Expire
-	12, // 10: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	13, // 11: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	14, // 12: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	15, // 13: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	16, // 14: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	1,  // 15: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	17, // 16: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	18, // 17: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	12, // 18: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	19, // 19: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	20, // 20: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 10: zalstore.v1.Command.set_repair_settings:type_name -> zalstore.v1.RepairSettings
+	13, // 11: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	14, // 12: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	15, // 13: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	16, // 14: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	17, // 15: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	1,  // 16: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	18, // 17: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	19, // 18: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	13, // 19: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	20, // 20: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	21, // 21: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -1024,6 +1043,7 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_MarkDamaged)(nil),
 		(*Command_DeletionsDone)(nil),
 		(*Command_Expire)(nil),
+		(*Command_SetRepairSettings)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

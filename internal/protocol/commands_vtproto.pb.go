@@ -130,6 +130,15 @@ func (m *Command_Expire) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_SetRepairSettings) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_SetRepairSettings)(nil)
+	}
+	r := new(Command_SetRepairSettings)
+	r.SetRepairSettings = m.SetRepairSettings.CloneVT()
+	return r
+}
+
 func (m *ChunkWrite) CloneVT() *ChunkWrite {
 	if m == nil {
 		return (*ChunkWrite)(nil)
@@ -623,6 +632,31 @@ func (this *Command_Expire) EqualVT(thatIface isCommand_Operation) bool {
 		}
 		if q == nil {
 			q = &Expire{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_SetRepairSettings) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_SetRepairSettings)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetRepairSettings, that.SetRepairSettings; p != q {
+		if p == nil {
+			p = &RepairSettings{}
+		}
+		if q == nil {
+			q = &RepairSettings{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1167,6 +1201,25 @@ func (m *Command_Expire) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x52
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_SetRepairSettings) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SetRepairSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetRepairSettings != nil {
+		size, err := m.SetRepairSettings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	return len(dAtA) - i, nil
 }
@@ -1890,6 +1943,18 @@ func (m *Command_Expire) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_SetRepairSettings) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetRepairSettings != nil {
+		l = m.SetRepairSettings.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ChunkWrite) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2551,6 +2616,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_Expire{Expire: v}
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetRepairSettings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_SetRepairSettings); ok {
+				if err := oneof.SetRepairSettings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RepairSettings{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_SetRepairSettings{SetRepairSettings: v}
 			}
 			iNdEx = postIndex
 		default:

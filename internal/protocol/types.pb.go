@@ -1345,6 +1345,61 @@ func (x *Volume) GetNeedsAudit() bool {
 	return false
 }
 
+// RepairSettings are the operator's choices for moving replicas. They are logged, so they survive a leader change.
+type RepairSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bounds the copies that one volume sends, and those that it receives. 0 selects the default.
+	VolumeBytesPerSecond uint64 `protobuf:"varint,1,opt,name=volume_bytes_per_second,json=volumeBytesPerSecond,proto3" json:"volume_bytes_per_second,omitempty"`
+	// Replicas are being moved to the volumes that rank highest for their keys.
+	IsRebalancing bool `protobuf:"varint,2,opt,name=is_rebalancing,json=isRebalancing,proto3" json:"is_rebalancing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairSettings) Reset() {
+	*x = RepairSettings{}
+	mi := &file_internal_protocol_types_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairSettings) ProtoMessage() {}
+
+func (x *RepairSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_types_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairSettings.ProtoReflect.Descriptor instead.
+func (*RepairSettings) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RepairSettings) GetVolumeBytesPerSecond() uint64 {
+	if x != nil {
+		return x.VolumeBytesPerSecond
+	}
+	return 0
+}
+
+func (x *RepairSettings) GetIsRebalancing() bool {
+	if x != nil {
+		return x.IsRebalancing
+	}
+	return false
+}
+
 var File_internal_protocol_types_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_types_proto_rawDesc = "" +
@@ -1434,7 +1489,10 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12.\n" +
 	"\x05state\x18\b \x01(\x0e2\x18.zalstore.v1.VolumeStateR\x05state\x12\x1f\n" +
 	"\vneeds_audit\x18\t \x01(\bR\n" +
-	"needsAudit*\xbc\x04\n" +
+	"needsAudit\"n\n" +
+	"\x0eRepairSettings\x125\n" +
+	"\x17volume_bytes_per_second\x18\x01 \x01(\x04R\x14volumeBytesPerSecond\x12%\n" +
+	"\x0eis_rebalancing\x18\x02 \x01(\bR\risRebalancing*\xbc\x04\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\x14\n" +
@@ -1487,26 +1545,27 @@ func file_internal_protocol_types_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_types_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_types_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_types_proto_goTypes = []any{
-	(Code)(0),            // 0: zalstore.v1.Code
-	(VolumeState)(0),     // 1: zalstore.v1.VolumeState
-	(*Request)(nil),      // 2: zalstore.v1.Request
-	(*Owner)(nil),        // 3: zalstore.v1.Owner
-	(*Replica)(nil),      // 4: zalstore.v1.Replica
-	(*OwnedReplica)(nil), // 5: zalstore.v1.OwnedReplica
-	(*Chunk)(nil),        // 6: zalstore.v1.Chunk
-	(*Vote)(nil),         // 7: zalstore.v1.Vote
-	(*Condition)(nil),    // 8: zalstore.v1.Condition
-	(*Header)(nil),       // 9: zalstore.v1.Header
-	(*Digests)(nil),      // 10: zalstore.v1.Digests
-	(*Object)(nil),       // 11: zalstore.v1.Object
-	(*Bucket)(nil),       // 12: zalstore.v1.Bucket
-	(*Upload)(nil),       // 13: zalstore.v1.Upload
-	(*Part)(nil),         // 14: zalstore.v1.Part
-	(*Grant)(nil),        // 15: zalstore.v1.Grant
-	(*AccessKey)(nil),    // 16: zalstore.v1.AccessKey
-	(*Volume)(nil),       // 17: zalstore.v1.Volume
+	(Code)(0),              // 0: zalstore.v1.Code
+	(VolumeState)(0),       // 1: zalstore.v1.VolumeState
+	(*Request)(nil),        // 2: zalstore.v1.Request
+	(*Owner)(nil),          // 3: zalstore.v1.Owner
+	(*Replica)(nil),        // 4: zalstore.v1.Replica
+	(*OwnedReplica)(nil),   // 5: zalstore.v1.OwnedReplica
+	(*Chunk)(nil),          // 6: zalstore.v1.Chunk
+	(*Vote)(nil),           // 7: zalstore.v1.Vote
+	(*Condition)(nil),      // 8: zalstore.v1.Condition
+	(*Header)(nil),         // 9: zalstore.v1.Header
+	(*Digests)(nil),        // 10: zalstore.v1.Digests
+	(*Object)(nil),         // 11: zalstore.v1.Object
+	(*Bucket)(nil),         // 12: zalstore.v1.Bucket
+	(*Upload)(nil),         // 13: zalstore.v1.Upload
+	(*Part)(nil),           // 14: zalstore.v1.Part
+	(*Grant)(nil),          // 15: zalstore.v1.Grant
+	(*AccessKey)(nil),      // 16: zalstore.v1.AccessKey
+	(*Volume)(nil),         // 17: zalstore.v1.Volume
+	(*RepairSettings)(nil), // 18: zalstore.v1.RepairSettings
 }
 var file_internal_protocol_types_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
@@ -1535,7 +1594,7 @@ func file_internal_protocol_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_types_proto_rawDesc), len(file_internal_protocol_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// Defaults of the Config fields of the same names.
+const (
+	DefaultDeletionGrace     = 10 * time.Minute
+	DefaultVolumeLostTimeout = 5 * time.Minute
+)
+
+// Config configures a coordinator. DataDirectory, Network, ListenAddress and Peers are required.
+type Config struct {
+	// FS defaults to the operating system's file system.
+	FS            vfs.FS
+	DataDirectory string
+	Network       rpc.Network
+	ListenAddress string
+	// AdvertiseAddress is the address that other nodes dial. It defaults to ListenAddress.
+	AdvertiseAddress string
+	// Peers are the advertised addresses of the initial coordinators, this one included.
+	Peers []string
+	// CacheBytes is the size of the metadata cache.
+	CacheBytes int64
+	// DeletionGrace is how long the replicas of a deleted or overwritten version stay readable.
+	DeletionGrace time.Duration
+	// VolumeLostTimeout is how long a volume may be down before its replicas are copied elsewhere.
+	VolumeLostTimeout time.Duration
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
+	// SetReady reports whether the coordinator can serve linearizable reads.
+	SetReady func(isReady bool)
+}
+
+func (c Config) withDefaults() Config {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.SetReady == nil {
+		c.SetReady = func(bool) {}
+	}
+	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
+	c.DeletionGrace = cmp.Or(c.DeletionGrace, DefaultDeletionGrace)
+	c.VolumeLostTimeout = cmp.Or(c.VolumeLostTimeout, DefaultVolumeLostTimeout)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	return c
+}

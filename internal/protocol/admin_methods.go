@@ -1,0 +1,22 @@
+package protocol
+
+import "github.com/zalvora/zalstore/internal/rpc"
+
+// Administrative methods. Only the leader serves them, and each may be repeated after an unknown outcome.
+var (
+	MethodGetStatus = rpc.NewMethod[Empty, ClusterStatus](64, "GetStatus", rpc.Control)
+	// MethodDrainVolume returns once the drain is logged. VolumeStatus.ReplicaCount shows its progress.
+	MethodDrainVolume = rpc.NewMethod[DrainVolumeRequest, Volume](65, "DrainVolume", rpc.Control)
+	// MethodRemoveVolume accepts only a draining or lost volume that holds no replica.
+	MethodRemoveVolume = rpc.NewMethod[RemoveVolumeRequest, Volume](66, "RemoveVolume", rpc.Control)
+	// MethodPreviewRebalance scans all metadata before it replies, and changes nothing.
+	MethodPreviewRebalance = rpc.NewMethod[Empty, RebalancePreview](67, "PreviewRebalance", rpc.Control)
+	// MethodRebalance returns once the rebalance is logged. RepairStatus shows its progress.
+	MethodRebalance     = rpc.NewMethod[RebalanceRequest, Empty](68, "Rebalance", rpc.Control)
+	MethodSetRepairRate = rpc.NewMethod[SetRepairRateRequest, Empty](69, "SetRepairRate", rpc.Control)
+	// MethodAddCoordinator returns once the coordinator, which must be running, has caught up and votes.
+	MethodAddCoordinator    = rpc.NewMethod[CoordinatorRequest, Empty](70, "AddCoordinator", rpc.Control)
+	MethodRemoveCoordinator = rpc.NewMethod[CoordinatorRequest, Empty](71, "RemoveCoordinator", rpc.Control)
+	// MethodTransferLeadership selects the most up-to-date follower if the address is empty.
+	MethodTransferLeadership = rpc.NewMethod[CoordinatorRequest, Empty](72, "TransferLeadership", rpc.Control)
+)
