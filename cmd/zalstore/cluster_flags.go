@@ -1,0 +1,107 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const defaultDevDirectory = "zalstore-dev"
+
+// clusterFlags select the cluster that a command connects to or joins.
+type clusterFlags struct {
+	manifestPath string
+	coordinators []string
+	secretFile   string
+}
+
+func addClusterFlags(command *cobra.Command) *clusterFlags {
+	var f clusterFlags
+	flags := command.PersistentFlags()
+	flags.StringVar(&f.manifestPath, "cluster", "", "cluster manifest `file` from 'zalstore dev' or 'zalstore init' (default ./"+
+		defaultDevDirectory+"/"+manifest.FileName+")")
+	flags.StringSliceVar(&f.coordinators, "coordinator-addresses", nil, "comma-separated `host:port` list; overrides the manifest")
+	flags.StringVar(&f.secretFile, "secret-file", "", "`file` that holds the cluster secret; overrides the manifest")
+	return &f
+}
+
+// loadManifest returns the selected manifest with the overriding flags applied. The default manifest is read only
+// if no coordinators are given, so that its secret is never offered to another cluster.
+func (f *clusterFlags) loadManifest() (*manifest.Manifest, error) {
+	if f.manifestPath == "" && len(f.coordinators) > 0 {
+		return &manifest.Manifest{Coordinators: f.coordinators, SecretFile: f.secretFile}, nil
+	}
+	cluster, err := manifest.Read(cmp.Or(f.manifestPath, filepath.Join(defaultDevDirectory, manifest.FileName)))
+	if f.manifestPath == "" && errors.Is(err, fs.ErrNotExist) {
+		return nil, newUsageError("no cluster selected: pass --cluster, set ZALSTORE_CLUSTER or run 'zalstore dev' in this directory")
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(f.coordinators) > 0 {
+		cluster.Coordinators = f.coordinators
+	}
+	cluster.SecretFile = cmp.Or(f.secretFile, cluster.SecretFile)
+	return cluster, nil
+}
+
+// clusterAccess is what a process needs to call the nodes of a cluster.
+type clusterAccess struct {
+	coordinators []string
+	secret       rpc.Secret
+}
+
+func (f *clusterFlags) loadAccess() (clusterAccess, error) {
+	cluster, err := f.loadManifest()
+	if err != nil {
+		return clusterAccess{}, err
+	}
+	if len(cluster.Coordinators) == 0 {
+		return clusterAccess{}, newUsageError(`no coordinators: pass --coordinator-addresses, or a --cluster file with "coordinators"`)
+	}
+	if cluster.SecretFile == "" {
+		return clusterAccess{}, newUsageError(`no cluster secret: pass --secret-file, or a --cluster file with "secret_file"`)
+	}
+	coordinators, err := parseCoordinatorAddresses(cluster.Coordinators)
+	if err != nil {
+		return clusterAccess{}, err
+	}
+	secret, err := rpc.ReadSecretFile(cluster.SecretFile)
+	return clusterAccess{coordinators: coordinators, secret: secret}, err
+}
+
+// parseAddress returns the canonical form of a host:port that a user typed. Nodes compare addresses as strings.
+func parseAddress(text string) (string, error) {
+	host, portText, err := net.SplitHostPort(strings.ToLower(strings.TrimSpace(text)))
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if err != nil || portErr != nil || port == 0 || host == "" || strings.ContainsAny(host, "/ ") {
+		return "", newUsageError("address %q must have the form host:port, with a port from 1 to 65535", text)
+	}
+	return net.JoinHostPort(host, strconv.FormatUint(port, 10)), nil
+}
+
+func parseCoordinatorAddresses(texts []string) ([]string, error) {
+	var addresses []string
+	for _, text := range texts {
+		address, err := parseAddress(text)
+		if err != nil {
+			return nil, fmt.Errorf("coordinator %w", err)
+		}
+		if slices.Contains(addresses, address) {
+			return nil, newUsageError("coordinator address %s is listed twice", address)
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
+}

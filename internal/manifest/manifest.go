@@ -1,0 +1,112 @@
+// Package manifest reads and writes cluster.json, the file that tells commands and outside tools how to reach a
+// cluster. Its format is a public interface: fields may be added, but never renamed or removed.
+package manifest
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// FileName is the manifest's name in the directory of a local cluster or of a generated configuration.
+const FileName = "cluster.json"
+
+// Role is the kind of a node, and the name of the subcommand that runs it.
+type Role string
+
+// The roles of Zalstore nodes. The manifest of another store may hold other values.
+const (
+	RoleCoordinator Role = "coordinator"
+	RoleVolume      Role = "volume"
+	RoleGateway     Role = "gateway"
+)
+
+// Manifest describes a cluster. Only a local cluster has S3 and Nodes.
+type Manifest struct {
+	// Coordinators holds the RPC addresses of the coordinators.
+	Coordinators []string `json:"coordinators,omitempty"`
+	// SecretFile holds the cluster secret. In the file, a relative path starts at the manifest's directory.
+	SecretFile string `json:"secret_file,omitempty"`
+	S3         S3     `json:"s3,omitzero"`
+	Nodes      []Node `json:"nodes,omitempty"`
+}
+
+// S3 holds the gateways' URLs and an access key for all buckets.
+type S3 struct {
+	Endpoints       []string `json:"endpoints"`
+	Region          string   `json:"region"`
+	AccessKeyID     string   `json:"access_key_id"`
+	SecretAccessKey string   `json:"secret_access_key"`
+}
+
+// Node describes one process of a local cluster.
+type Node struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// PID is the process that the launcher started. It is not updated when the node is restarted through Argv.
+	PID  int      `json:"pid"`
+	Argv []string `json:"argv"`
+	// DataDirectory is empty for a gateway.
+	DataDirectory string `json:"data_dir"`
+	LogFile       string `json:"log_file"`
+	MetricsURL    string `json:"metrics_url"`
+	// Address is the RPC address, or a gateway's S3 address.
+	Address       string `json:"address,omitempty"`
+	FailureDomain string `json:"failure_domain,omitempty"`
+}
+
+// GetNodes returns the nodes that have role, in the manifest's order.
+func (m *Manifest) GetNodes(role Role) []Node {
+	return slices.DeleteFunc(slices.Clone(m.Nodes), func(node Node) bool { return node.Role != role })
+}
+
+// Read parses the manifest at path, ignoring unknown fields, and resolves a relative SecretFile.
+func Read(path string) (*Manifest, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster manifest: %w", err)
+	}
+	var manifest Manifest
+	content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err == nil {
+		err = json.Unmarshal(content, &manifest)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("parse cluster manifest %s as JSON: %w", path, err)
+	}
+	if manifest.SecretFile != "" && !filepath.IsAbs(manifest.SecretFile) {
+		manifest.SecretFile = filepath.Join(filepath.Dir(path), manifest.SecretFile)
+	}
+	return &manifest, nil
+}
+
+// Write stores manifest at path with WritePrivateFile.
+func Write(path string, manifest *Manifest) error {
+	content, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode cluster manifest: %w", err)
+	}
+	return WritePrivateFile(path, append(content, '\n'))
+}
+
+// WritePrivateFile atomically replaces the file at path with a synced file of mode 0600.
+func WritePrivateFile(path string, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
+	}
+	return nil
+}
