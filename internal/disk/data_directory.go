@@ -1,0 +1,65 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	lockFileName = "LOCK"
+	// roleFileName is a state file that holds the role's name. Its format version is that of the directory layout.
+	roleFileName           = "ROLE"
+	directoryFormatVersion = 1
+)
+
+// LockDataDirectory creates directory if necessary and locks it until the result is closed. It fails if another
+// process holds the lock, or if the directory belongs to another role or format version.
+func LockDataDirectory(fs vfs.FS, directory, role string) (io.Closer, error) {
+	if directory == "" {
+		return nil, errors.New("data directory is not set")
+	}
+	if err := CreateDirectory(fs, directory); err != nil {
+		return nil, err
+	}
+	lock, err := fs.Lock(fs.PathJoin(directory, lockFileName))
+	if _, isOpenError := errors.AsType[*os.PathError](err); isOpenError {
+		return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("data directory %s is locked by another process: %w", directory, err)
+	}
+	if err := claimRole(fs, directory, role); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func claimRole(fs vfs.FS, directory, role string) error {
+	path := fs.PathJoin(directory, roleFileName)
+	storedRole, err := ReadStateFile(fs, path, directoryFormatVersion)
+	if errors.Is(err, os.ErrNotExist) {
+		return WriteStateFile(fs, path, directoryFormatVersion, []byte(role))
+	}
+	if err == nil && string(storedRole) != role {
+		return fmt.Errorf("data directory %s belongs to a %s, not to a %s", directory, storedRole, role)
+	}
+	return err
+}
+
+// CreateDirectory durably creates directory and its missing parents.
+func CreateDirectory(fs vfs.FS, directory string) error {
+	parent := fs.PathDir(fs.PathJoin(directory))
+	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != directory {
+		if err := CreateDirectory(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return fmt.Errorf("create directory %s: %w", directory, err)
+	}
+	// An existing directory is synced too, because its creator may have crashed before this step.
+	return SyncDirectory(fs, parent)
+}

@@ -1,0 +1,48 @@
+// Package disk is the file system layer of all roles: data directories, small state files and sparse files.
+package disk
+
+import (
+	"errors"
+	"io"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// PageBytes is the unit of allocation, of hole punching and of direct I/O.
+const PageBytes = 4096
+
+// FS is a Pebble file system that also provides sparse files.
+type FS interface {
+	vfs.FS
+	// OpenSparseFile opens name for reading and writing, and creates it if it does not exist.
+	OpenSparseFile(name string) (SparseFile, error)
+}
+
+// SparseFile is a file with positional I/O and explicit allocation. It is safe for concurrent use.
+type SparseFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes all completed writes and the file's size durable.
+	Sync() error
+	// Allocate reserves disk space for a range and extends the file to cover it. New bytes read as zeros.
+	Allocate(offset, length int64) error
+	// PunchHole frees a page-aligned range, which then reads as zeros.
+	PunchHole(offset, length int64) error
+	Truncate(size int64) error
+}
+
+// IsFull reports whether err means that the file system or a quota has no space left.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// SyncDirectory makes the creation, renaming and removal of the entries of directory durable.
+func SyncDirectory(fs vfs.FS, directory string) error {
+	file, err := fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

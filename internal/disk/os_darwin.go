@@ -1,0 +1,19 @@
+package disk
+
+import "golang.org/x/sys/unix"
+
+// Allocate only extends the file, because APFS is copy-on-write and gains nothing from a reservation.
+func (f osFile) Allocate(offset, length int64) error {
+	info, err := f.Stat()
+	if err != nil || info.Size() >= offset+length {
+		return err
+	}
+	return f.Truncate(offset + length)
+}
+
+func (f osFile) PunchHole(offset, length int64) error {
+	return f.invokeSystemCall("punch hole", func(descriptor int) error {
+		// The layout of fpunchhole_t, for which x/sys has no type, is a prefix of that of fstore_t.
+		return unix.FcntlFstore(uintptr(descriptor), unix.F_PUNCHHOLE, &unix.Fstore_t{Offset: offset, Length: length})
+	})
+}

@@ -1,0 +1,35 @@
+package volume
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// Config configures a volume. DataDirectory, Network, ListenAddress and Coordinators are required.
+type Config struct {
+	// FS defaults to disk.OS.
+	FS            disk.FS
+	DataDirectory string
+	Network       rpc.Network
+	ListenAddress string
+	// AdvertiseAddress is the address at which other nodes reach the volume. It defaults to ListenAddress.
+	AdvertiseAddress string
+	// Coordinators holds the addresses of the first coordinators to contact. The volume learns the others from them.
+	Coordinators []string
+	// Name is shown to operators. It defaults to AdvertiseAddress.
+	Name string
+	// FailureDomain defaults to Name, which makes the volume a domain of its own.
+	FailureDomain string
+	// Weight is the volume's relative share of new replicas. It defaults to 1.
+	Weight float64
+	// CapacityBytes limits the disk space that the volume uses. 0 means the capacity of the file system.
+	CapacityBytes int64
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+	// SetReady is told whether the volume is registered and serves client requests.
+	SetReady func(isReady bool)
+}
