@@ -1,0 +1,220 @@
+package client
+
+import (
+	"io"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Limits of the store.
+const (
+	// MaxKeyBytes bounds the UTF-8 encoding of a key.
+	MaxKeyBytes = protocol.MaxKeyBytes
+	// MinPartBytes applies to every part of a multipart upload except the last.
+	MinPartBytes = protocol.MinPartBytes
+	// MaxPartBytes bounds a part and a single put.
+	MaxPartBytes = protocol.MaxPartBytes
+	// MaxPartCount is the highest part number.
+	MaxPartCount = protocol.MaxPartCount
+	// MaxListEntries bounds a page of any listing.
+	MaxListEntries = protocol.MaxListEntries
+)
+
+// ObjectInfo describes one version of a key.
+type ObjectInfo struct {
+	Key  string
+	Size int64
+	// ETag is the hexadecimal MD5 of the content, without quotes. For a multipart object it is the MD5 of the parts'
+	// MD5s, followed by "-" and PartCount.
+	ETag     string
+	Modified time.Time
+	// Headers has lower-case names. Only Get and Head set it.
+	Headers  map[string]string
+	Checksum Checksum
+	// PartCount is 0 unless a multipart upload wrote the object.
+	PartCount int
+}
+
+// Checksum is an application's own checksum, which is stored with an object or part without verification. The zero
+// value means none.
+type Checksum struct {
+	// Algorithm is a name such as "CRC32".
+	Algorithm string
+	Value     []byte
+	// IsComposite means that Value covers the parts' checksums instead of the content.
+	IsComposite bool
+}
+
+// Condition is evaluated atomically with the mutation that carries it, which fails with [ErrPreconditionFailed]
+// unless it holds. The zero value always holds.
+type Condition struct {
+	// IfMatch is the ETag that the key must have, or "*" for any. An absent key gives ErrKeyNotFound.
+	IfMatch string
+	// IfAbsent requires that the key does not exist.
+	IfAbsent bool
+}
+
+// PutOptions configures a write of an object or a part.
+type PutOptions struct {
+	// Size is the length of the body, or 0 if it is unknown. A known size saves copying.
+	Size int64
+	// Headers holds content headers and user metadata. Names are stored in lower case. A part has none.
+	Headers map[string]string
+	// Condition does not apply to a part.
+	Condition Condition
+	// ExpectedMD5, if not nil, is the MD5 that the body must have.
+	ExpectedMD5 []byte
+	// Tee, if not nil, receives the whole body, in order, before Verify runs. It is meant for hashes, and may be
+	// called on another goroutine while the body is being read.
+	Tee io.Writer
+	// Verify, if not nil, runs after the body has returned io.EOF and before anything becomes visible. Its checksum
+	// is stored. Its error aborts the write and is returned wrapped.
+	Verify func() (Checksum, error)
+}
+
+// GetOptions selects what a get reads.
+type GetOptions struct {
+	// Offset is the first byte to read. A negative value selects the last -Offset bytes.
+	Offset int64
+	// Length is clamped to the end of the object. 0 selects everything from Offset on.
+	Length int64
+	// PartNumber, if not 0, selects a part, counted from 1, instead of Offset and Length. An object that is not
+	// multipart has one part.
+	PartNumber int
+	// OmitContent resolves the range without reading it. The returned Object is then at its end.
+	OmitContent bool
+	// Check, if not nil, sees the current version before the range is validated and content is read. Its error ends
+	// the get and is returned wrapped. It runs again if the get has to switch to a newer version.
+	Check func(ObjectInfo) error
+}
+
+// DeleteOptions configures [Client.Delete].
+type DeleteOptions struct {
+	Condition Condition
+}
+
+// CopySource selects the content that [Client.Copy] and [Client.CopyPart] read.
+type CopySource struct {
+	Bucket string
+	Key    string
+	GetOptions
+}
+
+// ListOptions selects a page of keys.
+type ListOptions struct {
+	Prefix string
+	// Delimiter, if not empty, folds the keys that contain it after Prefix into common prefixes.
+	Delimiter string
+	// StartAfter excludes the keys and common prefixes up to and including it.
+	StartAfter string
+	// Limit bounds keys and common prefixes together. 0, or a value above MaxListEntries, selects MaxListEntries.
+	Limit int
+}
+
+// ListPage is one linearizable page of keys, in byte order.
+type ListPage struct {
+	Objects        []ObjectInfo
+	CommonPrefixes []string
+	IsTruncated    bool
+	// NextStartAfter is the StartAfter of the next page, if IsTruncated.
+	NextStartAfter string
+}
+
+// BucketInfo describes a bucket.
+type BucketInfo struct {
+	Name    string
+	Created time.Time
+	// CORS is the value last given to SetBucketCORS.
+	CORS []byte
+}
+
+// Upload names a multipart upload.
+type Upload struct {
+	Bucket string
+	Key    string
+	ID     string
+}
+
+// UploadOptions configures [Client.CreateUpload].
+type UploadOptions struct {
+	// Headers become the headers of the object.
+	Headers map[string]string
+	// ChecksumAlgorithm and ChecksumIsComposite are stored for the application.
+	ChecksumAlgorithm   string
+	ChecksumIsComposite bool
+}
+
+// UploadInfo describes a multipart upload.
+type UploadInfo struct {
+	Upload
+	UploadOptions
+	Created time.Time
+}
+
+// Part describes an uploaded part.
+type Part struct {
+	Number int
+	// ETag is the hexadecimal MD5 of the part, without quotes.
+	ETag     string
+	Size     int64
+	Modified time.Time
+	Checksum Checksum
+}
+
+// CompleteOptions configures [Client.CompleteUpload].
+type CompleteOptions struct {
+	Condition Condition
+	// Verify, if not nil, sees the stored form of the selected parts before anything becomes visible. Its checksum
+	// is stored with the object. Its error leaves the upload open and is returned wrapped.
+	Verify func(UploadInfo, []Part) (Checksum, error)
+}
+
+// ListPartsOptions selects a page of parts.
+type ListPartsOptions struct {
+	StartAfterNumber int
+	// Limit is as in ListOptions.
+	Limit int
+}
+
+// PartsPage is one page of an upload's parts, in ascending number.
+type PartsPage struct {
+	Upload      UploadInfo
+	Parts       []Part
+	IsTruncated bool
+}
+
+// ListUploadsOptions selects a page of open multipart uploads.
+type ListUploadsOptions struct {
+	ListOptions
+	// StartAfterID, if not empty, includes the uploads of the key StartAfter that follow this one.
+	StartAfterID string
+}
+
+// UploadsPage is one page of open multipart uploads, ordered by key and then by creation.
+type UploadsPage struct {
+	Uploads        []UploadInfo
+	CommonPrefixes []string
+	IsTruncated    bool
+	// NextStartAfter and NextStartAfterID select the next page, if IsTruncated.
+	NextStartAfter   string
+	NextStartAfterID string
+}
+
+// AccessKey is a credential for the S3 gateway.
+type AccessKey struct {
+	ID      string
+	Secret  string
+	Name    string
+	Grants  []Grant
+	Created time.Time
+}
+
+// AllBuckets is the Grant.Bucket that matches every bucket.
+const AllBuckets = "*"
+
+// Grant allows reading, and optionally writing, a bucket.
+type Grant struct {
+	Bucket   string
+	CanWrite bool
+}
