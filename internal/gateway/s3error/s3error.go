@@ -1,0 +1,83 @@
+// Package s3error defines the errors that the gateway reports to S3 clients.
+package s3error
+
+import (
+	"fmt"
+	"net/http"
+)
+
+// Code is an S3 error code with its HTTP status. errors.Is(err, code) reports whether err has that code.
+type Code struct {
+	Name   string
+	Status int
+}
+
+// Clients retry InternalError, RequestTimeout, ServiceUnavailable and SlowDown, and no other code.
+var (
+	AccessDenied                      = Code{"AccessDenied", http.StatusForbidden}
+	AccessForbidden                   = Code{"AccessForbidden", http.StatusForbidden}
+	AuthorizationHeaderMalformed      = Code{"AuthorizationHeaderMalformed", http.StatusBadRequest}
+	AuthorizationQueryParametersError = Code{"AuthorizationQueryParametersError", http.StatusBadRequest}
+	BadDigest                         = Code{"BadDigest", http.StatusBadRequest}
+	BucketAlreadyOwnedByYou           = Code{"BucketAlreadyOwnedByYou", http.StatusConflict}
+	BucketNotEmpty                    = Code{"BucketNotEmpty", http.StatusConflict}
+	EntityTooLarge                    = Code{"EntityTooLarge", http.StatusBadRequest}
+	EntityTooSmall                    = Code{"EntityTooSmall", http.StatusBadRequest}
+	IncompleteBody                    = Code{"IncompleteBody", http.StatusBadRequest}
+	InternalError                     = Code{"InternalError", http.StatusInternalServerError}
+	InvalidAccessKeyID                = Code{"InvalidAccessKeyId", http.StatusForbidden}
+	InvalidArgument                   = Code{"InvalidArgument", http.StatusBadRequest}
+	InvalidBucketName                 = Code{"InvalidBucketName", http.StatusBadRequest}
+	InvalidDigest                     = Code{"InvalidDigest", http.StatusBadRequest}
+	InvalidPart                       = Code{"InvalidPart", http.StatusBadRequest}
+	InvalidPartNumber                 = Code{"InvalidPartNumber", http.StatusRequestedRangeNotSatisfiable}
+	InvalidPartOrder                  = Code{"InvalidPartOrder", http.StatusBadRequest}
+	InvalidPolicyDocument             = Code{"InvalidPolicyDocument", http.StatusBadRequest}
+	InvalidRange                      = Code{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}
+	InvalidRequest                    = Code{"InvalidRequest", http.StatusBadRequest}
+	InvalidURI                        = Code{"InvalidURI", http.StatusBadRequest}
+	KeyTooLong                        = Code{"KeyTooLongError", http.StatusBadRequest}
+	MalformedPOSTRequest              = Code{"MalformedPOSTRequest", http.StatusBadRequest}
+	MalformedTrailer                  = Code{"MalformedTrailerError", http.StatusBadRequest}
+	MalformedXML                      = Code{"MalformedXML", http.StatusBadRequest}
+	MaxMessageLengthExceeded          = Code{"MaxMessageLengthExceeded", http.StatusBadRequest}
+	MaxPostPreDataLengthExceeded      = Code{"MaxPostPreDataLengthExceededError", http.StatusBadRequest}
+	MetadataTooLarge                  = Code{"MetadataTooLarge", http.StatusBadRequest}
+	MethodNotAllowed                  = Code{"MethodNotAllowed", http.StatusMethodNotAllowed}
+	MissingContentLength              = Code{"MissingContentLength", http.StatusLengthRequired}
+	NoSuchBucket                      = Code{"NoSuchBucket", http.StatusNotFound}
+	NoSuchCORSConfiguration           = Code{"NoSuchCORSConfiguration", http.StatusNotFound}
+	NoSuchKey                         = Code{"NoSuchKey", http.StatusNotFound}
+	NoSuchUpload                      = Code{"NoSuchUpload", http.StatusNotFound}
+	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
+	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
+	RequestTimeout                    = Code{"RequestTimeout", http.StatusBadRequest}
+	RequestTimeTooSkewed              = Code{"RequestTimeTooSkewed", http.StatusForbidden}
+	ServiceUnavailable                = Code{"ServiceUnavailable", http.StatusServiceUnavailable}
+	SignatureDoesNotMatch             = Code{"SignatureDoesNotMatch", http.StatusForbidden}
+	SlowDown                          = Code{"SlowDown", http.StatusServiceUnavailable}
+	XAmzContentSHA256Mismatch         = Code{"XAmzContentSHA256Mismatch", http.StatusBadRequest}
+)
+
+func (c Code) Error() string {
+	return c.Name
+}
+
+// Errorf returns an *Error with code c. The message is sent to the client.
+func (c Code) Errorf(format string, arguments ...any) error {
+	return &Error{Code: c, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Error is the content of an S3 error response.
+type Error struct {
+	Code    Code
+	Message string
+}
+
+func (e *Error) Error() string {
+	return e.Code.Name + ": " + e.Message
+}
+
+func (e *Error) Unwrap() error {
+	return e.Code
+}

@@ -1,0 +1,88 @@
+// Package sigv2 verifies presigned URLs and forms with AWS Signature Version 2, which boto3 generates by default.
+package sigv2
+
+import (
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+// signedParameters lists, in signing order, the query parameters that a signature covers.
+var signedParameters = []string{
+	"accelerate", "acl", "analytics", "cors", "delete", "inventory", "lifecycle", "location", "logging", "metrics",
+	"notification", "object-lock", "partNumber", "policy", "replication", "requestPayment", "response-cache-control",
+	"response-content-disposition", "response-content-encoding", "response-content-language", "response-content-type",
+	"response-expires", "restore", "select", "select-type", "tagging", "torrent", "uploadId", "uploads", "versionId",
+	"versioning", "versions", "website",
+}
+
+// VerifyPresigned checks the expiry and signature of a presigned URL. resource is "/bucket/key", with the key encoded
+// as in the URL. The signature covers every x-amz-* header; the caller first copies x-amz-* query
+// parameters into the headers.
+func VerifyPresigned(secret string, request *http.Request, query url.Values, resource string, now time.Time) error {
+	expires := query.Get("Expires")
+	expiryUnixSeconds, err := strconv.ParseInt(expires, 10, 64)
+	if err != nil {
+		return s3error.AccessDenied.Errorf("Expires is %q, expected seconds since the Unix epoch", expires)
+	}
+	if now.Unix() > expiryUnixSeconds {
+		return s3error.AccessDenied.Errorf("Request has expired: it was valid until %s", time.Unix(expiryUnixSeconds, 0).UTC().Format(time.RFC3339))
+	}
+	lines := []string{request.Method, request.Header.Get("Content-Md5"), request.Header.Get("Content-Type"), expires}
+	lines = append(lines, formatAmzHeaders(request.Header)...)
+	lines = append(lines, resource+formatSignedParameters(query))
+	return verifySignature(secret, strings.Join(lines, "\n"), query.Get("Signature"))
+}
+
+// VerifyPolicy checks the signature of the base64-encoded policy of a form POST.
+func VerifyPolicy(secret, encodedPolicy, signature string) error {
+	return verifySignature(secret, encodedPolicy, signature)
+}
+
+func formatAmzHeaders(header http.Header) []string {
+	var names []string
+	for name := range header {
+		if strings.HasPrefix(name, "X-Amz-") {
+			names = append(names, strings.ToLower(name))
+		}
+	}
+	slices.Sort(names)
+	lines := make([]string, len(names))
+	for index, name := range names {
+		lines[index] = name + ":" + strings.Join(header.Values(name), ",")
+	}
+	return lines
+}
+
+func formatSignedParameters(query url.Values) string {
+	var output strings.Builder
+	separator := "?"
+	for _, name := range signedParameters {
+		for _, value := range query[name] {
+			output.WriteString(separator + name)
+			if value != "" {
+				output.WriteString("=" + value)
+			}
+			separator = "&"
+		}
+	}
+	return output.String()
+}
+
+func verifySignature(secret, message, signature string) error {
+	mac := hmac.New(sha1.New, []byte(secret))
+	mac.Write([]byte(message))
+	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
+		return s3error.SignatureDoesNotMatch.Errorf(
+			"the Signature Version 2 signature does not match: check the secret access key, and that the Content-Type header is the one that was signed")
+	}
+	return nil
+}
