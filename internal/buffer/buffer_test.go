@@ -1,0 +1,30 @@
+package buffer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestSizeClassFitsSize(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		size := rapid.IntRange(0, 1<<maxPooledShift).Draw(t, "size")
+		classIndex, capacity := findSizeClass(size)
+		require.Less(t, classIndex, len(pools))
+		require.GreaterOrEqual(t, capacity, size)
+		require.LessOrEqual(t, capacity, max(size+size/4, 1<<minPooledShift))
+		sameIndex, _ := findSizeClass(capacity)
+		nextIndex, _ := findSizeClass(capacity + 1)
+		require.Equal(t, []int{classIndex, classIndex + 1}, []int{sameIndex, nextIndex})
+	})
+}
+
+func TestContentSurvivesUntilLastRelease(t *testing.T) {
+	shared := Wrap([]byte("photo"))
+	shared.Trim(1, 4)
+	shared.Retain().Release()
+	require.Equal(t, "hot", string(shared.Bytes()))
+	shared.Release()
+	require.Panics(t, shared.Release)
+}
