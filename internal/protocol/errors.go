@@ -43,3 +43,8 @@ func GetLeaderAddress(err error) string {
 	}
 	return ""
 }
+
+// WithCode returns an error that has the message of cause and wraps it, but for which GetCode returns code.
+func WithCode(code Code, cause error) error {
+	return fmt.Errorf("%w%w", &rpc.Error{Code: int32(code)}, cause)
+}

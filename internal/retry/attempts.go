@@ -1,0 +1,85 @@
+package retry
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+type attempt struct {
+	call rpc.Call
+	// startTime is zero until the target is called.
+	startTime time.Time
+	isPending bool
+}
+
+// attemptSet tracks the attempts of one HedgedCall, by target index.
+type attemptSet struct {
+	targets    []*Health
+	attempts   []attempt
+	firstIndex int
+}
+
+func newAttemptSet(targets []*Health, affinity uint64) attemptSet {
+	return attemptSet{targets: targets, attempts: make([]attempt, len(targets)), firstIndex: int(affinity % uint64(len(targets)))}
+}
+
+// findNext returns the index of the best target that has not been called, or -1.
+func (s attemptSet) findNext() int {
+	suspectedIndex := -1
+	for step := range s.targets {
+		index := (s.firstIndex + step) % len(s.targets)
+		if !s.attempts[index].startTime.IsZero() {
+			continue
+		}
+		if !s.targets[index].IsSuspected() {
+			return index
+		}
+		if suspectedIndex < 0 {
+			suspectedIndex = index
+		}
+	}
+	return suspectedIndex
+}
+
+func (s attemptSet) hasPending() bool {
+	return slices.ContainsFunc(s.attempts, func(candidate attempt) bool { return candidate.isPending })
+}
+
+// finish records the reply of a target and returns its latency.
+func (s attemptSet) finish(index int) time.Duration {
+	s.attempts[index].isPending = false
+	return time.Since(s.attempts[index].startTime)
+}
+
+// areUnresponsive reports whether the target of every pending attempt is unresponsive. It probes all of them.
+func (s attemptSet) areUnresponsive() bool {
+	areAll := true
+	for index, candidate := range s.attempts {
+		if candidate.isPending && !s.targets[index].IsUnresponsive() {
+			areAll = false
+		}
+	}
+	return areAll
+}
+
+// judgeTargets suspects the targets that were called before the one whose reply was accepted, and are still pending.
+func (s attemptSet) judgeTargets(acceptedIndex int, wasPrompt bool) {
+	if wasPrompt {
+		s.targets[acceptedIndex].Trust()
+	}
+	for index, candidate := range s.attempts {
+		if candidate.isPending && candidate.startTime.Before(s.attempts[acceptedIndex].startTime) {
+			s.targets[index].Suspect()
+		}
+	}
+}
+
+func (s attemptSet) cancelPending() {
+	for _, candidate := range s.attempts {
+		if candidate.isPending {
+			candidate.call.Cancel()
+		}
+	}
+}

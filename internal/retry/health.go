@@ -1,0 +1,73 @@
+package retry
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// unresponsiveTimeout is the age at which an unanswered probe distinguishes a paused node from a busy one.
+const unresponsiveTimeout = 100 * time.Millisecond
+
+// Probe starts a cheap call to a node without blocking, and calls done exactly once.
+type Probe func(done func(err error))
+
+// Health is one process's opinion of a node. It only orders and avoids nodes: a suspected node is still used when no
+// other can serve. A suspicion ends after a successful probe, so no request pays for testing a paused node.
+type Health struct {
+	probe             Probe
+	suspicionDuration time.Duration
+	// suspicionEnd is nil while the node is trusted.
+	suspicionEnd atomic.Pointer[time.Time]
+	// probeStart is nil unless a probe is outstanding.
+	probeStart atomic.Pointer[time.Time]
+}
+
+// NewHealth returns the health of a trusted node whose suspicions last at least suspicionDuration.
+func NewHealth(suspicionDuration time.Duration, probe Probe) *Health {
+	return &Health{probe: probe, suspicionDuration: suspicionDuration}
+}
+
+// Suspect records that the node failed, or was slow compared with another.
+func (h *Health) Suspect() {
+	h.suspicionEnd.Store(new(time.Now().Add(h.suspicionDuration)))
+}
+
+// Trust records that the node served a call promptly.
+func (h *Health) Trust() {
+	if h.suspicionEnd.Load() != nil {
+		h.suspicionEnd.Store(nil)
+	}
+}
+
+// IsSuspected reports whether the node should be avoided. It starts a probe if one is due.
+func (h *Health) IsSuspected() bool {
+	end := h.suspicionEnd.Load()
+	if end != nil && !time.Now().Before(*end) {
+		h.startProbe()
+	}
+	return end != nil
+}
+
+// IsUnresponsive reports whether a probe is overdue, and starts one if none is outstanding. Abandoning a call to such
+// a node duplicates no work, so it needs no Budget.
+func (h *Health) IsUnresponsive() bool {
+	if start := h.probeStart.Load(); start != nil {
+		return time.Since(*start) >= unresponsiveTimeout
+	}
+	h.startProbe()
+	return false
+}
+
+func (h *Health) startProbe() {
+	if h.probeStart.Load() != nil || !h.probeStart.CompareAndSwap(nil, new(time.Now())) {
+		return
+	}
+	h.probe(func(err error) {
+		if err != nil {
+			h.Suspect()
+		} else if end := h.suspicionEnd.Load(); end != nil && !time.Now().Before(*end) {
+			h.suspicionEnd.CompareAndSwap(end, nil)
+		}
+		h.probeStart.Store(nil)
+	})
+}

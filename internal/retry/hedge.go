@@ -1,0 +1,123 @@
+package retry
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	// A call is hedged after hedgeLatencyFactor times the mean latency, within these bounds.
+	minHedgeDelay      = 10 * time.Millisecond
+	maxHedgeDelay      = 120 * time.Millisecond
+	hedgeLatencyFactor = 4
+	// latencySmoothing is the reciprocal of a sample's weight in the mean latency.
+	latencySmoothing = 32
+)
+
+// Hedger holds the history that the hedged calls of one kind share. The zero value is ready to use.
+type Hedger struct {
+	budget      Budget
+	meanLatency atomic.Int64
+	hedgeCount  atomic.Uint64
+}
+
+// CountHedges returns the number of calls that were started because an earlier one was slow.
+func (h *Hedger) CountHedges() uint64 {
+	return h.hedgeCount.Load()
+}
+
+func (h *Hedger) getDelay() time.Duration {
+	return min(max(hedgeLatencyFactor*time.Duration(h.meanLatency.Load()), minHedgeDelay), maxHedgeDelay)
+}
+
+// recordSuccess may lose a concurrent sample, which does not bias the mean.
+func (h *Hedger) recordSuccess(latency time.Duration) {
+	mean := h.meanLatency.Load()
+	h.meanLatency.Store(mean + (int64(min(latency, maxHedgeDelay))-mean)/latencySmoothing)
+	h.budget.RecordSuccess()
+}
+
+// Reply is the result of the call to one target.
+type Reply[Response any] struct {
+	TargetIndex int
+	Response    Response
+	Payload     *buffer.Buffer
+	Err         error
+}
+
+// HedgedCall is a read that any of several targets can serve.
+type HedgedCall[Response any] struct {
+	// Targets must not be empty. They are tried in cyclic order from Affinity, suspected ones last.
+	Targets  []*Health
+	Affinity uint64
+	// TransferTime is added to the hedge delay, for a large reply.
+	TransferTime time.Duration
+	Timeout      time.Duration
+	// Start calls a target, with the contract of rpc.Method.Start.
+	Start func(targetIndex int, callback func(Response, *buffer.Buffer, error)) rpc.Call
+	// Verify runs on the caller's goroutine. It returns nil to accept a reply, or the reason to try another target.
+	Verify func(Reply[Response]) error
+}
+
+// Run returns the first accepted reply, whose payload the caller releases. It calls the next target when one fails
+// or is slow, and each target at most once. It fails when all have, after Timeout, or when ctx ends.
+func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[Response], error) {
+	attempts := newAttemptSet(c.Targets, c.Affinity)
+	defer attempts.cancelPending()
+	replies := make(chan Reply[Response], len(c.Targets))
+	startTime, delay := time.Now(), hedger.getDelay()+c.TransferTime
+	ticker := time.NewTicker(delay)
+	defer ticker.Stop()
+	var failures error
+	for c.startNext(attempts, replies); attempts.hasPending(); {
+		select {
+		case reply := <-replies:
+			latency := attempts.finish(reply.TargetIndex)
+			err := c.Verify(reply)
+			if err == nil {
+				attempts.judgeTargets(reply.TargetIndex, latency < delay)
+				hedger.recordSuccess(latency)
+				return reply, nil
+			}
+			reply.Payload.Release()
+			failures = appendError(failures, err)
+			c.startNext(attempts, replies)
+		case <-ticker.C:
+			if time.Since(startTime) >= c.Timeout {
+				return Reply[Response]{}, appendError(failures, fmt.Errorf("no reply within %v", c.Timeout))
+			}
+			if len(replies) == 0 && attempts.findNext() >= 0 && (attempts.areUnresponsive() || hedger.budget.TryRetry()) {
+				hedger.hedgeCount.Add(1)
+				c.startNext(attempts, replies)
+			}
+		case <-ctx.Done():
+			return Reply[Response]{}, context.Cause(ctx)
+		}
+	}
+	return Reply[Response]{}, failures
+}
+
+func (c *HedgedCall[Response]) startNext(attempts attemptSet, replies chan<- Reply[Response]) {
+	index := attempts.findNext()
+	if index < 0 {
+		return
+	}
+	started := &attempts.attempts[index]
+	started.startTime, started.isPending = time.Now(), true
+	started.call = c.Start(index, func(response Response, payload *buffer.Buffer, err error) {
+		replies <- Reply[Response]{TargetIndex: index, Response: response, Payload: payload, Err: err}
+	})
+}
+
+// appendError is errors.Join with a message of one line.
+func appendError(earlier, err error) error {
+	if earlier == nil {
+		return err
+	}
+	return fmt.Errorf("%w; %w", earlier, err)
+}

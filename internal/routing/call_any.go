@@ -1,0 +1,63 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/retry"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// CallAny calls a read-only method on any coordinator, and on others if that one fails or is slow. It returns
+// Code_OVERLOADED at once if a coordinator is overloaded and no other answers, and Code_UNAVAILABLE after
+// UnavailableTimeout.
+func CallAny[Request, Response rpc.Message](
+	ctx context.Context, router *Router, method rpc.Method[Request, Response], request Request,
+) (Response, error) {
+	return CallWithAffinity(ctx, router, method, request, rand.Uint64())
+}
+
+// CallWithAffinity is CallAny that prefers the same coordinator for the same affinity, which partitions the rows that
+// the coordinators cache.
+func CallWithAffinity[Request, Response rpc.Message](
+	ctx context.Context, router *Router, method rpc.Method[Request, Response], request Request, affinity uint64,
+) (Response, error) {
+	var backoff retry.Backoff
+	var zero Response
+	deadline := time.Now().Add(UnavailableTimeout)
+	for timeout := UnavailableTimeout; ctx.Err() == nil; timeout = time.Until(deadline).Round(time.Millisecond) {
+		members, isOverloaded := router.members.Load(), false
+		call := retry.HedgedCall[Response]{
+			Targets: members.healths, Affinity: affinity, Timeout: timeout,
+			Start: func(index int, callback func(Response, *buffer.Buffer, error)) rpc.Call {
+				return method.Start(members.peers[index], request, nil, callback)
+			},
+			Verify: func(reply retry.Reply[Response]) error {
+				code := protocol.GetCode(reply.Err)
+				if code != protocol.Code_OVERLOADED && code != protocol.Code_INTERNAL && !isCoordinatorFailure(code) {
+					return nil
+				}
+				isOverloaded = isOverloaded || code == protocol.Code_OVERLOADED
+				members.healths[reply.TargetIndex].Suspect()
+				router.RequestViews()
+				return reply.Err
+			},
+		}
+		switch reply, err := call.Run(ctx, &router.hedger); {
+		case err == nil:
+			return reply.Response, reply.Err
+		case router.isClosed():
+			return zero, protocol.WithCode(protocol.Code_UNAVAILABLE, ErrClosed)
+		case isOverloaded:
+			return zero, protocol.WithCode(protocol.Code_OVERLOADED, err)
+		case errors.Is(err, rpc.ErrWrongSecret) || !time.Now().Before(deadline):
+			return zero, protocol.WithCode(protocol.Code_UNAVAILABLE, err)
+		}
+		_ = backoff.Wait(ctx) // The loop condition checks ctx.
+	}
+	return zero, protocol.WithCode(protocol.Code_UNAVAILABLE, context.Cause(ctx))
+}

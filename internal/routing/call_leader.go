@@ -1,0 +1,197 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/retry"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// delayedCallTimeout is how long a call waits for its reply before the router polls for a newer leader.
+const delayedCallTimeout = 50 * time.Millisecond
+
+var errLeaderReplaced = errors.New("leader was replaced before it replied")
+
+// CallLeader calls method on the leader, and again as soon as any coordinator names a newer one. It gives up after
+// UnavailableTimeout without a usable leader; only ctx bounds a call that is pending at a live leader.
+//
+// When it gives up, the error has Code_OUTCOME_UNKNOWN if any attempt may have been executed, else Code_UNAVAILABLE.
+// Code_OVERLOADED and Code_TOO_FEW_VOLUMES also mean that no attempt was executed.
+func CallLeader[Request, Response rpc.Message](
+	ctx context.Context, router *Router, method rpc.Method[Request, Response], request Request,
+) (Response, error) {
+	return callLeader(ctx, router, func(leader *leaderState, callback func(Response, *buffer.Buffer, error)) rpc.Call {
+		return method.Start(leader.peer, request, nil, callback)
+	})
+}
+
+// NotifyLeader sends a hint to the known leader, if any, without waiting. It arrives before later Control calls.
+func NotifyLeader[Request, Response rpc.Message](router *Router, method rpc.Method[Request, Response], request Request) {
+	leader := router.leader.Load()
+	if leader.address == "" {
+		router.RequestViews()
+		return
+	}
+	method.Start(leader.peer, request, nil, func(_ Response, _ *buffer.Buffer, err error) {
+		if err != nil {
+			router.RequestViews()
+		}
+	})
+}
+
+type startFunc[Response any] func(leader *leaderState, callback func(Response, *buffer.Buffer, error)) rpc.Call
+
+type leaderReply[Response any] struct {
+	response Response
+	err      error
+}
+
+// leaderCall is the state that the attempts of one call share.
+type leaderCall struct {
+	router           *Router
+	startTime        time.Time
+	firstFailureTime time.Time
+	mayHaveExecuted  bool
+	backoff          retry.Backoff
+}
+
+func callLeader[Response any](ctx context.Context, router *Router, start startFunc[Response]) (Response, error) {
+	call := leaderCall{router: router, startTime: time.Now()}
+	for {
+		leader, err := call.waitForLeader(ctx)
+		if err == nil {
+			reply := runAttempt(ctx, &call, leader, start)
+			if !call.isRetryable(reply.err) {
+				return reply.response, reply.err
+			}
+			err = call.prepareRetry(ctx, leader, reply.err)
+		}
+		if err != nil {
+			var zero Response
+			return zero, newAbandonedError(err, call.mayHaveExecuted)
+		}
+	}
+}
+
+func (c *leaderCall) waitForLeader(ctx context.Context) (*leaderState, error) {
+	for {
+		switch leader := c.router.leader.Load(); {
+		case ctx.Err() != nil:
+			return nil, context.Cause(ctx)
+		case leader.address != "":
+			return leader, nil
+		case leader.hasWrongSecret:
+			c.router.RequestViews()
+			return nil, rpc.ErrWrongSecret
+		default:
+			if err := waitWithPolls[struct{}](ctx, c, leader, nil).err; !errors.Is(err, errLeaderReplaced) {
+				return nil, err
+			}
+		}
+	}
+}
+
+func runAttempt[Response any](ctx context.Context, call *leaderCall, leader *leaderState, start startFunc[Response]) leaderReply[Response] {
+	replies := make(chan leaderReply[Response], 1)
+	attempt := start(leader, func(response Response, _ *buffer.Buffer, err error) {
+		replies <- leaderReply[Response]{response: response, err: err}
+	})
+	// The common case selects on no channel that calls share, and so takes no shared lock.
+	timer := time.NewTimer(delayedCallTimeout)
+	defer timer.Stop()
+	select {
+	case reply := <-replies:
+		return reply
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	defer attempt.Cancel()
+	return waitWithPolls(ctx, call, leader, replies)
+}
+
+// waitWithPolls keeps the router polling until a reply arrives, leader is replaced or the call has to give up.
+func waitWithPolls[Response any](ctx context.Context, call *leaderCall, leader *leaderState, replies <-chan leaderReply[Response]) leaderReply[Response] {
+	router := call.router
+	router.delayedCallCount.Add(1)
+	defer router.delayedCallCount.Add(-1)
+	router.RequestViews()
+	for call.getRemainingTime() > 0 {
+		select {
+		case reply := <-replies:
+			return reply
+		case <-leader.replaced:
+			// Another call's failure says nothing about a pending attempt, until there is a different leader.
+			successor := router.leader.Load()
+			if replies == nil || successor.term != leader.term {
+				return leaderReply[Response]{err: errLeaderReplaced}
+			}
+			leader = successor
+		case <-ctx.Done():
+			return leaderReply[Response]{err: context.Cause(ctx)}
+		case <-router.closed:
+			return leaderReply[Response]{err: ErrClosed}
+		case <-time.After(call.getRemainingTime()):
+		}
+	}
+	return leaderReply[Response]{err: router.newNoLeaderError()}
+}
+
+// getRemainingTime returns the time until the call gives up, unless a leader is heard before then.
+func (c *leaderCall) getRemainingTime() time.Duration {
+	silence := time.Since(c.startTime)
+	if sample := c.router.clock.Load(); sample != nil {
+		silence = min(silence, time.Since(sample.localTime))
+	}
+	return UnavailableTimeout - silence
+}
+
+func (c *leaderCall) isRetryable(err error) bool {
+	switch code := protocol.GetCode(err); code {
+	case protocol.Code_OVERLOADED, protocol.Code_TOO_FEW_VOLUMES:
+		// Returning this refusal would deny the effect that an earlier attempt may have had.
+		return c.mayHaveExecuted
+	default:
+		return isCoordinatorFailure(code)
+	}
+}
+
+// prepareRetry records the failure of an attempt. It returns nil to try again, or the reason to give up.
+func (c *leaderCall) prepareRetry(ctx context.Context, leader *leaderState, failure error) error {
+	code := protocol.GetCode(failure)
+	c.mayHaveExecuted = c.mayHaveExecuted || code == protocol.Code_OUTCOME_UNKNOWN
+	if c.firstFailureTime.IsZero() {
+		c.firstFailureTime = time.Now()
+	}
+	_, isReply := errors.AsType[*rpc.Error](failure)
+	switch {
+	case c.router.isClosed():
+		return ErrClosed
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case c.getRemainingTime() <= 0 || time.Since(c.firstFailureTime) >= UnavailableTimeout:
+		return failure
+	case isReply && code != protocol.Code_NOT_LEADER:
+		c.router.RequestViews()
+		return c.backoff.Wait(ctx)
+	default:
+		c.router.forgetLeader(leader)
+		return nil
+	}
+}
+
+// isCoordinatorFailure reports whether code describes the coordinator that was called, not the request.
+func isCoordinatorFailure(code protocol.Code) bool {
+	return code == protocol.Code_NOT_LEADER || code == protocol.Code_UNAVAILABLE || code == protocol.Code_OUTCOME_UNKNOWN
+}
+
+func newAbandonedError(cause error, mayHaveExecuted bool) error {
+	code := protocol.Code_UNAVAILABLE
+	if mayHaveExecuted {
+		code = protocol.Code_OUTCOME_UNKNOWN
+	}
+	return protocol.WithCode(code, cause)
+}

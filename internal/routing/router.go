@@ -1,0 +1,153 @@
+// Package routing finds the coordinator for a call and repeats the call across failures and elections. Every method
+// that is called through it must be safe to execute more than once.
+package routing
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/retry"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	// UnavailableTimeout is how long a call is retried. It covers several elections and still lets a cluster without
+	// a majority refuse a request within 5 s.
+	UnavailableTimeout = 3500 * time.Millisecond
+	// pollInterval is the least time between two view requests to one coordinator.
+	pollInterval      = 20 * time.Millisecond
+	suspicionDuration = 250 * time.Millisecond
+)
+
+// ErrClosed is wrapped by the error of a call through a closed Router.
+var ErrClosed = errors.New("router is closed")
+
+// Router tracks the leader, the coordinators and the volumes of a cluster. It polls the coordinators only while a
+// call is delayed or after RequestViews, so an idle Router sends nothing.
+type Router struct {
+	rpcClient *rpc.Client
+	hedger    retry.Hedger
+
+	// mutex serializes the writers of the following fields. Calls read the atomic ones without it.
+	mutex sync.Mutex
+	// coordinators holds the configured addresses and the current members.
+	coordinators map[string]*coordinator
+	members      atomic.Pointer[memberList]
+	leader       atomic.Pointer[leaderState]
+	clock        atomic.Pointer[clockSample]
+	volumes      atomic.Pointer[VolumeTable]
+
+	delayedCallCount atomic.Int64
+	pollRequests     chan struct{}
+	closed           <-chan struct{}
+	cancel           context.CancelFunc
+	goroutines       sync.WaitGroup
+}
+
+type coordinator struct {
+	address      string
+	peer         rpc.Peer
+	health       *retry.Health
+	isConfigured bool
+	isPolling    atomic.Bool
+	// pollError is the result of the last poll. Router.mutex guards it.
+	pollError error
+}
+
+// New returns a router that starts from addresses, of which there must be at least one. It does not dial.
+func New(rpcClient *rpc.Client, addresses []string) *Router {
+	ctx, cancel := context.WithCancel(context.Background())
+	router := &Router{
+		rpcClient:    rpcClient,
+		coordinators: map[string]*coordinator{},
+		pollRequests: make(chan struct{}, 1),
+		closed:       ctx.Done(),
+		cancel:       cancel,
+	}
+	router.leader.Store(&leaderState{replaced: make(chan struct{})})
+	router.volumes.Store(&VolumeTable{})
+	router.setMembers(addresses)
+	for _, configured := range router.coordinators {
+		configured.isConfigured = true
+	}
+	router.goroutines.Go(router.runPolls)
+	return router
+}
+
+// Close ends all retries. It does not close the RPC client.
+func (r *Router) Close() {
+	r.cancel()
+	r.goroutines.Wait()
+}
+
+// RequestViews makes the router poll every coordinator soon. It does not block.
+func (r *Router) RequestViews() {
+	select {
+	case r.pollRequests <- struct{}{}:
+	default:
+	}
+}
+
+func (r *Router) isClosed() bool {
+	select {
+	case <-r.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *Router) newCoordinator(address string) *coordinator {
+	target := &coordinator{address: address, peer: r.rpcClient.GetPeer(address)}
+	target.health = retry.NewHealth(suspicionDuration, func(done func(error)) {
+		r.startViewRequest(address, func(_ *protocol.View, err error) { done(err) })
+	})
+	return target
+}
+
+func (r *Router) runPolls() {
+	for {
+		select {
+		case <-r.pollRequests:
+		case <-r.closed:
+			return
+		}
+		for _, target := range r.listCoordinators() {
+			r.startPoll(target)
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-r.closed:
+			return
+		}
+		if r.delayedCallCount.Load() > 0 {
+			r.RequestViews()
+		}
+	}
+}
+
+func (r *Router) startPoll(target *coordinator) {
+	if target.isPolling.Swap(true) {
+		return
+	}
+	r.startViewRequest(target.address, func(_ *protocol.View, err error) {
+		r.recordPollResult(target, err)
+		target.isPolling.Store(false)
+	})
+}
+
+// startViewRequest asks the coordinator at address for its view, and observes the view before it runs callback.
+func (r *Router) startViewRequest(address string, callback func(*protocol.View, error)) rpc.Call {
+	request := &protocol.ViewRequest{VolumesVersion: r.volumes.Load().version}
+	return protocol.MethodGetView.Start(r.rpcClient.GetPeer(address), request, nil, func(view *protocol.View, _ *buffer.Buffer, err error) {
+		if err == nil {
+			r.observeView(view, view.LeaderAddress == address, view.VolumesVersion != request.VolumesVersion)
+		}
+		callback(view, err)
+	})
+}

@@ -1,0 +1,156 @@
+package routing
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/retry"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// leaderState is immutable. replaced is closed when the router stores its successor.
+type leaderState struct {
+	term uint64
+	// address is empty while no leader is known.
+	address string
+	peer    rpc.Peer
+	// hasWrongSecret means that waiting for a leader is futile.
+	hasWrongSecret bool
+	replaced       chan struct{}
+}
+
+// memberList is immutable. Its slices are parallel.
+type memberList struct {
+	addresses []string
+	peers     []rpc.Peer
+	healths   []*retry.Health
+}
+
+// VolumeTable is an immutable and possibly stale list of the volumes. It is empty until a view has arrived.
+type VolumeTable struct {
+	ClusterID protocol.ClusterID
+	Routes    map[protocol.VolumeID]*protocol.VolumeRoute
+	version   uint64
+}
+
+// GetVolumes returns the latest volume table.
+func (r *Router) GetVolumes() *VolumeTable {
+	return r.volumes.Load()
+}
+
+// ObserveView learns the leader from a view that arrived by other means, such as a heartbeat's reply.
+func (r *Router) ObserveView(view *protocol.View) {
+	r.observeView(view, false, false)
+}
+
+func (r *Router) observeView(view *protocol.View, isFromLeader, hasVolumes bool) {
+	if view.GetLeaderAddress() == "" {
+		// The sender may have an old or empty disk.
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// A leader that a call has given up on returns only by naming itself, because followers name a dead one for a while.
+	leader := r.leader.Load()
+	isNewLeader := view.Term > leader.term || isFromLeader && leader.address == ""
+	if isNewLeader {
+		r.setLeader(&leaderState{term: view.Term, address: view.LeaderAddress, peer: r.rpcClient.GetPeer(view.LeaderAddress)})
+	} else if view.Term < leader.term {
+		return
+	}
+	if isFromLeader {
+		r.clock.Store(&clockSample{logTime: view.LogTime, localTime: time.Now()})
+	}
+	if (isFromLeader || isNewLeader) && len(view.CoordinatorAddresses) > 0 {
+		r.setMembers(view.CoordinatorAddresses)
+	}
+	// The leader's table predicts placement, so a follower's is used only while the leader is not heard.
+	if hasVolumes && (isFromLeader || !r.clock.Load().isFresh()) {
+		r.volumes.Store(newVolumeTable(view))
+	}
+}
+
+func newVolumeTable(view *protocol.View) *VolumeTable {
+	routes := make(map[protocol.VolumeID]*protocol.VolumeRoute, len(view.Volumes))
+	for _, route := range view.Volumes {
+		routes[route.VolumeId] = route
+	}
+	return &VolumeTable{ClusterID: view.ClusterId, Routes: routes, version: view.VolumesVersion}
+}
+
+// setLeader requires r.mutex.
+func (r *Router) setLeader(leader *leaderState) {
+	leader.replaced = make(chan struct{})
+	close(r.leader.Swap(leader).replaced)
+}
+
+// forgetLeader makes calls wait for the next poll, unless failed has already been replaced.
+func (r *Router) forgetLeader(failed *leaderState) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leader.Load() == failed {
+		r.setLeader(&leaderState{term: failed.term})
+	}
+}
+
+// setMembers requires r.mutex.
+func (r *Router) setMembers(addresses []string) {
+	// Sorting makes every process send a key's lookups to the same coordinator.
+	members := &memberList{addresses: slices.Compact(slices.Sorted(slices.Values(addresses)))}
+	maps.DeleteFunc(r.coordinators, func(address string, known *coordinator) bool {
+		return !known.isConfigured && !slices.Contains(addresses, address)
+	})
+	for _, address := range members.addresses {
+		if r.coordinators[address] == nil {
+			r.coordinators[address] = r.newCoordinator(address)
+		}
+		members.peers = append(members.peers, r.coordinators[address].peer)
+		members.healths = append(members.healths, r.coordinators[address].health)
+	}
+	r.members.Store(members)
+}
+
+func (r *Router) listCoordinators() []*coordinator {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.coordinators))
+}
+
+// recordPollResult concludes that the secret is wrong if a coordinator rejected it and most are unusable. One
+// misconfigured coordinator therefore fails no call.
+func (r *Router) recordPollResult(target *coordinator, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	target.pollError = err
+	failures := r.listPollErrors()
+	hasWrongSecret := 2*len(failures) > len(r.coordinators) && errors.Is(errors.Join(failures...), rpc.ErrWrongSecret)
+	if leader := r.leader.Load(); leader.address == "" && leader.hasWrongSecret != hasWrongSecret {
+		r.setLeader(&leaderState{term: leader.term, hasWrongSecret: hasWrongSecret})
+	}
+}
+
+// listPollErrors requires r.mutex.
+func (r *Router) listPollErrors() []error {
+	var failures []error
+	for _, known := range r.coordinators {
+		if known.pollError != nil {
+			failures = append(failures, known.pollError)
+		}
+	}
+	return failures
+}
+
+func (r *Router) newNoLeaderError() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	failures := r.listPollErrors()
+	if len(failures) == 0 {
+		return fmt.Errorf("no leader answered within %v", UnavailableTimeout)
+	}
+	return fmt.Errorf("no leader answered within %v, and %d of %d coordinators are unreachable: %w",
+		UnavailableTimeout, len(failures), len(r.coordinators), failures[0])
+}
