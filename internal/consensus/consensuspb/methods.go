@@ -1,0 +1,22 @@
+// Package consensuspb holds the messages and methods of package consensus and its witnesses.
+package consensuspb
+
+import "github.com/zalvora/zalstore/internal/rpc"
+
+// Methods that every coordinator serves, also while it is starting.
+var (
+	MethodRaft           = rpc.NewMethod[RaftMessage, Empty](96, "Raft", rpc.Control)
+	MethodReport         = rpc.NewMethod[ReportRequest, Report](97, "Report", rpc.Control)
+	MethodFetchEntries   = rpc.NewMethod[FetchEntriesRequest, FetchEntriesResponse](98, "FetchEntries", rpc.Bulk)
+	MethodOpenCheckpoint = rpc.NewMethod[OpenCheckpointRequest, Checkpoint](99, "OpenCheckpoint", rpc.Bulk)
+	MethodReadCheckpoint = rpc.NewMethod[ReadCheckpointRequest, ReadCheckpointResponse](100, "ReadCheckpoint", rpc.Bulk)
+)
+
+// Methods that every volume serves. Both reply with the durable register.
+var (
+	// MethodEnrollWitness creates a register unless the witness has one of the same cluster.
+	MethodEnrollWitness = rpc.NewMethod[EnrollWitnessRequest, WitnessRegister](112, "EnrollWitness", rpc.Control)
+	// MethodUpdateWitness stores the request's term and the higher position, unless the request has another register
+	// ID or a lower term. A request with term 0 therefore only reads.
+	MethodUpdateWitness = rpc.NewMethod[WitnessRegister, WitnessRegister](113, "UpdateWitness", rpc.Control)
+)

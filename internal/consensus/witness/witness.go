@@ -1,0 +1,157 @@
+// Package witness serves the register of R17: a term and a log position that let a coordinator with an old or empty
+// disk start while another coordinator is down.
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const maxQueuedRequests = 256
+
+type registerReply = rpc.Reply[*consensuspb.WitnessRegister]
+
+type request struct {
+	mutate func(*register)
+	reply  registerReply
+}
+
+// Witness is one copy of the register.
+type Witness struct {
+	fs        vfs.FS
+	directory string
+	requests  chan request
+
+	// Run owns sequence and state.
+	sequence uint64
+	state    register
+}
+
+// Open loads the register from directory, which must exist. A missing or unreadable register is empty.
+func Open(fs vfs.FS, directory string) (*Witness, error) {
+	witness := &Witness{fs: fs, directory: directory, requests: make(chan request, maxQueuedRequests)}
+	if err := witness.loadState(); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("read witness register %s: %w", witness.getPath(), err)
+	}
+	return witness, nil
+}
+
+func (w *Witness) getPath() string {
+	return w.fs.PathJoin(w.directory, fileName)
+}
+
+func (w *Witness) loadState() error {
+	file, err := w.fs.Open(w.getPath())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, offset := range []int64{0, slotSpacing} {
+		var slot [slotBytes]byte
+		if _, err := file.ReadAt(slot[:], offset); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		sequence, state, err := decodeSlot(slot)
+		if err != nil {
+			return err
+		}
+		if sequence > w.sequence {
+			w.sequence, w.state = sequence, state
+		}
+	}
+	return nil
+}
+
+// Serve registers the witness's methods. Calls are answered while Run is running.
+func (w *Witness) Serve(server *rpc.Server) {
+	consensuspb.MethodEnrollWitness.HandleInline(server,
+		func(_ context.Context, message *consensuspb.EnrollWitnessRequest, _ *buffer.Buffer, reply registerReply) {
+			w.enqueueRequest(request{mutate: func(state *register) { state.enroll(message.ClusterId) }, reply: reply})
+		})
+	consensuspb.MethodUpdateWitness.HandleInline(server,
+		func(_ context.Context, message *consensuspb.WitnessRegister, _ *buffer.Buffer, reply registerReply) {
+			w.enqueueRequest(request{mutate: func(state *register) { state.update(message) }, reply: reply})
+		})
+}
+
+func (w *Witness) enqueueRequest(request request) {
+	select {
+	case w.requests <- request:
+	default:
+		request.reply.Fail(rpc.ErrOverloaded)
+	}
+}
+
+// Run answers calls, with one sync per batch, until ctx is done. It returns an error only if a write fails (R11).
+func (w *Witness) Run(ctx context.Context) error {
+	if err := w.serveRequests(ctx); err != nil {
+		return fmt.Errorf("write witness register %s: %w", w.getPath(), err)
+	}
+	return nil
+}
+
+func (w *Witness) serveRequests(ctx context.Context) error {
+	file, err := w.fs.OpenReadWrite(w.getPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// The state may have come from the page cache (R11). Writing both slots also allocates them, so that a full disk
+	// cannot fail an update.
+	for range 2 {
+		if err := w.writeState(file); err != nil {
+			return err
+		}
+	}
+	if err := disk.SyncDirectory(w.fs, w.directory); err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case first := <-w.requests:
+			if err := w.serveBatch(file, first); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (w *Witness) serveBatch(file vfs.File, first request) error {
+	batch := []request{first}
+	for range len(w.requests) {
+		batch = append(batch, <-w.requests)
+	}
+	previous := w.state
+	for _, request := range batch {
+		request.mutate(&w.state)
+	}
+	if w.state != previous {
+		if err := w.writeState(file); err != nil {
+			return err
+		}
+	}
+	for _, request := range batch {
+		request.reply.Send(w.state.toMessage(), nil)
+	}
+	return nil
+}
+
+func (w *Witness) writeState(file vfs.File) error {
+	w.sequence++
+	if _, err := file.WriteAt(encodeSlot(w.sequence, w.state), int64(w.sequence%2)*slotSpacing); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
