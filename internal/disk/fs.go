@@ -22,8 +22,9 @@ type FS interface {
 // SparseFile is a file with positional I/O and explicit allocation. It is safe for concurrent use.
 type SparseFile interface {
 	io.ReaderAt
-	io.WriterAt
 	io.Closer
+	// WritePages writes the concatenation of buffers at offset. The offset and each length are multiples of PageBytes.
+	WritePages(offset int64, buffers ...[]byte) error
 	// Sync makes all completed writes and the file's size durable.
 	Sync() error
 	// Allocate reserves disk space for a range and extends the file to cover it. New bytes read as zeros.
@@ -31,6 +32,8 @@ type SparseFile interface {
 	// PunchHole frees a page-aligned range, which then reads as zeros.
 	PunchHole(offset, length int64) error
 	Truncate(size int64) error
+	// GetSize returns the length of the file and the disk space that it occupies.
+	GetSize() (size, allocatedBytes int64, err error)
 }
 
 // IsFull reports whether err means that the file system or a quota has no space left.

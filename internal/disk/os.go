@@ -1,11 +1,13 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // OS is the operating system's file system.
@@ -27,6 +29,38 @@ type osFile struct {
 	*os.File
 }
 
+func (f osFile) WritePages(offset int64, buffers ...[]byte) error {
+	return f.invokeSystemCall("pwritev", func(descriptor int) error {
+		for len(buffers) > 0 {
+			writtenBytes, err := unix.Pwritev(descriptor, buffers, offset)
+			if err != nil {
+				return err
+			}
+			offset += int64(writtenBytes)
+			buffers = skipBytes(buffers, writtenBytes)
+		}
+		return nil
+	})
+}
+
+// skipBytes returns what follows the first count bytes of buffers, which it does not modify.
+func skipBytes(buffers [][]byte, count int) [][]byte {
+	for index, buffer := range buffers {
+		if count < len(buffer) {
+			return append([][]byte{buffer[count:]}, buffers[index+1:]...)
+		}
+		count -= len(buffer)
+	}
+	return nil
+}
+
+func (f osFile) GetSize() (size, allocatedBytes int64, err error) {
+	const statBlockBytes = 512
+	var status unix.Stat_t
+	err = f.invokeSystemCall("fstat", func(descriptor int) error { return unix.Fstat(descriptor, &status) })
+	return status.Size, status.Blocks * statBlockBytes, err
+}
+
 // invokeSystemCall runs call on the file's descriptor, and again if a signal interrupts it.
 func (f osFile) invokeSystemCall(name string, call func(descriptor int) error) error {
 	connection, err := f.SyscallConn()
@@ -39,7 +73,7 @@ func (f osFile) invokeSystemCall(name string, call func(descriptor int) error) e
 			callErr = call(int(descriptor))
 		}
 	})
-	if err = errors.Join(err, callErr); err != nil {
+	if err = cmp.Or(err, callErr); err != nil {
 		return &os.PathError{Op: name, Path: f.Name(), Err: err}
 	}
 	return nil
