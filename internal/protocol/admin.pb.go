@@ -785,6 +785,131 @@ func (x *CoordinatorRequest) GetAddress() string {
 	return ""
 }
 
+// Activity is what one coordinator has served since it started.
+type Activity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The coordinator can serve linearizable reads.
+	IsReady       bool                 `protobuf:"varint,1,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	Operations    []*OperationActivity `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Activity) GetIsReady() bool {
+	if x != nil {
+		return x.IsReady
+	}
+	return false
+}
+
+func (x *Activity) GetOperations() []*OperationActivity {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+// OperationActivity is a latency histogram.
+type OperationActivity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "put" (from Begin until the commit applies), "lookup" or "mutation".
+	Operation          string    `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	BucketUpperSeconds []float64 `protobuf:"fixed64,2,rep,packed,name=bucket_upper_seconds,json=bucketUpperSeconds,proto3" json:"bucket_upper_seconds,omitempty"`
+	CumulativeCounts   []uint64  `protobuf:"varint,3,rep,packed,name=cumulative_counts,json=cumulativeCounts,proto3" json:"cumulative_counts,omitempty"`
+	// Includes the requests above the last bucket.
+	Count         uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperationActivity) Reset() {
+	*x = OperationActivity{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperationActivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperationActivity) ProtoMessage() {}
+
+func (x *OperationActivity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperationActivity.ProtoReflect.Descriptor instead.
+func (*OperationActivity) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *OperationActivity) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *OperationActivity) GetBucketUpperSeconds() []float64 {
+	if x != nil {
+		return x.BucketUpperSeconds
+	}
+	return nil
+}
+
+func (x *OperationActivity) GetCumulativeCounts() []uint64 {
+	if x != nil {
+		return x.CumulativeCounts
+	}
+	return nil
+}
+
+func (x *OperationActivity) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
@@ -853,7 +978,17 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x14SetRepairRateRequest\x125\n" +
 	"\x17volume_bytes_per_second\x18\x01 \x01(\x04R\x14volumeBytesPerSecond\".\n" +
 	"\x12CoordinatorRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddressB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"e\n" +
+	"\bActivity\x12\x19\n" +
+	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12>\n" +
+	"\n" +
+	"operations\x18\x02 \x03(\v2\x1e.zalstore.v1.OperationActivityR\n" +
+	"operations\"\xa6\x01\n" +
+	"\x11OperationActivity\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\tR\toperation\x120\n" +
+	"\x14bucket_upper_seconds\x18\x02 \x03(\x01R\x12bucketUpperSeconds\x12+\n" +
+	"\x11cumulative_counts\x18\x03 \x03(\x04R\x10cumulativeCounts\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\x04R\x05countB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_admin_proto_rawDescOnce sync.Once
@@ -867,7 +1002,7 @@ func file_internal_protocol_admin_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_admin_proto_rawDescData
 }
 
-var file_internal_protocol_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_protocol_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_admin_proto_goTypes = []any{
 	(*ClusterStatus)(nil),        // 0: zalstore.v1.ClusterStatus
 	(*CoordinatorStatus)(nil),    // 1: zalstore.v1.CoordinatorStatus
@@ -880,19 +1015,22 @@ var file_internal_protocol_admin_proto_goTypes = []any{
 	(*RebalanceRequest)(nil),     // 8: zalstore.v1.RebalanceRequest
 	(*SetRepairRateRequest)(nil), // 9: zalstore.v1.SetRepairRateRequest
 	(*CoordinatorRequest)(nil),   // 10: zalstore.v1.CoordinatorRequest
-	(*Volume)(nil),               // 11: zalstore.v1.Volume
+	(*Activity)(nil),             // 11: zalstore.v1.Activity
+	(*OperationActivity)(nil),    // 12: zalstore.v1.OperationActivity
+	(*Volume)(nil),               // 13: zalstore.v1.Volume
 }
 var file_internal_protocol_admin_proto_depIdxs = []int32{
 	1,  // 0: zalstore.v1.ClusterStatus.coordinators:type_name -> zalstore.v1.CoordinatorStatus
 	2,  // 1: zalstore.v1.ClusterStatus.volumes:type_name -> zalstore.v1.VolumeStatus
 	3,  // 2: zalstore.v1.ClusterStatus.repair:type_name -> zalstore.v1.RepairStatus
-	11, // 3: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
+	13, // 3: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
 	7,  // 4: zalstore.v1.RebalancePreview.volumes:type_name -> zalstore.v1.VolumeMoves
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	12, // 5: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_admin_proto_init() }
@@ -907,7 +1045,7 @@ func file_internal_protocol_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_admin_proto_rawDesc), len(file_internal_protocol_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,3 +20,6 @@ var (
 	// MethodTransferLeadership selects the most up-to-date follower if the address is empty.
 	MethodTransferLeadership = rpc.NewMethod[CoordinatorRequest, Empty](72, "TransferLeadership", rpc.Control)
 )
+
+// MethodGetActivity is served by every coordinator.
+var MethodGetActivity = rpc.NewMethod[Empty, Activity](73, "GetActivity", rpc.Control)
