@@ -63,6 +63,11 @@ func (c Code) Error() string {
 	return c.Name
 }
 
+// IsServerError reports whether c describes a failure of the cluster instead of a property of the request.
+func (c Code) IsServerError() bool {
+	return c.Status >= http.StatusInternalServerError && c != NotImplemented
+}
+
 // Errorf returns an *Error with code c. The message is sent to the client.
 func (c Code) Errorf(format string, arguments ...any) error {
 	return &Error{Code: c, Message: fmt.Sprintf(format, arguments...)}

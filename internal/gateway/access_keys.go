@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+)
+
+const (
+	keyRefreshInterval = time.Second
+	// minKeyRefreshInterval bounds the load that requests with unknown keys put on the coordinators.
+	minKeyRefreshInterval = 50 * time.Millisecond
+	// A request waits for at most two refreshes, so without a coordinator majority it is refused within 5 s.
+	keyRefreshTimeout = 2 * time.Second
+	// maxKeyAge bounds how long a revoked key works on a gateway that was paused or whose refreshes fail.
+	maxKeyAge = 5 * time.Second
+)
+
+type accessKey struct {
+	client.AccessKey
+	sigv4Secret *sigv4.Secret
+}
+
+func (k *accessKey) hasAccess(bucket string, access access) bool {
+	return access == accessAnyKey || slices.ContainsFunc(k.Grants, func(grant client.Grant) bool {
+		return (grant.Bucket == bucket || grant.Bucket == client.AllBuckets) && (grant.CanWrite || access == accessRead)
+	})
+}
+
+func (k *accessKey) checkAccess(bucket string, access access) error {
+	switch {
+	case k.hasAccess(bucket, access):
+		return nil
+	case access == accessRead:
+		return s3error.AccessDenied.Errorf("the access key %s may not read the bucket %q", k.ID, bucket)
+	default:
+		return s3error.AccessDenied.Errorf("the access key %s may not write to the bucket %q", k.ID, bucket)
+	}
+}
+
+// keyRefresh is one read of all access keys. Its fields are immutable once done is closed.
+type keyRefresh struct {
+	done      chan struct{}
+	startTime time.Time
+	keys      map[string]*accessKey
+	err       error
+}
+
+// accessKeyCache holds a copy of the cluster's access keys. A new key works at once, and a revoked key fails after
+// keyRefreshInterval, or at worst maxKeyAge.
+type accessKeyCache struct {
+	listKeys func(context.Context) ([]client.AccessKey, error)
+	// latest is the last successful refresh, and next the one that has not yet started.
+	latest, next    atomic.Pointer[keyRefresh]
+	refreshRequests chan struct{}
+}
+
+func newAccessKeyCache(listKeys func(context.Context) ([]client.AccessKey, error)) *accessKeyCache {
+	cache := &accessKeyCache{listKeys: listKeys, refreshRequests: make(chan struct{}, 1)}
+	cache.latest.Store(&keyRefresh{})
+	cache.next.Store(&keyRefresh{done: make(chan struct{})})
+	return cache
+}
+
+// getKey rejects id only on the result of a refresh that started after the call.
+func (c *accessKeyCache) getKey(ctx context.Context, id string) (*accessKey, error) {
+	latest := c.latest.Load()
+	if key := latest.keys[id]; key != nil && time.Since(latest.startTime) < maxKeyAge {
+		return key, nil
+	}
+	refresh := c.next.Load()
+	select {
+	case c.refreshRequests <- struct{}{}:
+	default:
+	}
+	select {
+	case <-refresh.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if key := refresh.keys[id]; key != nil || refresh.err != nil {
+		return key, refresh.err
+	}
+	return nil, s3error.InvalidAccessKeyID.Errorf("the access key %q does not exist", id)
+}
+
+// runRefresher refreshes the cache until ctx ends. After each attempt, it reports whether the cache is current.
+func (c *accessKeyCache) runRefresher(ctx context.Context, reportStatus func(isCurrent bool)) {
+	for ctx.Err() == nil {
+		c.refreshKeys(ctx)
+		reportStatus(time.Since(c.latest.Load().startTime) < maxKeyAge)
+		time.Sleep(minKeyRefreshInterval)
+		select {
+		case <-c.refreshRequests:
+		case <-time.After(keyRefreshInterval - minKeyRefreshInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *accessKeyCache) refreshKeys(ctx context.Context) {
+	refresh := c.next.Swap(&keyRefresh{done: make(chan struct{})})
+	defer close(refresh.done)
+	refresh.startTime = time.Now()
+	ctx, cancel := context.WithTimeout(ctx, keyRefreshTimeout)
+	defer cancel()
+	storedKeys, err := c.listKeys(ctx)
+	if err != nil {
+		refresh.err = fmt.Errorf("list access keys: %w", err)
+		return
+	}
+	previousKeys := c.latest.Load().keys
+	refresh.keys = make(map[string]*accessKey, len(storedKeys))
+	for _, stored := range storedKeys {
+		key := &accessKey{AccessKey: stored}
+		if previous := previousKeys[stored.ID]; previous != nil && previous.Secret == stored.Secret {
+			key.sigv4Secret = previous.sigv4Secret // Keeps the derived signing keys.
+		} else {
+			key.sigv4Secret = sigv4.NewSecret(stored.Secret)
+		}
+		refresh.keys[stored.ID] = key
+	}
+	c.latest.Store(refresh)
+}

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"encoding/base64"
+	"net/http"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/zalvora/zalstore/internal/gateway/checksum"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/gateway/sigv2"
+	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+)
+
+// sigv2Parameters are the query parameters of a Signature Version 2 URL. boto3 adds the last two, which only repeat
+// headers that the request must send.
+var sigv2Parameters = []string{"AWSAccessKeyId", "Expires", "Signature", "content-type", "content-md5"}
+
+// authorizeRequest verifies the request's signature, sets r.accessKey and checks its grants.
+func (h *handler) authorizeRequest(r *request) (err error) {
+	_, hasHeader := r.Header["Authorization"]
+	isPresignedV4, isPresignedV2 := r.query.Has("X-Amz-Algorithm"), r.query.Has("AWSAccessKeyId")
+	switch {
+	case hasHeader && (isPresignedV4 || isPresignedV2):
+		err = s3error.InvalidArgument.Errorf("the request has both an Authorization header and a presigned URL")
+	case hasHeader || isPresignedV4:
+		err = h.authenticateV4(r, isPresignedV4)
+	case isPresignedV2:
+		err = h.authenticateV2(r)
+	default:
+		err = s3error.AccessDenied.Errorf("the request is not signed, and there is no anonymous access")
+	}
+	if err != nil {
+		return err
+	}
+	return r.accessKey.checkAccess(r.bucket, r.operation.access)
+}
+
+func (h *handler) authenticateV4(r *request, isPresigned bool) (err error) {
+	if isPresigned {
+		r.authorization, err = sigv4.ParsePresigned(r.Request, r.query, r.startTime)
+	} else {
+		r.authorization, err = sigv4.ParseHeader(r.Request, r.startTime)
+	}
+	if err != nil {
+		return err
+	}
+	if r.accessKey, err = h.accessKeys.getKey(r.ctx, r.authorization.AccessKeyID); err != nil {
+		return err
+	}
+	if err := r.authorization.VerifyRequest(r.accessKey.sigv4Secret, r.Request, r.query); err != nil {
+		return err
+	}
+	if isPresigned {
+		r.removePlaceholderChecksum()
+	}
+	return r.copyQueryToHeaders()
+}
+
+func (h *handler) authenticateV2(r *request) (err error) {
+	if r.accessKey, err = h.accessKeys.getKey(r.ctx, r.query.Get("AWSAccessKeyId")); err != nil {
+		return err
+	}
+	resource := r.URL.EscapedPath()
+	if r.isVirtualHosted {
+		resource = "/" + r.bucket + resource
+	} else if r.bucket != "" && r.key == "" {
+		resource = "/" + r.bucket + "/"
+	}
+	if err := r.copyQueryToHeaders(); err != nil {
+		return err
+	}
+	return sigv2.VerifyPresigned(r.accessKey.Secret, r.Request, r.query, resource, r.startTime)
+}
+
+// copyQueryToHeaders restores the x-amz-* headers that a signer has moved into the query of a presigned URL.
+func (r *request) copyQueryToHeaders() error {
+	for name, values := range r.query {
+		if !hasPrefixFold(name, amzHeaderPrefix) {
+			continue
+		}
+		// A line break would let one parameter stand in for several signed lines of Signature Version 2.
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(strings.Join(values, ",")) {
+			return s3error.InvalidArgument.Errorf("the query parameter %q is not a valid HTTP header", name)
+		}
+		r.Header[http.CanonicalHeaderKey(name)] = values
+	}
+	return nil
+}
+
+// removePlaceholderChecksum drops the checksum of an empty body, which the JavaScript SDK adds to every URL that it
+// presigns without knowing the content. Any other checksum in a URL is enforced.
+func (r *request) removePlaceholderChecksum() {
+	for name, values := range r.query {
+		if !hasPrefixFold(name, "x-amz-checksum-") {
+			continue
+		}
+		for _, algorithm := range checksum.Algorithms {
+			if strings.EqualFold(name, algorithm.Header) && values[0] == base64.StdEncoding.EncodeToString(algorithm.New().Sum(nil)) {
+				delete(r.query, name)
+				delete(r.query, "x-amz-sdk-checksum-algorithm")
+			}
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+// bodyReader reads a request body under an idle timeout. Every error except io.EOF is an *s3error.Error.
+type bodyReader struct {
+	source      io.Reader
+	controller  http.ResponseController
+	idleTimeout time.Duration
+	readBytes   int64
+	// err is sticky. After io.EOF, net/http reads the connection to detect a disconnect, and a new deadline would
+	// cancel the request.
+	err error
+}
+
+func (b *bodyReader) initialize(writer http.ResponseWriter, httpRequest *http.Request, idleTimeout time.Duration) {
+	*b = bodyReader{source: httpRequest.Body, controller: *http.NewResponseController(writer), idleTimeout: idleTimeout}
+	if httpRequest.ContentLength != 0 {
+		// This deadline also bounds the time for which net/http drains the body of a refused request.
+		b.extendDeadline()
+		return
+	}
+	b.err = io.EOF
+	// net/http omits this response for an empty body. botocore then misparses the next response on the connection.
+	if httpRequest.Header.Get("Expect") != "" && httpRequest.ProtoAtLeast(1, 1) {
+		writer.WriteHeader(http.StatusContinue)
+	}
+}
+
+func (b *bodyReader) extendDeadline() {
+	// The call fails only on a closed connection, which the next read reports.
+	_ = b.controller.SetReadDeadline(time.Now().Add(b.idleTimeout))
+}
+
+func (b *bodyReader) Read(output []byte) (int, error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	b.extendDeadline()
+	byteCount, err := b.source.Read(output)
+	b.readBytes += int64(byteCount)
+	switch {
+	case err == nil || errors.Is(err, io.EOF):
+		b.err = err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		b.err = s3error.RequestTimeout.Errorf("the request body was idle for %s after %d bytes", b.idleTimeout, b.readBytes)
+	default:
+		b.err = s3error.IncompleteBody.Errorf("the request body ended after %d bytes: %v", b.readBytes, err)
+	}
+	return byteCount, b.err
+}
+
+// boundedReader fails unless its source, which decodes a request body, has minBytes to maxBytes bytes.
+type boundedReader struct {
+	source              io.Reader
+	minBytes, maxBytes  int64
+	shortCode, longCode s3error.Code
+	readBytes           int64
+}
+
+func (b *boundedReader) Read(output []byte) (int, error) {
+	byteCount, err := b.source.Read(output)
+	b.readBytes += int64(byteCount)
+	switch {
+	case b.readBytes > b.maxBytes:
+		return 0, b.longCode.Errorf("the content exceeds %d bytes", b.maxBytes)
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		err = s3error.IncompleteBody.Errorf("the request body is truncated after %d bytes of content", b.readBytes)
+	case errors.Is(err, io.EOF) && b.readBytes < b.minBytes:
+		err = b.shortCode.Errorf("the content has %d bytes, expected at least %d", b.readBytes, b.minBytes)
+	}
+	return byteCount, err
+}

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"math"
+	"strings"
+
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+// owner is the one account that owns everything in a cluster.
+type owner struct {
+	ID          string
+	DisplayName string
+}
+
+var clusterOwner = &owner{ID: "zalstore", DisplayName: "zalstore"}
+
+type createBucketConfiguration struct {
+	XMLName xml.Name `xml:"CreateBucketConfiguration"`
+	// LocationConstraint may name any region, like a signature.
+	LocationConstraint string
+	Unsupported        []xmlElement `xml:",any"`
+}
+
+func (h *handler) createBucket(r *request) error {
+	var configuration createBucketConfiguration
+	text, err := r.readPayload(maxConfigurationDocumentBytes)
+	if err == nil && len(text) > 0 {
+		err = decodeXML(text, &configuration)
+	}
+	if errors.Is(err, s3error.MalformedXML) || errors.Is(err, s3error.MaxMessageLengthExceeded) {
+		// A virtual-hosted PutObject for an unconfigured domain has the same form as CreateBucket.
+		cause := translateError(err)
+		return cause.Code.Errorf("CreateBucket: %s; if the host %q names a bucket, configure the gateway's domain or use path-style addressing",
+			cause.Message, r.Host)
+	}
+	if err := cmp.Or(err, rejectElements(configuration.Unsupported)); err != nil {
+		return err
+	}
+	if err := h.client.CreateBucket(r.ctx, r.bucket); err != nil {
+		return err
+	}
+	r.setHeader("Location", "/"+r.bucket)
+	return nil
+}
+
+func (h *handler) deleteBucket(r *request) error {
+	defer h.corsCache.Invalidate(r.bucket)
+	return r.sendNoContent(h.client.DeleteBucket(r.ctx, r.bucket))
+}
+
+func (h *handler) headBucket(r *request) error {
+	r.setHeader("X-Amz-Bucket-Region", h.region)
+	_, err := h.client.GetBucket(r.ctx, r.bucket)
+	return err
+}
+
+func (h *handler) getBucketLocation(r *request) error {
+	if _, err := h.client.GetBucket(r.ctx, r.bucket); err != nil {
+		return err
+	}
+	location := h.region
+	if location == DefaultRegion {
+		location = ""
+	}
+	return r.sendResult("LocationConstraint", location)
+}
+
+// getBucketVersioning reports that versioning has never been enabled.
+func (h *handler) getBucketVersioning(r *request) error {
+	if _, err := h.client.GetBucket(r.ctx, r.bucket); err != nil {
+		return err
+	}
+	return r.sendResult("VersioningConfiguration", struct{}{})
+}
+
+type bucketEntry struct {
+	Name         string
+	CreationDate string
+	BucketRegion string
+}
+
+type listBucketsResult struct {
+	Owner   *owner
+	Buckets struct {
+		Entries []bucketEntry `xml:"Bucket"`
+	}
+	Prefix            string `xml:",omitempty"`
+	ContinuationToken string `xml:",omitempty"`
+}
+
+// listBuckets lists the buckets that the access key may read. The continuation token is the last listed name.
+func (h *handler) listBuckets(r *request) error {
+	limit, err := r.parseIntParameter("max-buckets", math.MaxInt32)
+	if err != nil {
+		return err
+	} else if limit == 0 {
+		return s3error.InvalidArgument.Errorf("max-buckets is 0, expected at least 1")
+	}
+	buckets, err := h.client.ListBuckets(r.ctx)
+	if err != nil {
+		return err
+	}
+	if cmp.Or(r.query.Get("bucket-region"), h.region) != h.region {
+		buckets = nil
+	}
+	result := listBucketsResult{Owner: clusterOwner, Prefix: r.query.Get("prefix")}
+	startAfter := r.query.Get("continuation-token")
+	var entries []bucketEntry
+	for _, bucket := range buckets {
+		if bucket.Name <= startAfter || !strings.HasPrefix(bucket.Name, result.Prefix) || !r.accessKey.hasAccess(bucket.Name, accessRead) {
+			continue
+		}
+		if len(entries) == limit {
+			result.ContinuationToken = entries[limit-1].Name
+			break
+		}
+		entries = append(entries, bucketEntry{Name: bucket.Name, CreationDate: formatXMLTime(bucket.Created), BucketRegion: h.region})
+	}
+	result.Buckets.Entries = entries
+	return r.sendResult("ListAllMyBucketsResult", result)
+}

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+var errNotModified = errors.New("the object is not modified")
+
+func quoteETag(etag string) string {
+	return `"` + etag + `"`
+}
+
+// unquoteETag also accepts an ETag without quotes, as S3 does.
+func unquoteETag(etag string) string {
+	return strings.Trim(strings.TrimSpace(etag), `"`)
+}
+
+// readConditions holds the conditional headers of a get, or of the source of a copy.
+type readConditions struct {
+	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
+}
+
+// parseReadConditions reads the headers whose canonical names are prefix followed by If-Match and so on.
+func parseReadConditions(header http.Header, prefix string) readConditions {
+	return readConditions{
+		ifMatch:           joinHeader(header, prefix+"If-Match"),
+		ifNoneMatch:       joinHeader(header, prefix+"If-None-Match"),
+		ifModifiedSince:   joinHeader(header, prefix+"If-Modified-Since"),
+		ifUnmodifiedSince: joinHeader(header, prefix+"If-Unmodified-Since"),
+	}
+}
+
+// evaluate returns nil, a PreconditionFailed error or errNotModified. An ETag condition overrides the corresponding
+// date condition, and a malformed date is ignored (RFC 9110, section 13).
+func (c *readConditions) evaluate(object *client.ObjectInfo) error {
+	modified := object.Modified.Truncate(time.Second)
+	if c.ifMatch != "" {
+		if !containsETag(c.ifMatch, object.ETag) {
+			return s3error.PreconditionFailed.Errorf("the object has the ETag %q, expected %s", object.ETag, c.ifMatch)
+		}
+	} else if date, ok := parseHTTPDate(c.ifUnmodifiedSince); ok && modified.After(date) {
+		return s3error.PreconditionFailed.Errorf("the object was modified after %s", c.ifUnmodifiedSince)
+	}
+	if c.ifNoneMatch != "" {
+		if containsETag(strings.ReplaceAll(c.ifNoneMatch, `W/"`, `"`), object.ETag) {
+			return errNotModified
+		}
+	} else if date, ok := parseHTTPDate(c.ifModifiedSince); ok && !modified.After(date) {
+		return errNotModified
+	}
+	return nil
+}
+
+func parseHTTPDate(text string) (time.Time, bool) {
+	if text == "" {
+		return time.Time{}, false
+	}
+	date, err := http.ParseTime(text)
+	return date, err == nil
+}
+
+func containsETag(list, etag string) bool {
+	for element := range strings.SplitSeq(list, ",") {
+		if element = unquoteETag(element); element == etag || element == "*" {
+			return true
+		}
+	}
+	return false
+}
+
+// matchesIfRange reports whether validator, an ETag or a date, identifies object's version.
+func matchesIfRange(validator string, object *client.ObjectInfo) bool {
+	if date, ok := parseHTTPDate(validator); ok {
+		return date.Unix() == object.Modified.Unix()
+	}
+	return unquoteETag(validator) == object.ETag
+}
+
+// parseWriteCondition returns the condition that the state machine evaluates when the write commits (R2). A header
+// that it cannot represent is an error, because dropping it would make the write unconditional.
+func parseWriteCondition(header http.Header) (condition client.Condition, err error) {
+	if _, ok := header["If-None-Match"]; ok {
+		if value := joinHeader(header, "If-None-Match"); unquoteETag(value) != "*" {
+			return condition, s3error.NotImplemented.Errorf("If-None-Match is %q, but a write supports only *", value)
+		}
+		condition.IfAbsent = true
+	}
+	if _, ok := header["If-Match"]; ok {
+		condition.IfMatch, err = parseExpectedETag(joinHeader(header, "If-Match"))
+	}
+	return condition, err
+}
+
+func parseExpectedETag(value string) (string, error) {
+	switch etag := unquoteETag(value); {
+	case etag == "":
+		return "", s3error.InvalidArgument.Errorf("the ETag of the condition is empty")
+	case strings.Contains(etag, ","):
+		return "", s3error.NotImplemented.Errorf("the condition lists the ETags %s, but a write supports only one", value)
+	default:
+		return etag, nil
+	}
+}

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/xml"
+	"errors"
+	"net/http"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+// clientErrorCodes maps the errors of package client. The first match applies.
+var clientErrorCodes = []struct {
+	class error
+	code  s3error.Code
+}{
+	{client.ErrOutcomeUnknown, s3error.ServiceUnavailable},
+	{client.ErrOverloaded, s3error.SlowDown},
+	{client.ErrUnreadable, s3error.ServiceUnavailable},
+	{client.ErrUnavailable, s3error.ServiceUnavailable},
+	{context.DeadlineExceeded, s3error.ServiceUnavailable},
+	{context.Canceled, s3error.ServiceUnavailable},
+	{client.ErrKeyNotFound, s3error.NoSuchKey},
+	{client.ErrBucketNotFound, s3error.NoSuchBucket},
+	{client.ErrUploadNotFound, s3error.NoSuchUpload},
+	{client.ErrPreconditionFailed, s3error.PreconditionFailed},
+	{client.ErrBucketExists, s3error.BucketAlreadyOwnedByYou},
+	{client.ErrBucketNotEmpty, s3error.BucketNotEmpty},
+	{client.ErrInvalidBucketName, s3error.InvalidBucketName},
+	{client.ErrInvalidRange, s3error.InvalidRange},
+	{client.ErrInvalidPart, s3error.InvalidPart},
+	{client.ErrInvalidPartOrder, s3error.InvalidPartOrder},
+	{client.ErrPartTooSmall, s3error.EntityTooSmall},
+	{client.ErrTooLarge, s3error.EntityTooLarge},
+	{client.ErrSizeMismatch, s3error.IncompleteBody},
+	{client.ErrBadDigest, s3error.BadDigest},
+	{client.ErrInvalidArgument, s3error.InvalidArgument},
+}
+
+// translateError returns what the S3 client is told about err. The details of a server error name internal addresses,
+// so they go only to the log.
+func translateError(err error) *s3error.Error {
+	if s3Err, ok := errors.AsType[*s3error.Error](err); ok {
+		return s3Err
+	}
+	for _, mapping := range clientErrorCodes {
+		if !errors.Is(err, mapping.class) {
+			continue
+		}
+		if mapping.code.IsServerError() {
+			err = mapping.class
+		}
+		return &s3error.Error{Code: mapping.code, Message: err.Error()}
+	}
+	return &s3error.Error{Code: s3error.InternalError, Message: "internal error: see the gateway's log"}
+}
+
+type errorDocument struct {
+	Code       string
+	Message    string
+	BucketName string `xml:",omitempty"`
+	Key        string `xml:",omitempty"`
+	RequestID  string `xml:"RequestId"`
+}
+
+// reportError counts, logs and sends the failure of a request.
+func (h *handler) reportError(r *request, err error) {
+	s3Err := translateError(err)
+	requestID := rand.Text()
+	isServerError := s3Err.Code.IsServerError()
+	codeLabel := s3Err.Code.Name
+	if isServerError && r.ctx.Err() != nil {
+		codeLabel = "ClientDisconnected"
+	} else if isServerError && h.errorLogLimiter.Allow() {
+		h.logger.Warn("S3 request failed", "operation", r.operation.name, "bucket", r.bucket, "key", r.key, "request_id", requestID, "error", err)
+	}
+	h.metrics.errors.WithLabelValues(r.operation.name, codeLabel).Inc()
+
+	if r.hasSentStatus {
+		// Only a broken connection can now tell the client that the content is incomplete (R10).
+		panic(http.ErrAbortHandler)
+	}
+	r.setHeader("X-Amz-Request-Id", requestID)
+	document := errorDocument{Code: s3Err.Code.Name, Message: s3Err.Message, BucketName: r.bucket, Key: r.key, RequestID: requestID}
+	// A failed write means that the client has disconnected.
+	_ = r.sendXML(s3Err.Code.Status, xml.Name{Local: "Error"}, document)
+}

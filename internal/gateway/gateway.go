@@ -1,0 +1,145 @@
+// Package gateway serves the S3 API on top of package client. It keeps no state of its own, so any gateway can serve
+// any request.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/socket"
+)
+
+// Defaults of Config.
+const (
+	DefaultRegion      = "us-east-1"
+	DefaultDomain      = "localhost"
+	DefaultIdleTimeout = time.Minute
+)
+
+const (
+	maxRequestHeaderBytes = 32 << 10
+	shutdownTimeout       = time.Minute
+)
+
+// Config configures Run. Only Client and ListenAddress are required.
+type Config struct {
+	Client        *client.Client
+	ListenAddress string
+	// Region is reported as the location of every bucket. Requests may be signed for any region.
+	Region string
+	// Domain makes a request for the host BUCKET.Domain address that bucket.
+	Domain string
+	// TLSCertificateFile and TLSKeyFile name PEM files. If they are set, the gateway serves HTTPS instead of HTTP.
+	TLSCertificateFile string
+	TLSKeyFile         string
+	// IdleTimeout is how long a transfer may make no progress. The duration of a transfer has no limit.
+	IdleTimeout time.Duration
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+	// SetReady is told whether the gateway accepts connections and can read the cluster's metadata.
+	SetReady func(bool)
+}
+
+func (c *Config) setDefaults() {
+	c.Region = cmp.Or(c.Region, DefaultRegion)
+	c.Domain = cmp.Or(c.Domain, DefaultDomain)
+	c.IdleTimeout = cmp.Or(c.IdleTimeout, DefaultIdleTimeout)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.SetReady == nil {
+		c.SetReady = func(bool) {}
+	}
+}
+
+// Run serves S3 requests until ctx ends, and then gives the requests in progress one minute to finish.
+func Run(ctx context.Context, config Config) error {
+	config.setDefaults()
+	listener, err := openListener(ctx, &config)
+	if err != nil {
+		return err
+	}
+	handler := newHandler(&config)
+	defer handler.corsCache.StopAllGoroutines()
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: config.IdleTimeout,
+		// Longer than the idle timeouts of common connection pools, so that the client is the side that closes.
+		IdleTimeout:    2 * config.IdleTimeout,
+		MaxHeaderBytes: maxRequestHeaderBytes,
+		ConnContext:    withSocket,
+		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	// Requests that are finishing may still need access keys.
+	refreshCtx, stopRefresh := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopRefresh()
+	background.Go(func() {
+		handler.accessKeys.runRefresher(refreshCtx, func(isCurrent bool) { config.SetReady(isCurrent && ctx.Err() == nil) })
+	})
+	serveErrors := make(chan error, 1)
+	background.Go(func() { serveErrors <- server.Serve(listener) })
+	config.Logger.Info("serving S3", "address", listener.Addr().String(), "tls", config.TLSKeyFile != "")
+
+	select {
+	case err = <-serveErrors:
+		err = fmt.Errorf("serve S3 on %s: %w", config.ListenAddress, err)
+	case <-ctx.Done():
+	}
+	config.SetReady(false)
+	stopServer(server, config.Logger)
+	return err
+}
+
+// openListener offers only HTTP/1.1, as S3 does, so a request has its socket to itself.
+func openListener(ctx context.Context, config *Config) (net.Listener, error) {
+	var tlsConfig *tls.Config
+	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
+		certificate, err := tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("load TLS certificate %q with key %q: %w", config.TLSCertificateFile, config.TLSKeyFile, err)
+		}
+		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for S3 requests: %w", err)
+	}
+	listener = &socket.Listener{Listener: listener, IdleTimeout: config.IdleTimeout}
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	return listener, nil
+}
+
+type socketContextKey struct{}
+
+func withSocket(ctx context.Context, conn net.Conn) context.Context {
+	if tlsConn, ok := conn.(*tls.Conn); ok {
+		conn = tlsConn.NetConn()
+	}
+	return context.WithValue(ctx, socketContextKey{}, conn)
+}
+
+func getSocket(ctx context.Context) *socket.Conn {
+	return ctx.Value(socketContextKey{}).(*socket.Conn)
+}
+
+func stopServer(server *http.Server, logger *slog.Logger) {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(ctx); err != nil {
+		logger.Warn("closing unfinished S3 requests", "timeout", shutdownTimeout, "error", err)
+		server.Close()
+	}
+}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/cors"
+)
+
+// An outage fails every request, so the log gets a sample of the failures and the metrics count all of them.
+const maxErrorLogsPerSecond = 10
+
+// handler is used without http.ServeMux, which would redirect keys such as "a//b" and "../a" to other keys.
+type handler struct {
+	client          *client.Client
+	region          string
+	hostSuffix      string
+	idleTimeout     time.Duration
+	accessKeys      *accessKeyCache
+	corsCache       *otter.Cache[string, *cors.Configuration]
+	metrics         *metrics
+	logger          *slog.Logger
+	errorLogLimiter *rate.Limiter
+}
+
+func newHandler(config *Config) *handler {
+	return &handler{
+		client:          config.Client,
+		region:          config.Region,
+		hostSuffix:      "." + normalizeHost(config.Domain),
+		idleTimeout:     config.IdleTimeout,
+		accessKeys:      newAccessKeyCache(config.Client.ListAccessKeys),
+		corsCache:       newCORSCache(),
+		metrics:         newMetrics(config.Registerer),
+		logger:          config.Logger,
+		errorLogLimiter: rate.NewLimiter(maxErrorLogsPerSecond, maxErrorLogsPerSecond),
+	}
+}
+
+func (h *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	r := newRequest(writer, httpRequest, h.idleTimeout)
+	h.metrics.activeRequests.Inc()
+	defer h.metrics.finishRequest(r)
+	if err := h.serveRequest(r); err != nil {
+		h.reportError(r, err)
+	}
+}
+
+// serveRequest reads no byte of the body before the request is authorized, so a client that sent
+// "Expect: 100-continue" is refused without transmitting it.
+func (h *handler) serveRequest(r *request) error {
+	if err := r.parseTarget(h.hostSuffix); err != nil {
+		return err
+	}
+	// Errors need CORS headers too, or a page cannot read them.
+	if err := h.setCORSHeaders(r); err != nil {
+		return err
+	}
+	operation, err := findOperation(r)
+	if err != nil {
+		return err
+	}
+	r.operation = operation
+	if operation.access != accessUnsigned {
+		if err := h.authorizeRequest(r); err != nil {
+			return err
+		}
+		if err := rejectUnsupportedHeaders(r.Header, operation.access); err != nil {
+			return err
+		}
+	}
+	if operation.access == accessWrite {
+		// The AWS SDKs repeat this header in every retry, so a retry through any gateway is the same request (R5).
+		if invocationID := r.Header.Get("Amz-Sdk-Invocation-Id"); invocationID != "" {
+			r.ctx = client.WithIdempotencyToken(r.ctx, r.accessKey.ID+"/"+invocationID)
+		}
+	}
+	return operation.serve(h, r)
+}

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"errors"
+	"net/url"
+	"strings"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+const copySourceHeader = "X-Amz-Copy-Source"
+
+type copyResult struct {
+	ETag         string
+	LastModified string
+	checksumElements
+}
+
+// hasCopySource also finds the header in the query of a presigned URL, whose empty body must not be stored.
+func (r *request) hasCopySource() bool {
+	for name := range r.query {
+		if strings.EqualFold(name, copySourceHeader) {
+			return true
+		}
+	}
+	_, ok := r.Header[copySourceHeader]
+	return ok
+}
+
+// parseCopySource parses the x-amz-copy-source* headers and checks that the access key may read the source.
+func (r *request) parseCopySource() (source client.CopySource, err error) {
+	if source.Bucket, source.Key, err = parseCopySourceName(r.Header.Get(copySourceHeader)); err != nil {
+		return source, err
+	}
+	if header := r.Header.Get(copySourceHeader + "-Range"); header != "" {
+		sourceRange, _ := parseByteRange(header)
+		if sourceRange.length == 0 || !r.query.Has("uploadId") {
+			return source, s3error.InvalidArgument.Errorf("x-amz-copy-source-range is %q, expected bytes=FIRST-LAST in an UploadPartCopy request", header)
+		}
+		source.Offset, source.Length = sourceRange.offset, sourceRange.length
+	}
+	conditions := parseReadConditions(r.Header, copySourceHeader+"-")
+	endOffset := source.Offset + source.Length
+	source.Check = func(object client.ObjectInfo) error {
+		err := conditions.evaluate(&object)
+		if errors.Is(err, errNotModified) {
+			return s3error.PreconditionFailed.Errorf("the source fails x-amz-copy-source-if-none-match or x-amz-copy-source-if-modified-since")
+		} else if err == nil && endOffset > object.Size {
+			return s3error.InvalidArgument.Errorf("x-amz-copy-source-range ends at byte %d, but the source has %d bytes", endOffset-1, object.Size)
+		}
+		return err
+	}
+	return source, r.accessKey.checkAccess(source.Bucket, accessRead)
+}
+
+// parseCopySourceName parses "[/]bucket/key[?versionId=null]", which is percent-encoded.
+func parseCopySourceName(header string) (bucket, key string, err error) {
+	encodedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	path, err := url.PathUnescape(encodedPath)
+	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || bucket == "" || key == "" {
+		return "", "", s3error.InvalidArgument.Errorf("x-amz-copy-source is %q, expected a percent-encoded BUCKET/KEY", header)
+	}
+	return bucket, key, checkVersionID(versionID)
+}
+
+func (h *handler) copyObject(r *request) error {
+	source, err := r.parseCopySource()
+	if err != nil {
+		return err
+	}
+	var contentDigests digests
+	if err := contentDigests.selectAlgorithm(r.Header.Get(checksumAlgorithmHeader)); err != nil {
+		return err
+	}
+	options := contentDigests.newPutOptions()
+	if options.Condition, err = parseWriteCondition(r.Header); err != nil {
+		return err
+	}
+	switch directive := r.Header.Get("X-Amz-Metadata-Directive"); strings.ToUpper(directive) {
+	case "", "COPY":
+	case "REPLACE":
+		if options.Headers, err = parseObjectHeaders(r.Header); err != nil {
+			return err
+		}
+	default:
+		return s3error.InvalidArgument.Errorf("x-amz-metadata-directive is %q, expected COPY or REPLACE", directive)
+	}
+	object, err := h.client.Copy(r.ctx, r.bucket, r.key, source, options)
+	if err != nil {
+		return err
+	}
+	return r.sendResult("CopyObjectResult", copyResult{
+		ETag: quoteETag(object.ETag), LastModified: formatXMLTime(object.Modified), checksumElements: newChecksumElements(object.Checksum, 0),
+	})
+}
+
+func (h *handler) copyPart(r *request) error {
+	source, err := r.parseCopySource()
+	if err != nil {
+		return err
+	}
+	var contentDigests digests
+	number, err := h.preparePart(r, &contentDigests)
+	if err != nil {
+		return err
+	}
+	part, err := h.client.CopyPart(r.ctx, r.getUpload(), number, source, contentDigests.newPutOptions())
+	if err != nil {
+		return err
+	}
+	return r.sendResult("CopyPartResult", copyResult{
+		ETag: quoteETag(part.ETag), LastModified: formatXMLTime(part.Modified), checksumElements: newChecksumElements(part.Checksum, 0),
+	})
+}

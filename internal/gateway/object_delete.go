@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+const (
+	maxDeleteKeyCount = 1000
+	// Concurrent deletes share Raft entries.
+	maxConcurrentDeletes = 128
+)
+
+func (h *handler) deleteObject(r *request) error {
+	condition, err := parseWriteCondition(r.Header)
+	if err != nil {
+		return err
+	}
+	if condition.IfAbsent {
+		return s3error.NotImplemented.Errorf("a delete does not support If-None-Match")
+	}
+	return r.sendNoContent(h.client.Delete(r.ctx, r.bucket, r.key, &client.DeleteOptions{Condition: condition}))
+}
+
+type deleteRequest struct {
+	XMLName xml.Name `xml:"Delete"`
+	Quiet   bool
+	Entries []deleteEntry `xml:"Object"`
+}
+
+type deleteEntry struct {
+	Key         string
+	VersionID   string `xml:"VersionId"`
+	ETag        *string
+	Unsupported []xmlElement `xml:",any"`
+}
+
+type deleteResult struct {
+	Deleted []deleteOutcome
+	Errors  []deleteOutcome `xml:"Error"`
+}
+
+type deleteOutcome struct {
+	Key       exactText
+	VersionID string `xml:"VersionId,omitempty"`
+	Code      string `xml:",omitempty"`
+	Message   string `xml:",omitempty"`
+}
+
+// deleteObjects deletes each key independently of the others.
+func (h *handler) deleteObjects(r *request) error {
+	var document deleteRequest
+	if err := r.readXML(maxListDocumentBytes, &document); err != nil {
+		return err
+	}
+	if keyCount := len(document.Entries); keyCount == 0 || keyCount > maxDeleteKeyCount {
+		return s3error.MalformedXML.Errorf("the request lists %d keys, expected 1 to %d", keyCount, maxDeleteKeyCount)
+	}
+	if _, err := h.client.GetBucket(r.ctx, r.bucket); err != nil {
+		return err
+	}
+	entryErrors, err := h.deleteEntries(r, document.Entries)
+	if err != nil {
+		return err
+	}
+	var result deleteResult
+	for index, entry := range document.Entries {
+		outcome := deleteOutcome{Key: exactText(entry.Key), VersionID: entry.VersionID}
+		if err := entryErrors[index]; err != nil {
+			s3Err := translateError(err)
+			outcome.Code, outcome.Message = s3Err.Code.Name, s3Err.Message
+			result.Errors = append(result.Errors, outcome)
+		} else if !document.Quiet {
+			result.Deleted = append(result.Deleted, outcome)
+		}
+	}
+	return r.sendResult("DeleteResult", result)
+}
+
+// deleteEntries returns one error or nil for each entry. A server error fails the whole request instead, because
+// clients retry a failed request but not a failed entry.
+func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]error, error) {
+	entryErrors := make([]error, len(entries))
+	group, ctx := errgroup.WithContext(r.ctx)
+	group.SetLimit(maxConcurrentDeletes)
+	for index, entry := range entries {
+		group.Go(func() error {
+			err := h.deleteEntry(ctx, r.bucket, entry)
+			if err != nil && translateError(err).Code.IsServerError() {
+				return err
+			}
+			entryErrors[index] = err
+			return nil
+		})
+	}
+	return entryErrors, group.Wait()
+}
+
+func (h *handler) deleteEntry(ctx context.Context, bucket string, entry deleteEntry) (err error) {
+	var options client.DeleteOptions
+	if entry.ETag != nil {
+		options.Condition.IfMatch, err = parseExpectedETag(*entry.ETag)
+	}
+	if err := cmp.Or(err, checkVersionID(entry.VersionID), rejectElements(entry.Unsupported)); err != nil {
+		return err
+	}
+	return h.client.Delete(ctx, bucket, entry.Key, &options)
+}

@@ -1,0 +1,166 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+var getObjectParameters = func() []string {
+	parameters := []string{"partNumber", "versionId"}
+	for _, header := range contentHeaders {
+		parameters = append(parameters, header.parameter)
+	}
+	return parameters
+}()
+
+var errIfRangeFailed = errors.New("If-Range does not match the object")
+
+// objectSelection is what a GetObject or HeadObject request asks for.
+type objectSelection struct {
+	conditions   readConditions
+	hasRange     bool
+	byteRange    byteRange
+	ifRange      string
+	partNumber   int
+	omitsContent bool
+}
+
+func (r *request) parseObjectSelection() (selection objectSelection, err error) {
+	selection.omitsContent = r.Method == http.MethodHead
+	selection.conditions = parseReadConditions(r.Header, "")
+	selection.byteRange, selection.hasRange = parseByteRange(joinHeader(r.Header, "Range"))
+	if selection.hasRange {
+		selection.ifRange = r.Header.Get("If-Range")
+	}
+	if r.query.Has("partNumber") {
+		if selection.hasRange {
+			return selection, s3error.InvalidRequest.Errorf("the request has both a Range header and a partNumber")
+		}
+		selection.partNumber, err = r.parsePartNumber()
+	}
+	return selection, err
+}
+
+// checkObject runs on the version that will be read, so the conditions and the content cannot disagree.
+func (s objectSelection) checkObject(object client.ObjectInfo) error {
+	err := s.conditions.evaluate(&object)
+	switch partCount := max(object.PartCount, 1); {
+	case err != nil:
+	case s.ifRange != "" && !matchesIfRange(s.ifRange, &object):
+		err = errIfRangeFailed
+	case s.hasRange && !s.byteRange.isSatisfiable(object.Size):
+		err = s3error.InvalidRange.Errorf("the range selects none of the object's %d bytes", object.Size)
+	case s.partNumber > partCount:
+		err = s3error.InvalidPartNumber.Errorf("partNumber is %d, but the object has %d parts", s.partNumber, partCount)
+	default:
+		return nil
+	}
+	return &selectionError{error: err, object: object}
+}
+
+// selectionError carries the version that checkObject rejected.
+type selectionError struct {
+	error
+	object client.ObjectInfo
+}
+
+func (e *selectionError) Unwrap() error {
+	return e.error
+}
+
+// getObject serves GetObject and HeadObject.
+func (h *handler) getObject(r *request) error {
+	selection, err := r.parseObjectSelection()
+	if err != nil {
+		return err
+	}
+	if err := r.validateHeaderOverrides(); err != nil {
+		return err
+	}
+	object, err := h.openObject(r, selection)
+	if errors.Is(err, errIfRangeFailed) {
+		selection = objectSelection{conditions: selection.conditions, omitsContent: selection.omitsContent}
+		object, err = h.openObject(r, selection)
+	}
+	if err != nil {
+		return r.handleOpenError(err)
+	}
+	defer object.Close()
+
+	isPartial := (selection.hasRange || selection.partNumber != 0) && object.Length > 0
+	r.sendObjectHeaders(object, isPartial, selection.partNumber != 0)
+	if selection.omitsContent {
+		return nil
+	}
+	return h.sendContent(r, object)
+}
+
+func (h *handler) openObject(r *request, selection objectSelection) (*client.Object, error) {
+	options := client.GetOptions{
+		Offset: selection.byteRange.offset, Length: selection.byteRange.length, PartNumber: selection.partNumber,
+		OmitContent: selection.omitsContent,
+	}
+	if selection != (objectSelection{}) {
+		options.Check = selection.checkObject
+	}
+	return h.client.Get(r.ctx, r.bucket, r.key, &options)
+}
+
+// handleOpenError responds to errNotModified, and returns any other error.
+func (r *request) handleOpenError(err error) error {
+	rejected, ok := errors.AsType[*selectionError](err)
+	switch {
+	case ok && errors.Is(err, errNotModified):
+		r.setValidatorHeaders(&rejected.object)
+		for _, header := range contentHeaders {
+			if header.controlsCaching {
+				r.setContentHeader(header, rejected.object.Headers)
+			}
+		}
+		r.sendStatus(http.StatusNotModified)
+		return nil
+	case ok && errors.Is(err, s3error.InvalidRange):
+		r.setHeader("Content-Range", fmt.Sprintf("bytes */%d", rejected.object.Size))
+	}
+	return err
+}
+
+func (r *request) setValidatorHeaders(object *client.ObjectInfo) {
+	r.setHeader("ETag", quoteETag(object.ETag))
+	r.setHeader("Last-Modified", object.Modified.UTC().Format(http.TimeFormat))
+}
+
+func (r *request) sendObjectHeaders(object *client.Object, isPartial, selectsPart bool) {
+	r.setValidatorHeaders(&object.ObjectInfo)
+	r.setObjectHeaders(object.Headers)
+	r.setHeader("Accept-Ranges", "bytes")
+	r.setHeader("Content-Length", strconv.FormatInt(object.Length, 10))
+	if selectsPart && object.PartCount > 0 {
+		r.setHeader("X-Amz-Mp-Parts-Count", strconv.Itoa(object.PartCount))
+	}
+	if isPartial {
+		// The SDKs would compare the object's checksum with the range's content, so it is omitted.
+		r.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", object.Offset, object.Offset+object.Length-1, object.Size))
+		r.sendStatus(http.StatusPartialContent)
+		return
+	}
+	if strings.EqualFold(joinHeader(r.Header, "X-Amz-Checksum-Mode"), "ENABLED") {
+		r.setChecksumHeaders(object.Checksum, object.PartCount)
+	}
+	r.sendStatus(http.StatusOK)
+}
+
+// sendContent sends the response headers and the first piece of content in one system call.
+func (h *handler) sendContent(r *request, object *client.Object) error {
+	conn := getSocket(r.ctx)
+	conn.BeginBatch()
+	sentBytes, err := object.WriteTo(r.writer)
+	h.metrics.sentBytes.Add(float64(sentBytes))
+	return errors.Join(err, http.NewResponseController(r.writer).Flush(), conn.EndBatch())
+}

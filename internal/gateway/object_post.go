@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/xml"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/postpolicy"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/gateway/sigv2"
+	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+)
+
+// postObject stores the file of a browser form.
+func (h *handler) postObject(r *request) error {
+	upload, err := r.openForm()
+	if err != nil {
+		return err
+	}
+	if err := h.authorizeForm(r, upload.fields); err != nil {
+		return err
+	}
+	policy, err := r.enforcePolicy(upload)
+	if err != nil {
+		return err
+	}
+	if err := rejectUnsupportedFields(upload.fields); err != nil {
+		return err
+	}
+	var contentDigests digests
+	if err := contentDigests.parseHeaders(upload.fields); err != nil {
+		return err
+	}
+	options := contentDigests.newPutOptions()
+	if options.Headers, err = parseObjectHeaders(upload.fields); err != nil {
+		return err
+	}
+	if options.Condition, err = parseWriteCondition(upload.fields); err != nil {
+		return err
+	}
+	content := &boundedReader{
+		source: upload.file, minBytes: policy.MinBytes, maxBytes: min(policy.MaxBytes, client.MaxPartBytes),
+		shortCode: s3error.EntityTooSmall, longCode: s3error.EntityTooLarge,
+	}
+	object, err := h.client.Put(r.ctx, r.bucket, r.key, content, options)
+	if err != nil {
+		return err
+	}
+	r.setDigestHeaders(object.ETag, object.Checksum)
+	return r.sendFormResult(upload.fields, quoteETag(object.ETag))
+}
+
+// authorizeForm verifies the signature of the form's policy, sets r.accessKey and checks its grants.
+func (h *handler) authorizeForm(r *request, fields http.Header) (err error) {
+	policy, accessKeyID := fields.Get("Policy"), fields.Get("AWSAccessKeyId")
+	if policy == "" {
+		return s3error.AccessDenied.Errorf("the form has no policy before its file, and there is no anonymous access")
+	}
+	isV2 := accessKeyID != ""
+	if !isV2 {
+		if r.authorization, err = sigv4.ParseForm(fields); err != nil {
+			return err
+		}
+		accessKeyID = r.authorization.AccessKeyID
+	}
+	if r.accessKey, err = h.accessKeys.getKey(r.ctx, accessKeyID); err != nil {
+		return err
+	}
+	if isV2 {
+		err = sigv2.VerifyPolicy(r.accessKey.Secret, policy, fields.Get("Signature"))
+	} else {
+		err = r.authorization.VerifyPolicy(r.accessKey.sigv4Secret, policy)
+	}
+	return cmp.Or(err, r.accessKey.checkAccess(r.bucket, accessWrite))
+}
+
+// enforcePolicy sets r.key, and checks everything in the form's policy except the size of the file.
+func (r *request) enforcePolicy(upload *form) (*postpolicy.Policy, error) {
+	policy, err := postpolicy.Parse(upload.fields.Get("Policy"))
+	if err != nil {
+		return nil, err
+	}
+	r.key = strings.ReplaceAll(upload.fields.Get("Key"), "${filename}", upload.getFileName())
+	if r.key == "" {
+		return nil, s3error.InvalidArgument.Errorf("the form has no key before its file")
+	}
+	upload.fields.Set("Bucket", r.bucket)
+	upload.fields.Set("Key", r.key)
+	return policy, cmp.Or(checkKeyLength(r.key), policy.CheckFields(upload.fields, time.Now()))
+}
+
+type postResult struct {
+	Location string
+	Bucket   string
+	Key      string
+	ETag     string
+}
+
+// sendFormResult ignores an invalid redirect URL or status, as S3 does, because the object is already stored.
+func (r *request) sendFormResult(fields http.Header, quotedETag string) error {
+	if redirect, err := url.Parse(cmp.Or(fields.Get("success_action_redirect"), fields.Get("redirect"))); err == nil && redirect.IsAbs() {
+		parameters := url.Values{"bucket": {r.bucket}, "key": {r.key}, "etag": {quotedETag}}
+		redirect.RawQuery = strings.TrimPrefix(redirect.RawQuery+"&"+parameters.Encode(), "&")
+		r.setHeader("Location", redirect.String())
+		r.sendStatus(http.StatusSeeOther)
+		return nil
+	}
+	location := r.getObjectURL()
+	r.setHeader("Location", location)
+	switch fields.Get("success_action_status") {
+	case "200":
+		r.sendStatus(http.StatusOK)
+	case "201":
+		result := postResult{Location: location, Bucket: r.bucket, Key: r.key, ETag: quotedETag}
+		return r.sendXML(http.StatusCreated, xml.Name{Local: "PostResponse"}, result)
+	default:
+		r.sendStatus(http.StatusNoContent)
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+// access is what an operation requires of its caller.
+type access int
+
+const (
+	// accessUnsigned requires no request signature. A form carries its signature in the body.
+	accessUnsigned access = iota
+	// accessAnyKey requires a valid access key, but no grant.
+	accessAnyKey
+	accessRead
+	accessWrite
+)
+
+// operation is one action of the S3 API.
+type operation struct {
+	name   string
+	access access
+	serve  func(*handler, *request) error
+
+	method string
+	// target is "/", "/bucket" or "/bucket/key".
+	target string
+	// subresource is the query parameter that selects the operation, or "".
+	subresource string
+	// parameters lists the other query parameters that the operation understands.
+	parameters []string
+}
+
+var unknownOperation = &operation{name: "Unknown"}
+
+// operations is searched in order, so the operation without a subresource is the last one for its method and target.
+var operations = []*operation{
+	newOperation("ListParts", "GET /bucket/key?uploadId", accessRead, (*handler).listParts, "max-parts", "part-number-marker"),
+	newOperation("GetObjectAttributes", "GET /bucket/key?attributes", accessRead, (*handler).getObjectAttributes, "versionId"),
+	newOperation("GetObjectTagging", "GET /bucket/key?tagging", accessRead, (*handler).getObjectTagging, "versionId"),
+	newOperation("GetObject", "GET /bucket/key", accessRead, (*handler).getObject, getObjectParameters...),
+	newOperation("HeadObject", "HEAD /bucket/key", accessRead, (*handler).getObject, getObjectParameters...),
+	newOperation("UploadPart", "PUT /bucket/key?uploadId", accessWrite, (*handler).uploadPart, "partNumber"),
+	newOperation("PutObject", "PUT /bucket/key", accessWrite, (*handler).putObject),
+	newOperation("AbortMultipartUpload", "DELETE /bucket/key?uploadId", accessWrite, (*handler).abortUpload),
+	newOperation("DeleteObject", "DELETE /bucket/key", accessWrite, (*handler).deleteObject, "versionId"),
+	newOperation("UploadPartCopy", copyMethod+" /bucket/key?uploadId", accessWrite, (*handler).copyPart, "partNumber"),
+	newOperation("CopyObject", copyMethod+" /bucket/key", accessWrite, (*handler).copyObject),
+	newOperation("CreateMultipartUpload", "POST /bucket/key?uploads", accessWrite, (*handler).createUpload),
+	newOperation("CompleteMultipartUpload", "POST /bucket/key?uploadId", accessWrite, (*handler).completeUpload),
+	newOperation("Preflight", "OPTIONS /bucket/key", accessUnsigned, (*handler).answerPreflight),
+
+	newOperation("ListObjectsV2", "GET /bucket?list-type", accessRead, (*handler).listObjectsV2,
+		"prefix", "delimiter", "encoding-type", "max-keys", "start-after", "continuation-token", "fetch-owner"),
+	newOperation("ListObjectVersions", "GET /bucket?versions", accessRead, (*handler).listObjectVersions,
+		"prefix", "delimiter", "encoding-type", "max-keys", "key-marker", "version-id-marker"),
+	newOperation("ListMultipartUploads", "GET /bucket?uploads", accessRead, (*handler).listUploads,
+		"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"),
+	newOperation("GetBucketLocation", "GET /bucket?location", accessRead, (*handler).getBucketLocation),
+	newOperation("GetBucketVersioning", "GET /bucket?versioning", accessRead, (*handler).getBucketVersioning),
+	newOperation("GetBucketCors", "GET /bucket?cors", accessRead, (*handler).getBucketCORS),
+	newOperation("ListObjects", "GET /bucket", accessRead, (*handler).listObjectsV1,
+		"prefix", "delimiter", "encoding-type", "max-keys", "marker"),
+	newOperation("HeadBucket", "HEAD /bucket", accessRead, (*handler).headBucket),
+	newOperation("PutBucketCors", "PUT /bucket?cors", accessWrite, (*handler).putBucketCORS),
+	newOperation("CreateBucket", "PUT /bucket", accessWrite, (*handler).createBucket),
+	newOperation("DeleteBucketCors", "DELETE /bucket?cors", accessWrite, (*handler).deleteBucketCORS),
+	newOperation("DeleteBucket", "DELETE /bucket", accessWrite, (*handler).deleteBucket),
+	newOperation("DeleteObjects", "POST /bucket?delete", accessWrite, (*handler).deleteObjects),
+	newOperation("PostObject", "POST /bucket", accessUnsigned, (*handler).postObject),
+	newOperation("Preflight", "OPTIONS /bucket", accessUnsigned, (*handler).answerPreflight),
+
+	newOperation("ListBuckets", "GET /", accessAnyKey, (*handler).listBuckets, "prefix", "max-buckets", "continuation-token", "bucket-region"),
+}
+
+// copyMethod stands for a PUT with x-amz-copy-source. It is not a valid HTTP method, so no client can send it.
+const copyMethod = "PUT(copy)"
+
+// newOperation parses a pattern of the form "METHOD target[?subresource]".
+func newOperation(name, pattern string, access access, serve func(*handler, *request) error, parameters ...string) *operation {
+	method, resource, _ := strings.Cut(pattern, " ")
+	target, subresource, _ := strings.Cut(resource, "?")
+	return &operation{name: name, access: access, serve: serve, method: method, target: target, subresource: subresource, parameters: parameters}
+}
+
+func findOperation(r *request) (*operation, error) {
+	method, target := r.Method, "/bucket/key"
+	if method == http.MethodPut && r.hasCopySource() {
+		method = copyMethod
+	}
+	if r.bucket == "" {
+		target = "/"
+	} else if r.key == "" {
+		target = "/bucket"
+	}
+	for _, candidate := range operations {
+		if candidate.method == method && candidate.target == target && (candidate.subresource == "" || r.query.Has(candidate.subresource)) {
+			return candidate, candidate.rejectUnknownParameters(r)
+		}
+	}
+	if err := unknownOperation.rejectUnknownParameters(r); err != nil {
+		return nil, err
+	}
+	return nil, s3error.MethodNotAllowed.Errorf("the method %s is not allowed on a resource of the form %s", method, target)
+}
+
+// rejectUnknownParameters keeps a request for another subresource, such as "PUT ?tagging", from being executed as o.
+func (o *operation) rejectUnknownParameters(r *request) error {
+	if r.Method == http.MethodOptions {
+		return nil
+	}
+	// Pages append parameters such as "v=2" to image URLs. A subresource has no value.
+	allowsCacheKeys := o.access == accessRead && r.key != "" && o.subresource == ""
+	for name, values := range r.query {
+		switch {
+		case name == o.subresource, slices.Contains(o.parameters, name), slices.Contains(sigv2Parameters, name):
+		case hasPrefixFold(name, "x-"): // Signature Version 4 parameters, headers, and annotations such as x-id.
+		case allowsCacheKeys && values[0] != "":
+		default:
+			return s3error.NotImplemented.Errorf("the query parameter %q is not supported in a %s request", name, r.Method)
+		}
+	}
+	return checkVersionID(r.query.Get("versionId"))
+}
+
+func hasPrefixFold(text, prefix string) bool {
+	return len(text) >= len(prefix) && strings.EqualFold(text[:len(prefix)], prefix)
+}

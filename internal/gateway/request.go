@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+)
+
+// request is one S3 request and its response.
+type request struct {
+	*http.Request
+	ctx       context.Context
+	startTime time.Time
+	body      bodyReader
+
+	bucket    string
+	key       string
+	query     url.Values
+	operation *operation
+	// isVirtualHosted means that the bucket is named by the host instead of the path.
+	isVirtualHosted bool
+
+	accessKey *accessKey
+	// authorization is the zero value unless the request is signed with Signature Version 4.
+	authorization sigv4.Authorization
+
+	writer        http.ResponseWriter
+	hasSentStatus bool
+	// headerValues is the storage of the first response header values, which saves an allocation for each.
+	headerValues     [8]string
+	headerValueCount int
+}
+
+func newRequest(writer http.ResponseWriter, httpRequest *http.Request, idleTimeout time.Duration) *request {
+	r := &request{Request: httpRequest, ctx: httpRequest.Context(), startTime: time.Now(), operation: unknownOperation, writer: writer}
+	r.body.initialize(writer, httpRequest, idleTimeout)
+	return r
+}
+
+// parseTarget sets the bucket, the key and the query. The path is not normalized, because every byte is part of the key.
+func (r *request) parseTarget(hostSuffix string) (err error) {
+	path := strings.TrimPrefix(r.URL.Path, "/")
+	if bucket, ok := strings.CutSuffix(normalizeHost(r.Host), hostSuffix); ok {
+		r.bucket, r.key, r.isVirtualHosted = bucket, path, true
+	} else {
+		r.bucket, r.key, _ = strings.Cut(path, "/")
+	}
+	if r.bucket == "" && path != "" {
+		return s3error.InvalidBucketName.Errorf("the path %q has an empty bucket name", r.URL.Path)
+	}
+	if r.query, err = sigv4.ParseQuery(r.URL.RawQuery); err != nil {
+		return s3error.InvalidURI.Errorf("the query is malformed: %v", err)
+	}
+	return checkKeyLength(r.key)
+}
+
+func checkKeyLength(key string) error {
+	if len(key) > client.MaxKeyBytes {
+		return s3error.KeyTooLong.Errorf("the key has %d bytes, and the limit is %d", len(key), client.MaxKeyBytes)
+	}
+	return nil
+}
+
+// normalizeHost returns host in lower case, without a port and without surrounding dots.
+func normalizeHost(host string) string {
+	return strings.ToLower(strings.Trim((&url.URL{Host: host}).Hostname(), "."))
+}
+
+// getObjectURL returns the URL of r.key in the addressing style of the request.
+func (r *request) getObjectURL() string {
+	scheme, path := "http://", "/"+r.key
+	if r.TLS != nil {
+		scheme = "https://"
+	}
+	if !r.isVirtualHosted {
+		path = "/" + r.bucket + path
+	}
+	return scheme + r.Host + sigv4.EncodePath(path)
+}
+
+// parseIntParameter returns a non-negative query parameter, or defaultValue if it is absent or empty.
+func (r *request) parseIntParameter(name string, defaultValue int) (int, error) {
+	text := r.query.Get(name)
+	if text == "" {
+		return defaultValue, nil
+	}
+	value, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, s3error.InvalidArgument.Errorf("%s is %q, expected a non-negative 32-bit integer", name, text)
+	}
+	return int(value), nil
+}
+
+// setHeader sets a response header. name is sent in its given letter case.
+func (r *request) setHeader(name, value string) {
+	var values []string
+	if index := r.headerValueCount; index < len(r.headerValues) {
+		values = r.headerValues[index : index : index+1]
+		r.headerValueCount++
+	}
+	values = append(values, value)
+	r.writer.Header()[name] = values
+}
+
+func (r *request) sendStatus(status int) {
+	r.hasSentStatus = true
+	r.writer.WriteHeader(status)
+}
+
+// sendNoContent responds with 204 unless err, which it returns, is set.
+func (r *request) sendNoContent(err error) error {
+	if err == nil {
+		r.sendStatus(http.StatusNoContent)
+	}
+	return err
+}

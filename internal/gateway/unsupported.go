@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/zalvora/zalstore/internal/gateway/checksum"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+const (
+	amzHeaderPrefix = "X-Amz-"
+	// nullVersionID names the only version of a key in a bucket without versioning.
+	nullVersionID        = "null"
+	standardStorageClass = "STANDARD"
+)
+
+// supportedHeaders maps each x-amz-* header that a write may carry to its supported values, or to nil for any value.
+var supportedHeaders = func() map[string][]string {
+	headers := map[string][]string{
+		"X-Amz-Acl":                        {"private", "bucket-owner-full-control", "bucket-owner-read"},
+		"X-Amz-Bucket-Object-Lock-Enabled": {"false", "False"},
+		"X-Amz-Object-Lock-Legal-Hold":     {"OFF"},
+		"X-Amz-Object-Ownership":           {"BucketOwnerEnforced"},
+		"X-Amz-Storage-Class":              {standardStorageClass},
+	}
+	for _, name := range []string{
+		"Algorithm", "Content-Sha256", "Credential", "Date", "Expires", "Signature", "Signedheaders",
+		"Checksum-Algorithm", "Checksum-Type", "Decoded-Content-Length", "Mp-Object-Size", "Sdk-Checksum-Algorithm", "Trailer",
+		"Copy-Source", "Copy-Source-Range", "Copy-Source-If-Match", "Copy-Source-If-None-Match",
+		"Copy-Source-If-Modified-Since", "Copy-Source-If-Unmodified-Since", "Metadata-Directive",
+		// These have no effect: objects have no tags or annotations to copy, and requests are not billed.
+		"Tagging-Directive", "Object-Annotation-Directive", "Request-Payer", "Api-Version", "Cf-Id", "Checksum-Mode", "User-Agent",
+	} {
+		headers[amzHeaderPrefix+name] = nil
+	}
+	for _, algorithm := range checksum.Algorithms {
+		headers[algorithm.Header] = nil
+	}
+	return headers
+}()
+
+// unsupportedWriteHeaders are standard headers that restrict a write, so ignoring them would destroy data.
+var unsupportedWriteHeaders = []string{"Content-Range", "If-Modified-Since", "If-Unmodified-Since"}
+
+// rejectUnsupportedHeaders refuses request headers that ask for a feature that the store lacks.
+func rejectUnsupportedHeaders(header http.Header, access access) error {
+	isSupported := isSupportedInRead
+	if access == accessWrite {
+		isSupported = isSupportedInWrite
+	}
+	for name, values := range header {
+		for _, value := range values {
+			if value != "" && !isSupported(name, value) {
+				// The value is not echoed, because it may be an encryption key.
+				return s3error.NotImplemented.Errorf("the header %s requests a feature that is not supported", strings.ToLower(name))
+			}
+		}
+	}
+	return nil
+}
+
+// rejectUnsupportedFields is rejectUnsupportedHeaders for a form, in which two headers have no prefix.
+func rejectUnsupportedFields(fields http.Header) error {
+	renamed := http.Header{"X-Amz-Acl": fields["Acl"], "X-Amz-Tagging": fields["Tagging"]}
+	return cmp.Or(rejectUnsupportedHeaders(fields, accessWrite), rejectUnsupportedHeaders(renamed, accessWrite))
+}
+
+// isSupportedInWrite refuses unknown x-amz-* headers too, because a success would claim that they took effect.
+func isSupportedInWrite(name, value string) bool {
+	if !strings.HasPrefix(name, amzHeaderPrefix) || strings.HasPrefix(name, userMetadataPrefix) {
+		return !slices.Contains(unsupportedWriteHeaders, name)
+	}
+	supportedValues, isKnown := supportedHeaders[name]
+	return isKnown && (supportedValues == nil || slices.Contains(supportedValues, value))
+}
+
+func isSupportedInRead(name, _ string) bool {
+	return !strings.HasPrefix(name, "X-Amz-Server-Side-Encryption") && name != "X-Amz-Expected-Bucket-Owner" && name != "X-Amz-Security-Token"
+}
+
+func checkVersionID(versionID string) error {
+	if versionID != "" && versionID != nullVersionID {
+		return s3error.NotImplemented.Errorf("versioning is not supported: the version ID is %q, expected %q", versionID, nullVersionID)
+	}
+	return nil
+}

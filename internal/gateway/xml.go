@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+const (
+	s3Namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+	// maxListDocumentBytes admits 1,000 fully escaped keys, or 10,000 parts with checksums.
+	maxListDocumentBytes          = 8 << 20
+	maxConfigurationDocumentBytes = 64 << 10
+)
+
+// xmlElement is an element whose name is not fixed.
+type xmlElement struct {
+	XMLName xml.Name
+	Text    string `xml:",chardata"`
+}
+
+// exactText is text, such as a key, that must not be altered. encoding/xml replaces the characters that XML 1.0 forbids
+// with U+FFFD, which would name a different key. Like S3, exactText writes them as character references.
+type exactText string
+
+func (t exactText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
+	var escaped strings.Builder
+	escaped.Grow(len(t))
+	for _, character := range t {
+		if character < ' ' || strings.ContainsRune("&<>\ufffe\uffff", character) {
+			fmt.Fprintf(&escaped, "&#x%X;", character)
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return encoder.EncodeElement(struct {
+		Text string `xml:",innerxml"`
+	}{escaped.String()}, start)
+}
+
+// formatXMLTime has the precision of the Last-Modified header, so that clients that compare the two see no change.
+func formatXMLTime(value time.Time) string {
+	return value.UTC().Truncate(time.Second).Format("2006-01-02T15:04:05.000Z")
+}
+
+// readXML decodes the verified request body into document.
+func (r *request) readXML(maxBytes int64, document any) error {
+	text, err := r.readPayload(maxBytes)
+	if err != nil {
+		return err
+	}
+	return decodeXML(text, document)
+}
+
+func decodeXML(text []byte, document any) error {
+	if err := xml.Unmarshal(text, document); err != nil {
+		return s3error.MalformedXML.Errorf("the request body is not the expected XML document: %v", err)
+	}
+	return nil
+}
+
+// rejectElements refuses the elements of a request document that no field has matched.
+func rejectElements(unsupported []xmlElement) error {
+	if len(unsupported) > 0 {
+		return s3error.NotImplemented.Errorf("the XML element %s is not supported", unsupported[0].XMLName.Local)
+	}
+	return nil
+}
+
+// sendResult responds with 200 and document, as the element rootName in the S3 namespace.
+func (r *request) sendResult(rootName string, document any) error {
+	return r.sendXML(http.StatusOK, xml.Name{Space: s3Namespace, Local: rootName}, document)
+}
+
+func (r *request) sendXML(status int, rootName xml.Name, document any) error {
+	body := bytes.NewBufferString(xml.Header)
+	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: rootName}); err != nil {
+		return fmt.Errorf("encode %s: %w", rootName.Local, err)
+	}
+	r.setHeader("Content-Type", "application/xml")
+	r.setHeader("Content-Length", strconv.Itoa(body.Len()))
+	r.sendStatus(status)
+	_, err := body.WriteTo(r.writer)
+	return err
+}
