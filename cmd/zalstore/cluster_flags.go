@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,7 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/operator"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -39,7 +42,7 @@ func addClusterFlags(command *cobra.Command) *clusterFlags {
 // loadManifest returns the selected manifest with the overriding flags applied. The default manifest is read only
 // if no coordinators are given, so that its secret is never offered to another cluster.
 func (f *clusterFlags) loadManifest() (*manifest.Manifest, error) {
-	if f.manifestPath == "" && len(f.coordinators) > 0 {
+	if len(f.coordinators) > 0 && (f.manifestPath == "" || f.secretFile != "") {
 		return &manifest.Manifest{Coordinators: f.coordinators, SecretFile: f.secretFile}, nil
 	}
 	cluster, err := manifest.Read(cmp.Or(f.manifestPath, filepath.Join(defaultDevDirectory, manifest.FileName)))
@@ -79,6 +82,44 @@ func (f *clusterFlags) loadAccess() (clusterAccess, error) {
 	}
 	secret, err := rpc.ReadSecretFile(cluster.SecretFile)
 	return clusterAccess{coordinators: coordinators, secret: secret}, err
+}
+
+// disabledCacheBytes is the client.Config.CacheBytes that disables the cache.
+const disabledCacheBytes = -1
+
+type runFunction = func(command *cobra.Command, arguments []string) error
+
+// withStore adapts run to cobra, and gives it a client of the selected cluster.
+func (f *clusterFlags) withStore(run func(ctx context.Context, store *client.Client, arguments []string) error) runFunction {
+	return func(command *cobra.Command, arguments []string) error {
+		access, err := f.loadAccess()
+		if err != nil {
+			return err
+		}
+		store, err := client.New(client.Config{Coordinators: access.coordinators, Secret: access.secret.Encode(), CacheBytes: disabledCacheBytes})
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return run(command.Context(), store, arguments)
+	}
+}
+
+// withOperator adapts run to cobra, and gives it an administrative client of the selected cluster.
+func (f *clusterFlags) withOperator(run func(ctx context.Context, admin *operator.Client, arguments []string) error) runFunction {
+	return func(command *cobra.Command, arguments []string) error {
+		access, err := f.loadAccess()
+		if err != nil {
+			return err
+		}
+		network, err := rpc.NewTLSNetwork(access.secret)
+		if err != nil {
+			return err
+		}
+		admin := operator.NewClient(network, access.coordinators)
+		defer admin.Close()
+		return run(command.Context(), admin, arguments)
+	}
 }
 
 // parseAddress returns the canonical form of a host:port that a user typed. Nodes compare addresses as strings.

@@ -1,9 +1,9 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -14,19 +14,29 @@ func getVariableName(flagName string) string {
 	return "ZALSTORE_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
-// applyEnvironment sets each flag that the command line omits from its variable, unless that is blank. --yes has no
-// variable, because an exported one would confirm every later destructive command.
-func applyEnvironment(flags *pflag.FlagSet) error {
-	var errs []error
+// flagsWithoutVariable are actions, not settings. An exported ZALSTORE_YES would confirm every destructive command.
+var flagsWithoutVariable = []string{"yes", "help", "version"}
+
+// readEnvironment returns the values of the non-blank variables of flags, by flag name.
+func readEnvironment(flags *pflag.FlagSet) map[string]string {
+	values := make(map[string]string)
 	flags.VisitAll(func(flag *pflag.Flag) {
-		name := getVariableName(flag.Name)
-		value := strings.TrimSpace(os.Getenv(name))
-		if flag.Changed || value == "" || flag.Name == "yes" {
-			return
-		}
-		if err := flags.Set(flag.Name, value); err != nil {
-			errs = append(errs, fmt.Errorf("%s: %w", name, err))
+		if value := strings.TrimSpace(os.Getenv(getVariableName(flag.Name))); value != "" && !slices.Contains(flagsWithoutVariable, flag.Name) {
+			values[flag.Name] = value
 		}
 	})
-	return errors.Join(errs...)
+	return values
+}
+
+// applyEnvironment sets each flag that the command line omits from its variable.
+func applyEnvironment(flags *pflag.FlagSet) error {
+	for name, value := range readEnvironment(flags) {
+		if flags.Changed(name) {
+			continue
+		}
+		if err := flags.Set(name, value); err != nil {
+			return fmt.Errorf("%s: %w", getVariableName(name), err)
+		}
+	}
+	return nil
 }

@@ -3,14 +3,27 @@ package main
 import (
 	"errors"
 	"fmt"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 const (
-	exitFailure = 1
-	exitUsage   = 2
+	exitFailure        = 1
+	exitUsage          = 2
+	exitNotFound       = 3
+	exitUnavailable    = 4
+	exitOutcomeUnknown = 5
 )
 
-const exitCodeHelp = `Exit codes: 0 success, 1 failure, 2 invalid usage.`
+const exitCodeHelp = `Exit codes:
+  0  success
+  1  failure
+  2  invalid command line
+  3  bucket, key, access key or volume not found
+  4  cluster unavailable; the request had no effect
+  5  outcome unknown; the write takes effect completely or not at all`
 
 // usageError marks an error in the command line.
 type usageError struct{ error }
@@ -23,5 +36,22 @@ func getExitCode(err error) int {
 	if _, ok := errors.AsType[usageError](err); ok {
 		return exitUsage
 	}
-	return exitFailure
+	switch {
+	case errors.Is(err, client.ErrWrongSecret), errors.Is(err, rpc.ErrWrongSecret):
+		return exitFailure
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return exitOutcomeUnknown
+	case errors.Is(err, client.ErrNotFound):
+		return exitNotFound
+	case errors.Is(err, client.ErrUnavailable):
+		return exitUnavailable
+	}
+	switch protocol.GetCode(err) {
+	case protocol.Code_BUCKET_NOT_FOUND, protocol.Code_KEY_NOT_FOUND, protocol.Code_VOLUME_NOT_FOUND:
+		return exitNotFound
+	case protocol.Code_UNAVAILABLE:
+		return exitUnavailable
+	default:
+		return exitFailure
+	}
 }

@@ -10,9 +10,10 @@ import (
 )
 
 func main() {
-	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// A second signal ends the process without a graceful shutdown.
-	context.AfterFunc(ctx, restoreSignals)
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	ctx, restoreInterrupt := signal.NotifyContext(ctx, os.Interrupt)
+	// During a graceful shutdown, Ctrl-C ends the process at once. A repeated SIGTERM does not.
+	context.AfterFunc(ctx, restoreInterrupt)
 
 	command, err := executeRootCommand(ctx, newRootCommand())
 	if err == nil {

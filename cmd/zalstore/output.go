@@ -2,8 +2,12 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -28,4 +32,25 @@ func (p *printer) printResult(result any, writeText func(io.Writer)) error {
 	table := tabwriter.NewWriter(p.command.OutOrStdout(), 0, 0, 2, ' ', 0)
 	writeText(table)
 	return table.Flush()
+}
+
+// printLine is printResult for a result whose text is one line.
+func (p *printer) printLine(result any, format string, arguments ...any) error {
+	if p.isJSON {
+		return p.printResult(result, nil)
+	}
+	_, err := fmt.Fprintf(p.command.OutOrStdout(), format+"\n", arguments...)
+	return err
+}
+
+// quoteIfUnprintable keeps the control characters of a key or name from acting on the terminal or forging a line.
+func quoteIfUnprintable(text string) string {
+	if strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsGraphic(character) }) {
+		return strconv.QuoteToGraphic(text)
+	}
+	return text
+}
+
+func formatTime(instant time.Time) string {
+	return instant.UTC().Format(time.RFC3339)
 }

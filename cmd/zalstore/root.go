@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 )
@@ -22,10 +23,14 @@ ZALSTORE_DATA_DIR. A flag overrides its variable.
   zalstore bucket create photos
   zalstore put cat.jpg photos/2026/cat.jpg
   zalstore get photos/2026/cat.jpg copy.jpg`,
+		Version:       getVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addCommandGroup(root, "Operations:", newVersionCommand())
+	addCommandGroup(root, "Nodes:", newDevCommand(), newCoordinatorCommand(), newVolumeCommand())
+	addCommandGroup(root, "Objects:", newPutCommand(), newGetCommand(), newRemoveCommand(), newListCommand(), newBucketCommand())
+	addCommandGroup(root, "Credentials:", newKeyCommand(), newPasswordCommand())
+	addCommandGroup(root, "Operations:", newStatusCommand(), newVersionCommand())
 	return root
 }
 
@@ -34,6 +39,24 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 	for _, command := range commands {
 		command.GroupID = title
 		root.AddCommand(command)
+	}
+}
+
+// newParentCommand returns a command that only holds subcommands. Unlike cobra's default, it rejects an unknown one.
+func newParentCommand(name, description string) *cobra.Command {
+	return &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+}
+
+// expectArguments is cobra.RangeArgs with an error that shows the expected arguments.
+func expectArguments(minCount, maxCount int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) < minCount || len(arguments) > maxCount {
+			return fmt.Errorf("expected %q, received the arguments %q", command.Use, arguments)
+		}
+		return nil
 	}
 }
 

@@ -4,18 +4,25 @@ package manifest
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
-// FileName is the manifest's name in the directory of a local cluster or of a generated configuration.
-const FileName = "cluster.json"
+// File names in the directory of a local cluster or of a generated configuration.
+const (
+	FileName       = "cluster.json"
+	SecretFileName = "cluster.secret"
+)
+
+// DefaultRegion is the S3 region of a gateway that is not configured with another.
+const DefaultRegion = "us-east-1"
 
 // Role is the kind of a node, and the name of the subcommand that runs it.
 type Role string
@@ -61,6 +68,11 @@ type Node struct {
 	FailureDomain string `json:"failure_domain,omitempty"`
 }
 
+// GetMetricsAddress returns the host:port of MetricsURL.
+func (n Node) GetMetricsAddress() string {
+	return strings.TrimSuffix(strings.TrimPrefix(n.MetricsURL, "http://"), "/metrics")
+}
+
 // GetNodes returns the nodes that have role, in the manifest's order.
 func (m *Manifest) GetNodes(role Role) []Node {
 	return slices.DeleteFunc(slices.Clone(m.Nodes), func(node Node) bool { return node.Role != role })
@@ -95,18 +107,10 @@ func Write(path string, manifest *Manifest) error {
 	return WritePrivateFile(path, append(content, '\n'))
 }
 
-// WritePrivateFile atomically replaces the file at path with a synced file of mode 0600.
+// WritePrivateFile atomically creates a synced file of mode 0600 at path.
 func WritePrivateFile(path string, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
+	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
 	}
 	return nil
 }

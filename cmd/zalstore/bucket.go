@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/client"
+)
+
+func newBucketCommand() *cobra.Command {
+	command := newParentCommand("bucket", "Create, list and remove buckets")
+	command.Example = `  zalstore bucket create photos`
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	changeBucket := func(change func(*client.Client, context.Context, string) error, resultFormat string) runFunction {
+		return cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) error {
+			bucket, prefix := parsePrefixPath(arguments[0])
+			if prefix != "" {
+				return newUsageError("%q names a key, expected only a bucket", arguments[0])
+			}
+			if err := change(store, ctx, bucket); err != nil {
+				return err
+			}
+			return output.printLine(map[string]string{"bucket": bucket}, resultFormat, bucket)
+		})
+	}
+	command.AddCommand(&cobra.Command{
+		Use:   "create BUCKET",
+		Short: "Create a bucket",
+		Args:  expectArguments(1, 1),
+		RunE:  changeBucket((*client.Client).CreateBucket, "Created bucket %s"),
+	}, &cobra.Command{
+		Use:     "list",
+		Aliases: []string{"ls"},
+		Short:   "List the buckets",
+		Args:    cobra.NoArgs,
+		RunE: cluster.withStore(func(ctx context.Context, store *client.Client, _ []string) error {
+			return printBuckets(ctx, store, output)
+		}),
+	}, &cobra.Command{
+		Use:     "remove BUCKET",
+		Aliases: []string{"rm"},
+		Short:   "Remove an empty bucket",
+		Args:    expectArguments(1, 1),
+		RunE:    changeBucket((*client.Client).DeleteBucket, "Removed bucket %s"),
+	})
+	return command
+}

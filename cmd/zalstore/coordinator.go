@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/coordinator"
+)
+
+func newCoordinatorCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "coordinator",
+		Short: "Run a coordinator, or change the coordinator group",
+		Long: `Run a coordinator: one of 3 or 5 nodes that replicate the key metadata with Raft.
+
+A new cluster forms once every listed coordinator is running. A coordinator whose
+address is not listed waits for 'zalstore coordinator add'. SIGTERM hands over
+leadership first. The status page is at / on --metrics-listen.`,
+		Example: `  zalstore coordinator --cluster /etc/zalstore/cluster.json \
+    --data-dir /var/lib/zalstore/coordinator --listen meta-1.example.com:7100`,
+		Args: cobra.NoArgs,
+	}
+	node := addNodeFlags(command, "127.0.0.1:7100", 64<<20)
+	node.addStorageFlags(command)
+	config := coordinator.Config{DeletionGrace: coordinator.DefaultDeletionGrace, VolumeLostTimeout: coordinator.DefaultVolumeLostTimeout}
+	flags := command.Flags()
+	flags.Var((*byteSize)(&config.CacheBytes), "metadata-cache-size", "memory for cached metadata")
+	flags.Var((*positiveDuration)(&config.DeletionGrace), "deletion-grace", "time that a download has to finish after its object is deleted or overwritten")
+	flags.Var((*positiveDuration)(&config.VolumeLostTimeout), "volume-lost-timeout", "time that a volume may be down before its replicas are copied elsewhere")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if config.AdvertiseAddress, err = node.getAdvertiseAddress(); err != nil {
+			return err
+		}
+		config.DataDirectory, config.ListenAddress = node.dataDirectory, node.listenAddress
+		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) error {
+			config.Network, config.Peers, config.Logger = environment.network, environment.coordinators, environment.logger
+			config.Registerer, config.SetReady = environment.monitor.Registry, environment.monitor.SetReady
+			return coordinator.Run(ctx, config)
+		})
+	}
+	return command
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/devcluster"
+	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/monitor"
+)
+
+func newDevCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a whole cluster on this machine",
+		Long: `Run a whole cluster on 127.0.0.1, one process per node, until SIGINT or SIGTERM.
+
+Once a put would succeed, DIR/cluster.json holds the S3 endpoints, an access key
+and every node's pid, command line, log file and metrics URL. A node that exits
+is reported and not restarted; run its command line to restart it.
+
+An existing DIR is reopened with its stored counts and ports. Volumes and
+gateways can be added to it.
+
+The ZALSTORE_* variables of node flags, such as ZALSTORE_DELETION_GRACE, are added
+to the nodes' command lines, except those that set addresses, names or paths.`,
+		Example: `  zalstore dev
+  zalstore dev --dir /tmp/large --coordinators 5 --volumes 300 --failure-domains 15`,
+		Args: cobra.NoArgs,
+	}
+	log := addLogFlags(command)
+	config := devcluster.Config{Layout: devcluster.DefaultLayout}
+	flags := command.Flags()
+	flags.StringVar(&config.Directory, "dir", defaultDevDirectory, "`DIR` for data, logs, secrets and the manifest")
+	layoutFlags := []struct {
+		value       *int
+		name, usage string
+	}{
+		{&config.CoordinatorCount, "coordinators", "number of coordinators: 1, 3 or 5"},
+		{&config.VolumeCount, "volumes", "number of volumes, at least 3"},
+		{&config.GatewayCount, "gateways", "number of S3 gateways"},
+		{&config.FailureDomainCount, "failure-domains", "number of failure domains to spread the volumes over (default one per volume)"},
+		{&config.BasePort, "base-port", "S3 port of the first gateway; each node uses 2 ports from here up"},
+	}
+	for _, flag := range layoutFlags {
+		flags.IntVar(flag.value, flag.name, *flag.value, flag.usage)
+	}
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if err := config.Validate(); err != nil {
+			return usageError{err}
+		}
+		for _, flag := range layoutFlags {
+			if !flags.Changed(flag.name) {
+				*flag.value = 0 // Selects the stored value of a reopened cluster.
+			}
+		}
+		if config.Logger, err = log.installLogger(); err != nil {
+			return err
+		}
+		if config.Executable, err = os.Executable(); err != nil {
+			return err
+		}
+		config.NodeFlags = getInheritedNodeFlags(command)
+		config.OnReady = func(path string, cluster *manifest.Manifest) {
+			printDevInstructions(command.OutOrStdout(), path, cluster)
+		}
+		return devcluster.Run(command.Context(), config)
+	}
+	return command
+}
+
+// getInheritedNodeFlags returns the flags of each role that dev's own flags or the environment set.
+func getInheritedNodeFlags(dev *cobra.Command) map[manifest.Role]map[string]string {
+	nodeFlags := make(map[manifest.Role]map[string]string)
+	for _, command := range []*cobra.Command{newCoordinatorCommand(), newVolumeCommand()} {
+		values := readEnvironment(command.Flags())
+		for _, name := range []string{"log-level", "log-format"} {
+			if flag := dev.Flag(name); flag.Changed {
+				values[name] = flag.Value.String()
+			}
+		}
+		nodeFlags[manifest.Role(command.Name())] = values
+	}
+	return nodeFlags
+}
+
+func printDevInstructions(output io.Writer, path string, cluster *manifest.Manifest) {
+	coordinator := cluster.Nodes[0]
+	fmt.Fprintf(output, `
+Zalstore is ready. Press Ctrl-C to stop it.
+
+  S3 endpoint  %s
+  Status page  http://%s/ (user %s; 'zalstore password' prints the password)
+  Manifest     %s
+`, strings.Join(cluster.S3.Endpoints, " "), coordinator.GetMetricsAddress(), monitor.UserName, path)
+	fmt.Fprintf(output, `
+Try it in another terminal:
+
+  export ZALSTORE_CLUSTER=%s PATH=%s:"$PATH"
+  %[3]s bucket create photos
+  echo hello | %[3]s put - photos/hello.txt
+  %[3]s get photos/hello.txt
+`, quoteForShell(path), quoteForShell(filepath.Dir(coordinator.Argv[0])), quoteForShell(filepath.Base(coordinator.Argv[0])))
+	fmt.Fprintf(output, `
+Or with any S3 client:
+
+  export AWS_ENDPOINT_URL=%s AWS_DEFAULT_REGION=%s
+  export AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s
+  aws s3 mb s3://albums
+  echo hello | aws s3 cp - s3://albums/hello.txt
+
+`, cluster.S3.Endpoints[0], quoteForShell(cluster.S3.Region), cluster.S3.AccessKeyID, cluster.S3.SecretAccessKey)
+}
+
+var shellWordPattern = regexp.MustCompile(`^[\w./-]+$`)
+
+func quoteForShell(text string) string {
+	if shellWordPattern.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}

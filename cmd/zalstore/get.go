@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/transfer"
+)
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get BUCKET/KEY [FILE]",
+		Short: "Download an object",
+		Long: `Download an object to FILE, or to standard output if FILE is omitted or "-".
+If FILE is a directory, the last element of KEY names the file in it.
+
+Every byte is verified, and FILE is replaced only by the complete object.`,
+		Example: `  zalstore get photos/2026/cat.jpg cat.jpg
+  zalstore get backups/album.tar | tar x`,
+		Args: expectArguments(1, 2),
+	}
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) error {
+		bucket, key, err := parseObjectPath(arguments[0])
+		if err != nil {
+			return err
+		}
+		if len(arguments) == 2 && arguments[1] != standardStream {
+			return downloadToFile(ctx, store, bucket, key, arguments[1], output)
+		}
+		progress := progressDisplay{isHidden: isTerminal(os.Stdout)}
+		defer progress.finish()
+		_, err = transfer.Download(ctx, store, bucket, key, command.OutOrStdout(), progress.startTransfer)
+		return err
+	})
+	return command
+}
+
+func downloadToFile(ctx context.Context, store *client.Client, bucket, key, filePath string, output *printer) error {
+	if info, err := os.Stat(filePath); err == nil && info.IsDir() {
+		filePath = filepath.Join(filePath, path.Base(key))
+	}
+	var progress progressDisplay
+	var info client.ObjectInfo
+	err := transfer.WriteFile(filePath, func(file io.Writer) (err error) {
+		info, err = transfer.Download(ctx, store, bucket, key, file, progress.startTransfer)
+		return err
+	})
+	progress.finish()
+	if err != nil {
+		return err
+	}
+	return output.printLine(newObjectResult(bucket, info), "Wrote %s (%s)", quoteIfUnprintable(filePath), humanize.IBytes(uint64(info.Size)))
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/client"
+)
+
+func newKeyCommand() *cobra.Command {
+	command := newParentCommand("key", "Create, list and revoke S3 access keys")
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	command.AddCommand(newKeyCreateCommand(cluster, output), newKeyListCommand(cluster, output), newKeyRevokeCommand(cluster, output))
+	return command
+}
+
+// accessKeyResult is the JSON form of an access key. Only 'key create' sets Secret.
+type accessKeyResult struct {
+	ID               string    `json:"access_key_id"`
+	Secret           string    `json:"secret_access_key,omitempty"`
+	Name             string    `json:"name"`
+	ReadBuckets      []string  `json:"read"`
+	ReadWriteBuckets []string  `json:"read_write"`
+	Created          time.Time `json:"created"`
+}
+
+func newAccessKeyResult(key client.AccessKey) accessKeyResult {
+	result := accessKeyResult{ID: key.ID, Name: key.Name, ReadBuckets: []string{}, ReadWriteBuckets: []string{}, Created: key.Created.UTC()}
+	for _, grant := range key.Grants {
+		if grant.CanWrite {
+			result.ReadWriteBuckets = append(result.ReadWriteBuckets, grant.Bucket)
+		} else {
+			result.ReadBuckets = append(result.ReadBuckets, grant.Bucket)
+		}
+	}
+	return result
+}
+
+func formatBuckets(buckets []string) string {
+	return cmp.Or(strings.Join(buckets, ","), "-")
+}
+
+func newKeyCreateCommand(cluster *clusterFlags, output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Create an access key and print its secret",
+		Example: `  zalstore key create uploader --read-write photos,videos
+  zalstore key create cdn --read '*'`,
+		Args: expectArguments(1, 1),
+	}
+	readBuckets := command.Flags().StringSlice("read", nil, "comma-separated `buckets` that the key may read; '*' for all")
+	readWriteBuckets := command.Flags().StringSlice("read-write", nil, "comma-separated `buckets` that the key may read and write; '*' for all")
+	command.MarkFlagsOneRequired("read", "read-write")
+	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) error {
+		var grants []client.Grant
+		for index, bucket := range slices.Concat(*readBuckets, *readWriteBuckets) {
+			grants = append(grants, client.Grant{Bucket: strings.TrimSpace(bucket), CanWrite: index >= len(*readBuckets)})
+		}
+		key, err := store.CreateAccessKey(ctx, arguments[0], grants)
+		if err != nil {
+			return err
+		}
+		result := newAccessKeyResult(key)
+		result.Secret = key.Secret
+		return output.printLine(result, "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s", key.ID, key.Secret)
+	})
+	return command
+}
+
+func newKeyListCommand(cluster *clusterFlags, output *printer) *cobra.Command {
+	command := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the access keys, without their secrets", Args: cobra.NoArgs}
+	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, _ []string) error {
+		keys, err := store.ListAccessKeys(ctx)
+		if err != nil {
+			return err
+		}
+		results := make([]accessKeyResult, len(keys))
+		for index, key := range keys {
+			results[index] = newAccessKeyResult(key)
+		}
+		return output.printResult(results, func(table io.Writer) {
+			fmt.Fprintln(table, "ACCESS KEY ID\tNAME\tREAD\tREAD-WRITE\tCREATED")
+			for _, key := range results {
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", key.ID, quoteIfUnprintable(key.Name),
+					formatBuckets(key.ReadBuckets), formatBuckets(key.ReadWriteBuckets), formatTime(key.Created))
+			}
+		})
+	})
+	return command
+}
+
+func newKeyRevokeCommand(cluster *clusterFlags, output *printer) *cobra.Command {
+	command := &cobra.Command{Use: "revoke ACCESS_KEY_ID", Short: "Revoke an access key on every gateway", Args: expectArguments(1, 1)}
+	confirmation := addYesFlag(command)
+	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) error {
+		keys, err := store.ListAccessKeys(ctx)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(keys, func(key client.AccessKey) bool { return strings.EqualFold(key.ID, arguments[0]) })
+		if index < 0 {
+			return fmt.Errorf("%w: no key has the ID %q; see 'zalstore key list'", client.ErrAccessKeyNotFound, arguments[0])
+		}
+		key := newAccessKeyResult(keys[index])
+		preview := fmt.Sprintf("This permanently revokes access key %s (%q; read: %s; read-write: %s) and its presigned URLs.",
+			key.ID, key.Name, formatBuckets(key.ReadBuckets), formatBuckets(key.ReadWriteBuckets))
+		if err := confirmation.confirmPreview(ctx, preview); err != nil {
+			return err
+		}
+		if err := store.RevokeAccessKey(ctx, key.ID); err != nil {
+			return err
+		}
+		return output.printLine(key, "Revoked access key %s", key.ID)
+	})
+	return command
+}

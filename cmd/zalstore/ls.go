@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/client"
+)
+
+func newListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "ls [BUCKET[/PREFIX]]",
+		Short: "List buckets, or the keys that start with a prefix",
+		Long: `List the buckets, or the time, size in bytes and key of the objects in one.
+Keys with a further "/" after PREFIX are folded into one line, unless --recursive
+is given. --json prints one JSON object per line.`,
+		Example: `  zalstore ls
+  zalstore ls photos/2026/
+  zalstore ls --recursive --json photos | jq -r .key`,
+		Args: expectArguments(0, 1),
+	}
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	isRecursive := command.Flags().BoolP("recursive", "r", false, `do not fold keys at "/"`)
+	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) error {
+		if len(arguments) == 0 {
+			return printBuckets(ctx, store, output)
+		}
+		bucket, prefix := parsePrefixPath(arguments[0])
+		options := client.ListOptions{Prefix: prefix}
+		if !*isRecursive {
+			options.Delimiter = "/"
+		}
+		for {
+			page, err := store.List(ctx, bucket, &options)
+			if err != nil {
+				return err
+			}
+			if err := printListPage(bucket, page, output); err != nil || !page.IsTruncated {
+				return err
+			}
+			options.StartAfter = page.NextStartAfter
+		}
+	})
+	return command
+}
+
+func printListPage(bucket string, page client.ListPage, output *printer) error {
+	const lineFormat = "%20s %12v  %s"
+	for _, prefix := range page.CommonPrefixes {
+		result := map[string]string{"bucket": bucket, "prefix": prefix}
+		if err := output.printLine(result, lineFormat, "", "PREFIX", quoteIfUnprintable(prefix)); err != nil {
+			return err
+		}
+	}
+	for _, info := range page.Objects {
+		result := newObjectResult(bucket, info)
+		if err := output.printLine(result, lineFormat, formatTime(info.Modified), info.Size, quoteIfUnprintable(info.Key)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printBuckets(ctx context.Context, store *client.Client, output *printer) error {
+	buckets, err := store.ListBuckets(ctx)
+	if err != nil {
+		return err
+	}
+	for _, bucket := range buckets {
+		result := map[string]any{"bucket": bucket.Name, "created": bucket.Created.UTC()}
+		if err := output.printLine(result, "%s  %s", formatTime(bucket.Created), bucket.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}

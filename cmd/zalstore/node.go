@@ -1,0 +1,118 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"strconv"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/monitor"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// nodeFlags are the flags that all roles share.
+type nodeFlags struct {
+	role           manifest.Role
+	cluster        *clusterFlags
+	log            *logFlags
+	listenAddress  string
+	metricsAddress string
+	gcHeadroom     byteSize
+
+	// The remaining fields are set by addStorageFlags.
+	dataDirectory    string
+	advertiseAddress string
+}
+
+func addNodeFlags(command *cobra.Command, defaultListenAddress string, defaultGCHeadroom byteSize) *nodeFlags {
+	f := &nodeFlags{role: manifest.Role(command.Name()), cluster: addClusterFlags(command), log: addLogFlags(command), gcHeadroom: defaultGCHeadroom}
+	flags := command.Flags()
+	flags.StringVar(&f.listenAddress, "listen", defaultListenAddress, "`host:port` to serve on")
+	flags.StringVar(&f.metricsAddress, "metrics-listen", "",
+		"`host:port` of /metrics, /healthz, /readyz and /debug/pprof/ (default 127.0.0.1 and the port after --listen)")
+	flags.Var(&f.gcHeadroom, "gc-headroom", "memory to allocate between garbage collections, on top of what GOGC allows")
+	return f
+}
+
+func (f *nodeFlags) addStorageFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.dataDirectory, "data-dir", "", "`directory` for this node's data, created if missing (required)")
+	flags.StringVar(&f.advertiseAddress, "advertise", "", "`host:port` at which other nodes reach this one (default --listen)")
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+}
+
+func (f *nodeFlags) getAdvertiseAddress() (string, error) {
+	address := cmp.Or(f.advertiseAddress, f.listenAddress)
+	if host, _, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return "", newUsageError("other nodes cannot dial %q: set --advertise to this machine's host:port", address)
+	}
+	return parseAddress(address)
+}
+
+func (f *nodeFlags) listenForMetrics() (net.Listener, error) {
+	_, portText, _ := net.SplitHostPort(f.listenAddress)
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil || port == 0 {
+		return nil, newUsageError("--listen is %q, expected host:port with a port from 1 to 65535", f.listenAddress)
+	}
+	listener, err := net.Listen("tcp", cmp.Or(f.metricsAddress, fmt.Sprintf("127.0.0.1:%d", port+1)))
+	if err != nil {
+		return nil, fmt.Errorf("--metrics-listen: %w", err)
+	}
+	return listener, nil
+}
+
+// nodeEnvironment holds the dependencies that runNode constructs for a role.
+type nodeEnvironment struct {
+	clusterAccess
+	network rpc.Network
+	logger  *slog.Logger
+	monitor *monitor.Server
+}
+
+// runNode calls runRole beside the monitoring server, which also answers during the role's graceful shutdown.
+func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, nodeEnvironment) error) error {
+	logger, err := f.log.installLogger()
+	if err != nil {
+		return err
+	}
+	access, err := f.cluster.loadAccess()
+	if err != nil {
+		return err
+	}
+	network, err := rpc.NewTLSNetwork(access.secret)
+	if err != nil {
+		return err
+	}
+	listener, err := f.listenForMetrics()
+	if err != nil {
+		return err
+	}
+	// The collector runs whenever the heap has doubled, which is far too often for a small heap. This allocation
+	// counts as live heap, but it is never touched, so it is neither scanned nor resident.
+	defer runtime.KeepAlive(make([]byte, f.gcHeadroom))
+
+	logger.Info("node starting", "role", f.role, "version", getVersion(), "pid", os.Getpid(),
+		"listen", f.listenAddress, "metrics_listen", listener.Addr().String())
+	server := monitor.NewServer(access.secret, string(f.role), getVersion())
+	monitorContext, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(monitorContext, listener) })
+	group.Go(func() error {
+		defer stopMonitor()
+		return runRole(ctx, nodeEnvironment{clusterAccess: access, network: network, logger: logger, monitor: server})
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	logger.Info("node stopped")
+	return nil
+}

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/transfer"
+)
+
+// standardStream is the file name that selects standard input or output.
+const standardStream = "-"
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put FILE BUCKET/KEY",
+		Short: "Upload a file",
+		Long: `Upload FILE, or standard input if FILE is "-". If KEY is omitted or ends in "/",
+the file's name is appended to it. Success means that 3 copies are on disk.`,
+		Example: `  zalstore put cat.jpg photos/2026/cat.jpg
+  zalstore put --if-absent cat.jpg photos/2026/
+  tar c album | zalstore put - backups/album.tar`,
+		Args: expectArguments(2, 2),
+	}
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	var options client.PutOptions
+	flags := command.Flags()
+	contentType := flags.String("content-type", "", "MIME `type` (default derived from the key's extension)")
+	flags.BoolVar(&options.Condition.IfAbsent, "if-absent", false, "fail if the key exists")
+	addIfMatchFlag(command, &options.Condition)
+	command.MarkFlagsMutuallyExclusive("if-absent", "if-match")
+	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) error {
+		bucket, key, err := parseObjectPath(completeObjectPath(arguments[1], arguments[0]))
+		if err != nil {
+			return err
+		}
+		file := os.Stdin
+		if arguments[0] != standardStream {
+			if file, err = os.Open(arguments[0]); err != nil {
+				return err
+			}
+			defer file.Close()
+		}
+		if *contentType != "" {
+			options.Headers = map[string]string{"content-type": *contentType}
+		}
+		var progress progressDisplay
+		info, err := transfer.Upload(ctx, store, file, bucket, key, options, progress.startTransfer)
+		progress.finish()
+		if err != nil {
+			return err
+		}
+		return output.printLine(newObjectResult(bucket, info), "Stored %s (%s, ETag %s)",
+			formatObjectPath(bucket, key), humanize.IBytes(uint64(info.Size)), info.ETag)
+	})
+	return command
+}
+
+func addIfMatchFlag(command *cobra.Command, condition *client.Condition) {
+	command.Flags().Func("if-match", "fail unless the key's current version has this `ETag`", func(text string) error {
+		// An unset shell variable must not turn the request into an unconditional one.
+		if condition.IfMatch = strings.ToLower(strings.Trim(text, `"`)); condition.IfMatch == "" {
+			return errors.New("ETag is empty")
+		}
+		return nil
+	})
+}
+
+// completeObjectPath appends the base name of filePath to an objectPath that names only a bucket or a prefix.
+func completeObjectPath(objectPath, filePath string) string {
+	bucket, prefix := parsePrefixPath(objectPath)
+	if filePath != standardStream && (prefix == "" || strings.HasSuffix(prefix, "/")) {
+		return bucket + "/" + prefix + filepath.Base(filePath)
+	}
+	return objectPath
+}

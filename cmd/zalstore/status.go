@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/operator"
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's health, coordinators and volumes",
+		Long: `Show the cluster's health, coordinators and volumes.
+
+A cluster is healthy if every coordinator has caught up, every volume is writable
+or draining, and every chunk has 3 available replicas. Any one node may then stop.`,
+		Example: `  zalstore status
+  systemctl restart zalstore-coordinator && zalstore status --wait 5m   # one step of a rolling restart`,
+		Args: cobra.NoArgs,
+	}
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	timeout := command.Flags().Duration("wait", 0, "wait this long for the cluster to be healthy, and fail if it is not")
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+		if *timeout > 0 {
+			ctx, cancel := context.WithTimeoutCause(ctx, *timeout, fmt.Errorf("cluster is not healthy after %v", *timeout))
+			defer cancel()
+			if err := runWithProgress(func(onProgress operator.ProgressFunc) error { return admin.WaitUntilHealthy(ctx, onProgress) }); err != nil {
+				return err
+			}
+		}
+		report, err := admin.GetReport(ctx)
+		if err != nil {
+			return err
+		}
+		return output.printResult(report, report.WriteText)
+	})
+	return command
+}

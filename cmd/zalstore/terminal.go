@@ -1,0 +1,114 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+)
+
+const progressLineInterval = 5 * time.Second
+
+func isTerminal(file *os.File) bool {
+	return term.IsTerminal(int(file.Fd()))
+}
+
+// progressDisplay shows the progress of long work on standard error. The zero value is ready to use.
+type progressDisplay struct {
+	// isHidden keeps a transfer's bar off a terminal that receives the content.
+	isHidden     bool
+	bar          *progressbar.ProgressBar
+	nextLineTime time.Time
+}
+
+func (d *progressDisplay) startBar(total int64, options ...progressbar.Option) {
+	d.bar = progressbar.NewOptions64(total, append(options, progressbar.OptionSetWriter(os.Stderr),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())...)
+}
+
+// startTransfer is a transfer.StartProgress that draws a bar on a terminal.
+func (d *progressDisplay) startTransfer(totalBytes int64) io.Writer {
+	if d.isHidden || !isTerminal(os.Stderr) {
+		return io.Discard
+	}
+	if totalBytes == 0 {
+		totalBytes = -1
+	}
+	d.startBar(totalBytes, progressbar.OptionShowBytes(true), progressbar.OptionUseIECUnits(true), progressbar.OptionShowCount(),
+		progressbar.OptionShowTotalBytes(true), progressbar.OptionFullWidth())
+	return d.bar
+}
+
+// showMessage replaces the progress line of a terminal. Elsewhere it prints a line every progressLineInterval.
+func (d *progressDisplay) showMessage(message string) {
+	if isTerminal(os.Stderr) {
+		if d.bar == nil {
+			d.startBar(-1)
+		}
+		d.bar.Describe(message)
+	} else if time.Now().After(d.nextLineTime) {
+		if !d.nextLineTime.IsZero() {
+			fmt.Fprintln(os.Stderr, message)
+		}
+		d.nextLineTime = time.Now().Add(progressLineInterval)
+	}
+}
+
+// finish erases the progress line.
+func (d *progressDisplay) finish() {
+	if d.bar != nil {
+		_ = d.bar.Finish()
+		d.bar = nil
+	}
+}
+
+// runWithProgress displays the progress messages of run until it returns.
+func runWithProgress(run func(onProgress func(message string)) error) error {
+	var progress progressDisplay
+	defer progress.finish()
+	return run(progress.showMessage)
+}
+
+// confirmation guards a destructive step.
+type confirmation struct {
+	isGiven bool
+}
+
+func addYesFlag(command *cobra.Command) *confirmation {
+	var c confirmation
+	command.Flags().BoolVarP(&c.isGiven, "yes", "y", false, "proceed after the preview without asking")
+	return &c
+}
+
+// confirmPreview prints preview, and returns nil if --yes was given or the user at the terminal agrees.
+func (c *confirmation) confirmPreview(ctx context.Context, preview string) error {
+	fmt.Fprintln(os.Stderr, preview)
+	if c.isGiven {
+		return nil
+	}
+	if !isTerminal(os.Stdin) {
+		return errors.New("nothing was changed; repeat the command with --yes to proceed")
+	}
+	fmt.Fprint(os.Stderr, "Proceed? [y/N] ")
+	answers := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		answers <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case answer := <-answers:
+		if answer == "y" || answer == "yes" {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errors.New("not confirmed; nothing was changed")
+}

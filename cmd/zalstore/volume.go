@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"math"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/volume"
+)
+
+func newVolumeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "volume",
+		Short: "Run a volume server, or drain and remove one",
+		Long: `Run a volume server, which stores replicas on one disk.
+
+A new volume joins the cluster by starting. It receives its share of new objects
+at once, and of existing ones after 'zalstore rebalance'.`,
+		Example: `  zalstore volume --cluster /etc/zalstore/cluster.json --data-dir /mnt/ssd1/zalstore \
+    --listen store-17.example.com:7200 --failure-domain rack-3`,
+		Args: cobra.NoArgs,
+	}
+	node := addNodeFlags(command, "127.0.0.1:7200", 16<<20)
+	node.addStorageFlags(command)
+	var config volume.Config
+	flags := command.Flags()
+	flags.StringVar(&config.Name, "name", "", "`name` shown to operators (default the advertised address)")
+	flags.StringVar(&config.FailureDomain, "failure-domain", "",
+		"`name` of the rack or machine; an object's replicas are in distinct domains (default the advertised host)")
+	flags.Float64Var(&config.Weight, "weight", 1, "relative share of new replicas; make it proportional to the capacity")
+	flags.Var((*byteSize)(&config.CapacityBytes), "capacity", "disk space to use at most (default the whole file system)")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if math.IsNaN(config.Weight) || math.IsInf(config.Weight, 0) || config.Weight <= 0 {
+			return newUsageError("--weight is %v, expected a positive number", config.Weight)
+		}
+		if config.AdvertiseAddress, err = node.getAdvertiseAddress(); err != nil {
+			return err
+		}
+		if config.FailureDomain == "" {
+			config.FailureDomain, _, _ = net.SplitHostPort(config.AdvertiseAddress)
+		}
+		config.DataDirectory, config.ListenAddress = node.dataDirectory, node.listenAddress
+		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) error {
+			config.Network, config.Coordinators, config.Logger = environment.network, environment.coordinators, environment.logger
+			config.Registerer, config.SetReady = environment.monitor.Registry, environment.monitor.SetReady
+			return volume.Run(ctx, config)
+		})
+	}
+	return command
+}

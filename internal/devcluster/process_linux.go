@@ -1,0 +1,7 @@
+package devcluster
+
+import "syscall"
+
+func newProcessAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+}

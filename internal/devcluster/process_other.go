@@ -1,0 +1,9 @@
+//go:build !linux
+
+package devcluster
+
+import "syscall"
+
+func newProcessAttributes() *syscall.SysProcAttr {
+	return nil
+}

@@ -1,0 +1,129 @@
+// Package monitor serves a node's monitoring endpoints over HTTP: metrics, health, readiness and profiles.
+package monitor
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// UserName is the HTTP basic authentication user of the protected endpoints.
+const UserName = "zalstore"
+
+// DerivePassword returns the password of the protected endpoints. It travels over plain HTTP, so it is a one-way
+// function of secret and gives no access to objects or to administrative calls.
+func DerivePassword(secret rpc.Secret) string {
+	mac := hmac.New(sha256.New, secret[:])
+	mac.Write([]byte("zalstore monitoring password v1"))
+	return hex.EncodeToString(mac.Sum(nil)[:16])
+}
+
+// Server holds the monitoring state of one node.
+type Server struct {
+	// Registry is published at /metrics.
+	Registry *prometheus.Registry
+
+	password string
+	mux      *http.ServeMux
+	isReady  atomic.Bool
+}
+
+// NewServer returns a server on which /metrics, /healthz and /readyz are public and /debug/pprof/ is protected.
+func NewServer(secret rpc.Secret, role, version string) *Server {
+	s := &Server{Registry: prometheus.NewRegistry(), password: DerivePassword(secret), mux: http.NewServeMux()}
+	s.Registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name:        "zalstore_node_ready",
+			Help:        "1 while the node serves requests, else 0.",
+			ConstLabels: prometheus.Labels{"role": role, "version": version},
+		}, s.getReadyValue),
+	)
+	s.mux.Handle("GET /metrics", promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{DisableCompression: true}))
+	s.mux.HandleFunc("GET /healthz", serveOK)
+	s.mux.HandleFunc("GET /readyz", s.serveReadiness)
+	s.HandleProtected("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
+	s.HandleProtected("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
+	s.HandleProtected("GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
+	return s
+}
+
+// SetReady sets the answer of /readyz.
+func (s *Server) SetReady(isReady bool) {
+	s.isReady.Store(isReady)
+}
+
+// HandleProtected registers a handler that requires UserName and the result of DerivePassword.
+func (s *Server) HandleProtected(pattern string, handler http.Handler) {
+	s.mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
+		userName, password, _ := request.BasicAuth()
+		if userName != UserName || !hmac.Equal([]byte(password), []byte(s.password)) {
+			response.Header().Set("WWW-Authenticate", `Basic realm="zalstore"`)
+			http.Error(response, "sign in as "+UserName+" with the output of 'zalstore password'", http.StatusUnauthorized)
+			return
+		}
+		handler.ServeHTTP(response, request)
+	})
+}
+
+// Serve handles the connections of listener until ctx is done, and closes listener.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler:           s.mux,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve metrics on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+func (s *Server) getReadyValue() float64 {
+	if s.isReady.Load() {
+		return 1
+	}
+	return 0
+}
+
+func (s *Server) serveReadiness(response http.ResponseWriter, request *http.Request) {
+	if !s.isReady.Load() {
+		http.Error(response, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	serveOK(response, request)
+}
+
+func serveOK(response http.ResponseWriter, _ *http.Request) {
+	fmt.Fprintln(response, "ok")
+}
+
+// probeClient ignores proxy variables and keeps no connection open.
+var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 2 * time.Second}
+
+// IsReady reports whether the node whose monitoring server listens on address is ready.
+func IsReady(address string) bool {
+	response, err := probeClient.Get("http://" + address + "/readyz")
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}

@@ -1,0 +1,129 @@
+// Package operator implements the client side of cluster administration: status reports and the procedures that
+// change volumes and coordinators.
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	// statusTimeout bounds a status call, which a paused leader without a successor would hold until it resumes.
+	statusTimeout = 10 * time.Second
+	// healthyDuration exceeds the time for which the leader still counts a volume that has just died as live.
+	healthyDuration = 5 * protocol.HeartbeatInterval
+)
+
+// Client makes administrative calls to one cluster.
+type Client struct {
+	RPC    *rpc.Client
+	Router *routing.Router
+
+	coordinators []string
+}
+
+// ProgressFunc receives a one-line description of the work that remains.
+type ProgressFunc = func(message string)
+
+// NewClient returns a client that finds the leader through coordinators. It does not dial.
+func NewClient(network rpc.Network, coordinators []string) *Client {
+	rpcClient := rpc.NewClient(network)
+	return &Client{RPC: rpcClient, Router: routing.New(rpcClient, coordinators), coordinators: coordinators}
+}
+
+// Close ends all calls and closes the connections.
+func (c *Client) Close() {
+	c.Router.Close()
+	c.RPC.Close()
+}
+
+// GetLeaderStatus returns the leader's knowledge of the cluster. Without a leader, the error has Code_UNAVAILABLE and
+// gives the state of each configured coordinator.
+func (c *Client) GetLeaderStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
+	callContext, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, err := routing.CallLeader(callContext, c.Router, protocol.MethodGetStatus, &protocol.Empty{})
+	if err == nil || ctx.Err() != nil || errors.Is(err, rpc.ErrWrongSecret) {
+		return status, err
+	}
+	lines := []string{"no leader answered; a majority of the coordinators must be running and connected"}
+	_, probeErrs := c.probeCoordinators(ctx, c.coordinators)
+	for index, address := range c.coordinators {
+		if probeErrs[index] == nil {
+			lines = append(lines, address+" is running")
+		} else {
+			lines = append(lines, fmt.Sprintf("%s is down: %v", address, errors.Unwrap(probeErrs[index])))
+		}
+	}
+	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "%s", strings.Join(lines, "\n  "))
+}
+
+// WaitUntilHealthy returns once the cluster has been healthy for healthyDuration without interruption.
+func (c *Client) WaitUntilHealthy(ctx context.Context, onProgress ProgressFunc) error {
+	lastProblemTime := time.Now()
+	return WaitUntil(ctx, func() error {
+		report, err := c.GetReport(ctx)
+		if err == nil && !report.IsHealthy {
+			err = errors.New(strings.Join(report.Problems, "; "))
+		}
+		if err != nil {
+			lastProblemTime = time.Now()
+			onProgress(getFirstLine(err))
+		} else if time.Since(lastProblemTime) < healthyDuration {
+			return fmt.Errorf("cluster has been observed healthy for less than %v", healthyDuration)
+		}
+		return err
+	})
+}
+
+func getFirstLine(err error) string {
+	line, _, _ := strings.Cut(err.Error(), "\n")
+	return line
+}
+
+// CheckWritable returns nil if the cluster accepts puts on at least volumeCount volumes and has witnesses, without
+// which a coordinator cannot restart while another is down (R17).
+func (c *Client) CheckWritable(ctx context.Context, volumeCount int) error {
+	status, err := c.GetLeaderStatus(ctx)
+	if err != nil {
+		return err
+	}
+	writableCount, hasWitness := 0, false
+	for _, volume := range status.Volumes {
+		hasWitness = hasWitness || volume.IsWitness
+		if volume.IsWritable {
+			writableCount++
+		}
+	}
+	if !status.AcceptsPuts || writableCount < volumeCount {
+		return fmt.Errorf("%d of %d volumes are writable", writableCount, volumeCount)
+	}
+	if !hasWitness {
+		return fmt.Errorf("leader %s has not selected witnesses", status.LeaderAddress)
+	}
+	return nil
+}
+
+// WaitUntil calls check, at intervals that grow to half a second, until it returns nil. If ctx ends first, the error
+// includes the last complete result of check.
+func WaitUntil(ctx context.Context, check func() error) error {
+	lastErr := check()
+	for delay := 10 * time.Millisecond; lastErr != nil; delay = min(delay*5/4, 500*time.Millisecond) {
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
+		case <-time.After(delay):
+		}
+		if err := check(); err == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+	}
+	return nil
+}

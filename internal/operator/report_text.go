@@ -1,0 +1,54 @@
+package operator
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+)
+
+// maxListedVolumes is the cluster size above which WriteText lists only the volumes that are not writable.
+const maxListedVolumes = 24
+
+// WriteText writes the report with tab-separated columns.
+func (r *Report) WriteText(table io.Writer) {
+	fmt.Fprintf(table, "Cluster\t%s, term %d, applied index %d\n", r.ClusterID, r.Term, r.AppliedIndex)
+	if r.IsHealthy {
+		fmt.Fprintln(table, "Health\thealthy")
+	}
+	for _, problem := range r.Problems {
+		fmt.Fprintf(table, "Problem\t%s\n", problem)
+	}
+	fmt.Fprintf(table, "Storage\t%s in %d replicas; %s of %s free\n", humanize.IBytes(r.Usage.LiveBytes), r.Usage.ReplicaCount,
+		humanize.IBytes(r.Usage.FreeBytes), humanize.IBytes(r.Usage.CapacityBytes))
+	fmt.Fprintf(table, "Writes\t%d in doubt, %s staged\n", r.InDoubtCount, humanize.IBytes(r.Usage.StagedBytes))
+	fmt.Fprintf(table, "Repair\t%d replicas to copy, %d copied by this leader, at most %s/s per volume\n",
+		r.Repair.BacklogCount, r.Repair.CopiedCount, humanize.IBytes(r.Repair.VolumeBytesPerSecond))
+	if r.Repair.IsRebalancing {
+		fmt.Fprintf(table, "Rebalance\t%d replicas to move\n", r.Repair.RebalanceRemainingCount)
+	}
+
+	fmt.Fprintln(table, "\nCOORDINATOR\tSTATE\tLAG")
+	for _, coordinator := range r.Coordinators {
+		fmt.Fprintf(table, "%s\t%s\t%d\n", coordinator.Address, coordinator.State, coordinator.LagEntries)
+	}
+	fmt.Fprintln(table)
+	volumes := r.Volumes
+	if len(volumes) > maxListedVolumes {
+		volumes = slices.DeleteFunc(slices.Clone(volumes), func(volume VolumeReport) bool { return volume.State == StateWritable })
+		fmt.Fprintf(table, "%d of %d volumes are writable; 'zalstore volume list' shows them.\n", len(r.Volumes)-len(volumes), len(r.Volumes))
+	}
+	if len(volumes) > 0 {
+		WriteVolumeTable(table, volumes)
+	}
+}
+
+// WriteVolumeTable writes a header and one line of tab-separated columns per volume.
+func WriteVolumeTable(table io.Writer, volumes []VolumeReport) {
+	fmt.Fprintln(table, "VOLUME\tID\tADDRESS\tDOMAIN\tSTATE\tREPLICAS\tSTORED\tFREE")
+	for _, volume := range volumes {
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%s\n", volume.Name, volume.ID, volume.Address, volume.FailureDomain,
+			volume.State, volume.ReplicaCount, humanize.IBytes(volume.LiveBytes), humanize.IBytes(volume.FreeBytes))
+	}
+}

@@ -1,0 +1,89 @@
+// Package transfer implements the object commands of the command line: copies between files and objects, and the
+// deletion of a prefix.
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"mime"
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/zalvora/zalstore/client"
+)
+
+// StartProgress returns a writer that receives a copy of the transferred bytes. totalBytes is 0 if unknown.
+type StartProgress func(totalBytes int64) io.Writer
+
+// Upload stores the rest of file, which may be a pipe. Without a content-type header, the type is derived from the
+// extension of key. A regular file that changes its size meanwhile is not stored.
+func Upload(
+	ctx context.Context, store *client.Client, file *os.File, bucket, key string, options client.PutOptions, startProgress StartProgress,
+) (client.ObjectInfo, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return client.ObjectInfo{}, err
+	}
+	if info.IsDir() {
+		return client.ObjectInfo{}, fmt.Errorf("%s is a directory, expected a file", file.Name())
+	}
+	if offset, err := file.Seek(0, io.SeekCurrent); err == nil && info.Mode().IsRegular() {
+		options.Size = max(info.Size()-offset, 0)
+	}
+	if contentType := mime.TypeByExtension(path.Ext(key)); contentType != "" && options.Headers == nil {
+		options.Headers = map[string]string{"content-type": contentType}
+	}
+	// A read of a terminal or pipe cannot be interrupted, so another goroutine makes it.
+	body, pipe := io.Pipe()
+	defer body.Close()
+	defer context.AfterFunc(ctx, func() { pipe.CloseWithError(context.Cause(ctx)) })()
+	progress := startProgress(options.Size)
+	go func() {
+		_, err := io.CopyBuffer(pipe, io.TeeReader(file, progress), make([]byte, 1<<20))
+		pipe.CloseWithError(err)
+	}()
+	return store.Put(ctx, bucket, key, body, &options)
+}
+
+// Download writes the content of an object to output.
+func Download(
+	ctx context.Context, store *client.Client, bucket, key string, output io.Writer, startProgress StartProgress,
+) (client.ObjectInfo, error) {
+	object, err := store.Get(ctx, bucket, key, nil)
+	if err != nil {
+		return client.ObjectInfo{}, err
+	}
+	defer object.Close()
+	_, err = object.WriteTo(io.MultiWriter(output, startProgress(object.Size)))
+	return object.ObjectInfo, err
+}
+
+// WriteFile calls write and atomically replaces the file at filePath with its output. After any failure the file is
+// unchanged. A symbolic link is followed, and a device or pipe is written directly.
+func WriteFile(filePath string, write func(io.Writer) error) error {
+	if info, err := os.Stat(filePath); err == nil && !info.Mode().IsRegular() {
+		file, err := os.OpenFile(filePath, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return write(file)
+	}
+	if target, err := filepath.EvalSymlinks(filePath); err == nil {
+		filePath = target
+	}
+	file, err := renameio.NewPendingFile(filePath,
+		renameio.WithTempDir(filepath.Dir(filePath)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+	if err != nil {
+		return fmt.Errorf("create %s: %w", filePath, err)
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := write(file); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}
