@@ -463,8 +463,10 @@ type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
 	// The result of ComputeChunkChecksum.
-	Checksum      uint32     `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Replicas      []*Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Checksum uint32     `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Replicas []*Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Set only by a lookup, without bucket and key, if an upload row owns the chunk. A damage report needs it.
+	Owner         *Owner `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +518,13 @@ func (x *Chunk) GetChecksum() uint32 {
 func (x *Chunk) GetReplicas() []*Replica {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *Chunk) GetOwner() *Owner {
+	if x != nil {
+		return x.Owner
 	}
 	return nil
 }
@@ -1421,11 +1430,12 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\"_\n" +
 	"\fOwnedReplica\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12(\n" +
-	"\x05owner\x18\x02 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\"i\n" +
+	"\x05owner\x18\x02 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\"\x93\x01\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x120\n" +
-	"\breplicas\x18\x03 \x03(\v2\x14.zalstore.v1.ReplicaR\breplicas\"x\n" +
+	"\breplicas\x18\x03 \x03(\v2\x14.zalstore.v1.ReplicaR\breplicas\x12(\n" +
+	"\x05owner\x18\x04 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\"x\n" +
 	"\x04Vote\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -1570,17 +1580,18 @@ var file_internal_protocol_types_proto_goTypes = []any{
 var file_internal_protocol_types_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
 	4,  // 1: zalstore.v1.Chunk.replicas:type_name -> zalstore.v1.Replica
-	10, // 2: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
-	9,  // 3: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
-	9,  // 4: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
-	10, // 5: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
-	15, // 6: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
-	1,  // 7: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3,  // 2: zalstore.v1.Chunk.owner:type_name -> zalstore.v1.Owner
+	10, // 3: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
+	9,  // 4: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
+	9,  // 5: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
+	10, // 6: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
+	15, // 7: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
+	1,  // 8: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_types_proto_init() }
