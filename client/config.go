@@ -2,10 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // Defaults of [Config].
@@ -13,6 +18,8 @@ const (
 	DefaultCacheBytes  = 256 << 20
 	DefaultBufferBytes = 1 << 30
 )
+
+const minBufferBytes = 1 << 20
 
 // Config configures a [Client]. Only Coordinators and Secret are required.
 type Config struct {
@@ -24,7 +31,7 @@ type Config struct {
 	// and a negative value disables the cache.
 	CacheBytes int64
 	// BufferBytes bounds the content that uploads in progress hold in memory, and separately that of downloads.
-	// 0 selects DefaultBufferBytes.
+	// 0 selects DefaultBufferBytes. The minimum is 1 MiB.
 	BufferBytes int64
 	// Dialer, if not nil, replaces mutual TLS over TCP, and Secret is then ignored.
 	Dialer Dialer
@@ -37,4 +44,54 @@ type Config struct {
 // Dialer opens authenticated connections to nodes.
 type Dialer interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// ReadConfig returns the coordinators and the secret that the cluster.json at manifestPath names.
+func ReadConfig(manifestPath string) (Config, error) {
+	cluster, err := manifest.Read(manifestPath)
+	if err != nil {
+		return Config{}, err
+	}
+	if len(cluster.Coordinators) == 0 || cluster.SecretFile == "" {
+		return Config{}, fmt.Errorf(`cluster manifest %s needs the fields "coordinators" and "secret_file"`, manifestPath)
+	}
+	secret, err := rpc.ReadSecretFile(cluster.SecretFile)
+	if err != nil {
+		return Config{}, err
+	}
+	return Config{Coordinators: cluster.Coordinators, Secret: secret.Encode()}, nil
+}
+
+func (c *Config) validate() error {
+	if len(c.Coordinators) == 0 {
+		return errors.New("no coordinator address is configured")
+	}
+	for _, address := range c.Coordinators {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("coordinator must be host:port: %w", err)
+		}
+	}
+	if c.BufferBytes != 0 && c.BufferBytes < minBufferBytes {
+		return fmt.Errorf("buffer memory of %d bytes is below the minimum of %d", c.BufferBytes, minBufferBytes)
+	}
+	return nil
+}
+
+func (c *Config) newNetwork() (rpc.Network, error) {
+	if c.Dialer != nil {
+		return dialOnlyNetwork{c.Dialer}, nil
+	}
+	secret, err := rpc.ParseSecret(c.Secret)
+	if err != nil {
+		return nil, err
+	}
+	return rpc.NewTLSNetwork(secret)
+}
+
+type dialOnlyNetwork struct {
+	Dialer
+}
+
+func (dialOnlyNetwork) Listen(string) (net.Listener, error) {
+	return nil, errors.ErrUnsupported
 }

@@ -1,18 +1,27 @@
 package client
 
-import "errors"
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/zalvora/zalstore/client/internal/splitter"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
 
 // Errors about the state of the cluster.
 var (
 	// ErrUnavailable means that the request had no effect and may be repeated.
 	ErrUnavailable = errors.New("cluster is unavailable")
 	// ErrOverloaded is an ErrUnavailable after which the caller should slow down.
-	ErrOverloaded = newSubclass(ErrUnavailable, "cluster is overloaded")
+	ErrOverloaded = newErrorf(ErrUnavailable, "cluster is overloaded")
 	// ErrOutcomeUnknown means that a mutation may have taken effect, or still may. If the cause is the end of the
 	// caller's context, the error also matches the context's error.
 	ErrOutcomeUnknown = errors.New("outcome is unknown")
 	// ErrUnreadable is an ErrUnavailable for an object that exists, but of which no intact replica could be read.
-	ErrUnreadable = newSubclass(ErrUnavailable, "no replica is readable")
+	ErrUnreadable = newErrorf(ErrUnavailable, "no replica is readable")
 	// ErrWrongSecret means that Config.Secret is not the cluster's secret.
 	ErrWrongSecret = errors.New("wrong cluster secret")
 	// ErrClosed means that the Client or the Object has been closed.
@@ -22,10 +31,10 @@ var (
 // ErrNotFound is matched by each of the more specific errors that follow it.
 var (
 	ErrNotFound          = errors.New("not found")
-	ErrBucketNotFound    = newSubclass(ErrNotFound, "bucket not found")
-	ErrKeyNotFound       = newSubclass(ErrNotFound, "key not found")
-	ErrUploadNotFound    = newSubclass(ErrNotFound, "upload not found")
-	ErrAccessKeyNotFound = newSubclass(ErrNotFound, "access key not found")
+	ErrBucketNotFound    = newErrorf(ErrNotFound, "bucket not found")
+	ErrKeyNotFound       = newErrorf(ErrNotFound, "key not found")
+	ErrUploadNotFound    = newErrorf(ErrNotFound, "upload not found")
+	ErrAccessKeyNotFound = newErrorf(ErrNotFound, "access key not found")
 )
 
 // Refusals of a request, which had no effect.
@@ -38,31 +47,94 @@ var (
 // ErrInvalidArgument is matched by each of the more specific errors that follow it.
 var (
 	ErrInvalidArgument   = errors.New("invalid argument")
-	ErrInvalidBucketName = newSubclass(ErrInvalidArgument, "invalid bucket name")
-	ErrInvalidKey        = newSubclass(ErrInvalidArgument, "invalid key")
-	ErrInvalidHeaders    = newSubclass(ErrInvalidArgument, "invalid headers")
+	ErrInvalidBucketName = newErrorf(ErrInvalidArgument, "invalid bucket name")
+	ErrInvalidKey        = newErrorf(ErrInvalidArgument, "invalid key")
+	ErrInvalidHeaders    = newErrorf(ErrInvalidArgument, "invalid headers")
 	// ErrInvalidRange means that the range or part number of GetOptions selects no byte of the object.
-	ErrInvalidRange     = newSubclass(ErrInvalidArgument, "range is not satisfiable")
-	ErrInvalidPart      = newSubclass(ErrInvalidArgument, "invalid part")
-	ErrInvalidPartOrder = newSubclass(ErrInvalidArgument, "parts are not in ascending order")
-	ErrPartTooSmall     = newSubclass(ErrInvalidArgument, "part is too small")
-	ErrTooLarge         = newSubclass(ErrInvalidArgument, "content is too large")
+	ErrInvalidRange     = newErrorf(ErrInvalidArgument, "range is not satisfiable")
+	ErrInvalidPart      = newErrorf(ErrInvalidArgument, "invalid part")
+	ErrInvalidPartOrder = newErrorf(ErrInvalidArgument, "parts are not in ascending order")
+	ErrPartTooSmall     = newErrorf(ErrInvalidArgument, "part is too small")
+	ErrTooLarge         = newErrorf(ErrInvalidArgument, "content is too large")
 	// ErrSizeMismatch means that the body is shorter or longer than PutOptions.Size.
-	ErrSizeMismatch = newSubclass(ErrInvalidArgument, "body does not have the declared size")
+	ErrSizeMismatch = newErrorf(ErrInvalidArgument, "body does not have the declared size")
 	// ErrBadDigest means that the body does not match PutOptions.ExpectedMD5.
-	ErrBadDigest = newSubclass(ErrInvalidArgument, "body does not have the expected MD5")
+	ErrBadDigest = newErrorf(ErrInvalidArgument, "body does not have the expected MD5")
 )
 
-// classifiedError has its own message and matches a class of errors.
+// classifiedError has the message of cause, and matches both cause and class.
 type classifiedError struct {
-	class   error
-	message string
+	class, cause error
 }
 
-func newSubclass(class error, message string) error {
-	return &classifiedError{class: class, message: message}
+func classifyError(class, cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return &classifiedError{class: class, cause: cause}
 }
 
-func (e *classifiedError) Error() string { return e.message }
+func newErrorf(class error, format string, arguments ...any) error {
+	return classifyError(class, fmt.Errorf(format, arguments...))
+}
 
-func (e *classifiedError) Unwrap() error { return e.class }
+func (e *classifiedError) Error() string { return e.cause.Error() }
+
+func (e *classifiedError) Unwrap() []error { return []error{e.class, e.cause} }
+
+var errorsByCode = map[protocol.Code]error{
+	protocol.Code_OUTCOME_UNKNOWN:      ErrOutcomeUnknown,
+	protocol.Code_DEADLINE_EXCEEDED:    ErrOutcomeUnknown,
+	protocol.Code_INTERNAL:             ErrOutcomeUnknown,
+	protocol.Code_OVERLOADED:           ErrOverloaded,
+	protocol.Code_INVALID_ARGUMENT:     ErrInvalidArgument,
+	protocol.Code_BUCKET_NOT_FOUND:     ErrBucketNotFound,
+	protocol.Code_BUCKET_EXISTS:        ErrBucketExists,
+	protocol.Code_BUCKET_NOT_EMPTY:     ErrBucketNotEmpty,
+	protocol.Code_KEY_NOT_FOUND:        ErrKeyNotFound,
+	protocol.Code_PRECONDITION_FAILED:  ErrPreconditionFailed,
+	protocol.Code_UPLOAD_NOT_FOUND:     ErrUploadNotFound,
+	protocol.Code_INVALID_PART:         ErrInvalidPart,
+	protocol.Code_INVALID_PART_ORDER:   ErrInvalidPartOrder,
+	protocol.Code_PART_TOO_SMALL:       ErrPartTooSmall,
+	protocol.Code_OBJECT_TOO_LARGE:     ErrTooLarge,
+	protocol.Code_ACCESS_KEY_NOT_FOUND: ErrAccessKeyNotFound,
+}
+
+// callbackError is an error of a function that the caller supplied. It is given no class.
+type callbackError struct {
+	error
+}
+
+func (e callbackError) Unwrap() error { return e.error }
+
+// exportError gives an internal error its public class. Every exported method returns its errors through it.
+func exportError(err error) error {
+	if err == nil {
+		return nil
+	}
+	_, isClassified := errors.AsType[*classifiedError](err)
+	_, isFromCallback := errors.AsType[callbackError](err)
+	_, isFromBody := errors.AsType[*splitter.ReadError](err)
+	switch {
+	case isClassified || isFromCallback || isFromBody:
+		return err
+	case errors.Is(err, splitter.ErrSizeMismatch):
+		return classifyError(ErrSizeMismatch, err)
+	}
+	class := cmp.Or(errorsByCode[protocol.GetCode(err)], ErrUnavailable)
+	if errors.Is(err, rpc.ErrWrongSecret) {
+		err = classifyError(ErrWrongSecret, err)
+	} else if errors.Is(err, routing.ErrClosed) {
+		err = classifyError(ErrClosed, err)
+	}
+	return classifyError(class, err)
+}
+
+// getOutcomeError returns the refusal that outcome reports, or nil.
+func getOutcomeError(outcome *protocol.Outcome) error {
+	if outcome.Code == protocol.Code_OK {
+		return nil
+	}
+	return protocol.Errorf(outcome.Code, "%s", cmp.Or(outcome.Message, outcome.Code.String()))
+}

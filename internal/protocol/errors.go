@@ -48,3 +48,11 @@ func GetLeaderAddress(err error) string {
 func WithCode(code Code, cause error) error {
 	return fmt.Errorf("%w%w", &rpc.Error{Code: int32(code)}, cause)
 }
+
+// WithoutEffect reclassifies an uncertain failure as Code_UNAVAILABLE, for a step that makes nothing visible.
+func WithoutEffect(err error) error {
+	if code := GetCode(err); code == Code_OUTCOME_UNKNOWN || code == Code_DEADLINE_EXCEEDED || code == Code_INTERNAL {
+		return WithCode(Code_UNAVAILABLE, err)
+	}
+	return err
+}

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// The lengths are those of AWS credentials, which some tools check. Each random character holds 5 bits.
+const (
+	accessKeyIDPrefix     = "ZK"
+	accessKeyIDLength     = 20
+	accessKeySecretLength = 40
+)
+
+// CreateAccessKey generates and stores a credential for the S3 gateway. name is a label for operators.
+func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Grant) (AccessKey, error) {
+	key := &protocol.AccessKey{
+		Id:     (accessKeyIDPrefix + rand.Text())[:accessKeyIDLength],
+		Secret: (rand.Text() + rand.Text())[:accessKeySecretLength],
+		Name:   name,
+	}
+	for _, grant := range grants {
+		if err := validateBucketName(grant.Bucket); err != nil && grant.Bucket != AllBuckets {
+			return AccessKey{}, err
+		}
+		key.Grants = append(key.Grants, &protocol.Grant{Bucket: grant.Bucket, CanWrite: grant.CanWrite})
+	}
+	outcome, err := c.mutate(ctx, nil, &protocol.Mutation{Operation: &protocol.Mutation_CreateAccessKey{
+		CreateAccessKey: &protocol.CreateAccessKey{AccessKey: key},
+	}})
+	if err != nil {
+		return AccessKey{}, exportError(err)
+	}
+	key.CreatedUnixMs = outcome.ModifiedUnixMs
+	return decodeAccessKey(key), nil
+}
+
+// ListAccessKeys returns all access keys, with their secrets.
+func (c *Client) ListAccessKeys(ctx context.Context) ([]AccessKey, error) {
+	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListAccessKeys{ListAccessKeys: &protocol.ListAccessKeys{}}})
+	return convertSlice(result.GetAccessKeys(), decodeAccessKey), exportError(err)
+}
+
+// RevokeAccessKey removes an access key, or fails with [ErrAccessKeyNotFound].
+func (c *Client) RevokeAccessKey(ctx context.Context, id string) error {
+	_, err := c.mutate(ctx, identity{"RevokeAccessKey", id}, &protocol.Mutation{Operation: &protocol.Mutation_RevokeAccessKey{
+		RevokeAccessKey: &protocol.RevokeAccessKey{Id: id},
+	}})
+	return exportError(err)
+}
+
+func decodeAccessKey(key *protocol.AccessKey) AccessKey {
+	return AccessKey{
+		ID: key.Id, Secret: key.Secret, Name: key.Name, Created: time.UnixMilli(key.CreatedUnixMs),
+		Grants: convertSlice(key.Grants, func(grant *protocol.Grant) Grant { return Grant{Bucket: grant.Bucket, CanWrite: grant.CanWrite} }),
+	}
+}

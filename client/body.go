@@ -1,0 +1,76 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"github.com/zalvora/zalstore/client/internal/splitter"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// putBody is the content of an object or a part, together with the caller's checks of it.
+type putBody struct {
+	splitter    *splitter.Splitter
+	expectedMD5 []byte
+	verify      func() (Checksum, error)
+	// size and digests are set once readChunk has returned the last chunk.
+	size    int64
+	digests *protocol.Digests
+}
+
+// openBody admits a write. The caller closes the result.
+func (c *Client) openBody(reader io.Reader, options PutOptions) (*putBody, error) {
+	if options.Size < 0 {
+		return nil, newErrorf(ErrInvalidArgument, "size %d is negative", options.Size)
+	}
+	if options.Size > MaxPartBytes {
+		return nil, newErrorf(ErrTooLarge, "size %d exceeds the limit of %d bytes for one put or part", options.Size, MaxPartBytes)
+	}
+	if err := c.writer.CheckAdmission(); err != nil {
+		return nil, err
+	}
+	if reader == nil {
+		reader = bytes.NewReader(nil)
+	}
+	return &putBody{
+		splitter: c.allocator.NewSplitter(reader, options.Size, options.Tee), expectedMD5: options.ExpectedMD5, verify: options.Verify,
+	}, nil
+}
+
+func (b *putBody) close() {
+	b.splitter.Close()
+}
+
+// readChunk returns the next chunk, which the caller releases. It returns the last one only if every check passes.
+func (b *putBody) readChunk(ctx context.Context) (*splitter.Chunk, error) {
+	chunk, err := b.splitter.ReadChunk(ctx)
+	if err != nil {
+		return nil, protocol.WithoutEffect(err)
+	}
+	if chunk.IsLast {
+		if err := b.checkDigests(); err != nil {
+			chunk.Release()
+			return nil, err
+		}
+	}
+	return chunk, nil
+}
+
+func (b *putBody) checkDigests() error {
+	size, md5, err := b.splitter.Finish()
+	if err != nil {
+		return err
+	}
+	if b.expectedMD5 != nil && !bytes.Equal(md5, b.expectedMD5) {
+		return newErrorf(ErrBadDigest, "body has MD5 %x, expected %x", md5, b.expectedMD5)
+	}
+	var checksum Checksum
+	if b.verify != nil {
+		if checksum, err = b.verify(); err != nil {
+			return callbackError{err}
+		}
+	}
+	b.size, b.digests = size, encodeDigests(md5, checksum)
+	return nil
+}

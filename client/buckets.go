@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// CreateBucket creates an empty bucket, or fails with [ErrBucketExists]. The name follows S3's rules.
+func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
+	return c.mutateBucket(ctx, bucket, identity{"CreateBucket"}, &protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{
+		CreateBucket: &protocol.CreateBucket{Bucket: bucket},
+	}})
+}
+
+// DeleteBucket removes a bucket and aborts its open uploads, or fails with [ErrBucketNotEmpty].
+func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
+	return c.mutateBucket(ctx, bucket, identity{"DeleteBucket"}, &protocol.Mutation{Operation: &protocol.Mutation_DeleteBucket{
+		DeleteBucket: &protocol.DeleteBucket{Bucket: bucket},
+	}})
+}
+
+// SetBucketCORS stores the CORS configuration that gateways apply to a bucket. nil removes it.
+func (c *Client) SetBucketCORS(ctx context.Context, bucket string, configuration []byte) error {
+	return c.mutateBucket(ctx, bucket, identity{"SetBucketCORS", string(configuration)}, &protocol.Mutation{
+		Operation: &protocol.Mutation_SetBucketCors{SetBucketCors: &protocol.SetBucketCORS{Bucket: bucket, CorsConfiguration: configuration}},
+	})
+}
+
+func (c *Client) mutateBucket(ctx context.Context, bucket string, fields identity, mutation *protocol.Mutation) error {
+	if err := validateBucketName(bucket); err != nil {
+		return err
+	}
+	_, err := c.mutate(ctx, append(fields, bucket), mutation)
+	return exportError(err)
+}
+
+// GetBucket describes a bucket, or fails with [ErrBucketNotFound].
+func (c *Client) GetBucket(ctx context.Context, bucket string) (BucketInfo, error) {
+	if err := validateBucketName(bucket); err != nil {
+		return BucketInfo{}, err
+	}
+	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: bucket}}})
+	if err != nil {
+		return BucketInfo{}, exportError(err)
+	}
+	return decodeBucket(result.Buckets[0]), nil
+}
+
+// ListBuckets returns all buckets in order of name.
+func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
+	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{}}})
+	return convertSlice(result.GetBuckets(), decodeBucket), exportError(err)
+}
+
+func decodeBucket(bucket *protocol.Bucket) BucketInfo {
+	return BucketInfo{Name: bucket.Name, Created: time.UnixMilli(bucket.CreatedUnixMs), CORS: bucket.CorsConfiguration}
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/zalvora/zalstore/client/internal/memory"
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// Objects up to maxCachedObjectBytes are read in whole chunks and cached. Larger ones bypass the cache, so a
+	// video does not evict photos.
+	maxCachedObjectBytes = protocol.MaxChunkBytes
+	// streamSegmentBytes is the unit in which larger objects are read. It delays other reads on its connection little.
+	streamSegmentBytes = 1 << 20
+	maxReadAheadDepth  = 16
+	// slowConsumeTime is the time per segment from which a consumer's read-ahead shrinks.
+	slowConsumeTime = 100 * time.Millisecond
+
+	// Beyond readAheadUtilization of the download budget, nothing is read ahead.
+	readAheadUtilization = 0.25
+	// Beyond segmentUtilization, downloads hold one block each, so that thousands of stalled ones leave room.
+	segmentUtilization = 0.5
+)
+
+// segment is verified content of one chunk.
+type segment struct {
+	data        []byte
+	owner       *buffer.Buffer
+	reservation memory.Reservation
+}
+
+func (s segment) release() {
+	s.owner.Release()
+	s.reservation.Release()
+}
+
+type segmentResult struct {
+	segment segment
+	err     error
+}
+
+// download divides a range of an object into segments and reads them in order. It reads ahead as far as the
+// consumer's speed warrants and memory allows.
+type download struct {
+	ctx    context.Context
+	source versionSource
+	budget *memory.Budget
+	// chunks[0] starts at the object offset chunkOffset and contains nextOffset, the first byte not yet requested.
+	chunks                             []*protocol.Chunk
+	chunkOffset, nextOffset, endOffset int64
+
+	// readAhead holds the requested segments in order. cancel is nil until the first of them.
+	readAhead      []chan segmentResult
+	cancel         context.CancelFunc
+	readAheadDepth int
+	lastReturnTime time.Time
+}
+
+func newDownload(ctx context.Context, client *Client, request *protocol.LookupRequest, response *protocol.LookupResponse) *download {
+	return &download{
+		ctx: ctx,
+		source: versionSource{
+			client: client, bucket: request.Bucket, key: request.Key, version: response.Object.Version,
+			isCacheable: response.Object.Size <= maxCachedObjectBytes,
+		},
+		budget:      client.downloadBudget,
+		chunks:      response.Chunks,
+		chunkOffset: int64(response.FirstChunkOffset),
+		nextOffset:  int64(response.RangeOffset),
+		endOffset:   int64(response.RangeOffset + response.RangeLength),
+	}
+}
+
+func (d *download) isComplete() bool {
+	return d.nextOffset == d.endOffset && len(d.readAhead) == 0
+}
+
+// readNext returns the next segment of an incomplete download. The caller releases it.
+func (d *download) readNext() (segment, error) {
+	hasToWait := len(d.readAhead) == 0 || len(d.readAhead[0]) == 0
+	if time.Since(d.lastReturnTime) >= slowConsumeTime {
+		d.readAheadDepth /= 2
+	} else if hasToWait {
+		d.readAheadDepth = min(max(2*d.readAheadDepth, 2), maxReadAheadDepth)
+	}
+	d.startReadAhead()
+	defer func() { d.lastReturnTime = time.Now() }()
+	if len(d.readAhead) == 0 {
+		return d.readInline()
+	}
+	result := <-d.readAhead[0]
+	d.readAhead = d.readAhead[1:]
+	return result.segment, result.err
+}
+
+// readInline may wait for memory, which cannot deadlock because the download holds none.
+func (d *download) readInline() (segment, error) {
+	next := d.planRange(d.getSegmentBytes())
+	reservation, ok := d.budget.TryReserve(next.countBlockBytes(), segmentUtilization)
+	if !ok {
+		next = d.planRange(protocol.BlockBytes)
+		var err error
+		if reservation, err = d.budget.Reserve(d.ctx, next.countBlockBytes()); err != nil {
+			return segment{}, protocol.WithoutEffect(err)
+		}
+	}
+	d.markRequested(next)
+	return d.source.readSegment(d.ctx, next, reservation)
+}
+
+func (d *download) startReadAhead() {
+	for len(d.readAhead) < d.readAheadDepth && d.nextOffset < d.endOffset {
+		next := d.planRange(d.getSegmentBytes())
+		reservation, ok := d.budget.TryReserve(next.countBlockBytes(), readAheadUtilization)
+		if !ok {
+			return
+		}
+		if d.cancel == nil {
+			d.ctx, d.cancel = context.WithCancel(d.ctx)
+		}
+		d.markRequested(next)
+		ctx, results := d.ctx, make(chan segmentResult, 1)
+		d.readAhead = append(d.readAhead, results)
+		go func() {
+			content, err := d.source.readSegment(ctx, next, reservation)
+			results <- segmentResult{segment: content, err: err}
+		}()
+	}
+}
+
+func (d *download) getSegmentBytes() int {
+	if d.source.isCacheable {
+		return protocol.MaxChunkBytes
+	}
+	return streamSegmentBytes
+}
+
+// planRange returns the bytes from d.nextOffset up to the next multiple of segmentBytes in their chunk.
+func (d *download) planRange(segmentBytes int) chunkRange {
+	chunk, start := d.chunks[0], int(d.nextOffset-d.chunkOffset)
+	end := min(int64(start-start%segmentBytes+segmentBytes), int64(chunk.Size), d.endOffset-d.chunkOffset)
+	return chunkRange{chunk: chunk, chunkOffset: d.chunkOffset, start: start, end: int(end)}
+}
+
+func (d *download) markRequested(requested chunkRange) {
+	d.nextOffset = requested.chunkOffset + int64(requested.end)
+	if requested.end == int(requested.chunk.Size) {
+		d.chunks, d.chunkOffset = d.chunks[1:], d.nextOffset
+	}
+}
+
+// close ends the read-ahead and frees its segments.
+func (d *download) close() {
+	if d.cancel != nil {
+		d.cancel()
+	}
+	for _, results := range d.readAhead {
+		(<-results).segment.release()
+	}
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+// maxActiveGets bounds the gets that wait for the cluster. It exceeds what accumulates during an election.
+const maxActiveGets = 1 << 17
+
+// Head returns the current version of key without reading its content.
+func (c *Client) Head(ctx context.Context, bucket, key string) (ObjectInfo, error) {
+	object, err := c.Get(ctx, bucket, key, &GetOptions{OmitContent: true})
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	return object.ObjectInfo, object.Close()
+}
+
+// Get opens the current version of key. It returns after it has read and verified the first bytes, normally the whole
+// of a photo. ctx also governs the reading of the Object, which the caller must close.
+func (c *Client) Get(ctx context.Context, bucket, key string, options *GetOptions) (*Object, error) {
+	selection := getOptions(options)
+	request, err := newLookupRequest(bucket, key, selection)
+	if err != nil {
+		return nil, err
+	}
+	defer c.activeGetCount.Add(-1)
+	if c.activeGetCount.Add(1) > maxActiveGets {
+		return nil, newErrorf(ErrOverloaded, "%d gets are waiting for the cluster", maxActiveGets)
+	}
+	for {
+		object, err := c.openObject(ctx, request, selection)
+		if !errors.Is(err, errVersionReclaimed) {
+			return object, exportError(err)
+		}
+	}
+}
+
+func newLookupRequest(bucket, key string, options GetOptions) (*protocol.LookupRequest, error) {
+	if err := validateObjectName(bucket, key); err != nil {
+		return nil, err
+	}
+	if options.Length < 0 {
+		return nil, newErrorf(ErrInvalidArgument, "length %d is negative", options.Length)
+	}
+	if options.PartNumber != 0 {
+		if err := validatePartNumber(options.PartNumber); err != nil {
+			return nil, err
+		}
+	}
+	return &protocol.LookupRequest{
+		Bucket: bucket, Key: key, OmitChunks: options.OmitContent,
+		Offset: options.Offset, Length: uint64(options.Length), PartNumber: uint32(options.PartNumber),
+	}, nil
+}
+
+// lookUp makes a linearizable lookup (R8).
+func (c *Client) lookUp(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	response, err := routing.CallWithAffinity(ctx, c.router, protocol.MethodLookup, request, xxh3.HashString(request.Key))
+	return response, protocol.WithoutEffect(err)
+}
+
+func (c *Client) openObject(ctx context.Context, request *protocol.LookupRequest, options GetOptions) (*Object, error) {
+	response, err := c.lookUp(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	object := &Object{
+		ObjectInfo: decodeObject(request.Key, response.Object),
+		Offset:     int64(response.RangeOffset), Length: int64(response.RangeLength),
+	}
+	if options.Check != nil {
+		if err := options.Check(object.ObjectInfo); err != nil {
+			return nil, callbackError{err}
+		}
+	}
+	if err := checkRange(object, options); err != nil {
+		return nil, err
+	}
+	if options.OmitContent || object.Length == 0 {
+		return object, nil
+	}
+	object.download = newDownload(ctx, c, request, response)
+	if err := object.advance(); err != nil {
+		_ = object.Close()
+		return nil, err
+	}
+	return object, nil
+}
+
+func checkRange(object *Object, options GetOptions) error {
+	if partCount := max(object.PartCount, 1); options.PartNumber > partCount {
+		return newErrorf(ErrInvalidRange, "part number %d exceeds the object's %d parts", options.PartNumber, partCount)
+	}
+	if options.PartNumber == 0 && object.Length == 0 && (options.Offset != 0 || options.Length != 0) {
+		return newErrorf(ErrInvalidRange, "offset %d selects none of the object's %d bytes", options.Offset, object.Size)
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package chunkio
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// avoidanceList indexes the suspected volumes of a volumeSet, so that a write does not visit every volume.
+type avoidanceList struct {
+	volumes *volumeSet
+	// mutex serializes the replacement of volumeIDs, whose slices are immutable.
+	mutex     sync.Mutex
+	volumeIDs atomic.Pointer[[]protocol.VolumeID]
+}
+
+func newAvoidanceList(volumes *volumeSet) *avoidanceList {
+	list := &avoidanceList{volumes: volumes}
+	list.volumeIDs.Store(new([]protocol.VolumeID))
+	return list
+}
+
+// add suspects a volume.
+func (l *avoidanceList) add(volumeID protocol.VolumeID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.volumes.getHealth(volumeID).Suspect()
+	l.volumeIDs.Store(new(mergeVolumeIDs(*l.volumeIDs.Load(), volumeID)))
+}
+
+// list returns the suspected volumes. The caller must not modify the result.
+func (l *avoidanceList) list() []protocol.VolumeID {
+	if volumeIDs := *l.volumeIDs.Load(); !slices.ContainsFunc(volumeIDs, l.isObsolete) {
+		return volumeIDs
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	volumeIDs := slices.DeleteFunc(slices.Clone(*l.volumeIDs.Load()), l.isObsolete)
+	l.volumeIDs.Store(&volumeIDs)
+	return volumeIDs
+}
+
+func (l *avoidanceList) isObsolete(volumeID protocol.VolumeID) bool {
+	// The leader excludes a volume that is not live by itself.
+	return !l.volumes.router.GetVolumes().Routes[volumeID].GetIsLive() || !l.volumes.getHealth(volumeID).IsSuspected()
+}
+
+// mergeVolumeIDs returns the union of volumeIDs, which it does not modify, and additions.
+func mergeVolumeIDs(volumeIDs []protocol.VolumeID, additions ...protocol.VolumeID) []protocol.VolumeID {
+	for _, addition := range additions {
+		if !slices.Contains(volumeIDs, addition) {
+			volumeIDs = append(slices.Clip(volumeIDs), addition)
+		}
+	}
+	return volumeIDs
+}

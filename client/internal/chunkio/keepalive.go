@@ -1,0 +1,55 @@
+package chunkio
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+// keepaliveSet holds the transactions whose payload this client is carrying, and keeps the leader from deciding them.
+type keepaliveSet struct {
+	mutex          sync.Mutex
+	transactionIDs map[protocol.TransactionID]struct{}
+}
+
+func (s *keepaliveSet) add(id protocol.TransactionID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.transactionIDs[id] = struct{}{}
+}
+
+func (s *keepaliveSet) remove(id protocol.TransactionID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.transactionIDs, id)
+}
+
+func (s *keepaliveSet) list() []protocol.TransactionID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.transactionIDs))
+}
+
+// run sends one keepalive per interval for the whole set, until ctx is done.
+func (s *keepaliveSet) run(ctx context.Context, router *routing.Router) {
+	ticker := time.NewTicker(protocol.KeepaliveInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if ids := s.list(); len(ids) > 0 {
+			callContext, cancel := context.WithTimeout(ctx, protocol.KeepaliveInterval)
+			// A lost keepalive costs at most an abort, after which the write begins again.
+			_, _ = routing.CallLeader(callContext, router, protocol.MethodKeepalive, &protocol.KeepaliveRequest{TransactionIds: ids})
+			cancel()
+		}
+	}
+}

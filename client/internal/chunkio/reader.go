@@ -1,0 +1,142 @@
+package chunkio
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/retry"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	readSuspicionDuration = 250 * time.Millisecond
+	readTimeout           = 10 * time.Second
+	// expectedBytesPerSecond is the rate below which a transfer may count as slow.
+	expectedBytesPerSecond = 100 << 20
+	// minBytesPerSecond is the rate below which a transfer times out.
+	minBytesPerSecond = 64 << 10
+	// Damage beyond this rate is reported by a later read or by the scrubber.
+	maxReportsPerSecond = 100
+)
+
+// ErrAllReplicasDamaged is wrapped by the error of a read that cannot succeed with the same replica names.
+var ErrAllReplicasDamaged = errors.New("every replica is missing or corrupt")
+
+func computeTransferTime(size, bytesPerSecond int) time.Duration {
+	return time.Duration(size) * time.Second / time.Duration(bytesPerSecond)
+}
+
+// Reader reads chunks. It is safe for concurrent use.
+type Reader struct {
+	volumes       volumeSet
+	hedger        retry.Hedger
+	logger        *slog.Logger
+	reportLimiter *rate.Limiter
+}
+
+// NewReader returns a reader that logs damaged replicas to logger.
+func NewReader(rpcClient *rpc.Client, router *routing.Router, logger *slog.Logger) *Reader {
+	return &Reader{
+		volumes:       volumeSet{rpcClient: rpcClient, router: router, suspicionDuration: readSuspicionDuration},
+		logger:        logger,
+		reportLimiter: rate.NewLimiter(maxReportsPerSecond, maxReportsPerSecond),
+	}
+}
+
+// CountHedges returns the number of reads that were started because another replica was slow.
+func (r *Reader) CountHedges() uint64 {
+	return r.hedger.CountHedges()
+}
+
+// BlockRange selects whole blocks of a chunk of the object (Bucket, Key).
+type BlockRange struct {
+	Bucket, Key string
+	Chunk       *protocol.Chunk
+	// Start and End are offsets in the chunk. Each is a multiple of protocol.BlockBytes or the size of the chunk.
+	Start, End int
+}
+
+// Read returns the verified bytes of blocks (R10), which the caller releases. It tries each replica at most once.
+func (r *Reader) Read(ctx context.Context, blocks BlockRange) (*buffer.Buffer, error) {
+	replicas, size, damagedCount := blocks.Chunk.Replicas, blocks.End-blocks.Start, 0
+	healths := make([]*retry.Health, len(replicas))
+	for index, replica := range replicas {
+		healths[index] = r.volumes.getHealth(replica.VolumeId)
+	}
+	call := retry.HedgedCall[*protocol.ReadResponse]{
+		Targets: healths,
+		// The same blocks prefer the same replica's page cache, and consecutive ranges use all replicas.
+		Affinity:     uint64(blocks.Chunk.Checksum) + uint64(blocks.Start),
+		TransferTime: computeTransferTime(size, expectedBytesPerSecond),
+		Timeout:      readTimeout + computeTransferTime(size, minBytesPerSecond),
+		Start: func(index int, callback func(*protocol.ReadResponse, *buffer.Buffer, error)) rpc.Call {
+			return r.startRead(blocks, replicas[index], callback)
+		},
+		Verify: func(reply retry.Reply[*protocol.ReadResponse]) error {
+			err := verifyReply(blocks, reply)
+			switch protocol.GetCode(err) {
+			case protocol.Code_OK:
+			case protocol.Code_REPLICA_NOT_FOUND, protocol.Code_REPLICA_CORRUPT:
+				damagedCount++
+				r.reportDamage(blocks, replicas[reply.TargetIndex], err)
+			default:
+				healths[reply.TargetIndex].Suspect()
+				r.volumes.router.RequestViews()
+			}
+			return err
+		},
+	}
+	reply, err := call.Run(ctx, &r.hedger)
+	if damagedCount == len(replicas) {
+		return nil, fmt.Errorf("%w: %w", ErrAllReplicasDamaged, err)
+	}
+	return reply.Payload, err
+}
+
+func (r *Reader) startRead(blocks BlockRange, replica *protocol.Replica, callback func(*protocol.ReadResponse, *buffer.Buffer, error)) rpc.Call {
+	peer, clusterID, err := r.volumes.findPeer(replica.VolumeId)
+	if err != nil {
+		callback(nil, nil, err)
+		return rpc.Call{}
+	}
+	size := blocks.End - blocks.Start
+	return protocol.MethodRead.Start(peer.WithReplySize(size), &protocol.ReadRequest{
+		ClusterId: clusterID, VolumeId: replica.VolumeId, TransactionId: replica.TransactionId,
+		FirstBlock: uint32(blocks.Start / protocol.BlockBytes), BlockCount: uint32(protocol.CountBlocks(size)),
+	}, nil, callback)
+}
+
+func verifyReply(blocks BlockRange, reply retry.Reply[*protocol.ReadResponse]) error {
+	if reply.Err != nil {
+		return reply.Err
+	}
+	if expected := blocks.End - blocks.Start; reply.Payload.Len() != expected {
+		return protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "read returned %d bytes, expected %d", reply.Payload.Len(), expected)
+	}
+	return protocol.VerifyBlocks(blocks.Chunk.Checksum, reply.Response.BlockChecksums, blocks.Start/protocol.BlockBytes, reply.Payload.Bytes())
+}
+
+func (r *Reader) reportDamage(blocks BlockRange, replica *protocol.Replica, cause error) {
+	if !r.reportLimiter.Allow() {
+		return
+	}
+	r.logger.Warn("replica is damaged", "bucket", blocks.Bucket, "key", blocks.Key, "volume", replica.VolumeId,
+		"transaction", protocol.FormatTransactionID(replica.TransactionId), "error", cause)
+	row := blocks.Chunk.Owner
+	owner := &protocol.Owner{
+		Bucket: blocks.Bucket, Key: blocks.Key,
+		UploadId: row.GetUploadId(), PartId: row.GetPartId(), ChunkIndex: row.GetChunkIndex(),
+	}
+	routing.NotifyLeader(r.volumes.router, protocol.MethodReportDamage, &protocol.MarkDamaged{
+		VolumeId: replica.VolumeId,
+		Replicas: []*protocol.OwnedReplica{{TransactionId: replica.TransactionId, Owner: owner}},
+	})
+}

@@ -1,0 +1,158 @@
+package chunkio
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	stageCheckInterval = 40 * time.Millisecond
+	// A volume is slow once it has taken slowVoteFactor times as long as the last vote, plus slowVoteMargin.
+	slowVoteFactor = 3
+	slowVoteMargin = 100 * time.Millisecond
+)
+
+type stageReply struct {
+	volumeID protocol.VolumeID
+	vote     *protocol.Vote
+	err      error
+}
+
+// staging is the first phase of one transaction.
+type staging struct {
+	write            *chunkWrite
+	placement        *protocol.BeginResponse
+	startTime        time.Time
+	pendingVolumeIDs []protocol.VolumeID
+	votes            []*protocol.Vote
+	lastVoteLatency  time.Duration
+	// wasRefused means that some volume certainly has no replica, so the transaction cannot commit.
+	wasRefused bool
+}
+
+// stage sends the payload to the volumes of placement and returns all of their votes.
+func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginResponse) ([]*protocol.Vote, error) {
+	volumeCount := len(placement.Volumes)
+	phase := staging{
+		write: w, placement: placement, startTime: time.Now(),
+		pendingVolumeIDs: make([]protocol.VolumeID, volumeCount), votes: make([]*protocol.Vote, 0, volumeCount),
+	}
+	replies, calls := make(chan stageReply, volumeCount), make([]rpc.Call, 0, protocol.ReplicaCount)
+	for index, route := range placement.Volumes {
+		phase.pendingVolumeIDs[index] = route.VolumeId
+		calls = append(calls, protocol.MethodStage.Start(w.writer.volumes.rpcClient.GetPeer(route.Address), &protocol.StageRequest{
+			ClusterId: placement.ClusterId, VolumeId: route.VolumeId, TransactionId: placement.TransactionId,
+			Owner: w.description.Owner, Checksum: w.description.Checksum,
+		}, w.payload, func(vote *protocol.Vote, _ *buffer.Buffer, err error) {
+			replies <- stageReply{volumeID: route.VolumeId, vote: vote, err: err}
+		}))
+	}
+	if err := phase.collectVotes(ctx, replies); err != nil {
+		for _, call := range calls {
+			call.Cancel()
+		}
+		w.mayCommit = w.mayCommit || !phase.wasRefused
+		return nil, err
+	}
+	return phase.votes, nil
+}
+
+func (s *staging) collectVotes(ctx context.Context, replies <-chan stageReply) (err error) {
+	ticker := time.NewTicker(stageCheckInterval)
+	defer ticker.Stop()
+	for err == nil && len(s.pendingVolumeIDs) > 0 {
+		select {
+		case reply := <-replies:
+			err = s.recordReply(reply)
+		case <-ticker.C:
+			if len(replies) == 0 {
+				err = s.checkProgress()
+			}
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	return err
+}
+
+func (s *staging) recordReply(reply stageReply) error {
+	code := protocol.GetCode(reply.err)
+	if code == protocol.Code_OK {
+		s.votes, s.lastVoteLatency = append(s.votes, reply.vote), time.Since(s.startTime)
+		s.pendingVolumeIDs = slices.DeleteFunc(s.pendingVolumeIDs, func(id protocol.VolumeID) bool { return id == reply.volumeID })
+		return nil
+	}
+	s.wasRefused = code != protocol.Code_OUTCOME_UNKNOWN && code != protocol.Code_INTERNAL
+	if code == protocol.Code_OVERLOADED && !s.write.isPastAdmission() && !s.canAffordRetry(reply.volumeID) {
+		return reply.err
+	}
+	return s.abandonVolumes(reply.err, reply.volumeID)
+}
+
+// checkProgress returns an error if waiting for the pending votes is worse than beginning again.
+func (s *staging) checkProgress() error {
+	elapsed := time.Since(s.startTime).Round(time.Millisecond)
+	if s.write.hasExpired() {
+		return fmt.Errorf("volumes %v did not vote within %v", s.pendingVolumeIDs, elapsed)
+	}
+	writer := s.write.writer
+	writer.router.RequestViews()
+	var pausedVolumeIDs []protocol.VolumeID
+	for _, volumeID := range s.pendingVolumeIDs {
+		if !writer.volumes.getHealth(volumeID).IsUnresponsive() {
+			continue
+		}
+		if !writer.router.GetVolumes().Routes[volumeID].GetIsLive() {
+			return s.abandonVolumes(fmt.Errorf("volume %d is down", volumeID), volumeID)
+		}
+		pausedVolumeIDs = append(pausedVolumeIDs, volumeID)
+	}
+	// Without any vote, there is nothing to compare with: the cause may be this client's own link.
+	isSlow := len(s.votes) > 0 && elapsed >= slowVoteFactor*s.lastVoteLatency+slowVoteMargin
+	isPaused := len(pausedVolumeIDs) == len(s.pendingVolumeIDs) && (len(s.votes) > 0 || s.write.retryCount == 0)
+	if (isSlow || isPaused) && s.hasAlternatives() && (isPaused || writer.retryBudget.TryRetry()) {
+		return s.abandonVolumes(fmt.Errorf("volumes %v did not vote within %v", s.pendingVolumeIDs, elapsed), s.pendingVolumeIDs...)
+	}
+	return nil
+}
+
+// canAffordRetry exempts a paused volume from the retry budget: its full send queue is no sign of overload.
+func (s *staging) canAffordRetry(volumeID protocol.VolumeID) bool {
+	writer := s.write.writer
+	return writer.volumes.getHealth(volumeID).IsUnresponsive() || writer.retryBudget.TryRetry()
+}
+
+// hasAlternatives reports whether another Begin could replace every pending volume.
+func (s *staging) hasAlternatives() bool {
+	for _, volumeID := range s.pendingVolumeIDs {
+		if slices.Contains(s.write.failedVolumeIDs, volumeID) {
+			return false // The leader has already found no other.
+		}
+	}
+	writer, neededCount := s.write.writer, len(s.pendingVolumeIDs)
+	avoidedVolumeIDs := writer.avoided.list()
+	for volumeID, route := range writer.router.GetVolumes().Routes {
+		isPlaced := slices.ContainsFunc(s.placement.Volumes, func(placed *protocol.VolumeRoute) bool { return placed.VolumeId == volumeID })
+		if route.IsLive && !isPlaced && !slices.Contains(avoidedVolumeIDs, volumeID) {
+			if neededCount--; neededCount == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// abandonVolumes makes later transactions avoid volumeIDs, and returns the error that ends this one.
+func (s *staging) abandonVolumes(cause error, volumeIDs ...protocol.VolumeID) error {
+	for _, volumeID := range volumeIDs {
+		s.write.writer.avoided.add(volumeID)
+	}
+	s.write.failedVolumeIDs = mergeVolumeIDs(s.write.failedVolumeIDs, volumeIDs...)
+	return fmt.Errorf("%w: %w", errTransactionFailed, cause)
+}

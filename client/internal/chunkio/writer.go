@@ -1,0 +1,209 @@
+package chunkio
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/retry"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	writeSuspicionDuration = time.Second
+	baseRequestTimeout     = 15 * time.Second
+	// The first immediateRetryCount transactions after a failed one start without backoff.
+	immediateRetryCount = 2
+	// A write is not abandoned for lack of time before minTransactionCount transactions, each of which may be slow.
+	minTransactionCount = 8
+	maxActiveWrites     = 1 << 14
+)
+
+// ComputeRequestTimeout returns the time after which a mutation that carries size bytes can no longer apply (R5).
+func ComputeRequestTimeout(size int) time.Duration {
+	return baseRequestTimeout + computeTransferTime(size, minBytesPerSecond)
+}
+
+// Writer runs the client's side of two-phase commit. It is safe for concurrent use.
+type Writer struct {
+	router      *routing.Router
+	volumes     *volumeSet
+	avoided     *avoidanceList
+	keepalives  keepaliveSet
+	retryBudget retry.Budget
+	retryCount  atomic.Uint64
+
+	maxActiveBytes           int64
+	activeBytes, activeCount atomic.Int64
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewWriter returns a writer that counts as overloaded while it is writing more than maxActiveBytes.
+func NewWriter(rpcClient *rpc.Client, router *routing.Router, maxActiveBytes int64) *Writer {
+	ctx, cancel := context.WithCancel(context.Background())
+	volumes := &volumeSet{rpcClient: rpcClient, router: router, suspicionDuration: writeSuspicionDuration}
+	writer := &Writer{
+		router: router, volumes: volumes, avoided: newAvoidanceList(volumes),
+		keepalives:     keepaliveSet{transactionIDs: map[protocol.TransactionID]struct{}{}},
+		maxActiveBytes: maxActiveBytes, cancel: cancel,
+	}
+	writer.goroutines.Go(func() { writer.keepalives.run(ctx, router) })
+	return writer
+}
+
+// Close stops the keepalives.
+func (w *Writer) Close() {
+	w.cancel()
+	w.goroutines.Wait()
+}
+
+// CountRetries returns the number of transactions that were begun after a failed one.
+func (w *Writer) CountRetries() uint64 {
+	return w.retryCount.Load()
+}
+
+// CheckAdmission fails with Code_OVERLOADED while the cluster lags too far behind this client's writes. A put calls it
+// first, so that excess load costs neither memory nor hashing.
+func (w *Writer) CheckAdmission() error {
+	if size, count := w.activeBytes.Load(), w.activeCount.Load(); size > w.maxActiveBytes || count >= maxActiveWrites {
+		return protocol.Errorf(protocol.Code_OVERLOADED, "%d writes of %d bytes are waiting for the cluster", count, size)
+	}
+	return nil
+}
+
+// Write commits payload as the chunk that description describes, in as many transactions as that takes. It returns
+// the request's outcome, which may be a refusal, and the chunk as the last transaction named it.
+//
+// An error has Code_OUTCOME_UNKNOWN if any of the transactions may commit.
+func (w *Writer) Write(ctx context.Context, description *protocol.ChunkWrite, payload *buffer.Buffer) (*protocol.Outcome, *protocol.Chunk, error) {
+	w.activeCount.Add(1)
+	defer w.activeCount.Add(-1)
+	w.activeBytes.Add(int64(payload.Len()))
+	defer w.activeBytes.Add(-int64(payload.Len()))
+
+	write := &chunkWrite{writer: w, description: description, payload: payload, startTime: time.Now()}
+	for {
+		placement, err := write.begin(ctx)
+		if err == nil {
+			var outcome *protocol.Outcome
+			if outcome, err = write.runTransaction(ctx, placement); err == nil {
+				w.retryBudget.RecordSuccess()
+				return outcome, describeChunk(description, placement), nil
+			}
+			err = write.prepareRetry(ctx, err)
+		}
+		if err != nil && write.mayCommit {
+			return nil, nil, protocol.WithCode(protocol.Code_OUTCOME_UNKNOWN, err)
+		} else if err != nil {
+			return nil, nil, protocol.WithoutEffect(err)
+		}
+	}
+}
+
+func describeChunk(description *protocol.ChunkWrite, placement *protocol.BeginResponse) *protocol.Chunk {
+	replicas := make([]*protocol.Replica, len(placement.Volumes))
+	for index, route := range placement.Volumes {
+		replicas[index] = &protocol.Replica{VolumeId: route.VolumeId, TransactionId: placement.TransactionId}
+	}
+	return &protocol.Chunk{Size: description.Size, Checksum: description.Checksum, Replicas: replicas}
+}
+
+// errTransactionFailed is wrapped by the failures that another transaction may overcome.
+var errTransactionFailed = protocol.Errorf(protocol.Code_UNAVAILABLE, "transaction failed")
+
+// chunkWrite is the state that the transactions of one request share.
+type chunkWrite struct {
+	writer      *Writer
+	description *protocol.ChunkWrite
+	payload     *buffer.Buffer
+	startTime   time.Time
+	retryCount  uint32
+	backoff     retry.Backoff
+	// failedVolumeIDs stay avoided for this request, even after the writer trusts them again.
+	failedVolumeIDs []protocol.VolumeID
+	// mayCommit is set once a transaction may have all of its votes, because a leader can then commit it by itself.
+	mayCommit bool
+}
+
+func (w *chunkWrite) hasExpired() bool {
+	return time.Since(w.startTime) >= ComputeRequestTimeout(w.payload.Len())
+}
+
+func (w *chunkWrite) begin(ctx context.Context) (*protocol.BeginResponse, error) {
+	for {
+		avoidedVolumeIDs := mergeVolumeIDs(w.writer.avoided.list(), w.failedVolumeIDs...)
+		request := &protocol.BeginRequest{Write: w.description, AvoidedVolumeIds: avoidedVolumeIDs, RetryCount: w.retryCount}
+		placement, err := routing.CallLeader(ctx, w.writer.router, protocol.MethodBegin, request)
+		if !w.shouldRepeatBegin(protocol.GetCode(err)) {
+			return placement, err
+		}
+		if err := w.backoff.Wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (w *chunkWrite) shouldRepeatBegin(code protocol.Code) bool {
+	switch code {
+	case protocol.Code_TOO_FEW_VOLUMES:
+		return time.Since(w.startTime) < routing.UnavailableTimeout
+	case protocol.Code_OVERLOADED:
+		return (w.isPastAdmission() || w.retryCount > 0) && !w.hasExpired()
+	default:
+		return false
+	}
+}
+
+// isPastAdmission reports whether refusing the write would waste its upload's earlier chunks. It then waits instead.
+func (w *chunkWrite) isPastAdmission() bool {
+	return w.description.Owner.ChunkIndex > 0
+}
+
+func (w *chunkWrite) runTransaction(ctx context.Context, placement *protocol.BeginResponse) (*protocol.Outcome, error) {
+	w.writer.keepalives.add(placement.TransactionId)
+	defer w.writer.keepalives.remove(placement.TransactionId)
+	votes, err := w.stage(ctx, placement)
+	if err != nil {
+		routing.NotifyLeader(w.writer.router, protocol.MethodAbort, &protocol.Abort{TransactionId: placement.TransactionId})
+		return nil, err
+	}
+	return w.commit(ctx, &protocol.Commit{TransactionId: placement.TransactionId, Votes: votes, Request: w.description.Request})
+}
+
+func (w *chunkWrite) commit(ctx context.Context, request *protocol.Commit) (*protocol.Outcome, error) {
+	for {
+		outcome, err := routing.CallLeader(ctx, w.writer.router, protocol.MethodCommit, request)
+		if outcome.GetCode() == protocol.Code_ABORTED || protocol.GetCode(err) == protocol.Code_ABORTED {
+			return nil, fmt.Errorf("%w: the leader aborted %s", errTransactionFailed, protocol.FormatTransactionID(request.TransactionId))
+		}
+		if protocol.GetCode(err) == protocol.Code_OVERLOADED && !w.hasExpired() {
+			if err = w.backoff.Wait(ctx); err == nil {
+				continue
+			}
+		}
+		w.mayCommit = true
+		return outcome, err
+	}
+}
+
+// prepareRetry returns nil to begin another transaction after failure, or the reason to give up.
+func (w *chunkWrite) prepareRetry(ctx context.Context, failure error) error {
+	w.retryCount++
+	isFutile := w.retryCount >= minTransactionCount && time.Since(w.startTime) >= routing.UnavailableTimeout
+	if !errors.Is(failure, errTransactionFailed) || isFutile || w.hasExpired() {
+		return failure
+	}
+	w.writer.retryCount.Add(1)
+	if w.retryCount <= immediateRetryCount {
+		return nil
+	}
+	return w.backoff.Wait(ctx)
+}

@@ -1,0 +1,157 @@
+// Package splitter receives the body of a put, digests it and divides it into chunks, within a memory budget.
+package splitter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// segmentBytes is the unit in which received bytes are digested. It fits in a core's cache.
+	segmentBytes = 256 << 10
+	// From minOverlappedBytes on, overlapping the digests with receiving saves more than the goroutines cost.
+	minOverlappedBytes = 1 << 20
+	maxEmptyReads      = 100
+)
+
+// ErrSizeMismatch is wrapped by the error about a body that does not have its declared size.
+var ErrSizeMismatch = errors.New("body does not have the declared size")
+
+// ReadError is an error of the caller's reader or writer.
+type ReadError struct {
+	Cause error
+}
+
+func (e *ReadError) Error() string { return "read body: " + e.Cause.Error() }
+
+func (e *ReadError) Unwrap() error { return e.Cause }
+
+// Splitter reads one body. It is not safe for concurrent use.
+type Splitter struct {
+	allocator *Allocator
+	body      io.Reader
+	digester  *digester
+	// declaredBytes is 0 if the size is unknown.
+	declaredBytes int64
+	// splitBytes is the size of the chunks returned so far.
+	splitBytes int64
+	// lookahead holds a byte that belongs to no chunk yet if hasLookahead is set.
+	lookahead    [1]byte
+	hasLookahead bool
+	// bodyError is the first error of body, io.EOF included.
+	bodyError error
+}
+
+// NewSplitter returns a splitter, which the caller must close. declaredBytes is 0 if unknown, and tee may be nil.
+func (a *Allocator) NewSplitter(body io.Reader, declaredBytes int64, tee io.Writer) *Splitter {
+	a.bodyCount.Add(1)
+	return &Splitter{allocator: a, body: body, declaredBytes: declaredBytes, digester: newDigester(tee)}
+}
+
+// Close returns once tee is no longer used. It must be called once.
+func (s *Splitter) Close() {
+	_ = s.digester.close() // Finish reports the error.
+	s.allocator.bodyCount.Add(-1)
+}
+
+// Finish returns the size and the MD5 of the body, after ReadChunk has returned the last chunk.
+func (s *Splitter) Finish() (size int64, md5 []byte, err error) {
+	if err := s.digester.close(); err != nil {
+		return 0, nil, &ReadError{Cause: err}
+	}
+	return s.splitBytes, s.digester.md5.Sum(nil), nil
+}
+
+// ReadChunk returns the next chunk, which the caller releases. The last one is returned only after the body has
+// returned io.EOF at its declared size.
+func (s *Splitter) ReadChunk(ctx context.Context) (*Chunk, error) {
+	chunk := &Chunk{startTime: time.Now()}
+	if err := s.fillChunk(ctx, chunk); err != nil {
+		chunk.Release()
+		return nil, err
+	}
+	if chunk.Payload != nil {
+		chunk.Payload.Trim(0, chunk.filledBytes) // The digester's references use only their own slices.
+	}
+	s.splitBytes += int64(chunk.filledBytes)
+	return chunk, nil
+}
+
+func (s *Splitter) fillChunk(ctx context.Context, chunk *Chunk) error {
+	maxBytes := protocol.MaxChunkBytes
+	if s.declaredBytes > 0 {
+		maxBytes = int(min(s.declaredBytes-s.splitBytes, protocol.MaxChunkBytes))
+	}
+	for {
+		if !s.hasLookahead {
+			s.hasLookahead = s.read(s.lookahead[:]) > 0
+		}
+		chunk.IsLast = !s.hasLookahead
+		if err := s.checkBody(s.splitBytes + int64(chunk.filledBytes)); err != nil || chunk.IsLast {
+			return err
+		}
+		if hasGrown, err := s.allocator.grow(ctx, chunk, maxBytes, s.declaredBytes > 0 || s.splitBytes > 0); !hasGrown {
+			return err
+		}
+		if err := s.fillBuffer(ctx, chunk); err != nil {
+			return err
+		}
+	}
+}
+
+// checkBody validates the state of the body after receivedBytes and the lookahead.
+func (s *Splitter) checkBody(receivedBytes int64) error {
+	switch {
+	case s.bodyError != nil && s.bodyError != io.EOF: //nolint:errorlint // A wrapped io.EOF is a failure, not the end.
+		return &ReadError{Cause: s.bodyError}
+	case !s.hasLookahead && receivedBytes < s.declaredBytes:
+		return fmt.Errorf("%w: it ends after %d of %d bytes", ErrSizeMismatch, receivedBytes, s.declaredBytes)
+	case s.hasLookahead && s.declaredBytes > 0 && receivedBytes == s.declaredBytes:
+		return fmt.Errorf("%w: it is longer than %d bytes", ErrSizeMismatch, s.declaredBytes)
+	case receivedBytes > protocol.MaxPartBytes:
+		return protocol.Errorf(protocol.Code_OBJECT_TOO_LARGE, "body exceeds the limit of %d bytes", protocol.MaxPartBytes)
+	}
+	return nil
+}
+
+// fillBuffer reads until the buffer of chunk is full, the body ends, or the chunk has to give up its memory.
+func (s *Splitter) fillBuffer(ctx context.Context, chunk *Chunk) error {
+	data, digestedBytes := chunk.Payload.Bytes(), chunk.filledBytes
+	chunk.filledBytes += copy(data[chunk.filledBytes:], s.lookahead[:])
+	s.hasLookahead = false
+	if s.splitBytes+int64(len(data)) >= minOverlappedBytes {
+		s.digester.startWorkers()
+	}
+	for isDone := false; !isDone; {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		chunk.filledBytes += s.read(data[chunk.filledBytes:min(digestedBytes+segmentBytes, len(data))])
+		isDone = chunk.filledBytes == len(data) || s.bodyError != nil ||
+			chunk.filledBytes >= minChunkBytes && s.allocator.exceedsShare(chunk, len(data))
+		if isDone || chunk.filledBytes == digestedBytes+segmentBytes {
+			if err := s.digester.write(chunk.Payload, data[digestedBytes:chunk.filledBytes]); err != nil {
+				return &ReadError{Cause: err}
+			}
+			digestedBytes = chunk.filledBytes
+		}
+	}
+	return nil
+}
+
+// read returns 0 only if destination is empty or s.bodyError is set.
+func (s *Splitter) read(destination []byte) (count int) {
+	for readCount := 0; count == 0 && len(destination) > 0 && s.bodyError == nil; readCount++ {
+		if readCount == maxEmptyReads {
+			s.bodyError = io.ErrNoProgress
+			break
+		}
+		count, s.bodyError = s.body.Read(destination)
+	}
+	return count
+}

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// List returns one page of a bucket's keys. The page reflects every mutation acknowledged before the call.
+func (c *Client) List(ctx context.Context, bucket string, options *ListOptions) (ListPage, error) {
+	if err := validateBucketName(bucket); err != nil {
+		return ListPage{}, err
+	}
+	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListObjects{
+		ListObjects: encodeListOptions(bucket, getOptions(options)),
+	}})
+	if err != nil {
+		return ListPage{}, exportError(err)
+	}
+	page := ListPage{
+		Objects:        convertSlice(result.Objects, func(object *protocol.Object) ObjectInfo { return decodeObject(object.Key, object) }),
+		CommonPrefixes: result.CommonPrefixes,
+		IsTruncated:    result.IsTruncated,
+	}
+	if page.IsTruncated {
+		page.NextStartAfter = max(getLast(page.Objects).Key, getLast(page.CommonPrefixes))
+	}
+	return page, nil
+}
+
+// ListAll iterates over the keys that start with prefix, in byte order, and ends after the first error. It reads page
+// by page, so it is not a snapshot: it yields every key that exists throughout exactly once.
+func (c *Client) ListAll(ctx context.Context, bucket, prefix string) iter.Seq2[ObjectInfo, error] {
+	return func(yield func(ObjectInfo, error) bool) {
+		for page := (ListPage{IsTruncated: true}); page.IsTruncated; {
+			var err error
+			if page, err = c.List(ctx, bucket, &ListOptions{Prefix: prefix, StartAfter: page.NextStartAfter}); err != nil {
+				yield(ObjectInfo{}, err)
+				return
+			}
+			for _, object := range page.Objects {
+				if !yield(object, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func encodeListOptions(bucket string, options ListOptions) *protocol.ListObjects {
+	return &protocol.ListObjects{
+		Bucket: bucket, Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter, Limit: encodeLimit(options.Limit),
+	}
+}
+
+// getLast returns the last of values, or the zero value.
+func getLast[Value any](values []Value) Value {
+	if len(values) == 0 {
+		var zero Value
+		return zero
+	}
+	return values[len(values)-1]
+}

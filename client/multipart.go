@@ -1,0 +1,116 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// CreateUpload opens a multipart upload to key. It expires after 24 hours without activity.
+func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options *UploadOptions) (Upload, error) {
+	settings := getOptions(options)
+	headers, err := encodeHeaders(settings.Headers)
+	if err = cmp.Or(validateObjectName(bucket, key), err); err != nil {
+		return Upload{}, err
+	}
+	reference, err := c.createUpload(ctx, identity{"CreateUpload", bucket, key}, &protocol.Upload{
+		Bucket: bucket, Key: key, IsMultipart: true, Headers: headers,
+		ChecksumAlgorithm: settings.ChecksumAlgorithm, ChecksumIsComposite: settings.ChecksumIsComposite,
+	})
+	if err != nil {
+		return Upload{}, exportError(err)
+	}
+	return Upload{Bucket: bucket, Key: key, ID: formatUploadID(reference.UploadId)}, nil
+}
+
+func (c *Client) createUpload(ctx context.Context, fields identity, upload *protocol.Upload) (*protocol.UploadReference, error) {
+	outcome, err := c.mutate(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateUpload{
+		CreateUpload: &protocol.CreateUpload{Upload: upload},
+	}})
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.UploadReference{Bucket: upload.Bucket, Key: upload.Key, UploadId: outcome.UploadId}, nil
+}
+
+// PutPart stores body as the part of upload with the given number, from 1 to MaxPartCount, and atomically replaces an
+// earlier part of that number. Parts may be uploaded concurrently and in any order.
+func (c *Client) PutPart(ctx context.Context, upload Upload, number int, body io.Reader, options *PutOptions) (Part, error) {
+	part, err := c.putPart(ctx, upload, number, body, getOptions(options))
+	return part, exportError(err)
+}
+
+func (c *Client) putPart(ctx context.Context, upload Upload, number int, reader io.Reader, options PutOptions) (Part, error) {
+	reference, err := encodeUpload(upload)
+	if err = cmp.Or(validatePartNumber(number), err); err != nil {
+		return Part{}, err
+	}
+	if len(options.Headers) > 0 || options.Condition != (Condition{}) {
+		return Part{}, newErrorf(ErrInvalidArgument, "a part has neither headers nor a condition")
+	}
+	body, err := c.openBody(reader, options)
+	if err != nil {
+		return Part{}, err
+	}
+	defer body.close()
+	first, err := body.readChunk(ctx)
+	if err != nil {
+		return Part{}, err
+	}
+	var outcome *protocol.Outcome
+	part := partWriter{client: c, upload: reference, number: uint32(number), body: body}
+	if err = part.write(ctx, first); err == nil {
+		outcome, err = part.finish(ctx, identity{"PutPart", upload.ID, strconv.Itoa(number), string(body.digests.Md5)})
+	}
+	if err != nil {
+		part.abort(ctx)
+		return Part{}, err
+	}
+	return decodePart(&protocol.Part{
+		Number: part.number, Size: uint64(body.size), Digests: body.digests, ModifiedUnixMs: outcome.ModifiedUnixMs,
+	}), nil
+}
+
+// AbortUpload discards an open upload and its parts. It never affects an object.
+func (c *Client) AbortUpload(ctx context.Context, upload Upload) error {
+	reference, err := encodeUpload(upload)
+	if err == nil {
+		_, err = c.mutate(ctx, identity{"AbortUpload", upload.Bucket, upload.Key, upload.ID}, newAbortUploadMutation(reference))
+	}
+	return exportError(err)
+}
+
+func newAbortUploadMutation(upload *protocol.UploadReference) *protocol.Mutation {
+	return &protocol.Mutation{Operation: &protocol.Mutation_AbortUpload{AbortUpload: &protocol.AbortUpload{Upload: upload}}}
+}
+
+func validatePartNumber(number int) error {
+	if number < 1 || number > MaxPartCount {
+		return newErrorf(ErrInvalidArgument, "part number is %d, expected 1 to %d", number, MaxPartCount)
+	}
+	return nil
+}
+
+func formatUploadID(id uint64) string {
+	return fmt.Sprintf("%016x", id)
+}
+
+func parseUploadID(text string) (uint64, bool) {
+	id, err := strconv.ParseUint(text, 16, 64)
+	return id, err == nil && formatUploadID(id) == text
+}
+
+func encodeUpload(upload Upload) (*protocol.UploadReference, error) {
+	if err := validateObjectName(upload.Bucket, upload.Key); err != nil {
+		return nil, err
+	}
+	id, ok := parseUploadID(upload.ID)
+	if !ok {
+		return nil, newErrorf(ErrUploadNotFound, "upload %q does not exist", upload.ID)
+	}
+	return &protocol.UploadReference{Bucket: upload.Bucket, Key: upload.Key, UploadId: id}, nil
+}

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"crypto/md5"
+	"strings"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// CompleteUpload atomically makes the concatenation of parts the new version of the upload's key, and discards the
+// upload's other parts. Only Number and ETag of parts are read, and the numbers must ascend. Repeating a recent
+// completion with the same parts returns the first result and changes nothing.
+func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part, options *CompleteOptions) (ObjectInfo, error) {
+	command, err := c.newCompleteCommand(ctx, upload, parts, getOptions(options))
+	if err != nil {
+		return ObjectInfo{}, exportError(err)
+	}
+	outcome, err := c.mutate(ctx, identity{"CompleteUpload", upload.ID, string(command.Digests.Md5)},
+		&protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{CompleteUpload: command}})
+	if err != nil {
+		return ObjectInfo{}, exportError(err)
+	}
+	return decodeObject(upload.Key, outcome.Object), nil
+}
+
+// newCompleteCommand names the parts by ID, so the command fails if one is replaced after its digests were read.
+func (c *Client) newCompleteCommand(ctx context.Context, upload Upload, parts []Part, options CompleteOptions) (*protocol.CompleteUpload, error) {
+	reference, err := encodeUpload(upload)
+	if err != nil {
+		return nil, err
+	}
+	if err := validatePartOrder(parts); err != nil {
+		return nil, err
+	}
+	info, storedParts, err := c.readAllParts(ctx, reference)
+	if err != nil {
+		return nil, err
+	}
+	command := &protocol.CompleteUpload{Upload: reference, Condition: encodeCondition(options.Condition)}
+	digest, selectedParts := md5.New(), make([]Part, len(parts))
+	for index, requested := range parts {
+		stored := storedParts[requested.Number]
+		if stored == nil || !strings.EqualFold(unquoteETag(requested.ETag), decodePart(stored).ETag) {
+			return nil, newErrorf(ErrInvalidPart, "the upload has no part %d with ETag %q", requested.Number, requested.ETag)
+		}
+		digest.Write(stored.Digests.GetMd5())
+		command.PartIds, selectedParts[index] = append(command.PartIds, stored.PartId), decodePart(stored)
+	}
+	var checksum Checksum
+	if options.Verify != nil {
+		if checksum, err = options.Verify(info, selectedParts); err != nil {
+			return nil, callbackError{err}
+		}
+	}
+	command.Digests = encodeDigests(digest.Sum(nil), checksum)
+	return command, nil
+}
+
+func validatePartOrder(parts []Part) error {
+	if len(parts) == 0 {
+		return newErrorf(ErrInvalidPart, "an upload needs at least one part")
+	}
+	for index := 1; index < len(parts); index++ {
+		if previous, number := parts[index-1].Number, parts[index].Number; number <= previous {
+			return newErrorf(ErrInvalidPartOrder, "part %d follows part %d", number, previous)
+		}
+	}
+	return nil
+}
+
+// readAllParts returns an open or recently completed upload and its parts by number.
+func (c *Client) readAllParts(ctx context.Context, upload *protocol.UploadReference) (UploadInfo, map[int]*protocol.Part, error) {
+	parts := map[int]*protocol.Part{}
+	request := &protocol.ListParts{Upload: upload, Limit: MaxListEntries, IncludeCompleted: true}
+	for {
+		result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListParts{ListParts: request}})
+		if err != nil {
+			return UploadInfo{}, nil, err
+		}
+		for _, part := range result.Parts {
+			parts[int(part.Number)], request.StartAfterNumber = part, part.Number
+		}
+		if !result.IsTruncated {
+			return decodeUpload(result.Uploads[0]), parts, nil
+		}
+	}
+}

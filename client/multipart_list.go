@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// GetUpload describes an open upload, or fails with [ErrUploadNotFound].
+func (c *Client) GetUpload(ctx context.Context, upload Upload) (UploadInfo, error) {
+	page, err := c.ListParts(ctx, upload, &ListPartsOptions{Limit: 1})
+	return page.Upload, err
+}
+
+// ListParts returns one page of the parts of an open upload.
+func (c *Client) ListParts(ctx context.Context, upload Upload, options *ListPartsOptions) (PartsPage, error) {
+	reference, err := encodeUpload(upload)
+	if err != nil {
+		return PartsPage{}, err
+	}
+	selection := getOptions(options)
+	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListParts{ListParts: &protocol.ListParts{
+		Upload: reference, StartAfterNumber: uint32(min(max(selection.StartAfterNumber, 0), MaxPartCount)), Limit: encodeLimit(selection.Limit),
+	}}})
+	if err != nil {
+		return PartsPage{}, exportError(err)
+	}
+	return PartsPage{Upload: decodeUpload(result.Uploads[0]), Parts: convertSlice(result.Parts, decodePart), IsTruncated: result.IsTruncated}, nil
+}
+
+// ListUploads returns one page of a bucket's open multipart uploads.
+func (c *Client) ListUploads(ctx context.Context, bucket string, options *ListUploadsOptions) (UploadsPage, error) {
+	if err := validateBucketName(bucket); err != nil {
+		return UploadsPage{}, err
+	}
+	selection := getOptions(options)
+	startAfterID, ok := parseUploadID(selection.StartAfterID)
+	if !ok && selection.StartAfterID != "" {
+		return UploadsPage{}, newErrorf(ErrInvalidArgument, "%q is not an upload ID", selection.StartAfterID)
+	}
+	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListUploads{
+		ListUploads: &protocol.ListUploads{Range: encodeListOptions(bucket, selection.ListOptions), StartAfterUploadId: startAfterID},
+	}})
+	if err != nil {
+		return UploadsPage{}, exportError(err)
+	}
+	page := UploadsPage{Uploads: convertSlice(result.Uploads, decodeUpload), CommonPrefixes: result.CommonPrefixes, IsTruncated: result.IsTruncated}
+	if page.IsTruncated {
+		page.NextStartAfter = getLast(page.CommonPrefixes)
+		if last := getLast(page.Uploads); last.Key > page.NextStartAfter {
+			page.NextStartAfter, page.NextStartAfterID = last.Key, last.ID
+		}
+	}
+	return page, nil
+}
+
+func decodeUpload(upload *protocol.Upload) UploadInfo {
+	return UploadInfo{
+		Upload: Upload{Bucket: upload.Bucket, Key: upload.Key, ID: formatUploadID(upload.UploadId)},
+		UploadOptions: UploadOptions{
+			Headers: decodeHeaders(upload.Headers), ChecksumAlgorithm: upload.ChecksumAlgorithm, ChecksumIsComposite: upload.ChecksumIsComposite,
+		},
+		Created: time.UnixMilli(upload.CreatedUnixMs),
+	}
+}
+
+func decodePart(part *protocol.Part) Part {
+	return Part{
+		Number: int(part.Number), ETag: protocol.FormatETag(part.Digests.GetMd5(), 0), Size: int64(part.Size),
+		Modified: time.UnixMilli(part.ModifiedUnixMs), Checksum: decodeChecksum(part.Digests),
+	}
+}

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zalvora/zalstore/client/internal/splitter"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	maxPipelinedChunks = 4
+	// Beyond pipelineUtilization of the upload budget, a body is not read while its chunks are being written.
+	pipelineUtilization  = 0.25
+	leaseRenewalInterval = protocol.LeaseDuration / 6
+	// cleanupTimeout bounds the delay of a failed write's error. The lease frees what the cleanup does not.
+	cleanupTimeout = 250 * time.Millisecond
+)
+
+// partWriter is one attempt to upload a part.
+type partWriter struct {
+	client *Client
+	upload *protocol.UploadReference
+	number uint32
+	body   *putBody
+	// partID is 0 until the part has begun.
+	partID uint64
+}
+
+// write begins the part and commits first, which it releases, and the rest of the body. Nothing becomes visible.
+func (w *partWriter) write(ctx context.Context, first *splitter.Chunk) error {
+	outcome, err := w.client.mutate(ctx, nil, &protocol.Mutation{Operation: &protocol.Mutation_BeginPart{
+		BeginPart: &protocol.BeginPart{Upload: w.upload, Number: w.number},
+	}})
+	if err != nil {
+		first.Release()
+		return protocol.WithoutEffect(err)
+	}
+	w.partID = outcome.PartId
+
+	ctx, fail := context.WithCancelCause(ctx)
+	var renewer sync.WaitGroup
+	renewer.Go(func() { w.renewLease(ctx) })
+	defer renewer.Wait()
+	defer fail(nil)
+	w.writeChunks(ctx, first, fail)
+	return protocol.WithoutEffect(context.Cause(ctx))
+}
+
+// writeChunks reads each chunk while earlier ones are being written. It passes every error to fail.
+func (w *partWriter) writeChunks(ctx context.Context, first *splitter.Chunk, fail func(error)) {
+	var writes sync.WaitGroup
+	defer writes.Wait()
+	slots := make(chan struct{}, maxPipelinedChunks)
+	for index, next := uint32(0), first; ; index++ {
+		chunk := next
+		slots <- struct{}{}
+		writes.Go(func() {
+			if err := w.writeChunk(ctx, index, chunk); err != nil {
+				fail(err)
+			}
+			<-slots
+		})
+		if chunk.IsLast {
+			return
+		}
+		if !w.client.uploadBudget.HasRoom(0, pipelineUtilization) {
+			writes.Wait()
+		}
+		var err error
+		if next, err = w.body.readChunk(ctx); err != nil {
+			fail(err)
+			return
+		}
+	}
+}
+
+func (w *partWriter) writeChunk(ctx context.Context, index uint32, chunk *splitter.Chunk) error {
+	defer chunk.Release()
+	_, _, err := w.client.writeChunk(ctx, nil, &protocol.ChunkWrite{Owner: &protocol.Owner{
+		Bucket: w.upload.Bucket, Key: w.upload.Key, UploadId: w.upload.UploadId, PartId: w.partID, ChunkIndex: index,
+	}}, chunk.Payload)
+	return err
+}
+
+func (w *partWriter) renewLease(ctx context.Context) {
+	ticker := time.NewTicker(leaseRenewalInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			// The lease outlasts several failed renewals, and its expiry fails the part's next command.
+			_, _ = w.client.mutate(ctx, nil, &protocol.Mutation{Operation: &protocol.Mutation_RenewLease{
+				RenewLease: &protocol.RenewLease{Upload: w.upload, PartId: w.partID},
+			}})
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// finish makes the written chunks the upload's current part of this number.
+func (w *partWriter) finish(ctx context.Context, fields identity) (*protocol.Outcome, error) {
+	return w.client.mutate(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_FinishPart{
+		FinishPart: &protocol.FinishPart{Upload: w.upload, PartId: w.partID, Size: uint64(w.body.size), Digests: w.body.digests},
+	}})
+}
+
+// abort frees the part's chunks unless it has been finished.
+func (w *partWriter) abort(ctx context.Context) {
+	if w.partID != 0 {
+		w.client.cleanUp(ctx, &protocol.Mutation{Operation: &protocol.Mutation_AbortPart{
+			AbortPart: &protocol.AbortPart{Upload: w.upload, PartId: w.partID},
+		}})
+	}
+}
+
+// cleanUp tries to free the chunks of a failed write before its lease expires, also if ctx is done.
+func (c *Client) cleanUp(ctx context.Context, abort *protocol.Mutation) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	_, _ = c.mutate(ctx, nil, abort)
+}

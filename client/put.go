@@ -1,0 +1,127 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"time"
+
+	"github.com/zalvora/zalstore/client/internal/splitter"
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Put stores body, up to its io.EOF, as the new version of key. The version becomes visible atomically, and only if
+// the whole body has been read and verified. An error of body is returned wrapped. A nil body is empty.
+func (c *Client) Put(ctx context.Context, bucket, key string, body io.Reader, options *PutOptions) (ObjectInfo, error) {
+	info, err := c.put(ctx, bucket, key, body, getOptions(options))
+	return info, exportError(err)
+}
+
+// objectPut is one call of Put.
+type objectPut struct {
+	client      *Client
+	bucket, key string
+	headers     []*protocol.Header
+	condition   *protocol.Condition
+	body        *putBody
+}
+
+func (c *Client) put(ctx context.Context, bucket, key string, reader io.Reader, options PutOptions) (ObjectInfo, error) {
+	headers, err := encodeHeaders(options.Headers)
+	if err = cmp.Or(validateObjectName(bucket, key), err); err != nil {
+		return ObjectInfo{}, err
+	}
+	body, err := c.openBody(reader, options)
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	defer body.close()
+	put := objectPut{client: c, bucket: bucket, key: key, headers: headers, condition: encodeCondition(options.Condition), body: body}
+	outcome, err := put.run(ctx)
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	return ObjectInfo{
+		Key: key, Size: body.size, ETag: protocol.FormatETag(body.digests.Md5, 0),
+		Modified: time.UnixMilli(outcome.ModifiedUnixMs), Checksum: decodeChecksum(body.digests),
+	}, nil
+}
+
+func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
+	switch first, err := p.body.readChunk(ctx); {
+	case err != nil:
+		return nil, err
+	case !first.IsLast:
+		return p.writeUpload(ctx, first)
+	case first.Payload == nil:
+		return p.client.mutate(ctx, p.getIdentity(), &protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{
+			PutEmptyObject: &protocol.PutEmptyObject{
+				Bucket: p.bucket, Key: p.key, Digests: p.body.digests, Headers: p.headers, Condition: p.condition,
+			},
+		}})
+	default:
+		defer first.Release()
+		return p.writeSingleChunk(ctx, first.Payload)
+	}
+}
+
+// getIdentity does not depend on how the body was divided into chunks, which may differ in a repetition.
+func (p *objectPut) getIdentity() identity {
+	return identity{"Put", p.bucket, p.key, string(p.body.digests.Md5)}
+}
+
+func (p *objectPut) writeSingleChunk(ctx context.Context, payload *buffer.Buffer) (*protocol.Outcome, error) {
+	outcome, chunk, err := p.client.writeChunk(ctx, p.getIdentity(), &protocol.ChunkWrite{
+		Owner: &protocol.Owner{Bucket: p.bucket, Key: p.key}, Headers: p.headers, Condition: p.condition, Digests: p.body.digests,
+	}, payload)
+	if err == nil {
+		p.client.cache.Add(chunk, payload) // New photos are the likeliest to be read.
+	}
+	return outcome, err
+}
+
+// writeUpload stores a body of several chunks as an upload with one part. It releases first.
+func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*protocol.Outcome, error) {
+	upload, err := p.client.createUpload(ctx, nil, &protocol.Upload{Bucket: p.bucket, Key: p.key, Headers: p.headers})
+	if err != nil {
+		first.Release()
+		return nil, protocol.WithoutEffect(err)
+	}
+	var outcome *protocol.Outcome
+	part := partWriter{client: p.client, upload: upload, number: 1, body: p.body}
+	if err = part.write(ctx, first); err == nil {
+		_, err = part.finish(ctx, nil)
+	}
+	if err = protocol.WithoutEffect(err); err == nil {
+		outcome, err = p.client.mutate(ctx, p.getIdentity(), &protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{
+			CompleteUpload: &protocol.CompleteUpload{
+				Upload: upload, PartIds: []uint64{part.partID}, Digests: p.body.digests, Condition: p.condition,
+			},
+		}})
+	}
+	if err != nil {
+		p.client.cleanUp(ctx, newAbortUploadMutation(upload))
+	}
+	if protocol.GetCode(err) == protocol.Code_UPLOAD_NOT_FOUND {
+		// The lease expired or the bucket was deleted. The caller knows of no upload.
+		err = protocol.WithCode(protocol.Code_UNAVAILABLE, err)
+	}
+	return outcome, err
+}
+
+// writeChunk completes description and commits payload. An outcome other than Code_OK is returned as an error.
+func (c *Client) writeChunk(
+	ctx context.Context, fields identity, description *protocol.ChunkWrite, payload *buffer.Buffer,
+) (*protocol.Outcome, *protocol.Chunk, error) {
+	description.Size, description.Checksum = uint32(payload.Len()), protocol.ComputeChunkChecksum(payload.Bytes())
+	var err error
+	if description.Request, err = c.newRequest(ctx, fields, payload.Len()); err != nil {
+		return nil, nil, err
+	}
+	outcome, chunk, err := c.writer.Write(ctx, description, payload)
+	if err != nil {
+		return nil, nil, err
+	}
+	return outcome, chunk, getOutcomeError(outcome)
+}

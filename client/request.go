@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/zalvora/zalstore/client/internal/chunkio"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/retry"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+type idempotencyTokenKey struct{}
+
+// WithIdempotencyToken returns a context under which mutations with the same token, operation, key and content are
+// one request: a repetition, through any Client, returns the first result and changes nothing. This makes it safe to
+// retry after [ErrOutcomeUnknown]. Results are kept for 15 minutes. Use a new token for each intended change.
+func WithIdempotencyToken(ctx context.Context, token string) context.Context {
+	return context.WithValue(ctx, idempotencyTokenKey{}, token)
+}
+
+// identity holds the operation name and the arguments that distinguish mutations under one idempotency token. It is
+// nil for an internal step, which each repetition executes anew.
+type identity []string
+
+func (i identity) deriveRequestID(token string) []byte {
+	var encoded []byte
+	for _, field := range i {
+		encoded = append(binary.AppendUvarint(encoded, uint64(len(field))), field...)
+	}
+	digest := sha256.Sum256(append(encoded, token...))
+	return digest[:protocol.RequestIDBytes]
+}
+
+// newRequest fixes the ID and the deadline (R5) of a mutation that carries payloadBytes.
+func (c *Client) newRequest(ctx context.Context, fields identity, payloadBytes int) (*protocol.Request, error) {
+	logTime, err := c.router.GetLogTime(ctx)
+	if err != nil {
+		return nil, protocol.WithoutEffect(err)
+	}
+	request := &protocol.Request{DeadlineLogTime: logTime + chunkio.ComputeRequestTimeout(payloadBytes).Milliseconds()}
+	if token, _ := ctx.Value(idempotencyTokenKey{}).(string); token != "" && fields != nil {
+		request.Id, request.HasIdempotencyToken = fields.deriveRequestID(token), true
+	} else {
+		request.Id = make([]byte, protocol.RequestIDBytes)
+		_, _ = rand.Read(request.Id) // It never fails.
+	}
+	return request, nil
+}
+
+// mutate applies mutation at most once. An outcome other than Code_OK is returned as an error.
+func (c *Client) mutate(ctx context.Context, fields identity, mutation *protocol.Mutation) (*protocol.Outcome, error) {
+	startTime := time.Now()
+	var err error
+	if mutation.Request, err = c.newRequest(ctx, fields, 0); err != nil {
+		return nil, err
+	}
+	var backoff retry.Backoff
+	for {
+		outcome, err := routing.CallLeader(ctx, c.router, protocol.MethodMutate, mutation)
+		if err == nil {
+			return outcome, getOutcomeError(outcome)
+		}
+		if protocol.GetCode(err) != protocol.Code_TOO_FEW_VOLUMES || time.Since(startTime) >= routing.UnavailableTimeout {
+			return nil, err
+		}
+		if err := backoff.Wait(ctx); err != nil {
+			return nil, protocol.WithoutEffect(err)
+		}
+	}
+}
+
+// query makes a linearizable read of the metadata.
+func (c *Client) query(ctx context.Context, query *protocol.Query) (*protocol.QueryResult, error) {
+	result, err := routing.CallAny(ctx, c.router, protocol.MethodQuery, query)
+	return result, protocol.WithoutEffect(err)
+}

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/client/internal/chunkio"
+	"github.com/zalvora/zalstore/client/internal/memory"
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/retry"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+// errVersionReclaimed makes Get start over, or ends a download that has already returned bytes.
+var errVersionReclaimed = newErrorf(ErrUnreadable, "the version was replaced or deleted and is no longer readable")
+
+// chunkRange selects the bytes from start to end of a chunk that begins at the object offset chunkOffset.
+type chunkRange struct {
+	chunk       *protocol.Chunk
+	chunkOffset int64
+	start, end  int
+}
+
+// alignToBlocks returns the smallest range of whole blocks that contains r.
+func (r chunkRange) alignToBlocks() (start, end int) {
+	return r.start - r.start%protocol.BlockBytes, min(protocol.CountBlocks(r.end)*protocol.BlockBytes, int(r.chunk.Size))
+}
+
+func (r chunkRange) countBlockBytes() int {
+	start, end := r.alignToBlocks()
+	return end - start
+}
+
+// versionSource reads one version of an object from the cache or from its volumes. It is immutable.
+type versionSource struct {
+	client      *Client
+	bucket, key string
+	version     uint64
+	isCacheable bool
+}
+
+// readSegment returns the bytes of selection. It passes reservation on to the segment, or releases it.
+func (s *versionSource) readSegment(ctx context.Context, selection chunkRange, reservation memory.Reservation) (segment, error) {
+	payload, err := s.readBlocks(ctx, selection)
+	if err != nil {
+		reservation.Release()
+		return segment{}, protocol.WithoutEffect(err)
+	}
+	start, _ := selection.alignToBlocks()
+	return segment{data: payload.Bytes()[selection.start-start : selection.end-start], owner: payload, reservation: reservation}, nil
+}
+
+func (s *versionSource) readBlocks(ctx context.Context, selection chunkRange) (*buffer.Buffer, error) {
+	if !s.isCacheable {
+		return s.readFromVolumes(ctx, selection)
+	}
+	start, end := selection.alignToBlocks()
+	if end-start == int(selection.chunk.Size) {
+		return s.client.cache.GetOrLoad(ctx, selection.chunk, func() (*buffer.Buffer, error) { return s.readFromVolumes(ctx, selection) })
+	}
+	cached := s.client.cache.Get(selection.chunk)
+	if cached == nil {
+		return s.readFromVolumes(ctx, selection)
+	}
+	// A reference would keep the whole chunk in memory after its eviction, beyond what the download has reserved.
+	defer cached.Release()
+	payload := buffer.Get(end - start)
+	copy(payload.Bytes(), cached.Bytes()[start:end])
+	return payload, nil
+}
+
+// readFromVolumes repeats the lookup whenever no replica is readable, because repair may have moved the chunk (R10).
+func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRange) (*buffer.Buffer, error) {
+	blocks := chunkio.BlockRange{Bucket: s.bucket, Key: s.key, Chunk: selection.chunk}
+	blocks.Start, blocks.End = selection.alignToBlocks()
+	var backoff retry.Backoff
+	for startTime := time.Now(); ; {
+		payload, readError := s.client.reader.Read(ctx, blocks)
+		if readError == nil || ctx.Err() != nil || protocol.GetCode(readError) == protocol.Code_OVERLOADED {
+			return payload, readError
+		}
+		if err := backoff.Wait(ctx); err != nil {
+			return nil, err
+		}
+		current, err := s.findChunk(ctx, selection.chunkOffset)
+		if err != nil {
+			return nil, err
+		}
+		isFutile := errors.Is(readError, chunkio.ErrAllReplicasDamaged) || time.Since(startTime) >= routing.UnavailableTimeout
+		if isFutile && hasSameReplicas(current, blocks.Chunk) {
+			return nil, newErrorf(ErrUnreadable, "chunk at offset %d of key %q is unreadable: %v", selection.chunkOffset, s.key, readError)
+		}
+		blocks.Chunk = current
+	}
+}
+
+func (s *versionSource) findChunk(ctx context.Context, chunkOffset int64) (*protocol.Chunk, error) {
+	response, err := s.client.lookUp(ctx, &protocol.LookupRequest{Bucket: s.bucket, Key: s.key, Offset: chunkOffset, Length: 1})
+	switch code := protocol.GetCode(err); {
+	case err == nil && response.Object.Version == s.version:
+		return response.Chunks[0], nil
+	case err == nil || code == protocol.Code_KEY_NOT_FOUND || code == protocol.Code_BUCKET_NOT_FOUND:
+		return nil, errVersionReclaimed
+	default:
+		return nil, err
+	}
+}
+
+func hasSameReplicas(left, right *protocol.Chunk) bool {
+	return slices.EqualFunc(left.Replicas, right.Replicas, func(left, right *protocol.Replica) bool {
+		return left.VolumeId == right.VolumeId && left.TransactionId == right.TransactionId
+	})
+}
