@@ -30,7 +30,7 @@ ZALSTORE_DATA_DIR. A flag overrides its variable.
 	addCommandGroup(root, "Nodes:", newDevCommand(), newCoordinatorCommand(), newVolumeCommand())
 	addCommandGroup(root, "Objects:", newPutCommand(), newGetCommand(), newRemoveCommand(), newListCommand(), newBucketCommand())
 	addCommandGroup(root, "Credentials:", newKeyCommand(), newPasswordCommand())
-	addCommandGroup(root, "Operations:", newStatusCommand(), newVersionCommand())
+	addCommandGroup(root, "Operations:", newStatusCommand(), newBenchCommand(), newVersionCommand())
 	return root
 }
 

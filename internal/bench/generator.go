@@ -70,11 +70,6 @@ func (g *Generator) DeleteKeys(ctx context.Context) error {
 	return g.visitKeys(ctx, func(ctx context.Context, w *worker, key *keyHistory) (int64, error) { return 0, w.deleteKey(ctx, key) })
 }
 
-// CountKeys returns the number of keys that VerifyKeys reads.
-func (g *Generator) CountKeys() int {
-	return len(g.keys.listKeys())
-}
-
 func (g *Generator) visitKeys(ctx context.Context, visit func(context.Context, *worker, *keyHistory) (int64, error)) error {
 	keys := g.keys.listKeys()
 	var claimedCount atomic.Int64

@@ -49,7 +49,7 @@ func (g *Generator) Measure(ctx context.Context, load Load) (*Report, error) {
 			})
 		}
 	}
-	SleepUntil(ctx, startTime)
+	sleepUntil(ctx, startTime)
 	usageBefore := readUsage(load.Processes)
 	run.goroutines.Wait()
 	report := run.recorder.report
@@ -60,8 +60,8 @@ func (g *Generator) Measure(ctx context.Context, load Load) (*Report, error) {
 	return report, ctx.Err()
 }
 
-// SleepUntil returns at wakeTime or when ctx is done.
-func SleepUntil(ctx context.Context, wakeTime time.Time) {
+// sleepUntil returns at wakeTime or when ctx is done.
+func sleepUntil(ctx context.Context, wakeTime time.Time) {
 	if delay := time.Until(wakeTime); delay > 0 {
 		select {
 		case <-ctx.Done():
@@ -117,7 +117,7 @@ func (m *measurement) dispatchOperations(ctx context.Context, scheduledTime time
 			unsent.addSample(m.generator.workload.selectOperation(), scheduledTime, 0, errNotSent)
 			continue
 		}
-		SleepUntil(ctx, scheduledTime)
+		sleepUntil(ctx, scheduledTime)
 		select {
 		case schedule <- scheduledTime:
 		default:

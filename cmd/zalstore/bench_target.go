@@ -1,0 +1,106 @@
+package main
+
+import (
+	"cmp"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/bench"
+	"github.com/zalvora/zalstore/internal/manifest"
+)
+
+// benchTargetFlags select the store that "zalstore bench" measures.
+type benchTargetFlags struct {
+	cluster       *clusterFlags
+	interfaceName string
+	bucket        string
+	endpoints     []string
+	signsPayload  bool
+	clientCount   int
+}
+
+func addBenchTargetFlags(command *cobra.Command) *benchTargetFlags {
+	f := &benchTargetFlags{cluster: addClusterFlags(command)}
+	flags := command.Flags()
+	flags.StringVar(&f.interfaceName, "interface", "s3", "s3, or client for the Go client")
+	flags.StringVar(&f.bucket, "bucket", "bench", "bucket to use, which is created if it is missing")
+	flags.StringSliceVar(&f.endpoints, "endpoint", nil,
+		"S3 `URLs` to use instead of a manifest, with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION")
+	flags.BoolVar(&f.signsPayload, "sign-payload", false, "sign the SHA-256 of S3 bodies instead of sending UNSIGNED-PAYLOAD")
+	flags.IntVar(&f.clientCount, "clients", 1, "number of Go clients, each with its own connections and cache")
+	return f
+}
+
+// openStores returns the stores, which the caller closes even after an error, and the servers' local processes.
+func (f *benchTargetFlags) openStores() ([]bench.Store, []bench.Process, error) {
+	cluster, err := f.loadManifest()
+	if err != nil {
+		return nil, nil, err
+	}
+	var processes []bench.Process
+	for _, node := range cluster.Nodes {
+		processes = append(processes, bench.Process{Role: string(node.Role), PID: node.PID})
+	}
+	if f.interfaceName == "s3" {
+		stores, err := f.openS3Stores(cluster.S3)
+		return stores, processes, err
+	}
+	stores, err := f.openClientStores()
+	return stores, processes, err
+}
+
+func (f *benchTargetFlags) loadManifest() (*manifest.Manifest, error) {
+	switch {
+	case f.interfaceName != "s3" && f.interfaceName != "client":
+		return nil, newUsageError("--interface is %q, expected s3 or client", f.interfaceName)
+	case len(f.endpoints) == 0:
+		return f.cluster.loadManifest()
+	case f.interfaceName != "s3":
+		return nil, newUsageError("--endpoint requires --interface s3")
+	}
+	s3 := manifest.S3{
+		Endpoints: f.endpoints, Region: cmp.Or(os.Getenv("AWS_REGION"), "us-east-1"),
+		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
+	}
+	if s3.AccessKeyID == "" || s3.SecretAccessKey == "" {
+		return nil, newUsageError("--endpoint requires AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	return &manifest.Manifest{S3: s3}, nil
+}
+
+func (f *benchTargetFlags) openS3Stores(s3 manifest.S3) (stores []bench.Store, err error) {
+	if len(s3.Endpoints) == 0 {
+		return nil, newUsageError("the manifest lists no S3 endpoint: pass --endpoint or --interface client")
+	}
+	for _, endpoint := range s3.Endpoints {
+		store, err := bench.NewS3Store(bench.S3Config{
+			Endpoint: endpoint, Region: s3.Region, AccessKeyID: s3.AccessKeyID, SecretAccessKey: s3.SecretAccessKey,
+			Bucket: f.bucket, SignsPayload: f.signsPayload,
+		})
+		if err != nil {
+			return stores, usageError{err}
+		}
+		stores = append(stores, store)
+	}
+	return stores, nil
+}
+
+func (f *benchTargetFlags) openClientStores() (stores []bench.Store, err error) {
+	if f.clientCount < 1 {
+		return nil, newUsageError("--clients is %d, expected at least 1", f.clientCount)
+	}
+	access, err := f.cluster.loadAccess()
+	if err != nil {
+		return nil, err
+	}
+	for range f.clientCount {
+		storeClient, err := client.New(client.Config{Coordinators: access.coordinators, Secret: access.secret.Encode()})
+		if err != nil {
+			return stores, err
+		}
+		stores = append(stores, bench.NewClientStore(storeClient, f.bucket))
+	}
+	return stores, nil
+}
