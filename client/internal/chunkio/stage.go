@@ -14,7 +14,7 @@ import (
 const (
 	stageCheckInterval = 40 * time.Millisecond
 	// A volume is slow once it has taken slowVoteFactor times as long as the last vote, plus slowVoteMargin.
-	slowVoteFactor = 3
+	slowVoteFactor = 2
 	slowVoteMargin = 100 * time.Millisecond
 )
 
@@ -97,29 +97,28 @@ func (s *staging) recordReply(reply stageReply) error {
 
 // checkProgress returns an error if waiting for the pending votes is worse than beginning again.
 func (s *staging) checkProgress() error {
-	elapsed := time.Since(s.startTime).Round(time.Millisecond)
 	if s.write.hasExpired() {
-		return fmt.Errorf("volumes %v did not vote within %v", s.pendingVolumeIDs, elapsed)
+		return s.newTimeoutError()
 	}
-	writer := s.write.writer
+	writer, areAllPaused := s.write.writer, true
 	writer.router.RequestViews()
-	var pausedVolumeIDs []protocol.VolumeID
 	for _, volumeID := range s.pendingVolumeIDs {
 		if !writer.volumes.getHealth(volumeID).IsUnresponsive() {
-			continue
-		}
-		if !writer.router.GetVolumes().Routes[volumeID].GetIsLive() {
+			areAllPaused = false
+		} else if !writer.router.GetVolumes().Routes[volumeID].GetIsLive() {
 			return s.abandonVolumes(fmt.Errorf("volume %d is down", volumeID), volumeID)
 		}
-		pausedVolumeIDs = append(pausedVolumeIDs, volumeID)
 	}
-	// Without any vote, there is nothing to compare with: the cause may be this client's own link.
-	isSlow := len(s.votes) > 0 && elapsed >= slowVoteFactor*s.lastVoteLatency+slowVoteMargin
-	isPaused := len(pausedVolumeIDs) == len(s.pendingVolumeIDs) && (len(s.votes) > 0 || s.write.retryCount == 0)
-	if (isSlow || isPaused) && s.hasAlternatives() && (isPaused || writer.retryBudget.TryRetry()) {
-		return s.abandonVolumes(fmt.Errorf("volumes %v did not vote within %v", s.pendingVolumeIDs, elapsed), s.pendingVolumeIDs...)
+	// Without a vote there is nothing to compare with: the cause may be overload or this client's own link.
+	isSlow := len(s.votes) > 0 && time.Since(s.startTime) >= slowVoteFactor*s.lastVoteLatency+slowVoteMargin
+	if isSlow && s.hasAlternatives() && (areAllPaused || writer.retryBudget.TryRetry()) {
+		return s.abandonVolumes(s.newTimeoutError(), s.pendingVolumeIDs...)
 	}
 	return nil
+}
+
+func (s *staging) newTimeoutError() error {
+	return fmt.Errorf("volumes %v did not vote within %v", s.pendingVolumeIDs, time.Since(s.startTime).Round(time.Millisecond))
 }
 
 // canAffordRetry exempts a paused volume from the retry budget: its full send queue is no sign of overload.
