@@ -78,7 +78,7 @@ to the nodes' command lines, except those that set addresses, names or paths.`,
 // getInheritedNodeFlags returns the flags of each role that dev's own flags or the environment set.
 func getInheritedNodeFlags(dev *cobra.Command) map[manifest.Role]map[string]string {
 	nodeFlags := make(map[manifest.Role]map[string]string)
-	for _, command := range []*cobra.Command{newCoordinatorCommand(), newVolumeCommand()} {
+	for _, command := range []*cobra.Command{newCoordinatorCommand(), newVolumeCommand(), newGatewayCommand()} {
 		values := readEnvironment(command.Flags())
 		for _, name := range []string{"log-level", "log-format"} {
 			if flag := dev.Flag(name); flag.Changed {

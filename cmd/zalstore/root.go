@@ -27,7 +27,7 @@ ZALSTORE_DATA_DIR. A flag overrides its variable.
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addCommandGroup(root, "Nodes:", newDevCommand(), newCoordinatorCommand(), newVolumeCommand())
+	addCommandGroup(root, "Nodes:", newDevCommand(), newCoordinatorCommand(), newVolumeCommand(), newGatewayCommand())
 	addCommandGroup(root, "Objects:", newPutCommand(), newGetCommand(), newRemoveCommand(), newListCommand(), newBucketCommand())
 	addCommandGroup(root, "Credentials:", newKeyCommand(), newPasswordCommand())
 	addCommandGroup(root, "Operations:", newStatusCommand(), newBenchCommand(), newVersionCommand())

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zalvora/zalstore/internal/gateway"
 	"github.com/zalvora/zalstore/internal/manifest"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -118,9 +119,9 @@ func describeCluster(config Config) *manifest.Manifest {
 	if gatewayFlags["tls-cert"] != "" {
 		scheme = "https://"
 	}
-	cluster.S3.Region = cmp.Or(gatewayFlags["region"], manifest.DefaultRegion)
-	for _, gateway := range cluster.GetNodes(manifest.RoleGateway) {
-		cluster.S3.Endpoints = append(cluster.S3.Endpoints, scheme+gateway.Address)
+	cluster.S3.Region = cmp.Or(gatewayFlags["region"], gateway.DefaultRegion)
+	for _, node := range cluster.GetNodes(manifest.RoleGateway) {
+		cluster.S3.Endpoints = append(cluster.S3.Endpoints, scheme+node.Address)
 	}
 	return cluster
 }

@@ -21,9 +21,6 @@ const (
 	SecretFileName = "cluster.secret"
 )
 
-// DefaultRegion is the S3 region of a gateway that is not configured with another.
-const DefaultRegion = "us-east-1"
-
 // Role is the kind of a node, and the name of the subcommand that runs it.
 type Role string
 

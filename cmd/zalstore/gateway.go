@@ -1,0 +1,51 @@
+package main
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway"
+)
+
+func newGatewayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Run an S3 gateway",
+		Long: `Run an S3 gateway. Gateways are stateless, so any number may serve one cluster.
+
+Every request needs an access key from 'zalstore key create'.`,
+		Example: `  zalstore gateway --cluster /etc/zalstore/cluster.json --listen 0.0.0.0:443 \
+    --tls-cert fullchain.pem --tls-key privkey.pem --domain s3.example.com`,
+		Args: cobra.NoArgs,
+	}
+	node := addNodeFlags(command, "127.0.0.1:9000", 64<<20)
+	config := gateway.Config{IdleTimeout: gateway.DefaultIdleTimeout}
+	clientConfig := client.Config{CacheBytes: client.DefaultCacheBytes, BufferBytes: client.DefaultBufferBytes}
+	flags := command.Flags()
+	flags.StringVar(&config.Region, "region", gateway.DefaultRegion, "S3 `region` to report")
+	flags.StringVar(&config.Domain, "domain", gateway.DefaultDomain, "`domain` for virtual-host addressing, as in BUCKET.domain")
+	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM `file` with the certificate chain; enables HTTPS")
+	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	flags.Var((*positiveDuration)(&config.IdleTimeout), "idle-timeout", "time that a transfer may make no progress")
+	flags.Var((*byteSize)(&clientConfig.CacheBytes), "cache-size", "memory for cached object content; 0 disables the cache")
+	flags.Var((*byteSize)(&clientConfig.BufferBytes), "buffer-size", "memory for uploads in progress, and the same again for downloads")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) (err error) {
+			clientConfig.CacheBytes = cmp.Or(clientConfig.CacheBytes, disabledCacheBytes)
+			clientConfig.Coordinators, clientConfig.Secret = environment.coordinators, environment.secret.Encode()
+			clientConfig.Logger, clientConfig.Registerer = environment.logger, environment.monitor.Registry
+			if config.Client, err = client.New(clientConfig); err != nil {
+				return err
+			}
+			defer config.Client.Close()
+			config.ListenAddress, config.Logger = node.listenAddress, environment.logger
+			config.Registerer, config.SetReady = environment.monitor.Registry, environment.monitor.SetReady
+			return gateway.Run(ctx, config)
+		})
+	}
+	return command
+}
