@@ -1,12 +1,17 @@
 // Package metadata is the deterministic state machine that coordinators replicate: commands in, outcomes and effects
 // out.
+//
+// The state is the rows of a Pebble database (keys.go). The rows at an applied index depend only on the log, never on
+// how it was batched or on restarts, and everything in memory is derived from them. Type machine executes commands and
+// belongs to the goroutine that calls Apply. All other goroutines read through a reader, the rowCache or the summary.
 package metadata
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"log/slog"
-	"time"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,56 +20,124 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// Options configures a Store.
+// DefaultCacheBytes is the default of Options.CacheBytes.
+const DefaultCacheBytes = 1 << 30
+
+// Options configures a Store. Only Directory is required.
 type Options struct {
-	FS         vfs.FS
-	Directory  string
+	FS        vfs.FS
+	Directory string
+	// CacheBytes bounds the block cache and the row cache together, and scales the memtables.
 	CacheBytes int64
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	OnEffects  func(*Effects)
+	// OnEffects is called at the end of Apply and RestoreCheckpoint, when their changes are visible to readers.
+	OnEffects func(*Effects)
+
+	limits limits
 }
 
-// DamagedReplica is a replica that waits for repair.
-type DamagedReplica struct {
-	Replica *protocol.Replica
-	Owner   *protocol.Owner
+func (o *Options) setDefaults() {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.CacheBytes <= 0 {
+		o.CacheBytes = DefaultCacheBytes
+	}
+	if o.OnEffects == nil {
+		o.OnEffects = func(*Effects) {}
+	}
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.limits = cmp.Or(o.limits, defaultLimits)
 }
 
-// Store declares the state machine's API. It is not implemented yet: Open fails.
-type Store struct{ operations }
-
-type operations interface {
-	consensus.StateMachine
-	Close() error
-	Lookup(*protocol.LookupRequest) (*protocol.LookupResponse, error)
-	// LookupCached answers from memory without blocking, or returns nil if the caller must use Lookup.
-	LookupCached(*protocol.LookupRequest) *protocol.LookupResponse
-	Query(*protocol.Query) (*protocol.QueryResult, error)
-	Resolve(protocol.VolumeID, []*protocol.OwnedReplica) ([]protocol.Resolution, error)
-	// GetChunk returns a Code_KEY_NOT_FOUND error if owner holds no chunk.
-	GetChunk(owner *protocol.Owner) (*protocol.Chunk, error)
-	// ListVolumes returns shared, read-only messages in ascending volume ID.
-	ListVolumes() []*protocol.Volume
-	// GetVolume returns nil for an unknown ID.
-	GetVolume(protocol.VolumeID) *protocol.Volume
-	// ListInDoubt returns shared, read-only messages in ascending transaction ID.
-	ListInDoubt() []*protocol.Prepare
-	CountInDoubt() int
-	Prefetch(*protocol.ChunkWrite)
-	// ScanChunks calls visit concurrently; visit may retain its arguments.
-	ScanChunks(ctx context.Context, parallelism int, wantsVolume func(protocol.VolumeID) bool,
-		visit func(*protocol.Owner, *protocol.Chunk) error) error
-	// ListDueDeletions reads only memory if the volume's queues are empty.
-	ListDueDeletions(volumeID protocol.VolumeID, nowLogTime int64, grace time.Duration, limit int) (
-		ids []protocol.TransactionID, cursor []byte, err error)
-	// ListDamaged pages in (volume ID, transaction ID) order; startAfter is nil for the first page.
-	ListDamaged(startAfter *protocol.Replica, limit int) ([]DamagedReplica, error)
-	// HasExpiredState reports whether an Expire command has work to do.
-	HasExpiredState(nowLogTime int64) bool
+func (o *Options) getRowCacheBytes() int64 {
+	return o.CacheBytes / 4
 }
 
-// Open opens or creates the store in options.Directory.
-func Open(Options) (*Store, error) {
-	return nil, errors.ErrUnsupported
+// Store is the metadata of one coordinator. Its read methods are safe for concurrent use. A read sees every Apply that
+// returned before the read began, and all or nothing of a concurrent one; the caller makes it linearizable (R8).
+type Store struct {
+	options Options
+	failure *failureLatch
+	metrics *metrics
+	// directoryNumber identifies the subdirectory that holds current.
+	directoryNumber uint64
+
+	// mutex orders new users of current with its replacement and with Close.
+	mutex    sync.RWMutex
+	current  atomic.Pointer[database]
+	isClosed bool
+}
+
+var _ consensus.StateMachine = (*Store)(nil)
+
+// Open opens the store in options.Directory at its last flushed index, or creates an empty one.
+func Open(options Options) (*Store, error) {
+	options.setDefaults()
+	number, err := prepareDirectory(&options)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{options: options, failure: newFailureLatch(), directoryNumber: number}
+	d, err := openDatabase(&options, options.getDatabasePath(number), s.failure)
+	if err != nil {
+		return nil, err
+	}
+	s.current.Store(d)
+	s.metrics = newMetrics(s)
+	return s, nil
+}
+
+// Close waits for reads in progress and releases the store. It does not flush: the log holds what is lost. It must not
+// be concurrent with Apply or RestoreCheckpoint.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	wasClosed := s.isClosed
+	s.isClosed = true
+	s.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	return s.current.Load().close()
+}
+
+// WaitForFailure returns the first write error or corruption that the store meets, in the background too, or nil when
+// ctx ends. After such an error the node must stop (R11).
+func (s *Store) WaitForFailure(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+	case <-s.failure.ctx.Done():
+	}
+	return s.failure.get()
+}
+
+// useDatabase keeps the current database open while use runs.
+func (s *Store) useDatabase(use func(*database) error) error {
+	s.mutex.RLock()
+	if s.isClosed {
+		s.mutex.RUnlock()
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "metadata store is closed")
+	}
+	d := s.current.Load()
+	d.users.Add(1)
+	s.mutex.RUnlock()
+	defer d.users.Done()
+	return use(d)
+}
+
+// readStore calls compute with a reader. A storage error overrides its result; the code is Code_UNAVAILABLE, because
+// another coordinator can answer.
+func readStore[T any](s *Store, compute func(*database, *reader) (T, error)) (T, error) {
+	var result T
+	err := s.useDatabase(func(d *database) error {
+		r := reader{source: d.pebble}
+		computed, err := compute(d, &r)
+		if storageErr := r.close(); storageErr != nil {
+			return protocol.Errorf(protocol.Code_UNAVAILABLE, "read metadata: %v", storageErr)
+		}
+		result = computed
+		return err
+	})
+	return result, err
 }

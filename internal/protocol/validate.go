@@ -61,8 +61,8 @@ func ValidateHeaders(headers []*Header) error {
 		if !httpguts.ValidHeaderFieldName(name) || name != strings.ToLower(name) {
 			return Errorf(Code_INVALID_ARGUMENT, "header name %q is not a lower-case HTTP token", name)
 		}
-		if !httpguts.ValidHeaderFieldValue(value) {
-			return Errorf(Code_INVALID_ARGUMENT, "value of header %q contains a control character", name)
+		if !httpguts.ValidHeaderFieldValue(value) || !utf8.ValidString(value) {
+			return Errorf(Code_INVALID_ARGUMENT, "value of header %q has a control character or is not UTF-8", name)
 		}
 	}
 	return nil

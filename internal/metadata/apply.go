@@ -1,0 +1,149 @@
+package metadata
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Apply executes the commands of entries and commits their writes together with state. It returns a *protocol.Outcome
+// for each command, which must not be modified. An invalid command is an outcome; an error is a storage failure, after
+// which every Apply fails.
+func (s *Store) Apply(entries []consensus.Entry, state consensus.AppliedState) ([]any, error) {
+	if err := s.failure.get(); err != nil {
+		return nil, err
+	}
+	startTime := time.Now()
+	results, effects, err := s.current.Load().apply(entries, state)
+	if err != nil {
+		return nil, s.failure.set(fmt.Errorf("apply entries up to index %d: %w", state.Index, err))
+	}
+	s.metrics.commands.Add(float64(len(results)))
+	s.metrics.applySeconds.Add(time.Since(startTime).Seconds())
+	s.options.OnEffects(effects)
+	return results, nil
+}
+
+func (d *database) apply(entries []consensus.Entry, state consensus.AppliedState) ([]any, *Effects, error) {
+	commands := d.decodeCommands(entries)
+	results := make([]any, 0, len(commands))
+	m := d.machine
+	m.beginBatch(newBatch(d.pebble))
+	for _, entry := range entries {
+		m.beginEntry(entry)
+		for _, encoded := range entry.Commands {
+			results = append(results, m.applyCommand(&commands[len(results)], encoded))
+		}
+	}
+	byteCount, err := m.commitBatch(state)
+	if err != nil {
+		return nil, nil, err
+	}
+	d.summary.update(m, m.effects, m.changedVolumes)
+	return results, m.effects, d.throttleWrites(byteCount, state.Index)
+}
+
+// decodeCommands decodes the commands of entries and starts to load their rows. A malformed command has no operation.
+func (d *database) decodeCommands(entries []consensus.Entry) []protocol.Command {
+	commandCount := 0
+	for _, entry := range entries {
+		commandCount += len(entry.Commands)
+	}
+	commands := make([]protocol.Command, 0, commandCount)
+	keys := make([]rowKey, 0, commandCount)
+	for _, entry := range entries {
+		for _, encoded := range entry.Commands {
+			commands = commands[:len(commands)+1]
+			command := &commands[len(commands)-1]
+			if command.UnmarshalVT(encoded) != nil {
+				command.Operation = nil
+			}
+			if key := getPrefetchKey(command); key != nil {
+				keys = append(keys, key)
+			}
+		}
+	}
+	d.prefetchRows(keys)
+	return commands
+}
+
+func (m *machine) applyCommand(command *protocol.Command, encoded []byte) *protocol.Outcome {
+	m.rowBudget = m.limits.rowsPerCommand
+	switch operation := command.Operation.(type) {
+	case *protocol.Command_Prepare:
+		return m.prepareTransaction(operation.Prepare, encoded)
+	case *protocol.Command_Commit:
+		return m.commitTransaction(operation.Commit)
+	case *protocol.Command_Abort:
+		return m.abortTransaction(operation.Abort)
+	case *protocol.Command_Mutation:
+		return m.applyMutation(operation.Mutation)
+	case *protocol.Command_RegisterVolume:
+		return m.registerVolume(operation.RegisterVolume)
+	case *protocol.Command_SetVolumeState:
+		return m.setVolumeState(operation.SetVolumeState)
+	case *protocol.Command_AuditDone:
+		return m.finishAudit(operation.AuditDone)
+	case *protocol.Command_MarkDamaged:
+		return m.markDamaged(operation.MarkDamaged)
+	case *protocol.Command_DeletionsDone:
+		return m.finishDeletions(operation.DeletionsDone)
+	case *protocol.Command_Expire:
+		return m.runDueTasks()
+	case *protocol.Command_SetRepairSettings:
+		m.state.RepairSettings = operation.SetRepairSettings
+		return &protocol.Outcome{}
+	default:
+		return newRefusal(protocol.Code_INVALID_ARGUMENT, "command of %d bytes has no known operation", len(encoded))
+	}
+}
+
+// applyMutation executes mutation at most once (R5).
+func (m *machine) applyMutation(mutation *protocol.Mutation) *protocol.Outcome {
+	if err := validateMutation(mutation); err != nil {
+		return toRefusal(err)
+	}
+	if outcome := m.findFinalOutcome(mutation.Request); outcome != nil {
+		return outcome
+	}
+	outcome := m.executeMutation(mutation)
+	m.storeOutcome(mutation.Request, outcome)
+	return outcome
+}
+
+func (m *machine) executeMutation(mutation *protocol.Mutation) *protocol.Outcome {
+	switch operation := mutation.Operation.(type) {
+	case *protocol.Mutation_CreateBucket:
+		return m.createBucket(operation.CreateBucket)
+	case *protocol.Mutation_DeleteBucket:
+		return m.deleteBucket(operation.DeleteBucket)
+	case *protocol.Mutation_SetBucketCors:
+		return m.setBucketCORS(operation.SetBucketCors)
+	case *protocol.Mutation_PutEmptyObject:
+		return m.putEmptyObject(operation.PutEmptyObject)
+	case *protocol.Mutation_DeleteObject:
+		return m.deleteObject(operation.DeleteObject)
+	case *protocol.Mutation_CreateUpload:
+		return m.createUpload(operation.CreateUpload.Upload)
+	case *protocol.Mutation_BeginPart:
+		return m.beginPart(operation.BeginPart)
+	case *protocol.Mutation_RenewLease:
+		return m.renewLease(operation.RenewLease)
+	case *protocol.Mutation_FinishPart:
+		return m.finishPart(operation.FinishPart)
+	case *protocol.Mutation_AbortPart:
+		return m.abortPart(operation.AbortPart)
+	case *protocol.Mutation_CompleteUpload:
+		return m.completeUpload(operation.CompleteUpload)
+	case *protocol.Mutation_AbortUpload:
+		return m.abortUpload(operation.AbortUpload)
+	case *protocol.Mutation_CreateAccessKey:
+		return m.createAccessKey(operation.CreateAccessKey.AccessKey)
+	case *protocol.Mutation_RevokeAccessKey:
+		return m.revokeAccessKey(operation.RevokeAccessKey.Id)
+	default:
+		return newRefusal(protocol.Code_INVALID_ARGUMENT, "mutation has no known operation")
+	}
+}

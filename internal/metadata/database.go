@@ -1,0 +1,142 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const (
+	minMemtableBytes = 256 << 10
+	maxMemtableBytes = 64 << 20
+	bloomBitsPerKey  = 10
+)
+
+// database is one open Pebble directory with everything that is derived from it. RestoreCheckpoint replaces it whole.
+type database struct {
+	pebble   *pebble.DB
+	failure  *failureLatch
+	machine  *machine
+	summary  *summary
+	rowCache *rowCache
+
+	flushedIndex atomic.Uint64
+	// flushEnded wakes trackFlushes, and flushedIndexRose wakes throttleWrites.
+	flushEnded, flushedIndexRose chan struct{}
+	throttle                     writeThrottle
+
+	prefetchQueue   chan []rowKey
+	compactionQueue chan keyRange
+
+	stopWorkers context.CancelFunc
+	// users counts the workers and the calls that use pebble.
+	users sync.WaitGroup
+}
+
+func newPebbleOptions(options *Options, failure *failureLatch) *pebble.Options {
+	result := &pebble.Options{
+		FS:                 options.FS,
+		FormatMajorVersion: pebble.FormatTableFormatV6, // The first whose table footers have a checksum.
+		DisableWAL:         true,                       // The Raft log is the write-ahead log (R15).
+		CacheSize:          options.CacheBytes - options.getRowCacheBytes(),
+		MemTableSize:       uint64(min(max(options.CacheBytes/8, minMemtableBytes), maxMemtableBytes)),
+		// Pebble's own write stalls never end if the disk fails, so throttleWrites acts long before them.
+		MemTableStopWritesThreshold: 64,
+		L0StopWritesThreshold:       1000,
+		L0CompactionThreshold:       4,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 6) },
+		MaxOpenFiles:                16 << 10,
+		EventListener:               &pebble.EventListener{},
+	}
+	result.TargetFileSizes[0] = 8 << 20
+	result.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // Deeper levels inherit it.
+	failure.attach(result, options.Logger)
+	return result
+}
+
+func openPebble(directory string, options *pebble.Options, failure *failureLatch) (*pebble.DB, error) {
+	db, err := pebble.Open(directory, options)
+	if err == nil && failure.get() != nil {
+		err = errors.Join(failure.get(), db.Close())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open metadata in %s: %w", directory, err)
+	}
+	return db, nil
+}
+
+func openDatabase(options *Options, directory string, failure *failureLatch) (*database, error) {
+	d := &database{
+		failure:          failure,
+		rowCache:         newRowCache(options.getRowCacheBytes()),
+		flushEnded:       make(chan struct{}, 1),
+		flushedIndexRose: make(chan struct{}, 1),
+		prefetchQueue:    make(chan []rowKey, prefetchQueueLength),
+		compactionQueue:  make(chan keyRange, 1),
+	}
+	pebbleOptions := newPebbleOptions(options, failure)
+	pebbleOptions.EventListener.FlushEnd = func(pebble.FlushInfo) { trySend(d.flushEnded, struct{}{}) }
+	d.throttle.memtableBytes = int(pebbleOptions.MemTableSize)
+	var err error
+	if d.pebble, err = openPebble(directory, pebbleOptions, failure); err != nil {
+		return nil, err
+	}
+	r := reader{source: d.pebble}
+	d.machine = loadMachine(&r, d.rowCache, options.limits)
+	if err := r.close(); err != nil {
+		return nil, errors.Join(fmt.Errorf("load metadata from %s: %w", directory, err), d.pebble.Close())
+	}
+	d.summary = newSummary(d.machine)
+	d.flushedIndex.Store(d.machine.state.AppliedIndex)
+	d.startWorkers()
+	return d, nil
+}
+
+func (d *database) startWorkers() {
+	ctx, cancel := context.WithCancel(context.Background())
+	d.stopWorkers = cancel
+	d.users.Go(func() { d.trackFlushes(ctx) })
+	d.users.Go(func() { d.runCompactions(ctx) })
+	for range prefetchWorkerCount {
+		d.users.Go(func() { d.runPrefetches(ctx) })
+	}
+}
+
+// close waits for the calls in progress. The caller ensures that no new one starts.
+func (d *database) close() error {
+	d.stopWorkers()
+	d.users.Wait()
+	return d.pebble.Close()
+}
+
+// inspectDirectory calls inspect on a Pebble directory that is not open, without changing its contents.
+func inspectDirectory(options *Options, directory string, inspect func(*reader)) error {
+	failure := newFailureLatch()
+	pebbleOptions := newPebbleOptions(options, failure)
+	pebbleOptions.ReadOnly = true
+	db, err := openPebble(directory, pebbleOptions, failure)
+	if err != nil {
+		return err
+	}
+	r := reader{source: db}
+	inspect(&r)
+	if err := errors.Join(r.close(), db.Close()); err != nil {
+		return fmt.Errorf("read metadata in %s: %w", directory, err)
+	}
+	return nil
+}
+
+// trySend sends value unless queue is full.
+func trySend[T any](queue chan<- T, value T) {
+	select {
+	case queue <- value:
+	default:
+	}
+}

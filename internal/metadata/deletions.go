@@ -1,0 +1,112 @@
+package metadata
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// queueKind selects one of a volume's two deletion queues.
+type queueKind uint8
+
+const (
+	// queueImmediate holds replicas that no reader has seen.
+	queueImmediate queueKind = iota
+	// queueAfterGrace holds replicas that a download in progress may still need.
+	queueAfterGrace
+	queueKindCount
+)
+
+// queueBounds delimits the positions [head, tail) of a queue's rows, so that no read walks their tombstones. A row
+// holds the replica's transaction ID and, as a uvarint, the log time at which it was queued.
+type queueBounds struct {
+	head, tail uint64
+}
+
+func (r *reader) decodeQueueEntry(key, value []byte) (id protocol.TransactionID, queuedLogTime int64) {
+	d := decoder{remaining: value}
+	id, queuedLogTime = d.readTransactionID(), int64(d.readUvarint())
+	r.checkRow(key, d.err)
+	return id, queuedLogTime
+}
+
+func (m *machine) releaseChunk(chunk *chunkRow, kind queueKind) {
+	for _, name := range chunk.replicas {
+		m.releaseReplica(name, kind)
+	}
+}
+
+// releaseReplica queues a replica for deletion. Every name that leaves an owner row passes through it.
+func (m *machine) releaseReplica(name replicaName, kind queueKind) {
+	counters, b := m.changeCounters(name.volumeID), m.batch
+	counters.replicaCount--
+	m.clearDamage(name, counters)
+	queue := &counters.queues[kind]
+	b.scratch = binary.AppendUvarint(appendTransactionID(b.scratch[:0], name.transactionID), uint64(m.logTime))
+	b.set(makeQueueKey(name.volumeID, kind, queue.tail), b.scratch)
+	b.set(makeReplicaKey(tableQueuedReplica, name), nil)
+	queue.tail++
+}
+
+// finishDeletions ignores the entries that an earlier command has removed.
+func (m *machine) finishDeletions(done *protocol.DeletionsDone) *protocol.Outcome {
+	v := findByVolumeID(m.volumes, done.VolumeId)
+	if v == nil {
+		return newVolumeNotFound(done.VolumeId)
+	}
+	cursor, err := decodeDeletionCursor(done.Cursor)
+	if err != nil {
+		return toRefusal(err)
+	}
+	if !cursor.matchesVolume(v) {
+		return newRefusal(protocol.Code_INVALID_ARGUMENT, "deletion cursor does not match the queues of volume %d", done.VolumeId)
+	}
+	for kind, run := range cursor.runs {
+		queue := &m.changeCounters(done.VolumeId).queues[kind]
+		for ; queue.head < run.getEnd(); queue.head++ {
+			m.batch.deleteWrittenOnce(makeQueueKey(done.VolumeId, queueKind(kind), queue.head))
+			m.batch.deleteWrittenOnce(makeReplicaKey(tableQueuedReplica, replicaName{done.VolumeId, run.ids[queue.head-run.start]}))
+		}
+	}
+	return &protocol.Outcome{}
+}
+
+func (m *machine) dropDeletionQueues(id protocol.VolumeID) {
+	queues := &m.changeCounters(id).queues
+	for kind := range queues {
+		queues[kind].head = queues[kind].tail
+	}
+	m.batch.deletePrefix(newKey(tableDeletionQueue).addUint32(id))
+	m.batch.deletePrefix(newKey(tableQueuedReplica).addUint32(id))
+}
+
+// ListDueDeletions returns up to limit replicas that the volume may delete: those that were never visible, and those
+// that left their row at least grace before nowLogTime. A DeletionsDone with cursor removes them from the queues.
+func (s *Store) ListDueDeletions(
+	volumeID protocol.VolumeID, nowLogTime int64, grace time.Duration, limit int,
+) (ids []protocol.TransactionID, cursor []byte, err error) {
+	queues, limit := s.getCounters(volumeID).queues, min(limit, MaxReplicasPerCommand)
+	due, err := readStore(s, func(_ *database, r *reader) (deletionCursor, error) {
+		due := deletionCursor{volumeID: volumeID}
+		for index, queue := range queues {
+			if queue.head == queue.tail {
+				continue
+			}
+			kind, run := queueKind(index), &due.runs[index]
+			for key, value := range r.scanRange(makeQueueKey(volumeID, kind, queue.head), makeQueueKey(volumeID, kind, queue.tail)) {
+				id, queuedLogTime := r.decodeQueueEntry(key, value)
+				if len(ids) >= limit || kind == queueAfterGrace && queuedLogTime+grace.Milliseconds() > nowLogTime {
+					break
+				}
+				run.add(parseLastUint64(key), id)
+				ids = append(ids, id)
+			}
+		}
+		return due, nil
+	})
+	if err != nil || len(ids) == 0 {
+		return nil, nil, err
+	}
+	return ids, due.encode(), nil
+}

@@ -1,0 +1,168 @@
+package metadata
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+type dumpedRow struct {
+	Table string `json:"table"`
+	// Key holds the parts of the key that Value does not repeat.
+	Key   dumpedFields `json:"key,omitempty"`
+	Value any          `json:"value,omitempty"`
+}
+
+type dumpedFields map[string]any
+
+// dumpedMessage makes package json use the protobuf JSON mapping.
+type dumpedMessage struct{ proto.Message }
+
+func (d dumpedMessage) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(d.Message)
+}
+
+// Dump writes the flushed rows of the store in directory, which must not be open, as one JSON object per line. It omits
+// the secrets of access keys.
+func Dump(fs vfs.FS, directory string, output io.Writer) error {
+	options := &Options{FS: fs, Directory: directory, CacheBytes: 16 << 20}
+	options.setDefaults()
+	number, _, err := findDatabases(options)
+	if err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(output)
+	return inspectDirectory(options, options.getDatabasePath(number), func(r *reader) {
+		r.getState() // Refuses an unknown format.
+		for key, value := range r.scanRange(nil, nil) {
+			if row := r.describeRow(key, value); r.err == nil {
+				r.checkRow(key, encoder.Encode(row))
+			}
+		}
+	})
+}
+
+func (r *reader) describeRow(key, value []byte) dumpedRow {
+	decode := func(result interface {
+		record
+		proto.Message
+	}) dumpedMessage {
+		r.checkRow(key, result.UnmarshalVT(value))
+		return dumpedMessage{result}
+	}
+	switch key[0] {
+	case tableState:
+		return dumpedRow{"state", nil, decode(&metadatapb.State{})}
+	case tableObjectCount:
+		count, _ := binary.Uvarint(value)
+		return dumpedRow{"object_count", dumpedFields{"bucket": string(key[1:])}, count}
+	case tableVolumeCounters:
+		return dumpedRow{"volume_counters", dumpedFields{"volume_id": parseFirstUint32(key)}, r.describeCounters(key, value)}
+	case tableInDoubt:
+		return dumpedRow{"in_doubt", nil, decode(&protocol.Command{})}
+	case tableAccessKey:
+		accessKey := &protocol.AccessKey{}
+		message := decode(accessKey)
+		accessKey.Secret = ""
+		return dumpedRow{"access_key", nil, message}
+	case tableBucket:
+		return dumpedRow{"bucket", nil, decode(&metadatapb.Bucket{})}
+	case tableChunk:
+		chunk, _ := r.decodeChunk(key, value)
+		return dumpedRow{"chunk", describeOwner(key), dumpedMessage{chunk.toMessage()}}
+	case tableDamaged:
+		return dumpedRow{"damaged", describeReplica(key), describeOwner(value)}
+	case tableGeneration:
+		return dumpedRow{"generation", nil, decode(&metadatapb.Generation{})}
+	case tableUploadListing:
+		fields := dumpedFields{"bucket_id": parseFirstUint64(key), "key": parseUploadListingKey(key), "upload_id": parseLastUint64(key)}
+		return dumpedRow{"upload_listing", fields, nil}
+	case tableObject:
+		return dumpedRow{"object", describeOwner(key), r.describeObject(key, value)}
+	case tablePart:
+		return dumpedRow{"part", dumpedFields{"upload_id": parseFirstUint64(key)}, decode(&metadatapb.Part{})}
+	case tableDeletionQueue:
+		return r.describeQueueRow(key, value)
+	case tableOutcome:
+		return r.describeOutcomeRow(key, value)
+	case tableTask:
+		return dumpedRow{"task", dumpedFields{"log_time": parseTaskLogTime(key)}, decode(&metadatapb.Task{})}
+	case tableUpload:
+		return dumpedRow{"upload", nil, decode(&metadatapb.Upload{})}
+	case tableVolume:
+		return dumpedRow{"volume", nil, decode(&protocol.Volume{})}
+	case tableQueuedReplica:
+		return dumpedRow{"queued_replica", describeReplica(key), nil}
+	default:
+		r.checkRow(key, fmt.Errorf("table %q is unknown", key[0]))
+		return dumpedRow{}
+	}
+}
+
+func describeOwner(ownerKey []byte) dumpedFields {
+	return dumpedFields{"owner": dumpedMessage{parseOwnerKey(ownerKey)}}
+}
+
+func describeReplica(key []byte) dumpedFields {
+	replica := &protocol.Replica{VolumeId: parseFirstUint32(key), TransactionId: parseLastUint64(key)}
+	return dumpedFields{"replica": dumpedMessage{replica}}
+}
+
+func (r *reader) describeCounters(key, value []byte) dumpedFields {
+	counters := r.decodeVolumeCounters(key, value)
+	return dumpedFields{
+		"required_epoch":        counters.requiredPosition.epoch,
+		"required_log_position": counters.requiredPosition.logPosition,
+		"replica_count":         counters.replicaCount,
+		"damaged_count":         counters.damagedCount,
+		"queued_deletion_count": counters.countQueuedDeletions(),
+	}
+}
+
+func (r *reader) describeObject(key, value []byte) dumpedFields {
+	row := r.decodeObject(key, value)
+	object := row.toMessage()
+	var err error
+	object.Headers, err = row.decodeHeaders()
+	r.checkRow(key, err)
+	fields := dumpedFields{"object": dumpedMessage{object}}
+	switch row.kind {
+	case objectInline:
+		fields["chunk"] = dumpedMessage{row.chunk.toMessage()}
+	case objectUploaded:
+		fields["upload_id"] = row.uploadID
+	}
+	return fields
+}
+
+func (r *reader) describeQueueRow(key, value []byte) dumpedRow {
+	id, queuedLogTime := r.decodeQueueEntry(key, value)
+	replica := &protocol.Replica{VolumeId: parseFirstUint32(key), TransactionId: id}
+	return dumpedRow{
+		"deletion_queue",
+		dumpedFields{"has_grace": queueKind(key[1+4]) == queueAfterGrace, "position": parseLastUint64(key)},
+		dumpedFields{"replica": dumpedMessage{replica}, "queued_log_time": queuedLogTime},
+	}
+}
+
+func (r *reader) describeOutcomeRow(key, value []byte) dumpedRow {
+	generationID, section, suffix := parseFirstUint32(key), key[1+4], key[1+4+1:]
+	if section == sectionFilter {
+		return dumpedRow{"outcome_filter", dumpedFields{"generation_id": generationID, "page_index": binary.BigEndian.Uint32(suffix)}, nil}
+	}
+	outcome, expiryLogTime := r.decodeOutcome(key, value)
+	return dumpedRow{
+		"outcome",
+		dumpedFields{"generation_id": generationID, "request_id": hex.EncodeToString(suffix)},
+		dumpedFields{"outcome": dumpedMessage{outcome}, "expiry_log_time": expiryLogTime},
+	}
+}

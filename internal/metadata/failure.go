@@ -1,0 +1,79 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// failedFlushRetryDelay paces Pebble, which retries a failed flush or compaction at once until it is closed.
+const failedFlushRetryDelay = 10 * time.Millisecond
+
+// failureLatch holds the first storage error, after which the store accepts no more writes (R11).
+type failureLatch struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+func newFailureLatch() *failureLatch {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	return &failureLatch{ctx, cancel}
+}
+
+// set records err unless an error is already recorded, and returns the recorded error.
+func (l *failureLatch) set(err error) error {
+	l.cancel(fmt.Errorf("metadata store failed: %w", err))
+	return l.get()
+}
+
+func (l *failureLatch) get() error {
+	return context.Cause(l.ctx)
+}
+
+// attach makes a Pebble database report its errors to the latch instead of exiting the process.
+//
+// Pebble does not expect to survive a failed manifest write, and would go on to delete tables that the manifest may
+// name. Refusing every write after a failure leaves the files as a crash at that moment would.
+func (l *failureLatch) attach(options *pebble.Options, logger *slog.Logger) {
+	options.Logger = pebbleLogger{logger, l}
+	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+		_ = l.set(fmt.Errorf("%s is corrupt: %w", info.Path, info.Details))
+	}
+	options.EventListener.BackgroundError = func(err error) {
+		if !errors.Is(err, pebble.ErrCancelledCompaction) {
+			_ = l.set(err)
+		}
+	}
+	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if l.ctx.Err() == nil || operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			return nil
+		}
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
+			time.Sleep(failedFlushRetryDelay)
+		}
+		return l.get()
+	}))
+}
+
+type pebbleLogger struct {
+	logger  *slog.Logger
+	failure *failureLatch
+}
+
+func (p pebbleLogger) Infof(format string, arguments ...any) {
+	p.logger.Debug("pebble event", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (p pebbleLogger) Errorf(format string, arguments ...any) {
+	p.logger.Error("pebble error", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (p pebbleLogger) Fatalf(format string, arguments ...any) {
+	_ = p.failure.set(fmt.Errorf(format, arguments...))
+}

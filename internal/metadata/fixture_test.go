@@ -1,0 +1,243 @@
+package metadata
+
+import (
+	"crypto/md5"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func TestMain(m *testing.M) {
+	goleak.VerifyTestMain(m)
+}
+
+const (
+	testBucket         = "photos"
+	testDirectory      = "/metadata"
+	testVolumeCount    = 4
+	testDeadlineMillis = 30_000
+)
+
+// testLimits make short tests seal generations and leave sweeps unfinished.
+var testLimits = limits{outcomesPerGeneration: 4, rowsPerCommand: 4}
+
+// testingT is the part of testing.T that rapid.T has too.
+type testingT interface {
+	require.TestingT
+	Cleanup(func())
+}
+
+// fixture plays the leader of one store: it numbers entries, transactions and requests.
+type fixture struct {
+	*Store
+	t      testingT
+	fs     *disktest.FS
+	limits limits
+
+	log            []consensus.Entry
+	term, sequence uint64
+	logTime        int64
+	requestCount   int
+	// effects belongs to the last Apply or RestoreCheckpoint.
+	effects *Effects
+}
+
+func newEmptyFixture(t testingT, limits limits) *fixture {
+	f := &fixture{t: t, fs: disktest.New(), limits: limits, term: 1}
+	f.open()
+	t.Cleanup(func() { _ = f.Close() })
+	return f
+}
+
+// newFixture returns a store with testBucket and testVolumeCount volumes.
+func newFixture(t testingT, limits limits) *fixture {
+	f := newEmptyFixture(t, limits)
+	for id := 1; id <= testVolumeCount; id++ {
+		f.apply(newRegistration(id))
+	}
+	f.mustSucceed(f.mutate(&protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{CreateBucket: &protocol.CreateBucket{Bucket: testBucket}}}))
+	return f
+}
+
+func (f *fixture) getOptions() Options {
+	return Options{
+		FS: f.fs, Directory: testDirectory, CacheBytes: 1 << 20, limits: f.limits,
+		OnEffects: func(effects *Effects) { f.effects = effects },
+	}
+}
+
+func (f *fixture) open() {
+	store, err := Open(f.getOptions())
+	require.NoError(f.t, err)
+	f.Store = store
+}
+
+// reopenOn continues on the disk image that a crash has left.
+func (f *fixture) reopenOn(image *disktest.FS) {
+	_ = f.Close() // The old disk may refuse writes.
+	f.fs = image
+	f.open()
+}
+
+// restart rebuilds all of the store's memory from its rows.
+func (f *fixture) restart() {
+	require.NoError(f.t, f.Flush())
+	f.reopenOn(f.fs.Crash(nil))
+}
+
+func (f *fixture) tryApplyEntries(entries []consensus.Entry) ([]any, error) {
+	last := entries[len(entries)-1]
+	return f.Apply(entries, consensus.AppliedState{Index: last.Index, Term: last.Term, Group: fmt.Append(nil, last.LogTime)})
+}
+
+func (f *fixture) applyEntries(entries []consensus.Entry) []any {
+	results, err := f.tryApplyEntries(entries)
+	require.NoError(f.t, err)
+	return results
+}
+
+func (f *fixture) appendEntry(commands ...*protocol.Command) []consensus.Entry {
+	entry := consensus.Entry{Index: uint64(len(f.log) + 1), Term: f.term, LogTime: f.logTime, UnixMillis: f.logTime}
+	for _, command := range commands {
+		encoded, err := command.MarshalVT()
+		require.NoError(f.t, err)
+		entry.Commands = append(entry.Commands, encoded)
+	}
+	f.log = append(f.log, entry)
+	return f.log[len(f.log)-1:]
+}
+
+func (f *fixture) apply(command *protocol.Command) *protocol.Outcome {
+	return f.applyEntries(f.appendEntry(command))[0].(*protocol.Outcome)
+}
+
+func (f *fixture) mustSucceed(outcome *protocol.Outcome) *protocol.Outcome {
+	require.Equal(f.t, protocol.Code_OK, outcome.Code, outcome.Message)
+	return outcome
+}
+
+func (f *fixture) startTerm() {
+	f.term, f.sequence = f.term+1, 0
+	f.applyEntries(f.appendEntry())
+}
+
+func makeRequestID(name string) []byte {
+	id := md5.Sum([]byte(name))
+	return id[:]
+}
+
+func (f *fixture) newRequest() *protocol.Request {
+	f.requestCount++
+	return &protocol.Request{Id: makeRequestID(fmt.Sprint(f.requestCount)), DeadlineLogTime: f.logTime + testDeadlineMillis}
+}
+
+// newMutationCommand gives mutation a new request unless it has one.
+func (f *fixture) newMutationCommand(mutation *protocol.Mutation) *protocol.Command {
+	if mutation.Request == nil {
+		mutation.Request = f.newRequest()
+	}
+	return &protocol.Command{Operation: &protocol.Command_Mutation{Mutation: mutation}}
+}
+
+func (f *fixture) mutate(mutation *protocol.Mutation) *protocol.Outcome {
+	return f.apply(f.newMutationCommand(mutation))
+}
+
+// newPrepare returns the next transaction, which writes key to volumes 1 to 3. Its MD5 is its sequence number.
+func (f *fixture) newPrepare(key string) *protocol.Prepare {
+	f.sequence++
+	return &protocol.Prepare{
+		TransactionId: protocol.NewTransactionID(f.term, f.sequence),
+		VolumeIds:     []protocol.VolumeID{1, 2, 3},
+		Write: &protocol.ChunkWrite{
+			Request: f.newRequest(), Owner: &protocol.Owner{Bucket: testBucket, Key: key}, Size: 10, Checksum: 7,
+			Digests: &protocol.Digests{Md5: []byte{byte(f.sequence)}},
+		},
+	}
+}
+
+// newCommit returns a commit with the votes that the volumes would cast now. Their log position is the sequence number.
+func (f *fixture) newCommit(prepare *protocol.Prepare) *protocol.Commit {
+	commit := &protocol.Commit{TransactionId: prepare.TransactionId, Request: prepare.Write.Request}
+	for _, id := range prepare.VolumeIds {
+		commit.Votes = append(commit.Votes, &protocol.Vote{
+			VolumeId: id, Epoch: f.GetVolume(id).GetEpoch(), Checksum: prepare.Write.Checksum,
+			LogPosition: prepare.TransactionId & protocol.MaxSequence,
+		})
+	}
+	return commit
+}
+
+func (f *fixture) putObject(key string) *protocol.Prepare {
+	prepare := f.newPrepare(key)
+	f.mustSucceed(f.apply(wrapPrepare(prepare)))
+	f.mustSucceed(f.apply(wrapCommit(f.newCommit(prepare))))
+	return prepare
+}
+
+func (f *fixture) getDigest() Digest {
+	digest, err := f.ComputeDigest()
+	require.NoError(f.t, err)
+	return digest
+}
+
+// countRows returns the number of rows in each table, by the name that Dump gives it.
+func (f *fixture) countRows() map[string]int {
+	counts, err := readStore(f.Store, func(_ *database, r *reader) (map[string]int, error) {
+		counts := map[string]int{}
+		for key, value := range r.scanRange(nil, nil) {
+			counts[r.describeRow(key, value).Table]++
+		}
+		return counts, nil
+	})
+	require.NoError(f.t, err)
+	return counts
+}
+
+func wrapPrepare(prepare *protocol.Prepare) *protocol.Command {
+	return &protocol.Command{Operation: &protocol.Command_Prepare{Prepare: prepare}}
+}
+
+func wrapCommit(commit *protocol.Commit) *protocol.Command {
+	return &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}}
+}
+
+func newAbort(id protocol.TransactionID) *protocol.Command {
+	return &protocol.Command{Operation: &protocol.Command_Abort{Abort: &protocol.Abort{TransactionId: id}}}
+}
+
+func newExpire() *protocol.Command {
+	return &protocol.Command{Operation: &protocol.Command_Expire{Expire: &protocol.Expire{}}}
+}
+
+func newDeletionsDone(id protocol.VolumeID, cursor []byte) *protocol.Command {
+	return &protocol.Command{Operation: &protocol.Command_DeletionsDone{DeletionsDone: &protocol.DeletionsDone{VolumeId: id, Cursor: cursor}}}
+}
+
+func newRegistration(number int) *protocol.Command {
+	registration := &protocol.RegisterVolume{DiskId: fmt.Appendf(nil, "d%d", number), Address: fmt.Sprintf("v%d", number)}
+	return &protocol.Command{Operation: &protocol.Command_RegisterVolume{RegisterVolume: registration}}
+}
+
+func newPutEmpty(key string) *protocol.Mutation {
+	return &protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{PutEmptyObject: &protocol.PutEmptyObject{Bucket: testBucket, Key: key}}}
+}
+
+func newDelete(key string) *protocol.Mutation {
+	return &protocol.Mutation{Operation: &protocol.Mutation_DeleteObject{DeleteObject: &protocol.DeleteObject{Bucket: testBucket, Key: key}}}
+}
+
+func newCreateUpload(key string, isMultipart bool) *protocol.Mutation {
+	upload := &protocol.Upload{Bucket: testBucket, Key: key, IsMultipart: isMultipart}
+	return &protocol.Mutation{Operation: &protocol.Mutation_CreateUpload{CreateUpload: &protocol.CreateUpload{Upload: upload}}}
+}
+
+func wrapListObjects(query *protocol.ListObjects) *protocol.Query {
+	return &protocol.Query{Operation: &protocol.Query_ListObjects{ListObjects: query}}
+}

@@ -1,0 +1,88 @@
+package metadata
+
+import "context"
+
+// maxUnflushedMemtables bounds the writes that wait for a flush, in units of the memtable size. It must be at least 2,
+// because only later writes make Pebble flush a memtable.
+const maxUnflushedMemtables = 3
+
+// writeThrottle belongs to the goroutine that calls Apply.
+type writeThrottle struct {
+	memtableBytes  int
+	bytesSinceMark int
+	// marks holds the applied index at each of the last multiples of memtableBytes, oldest first.
+	marks [maxUnflushedMemtables]uint64
+}
+
+// GetFlushedIndex returns an applied index that survives a crash (R15).
+func (s *Store) GetFlushedIndex() uint64 {
+	return s.current.Load().flushedIndex.Load()
+}
+
+// Flush makes everything that was applied before the call durable.
+func (s *Store) Flush() error {
+	return s.useDatabase((*database).flush)
+}
+
+func (d *database) flush() error {
+	index := d.summary.getAppliedState().Index
+	if err := d.failure.get(); err != nil || index <= d.flushedIndex.Load() {
+		return err
+	}
+	flushed, err := d.pebble.AsyncFlush()
+	if err != nil {
+		return d.failure.set(err)
+	}
+	select {
+	case <-flushed:
+	case <-d.failure.ctx.Done():
+	}
+	d.raiseFlushedIndex(index)
+	return d.failure.get()
+}
+
+// trackFlushes follows the flushes that Pebble starts by itself, by reading the state row from table files only.
+func (d *database) trackFlushes(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.flushEnded:
+		}
+		r := reader{source: d.pebble, skipsMemtables: true}
+		state := r.getState()
+		if err := r.close(); err != nil {
+			_ = d.failure.set(err)
+		}
+		d.raiseFlushedIndex(state.AppliedIndex)
+	}
+}
+
+// raiseFlushedIndex does nothing once the store has failed, because no later sync can be trusted (R11).
+func (d *database) raiseFlushedIndex(index uint64) {
+	for d.failure.get() == nil {
+		if previous := d.flushedIndex.Load(); index <= previous || d.flushedIndex.CompareAndSwap(previous, index) {
+			trySend(d.flushedIndexRose, struct{}{})
+			return
+		}
+	}
+}
+
+// throttleWrites accounts for a batch of byteCount bytes, and waits while the disk is too far behind.
+func (d *database) throttleWrites(byteCount int, appliedIndex uint64) error {
+	t := &d.throttle
+	if t.bytesSinceMark += byteCount; t.bytesSinceMark < t.memtableBytes {
+		return nil
+	}
+	requiredIndex := t.marks[0]
+	copy(t.marks[:], t.marks[1:])
+	t.marks[len(t.marks)-1], t.bytesSinceMark = appliedIndex, 0
+	for d.flushedIndex.Load() < requiredIndex {
+		select {
+		case <-d.flushedIndexRose:
+		case <-d.failure.ctx.Done():
+			return d.failure.get()
+		}
+	}
+	return nil
+}

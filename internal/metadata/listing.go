@@ -1,0 +1,64 @@
+package metadata
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// listing adapts a table that is sorted by object key, here called name, to listPage.
+type listing struct {
+	query *protocol.ListObjects
+	// afterKey is the row key, which need not exist, after which the page starts.
+	afterKey rowKey
+	// makePrefix returns the prefix of exactly the rows whose names start with namePrefix.
+	makePrefix func(namePrefix string) rowKey
+	parseName  func(key []byte) string
+	// addRow receives the rows of the page that belong to no common prefix. It must not read.
+	addRow func(name string, key, value []byte)
+}
+
+// listPage walks one page, and sets CommonPrefixes and IsTruncated in result. A common prefix costs one seek, however
+// many rows it stands for.
+func (d *database) listPage(r *reader, result *protocol.QueryResult, l *listing) {
+	prefix := l.makePrefix(l.query.Prefix)
+	bounds := keyRange{prefix, makePrefixEnd(prefix)}
+	if bytes.Compare(l.afterKey, prefix) >= 0 {
+		bounds.start = l.afterKey.addByte(0)
+	}
+	if bytes.Compare(bounds.start, bounds.end) >= 0 || !r.setBounds(bounds.start, bounds.end) {
+		return
+	}
+	defer d.compactIfSparse(r, bounds)
+	remaining := getPageSize(l.query.Limit)
+	for value := r.getValue(r.iterator.First()); value != nil; {
+		name := l.parseName(r.iterator.Key())
+		commonPrefix := findCommonPrefix(name, l.query)
+		isListed := commonPrefix == "" || commonPrefix > l.query.StartAfter
+		if isListed {
+			if result.IsTruncated = remaining == 0; result.IsTruncated {
+				return
+			}
+			remaining--
+		}
+		if commonPrefix == "" {
+			l.addRow(name, r.iterator.Key(), value)
+			value = r.getValue(r.iterator.Next())
+			continue
+		}
+		if isListed {
+			result.CommonPrefixes = append(result.CommonPrefixes, commonPrefix)
+		}
+		value = r.getValue(r.iterator.SeekGE(makePrefixEnd(l.makePrefix(commonPrefix))))
+	}
+}
+
+// findCommonPrefix returns name up to and including the first delimiter after the query's prefix, or "".
+func findCommonPrefix(name string, query *protocol.ListObjects) string {
+	index := strings.Index(name[len(query.Prefix):], query.Delimiter)
+	if query.Delimiter == "" || index < 0 {
+		return ""
+	}
+	return name[:len(query.Prefix)+index+len(query.Delimiter)]
+}

@@ -1,0 +1,140 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// LookupCached is Lookup for a caller that must not wait for the disk. It returns nil unless the row cache alone gives
+// a successful answer.
+func (s *Store) LookupCached(request *protocol.LookupRequest) *protocol.LookupResponse {
+	key := appendObjectKey(make(rowKey, 0, stackBufferBytes), request.Bucket, request.Key)
+	row := s.current.Load().rowCache.probe(key).row
+	if !row.hasKey(key) || !isKeyComponent(request.Bucket) {
+		return nil
+	}
+	var object objectRow
+	if object.decode(row.getValue()) != nil || object.kind == objectAbsent || needsUploadRows(&object, request) {
+		return nil
+	}
+	response, err := newLookupResponse(&object, request, []uint64{object.size})
+	if err != nil {
+		return nil
+	}
+	s.metrics.cachedLookups.Inc()
+	return response
+}
+
+// Lookup returns the current version of a key and the chunks of the requested range.
+func (s *Store) Lookup(request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	if response := s.LookupCached(request); response != nil {
+		return response, nil
+	}
+	if !isKeyComponent(request.Bucket) {
+		return nil, toError(newBucketNotFound(request.Bucket))
+	}
+	s.metrics.uncachedLookups.Inc()
+	return readStore(s, func(d *database, r *reader) (*protocol.LookupResponse, error) {
+		// Even a cached row is read again here, so that it belongs to the same applied index as the other rows.
+		key := makeObjectKey(request.Bucket, request.Key)
+		object := r.decodeObject(key, d.rowCache.load(r, d.rowCache.probe(key), key))
+		switch {
+		case needsUploadRows(&object, request):
+			return r.lookUpUploadedObject(&object, request)
+		case object.kind != objectAbsent:
+			return newLookupResponse(&object, request, []uint64{object.size})
+		case r.get(makeBucketKey(request.Bucket)) == nil:
+			return nil, toError(newBucketNotFound(request.Bucket))
+		default:
+			return nil, toError(newKeyNotFound(request.Bucket, request.Key))
+		}
+	})
+}
+
+func needsUploadRows(object *objectRow, request *protocol.LookupRequest) bool {
+	return object.kind == objectUploaded && (!request.OmitChunks || request.PartNumber != 0)
+}
+
+// newLookupResponse returns the whole answer, except for the chunks of an upload.
+func newLookupResponse(object *objectRow, request *protocol.LookupRequest, partSizes []uint64) (*protocol.LookupResponse, error) {
+	headers, err := object.decodeHeaders()
+	if err != nil {
+		return nil, protocol.Errorf(protocol.Code_INTERNAL, "headers of key %q: %v", request.Key, err)
+	}
+	response := &protocol.LookupResponse{Object: object.toMessage()}
+	response.Object.Headers = headers
+	if request.PartNumber != 0 {
+		response.RangeOffset, response.RangeLength = selectPart(partSizes, request.PartNumber)
+	} else {
+		response.RangeOffset, response.RangeLength = clampRange(object.size, request.Offset, request.Length)
+	}
+	if object.kind == objectInline && !request.OmitChunks && response.RangeLength > 0 {
+		response.Chunks = []*protocol.Chunk{object.chunk.toMessage()}
+	}
+	return response, nil
+}
+
+func selectPart(partSizes []uint64, number uint32) (offset, length uint64) {
+	for index, size := range partSizes {
+		if uint32(index+1) == number {
+			return offset, size
+		}
+		offset += size
+	}
+	return offset, 0
+}
+
+func clampRange(size uint64, requestedOffset int64, requestedLength uint64) (offset, length uint64) {
+	if requestedOffset < 0 {
+		offset = size - min(size, -uint64(requestedOffset))
+	} else {
+		offset = min(size, uint64(requestedOffset))
+	}
+	if requestedLength == 0 {
+		return offset, size - offset
+	}
+	return offset, min(size-offset, requestedLength)
+}
+
+func (r *reader) lookUpUploadedObject(object *objectRow, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	upload := r.getCompletedUpload(object.uploadID)
+	if upload == nil {
+		return nil, r.err
+	}
+	response, err := newLookupResponse(object, request, upload.PartSizes)
+	if err == nil && !request.OmitChunks && response.RangeLength > 0 {
+		r.addUploadChunks(response, upload)
+	}
+	return response, err
+}
+
+// addUploadChunks adds the chunks that overlap the range of response, which is not empty.
+func (r *reader) addUploadChunks(response *protocol.LookupResponse, upload *metadatapb.Upload) {
+	uploadID, rangeEnd := upload.Description.UploadId, response.RangeOffset+response.RangeLength
+	var offset uint64
+	for index, partID := range upload.PartIds {
+		partEnd := offset + upload.PartSizes[index]
+		if partEnd <= response.RangeOffset {
+			offset = partEnd
+			continue
+		}
+		for key, value := range r.scanPrefix(makeChunkPrefix(uploadID, partID)) {
+			chunk, _ := r.decodeChunk(key, value)
+			if offset <= response.RangeOffset {
+				response.FirstChunkOffset = offset
+			}
+			if offset += uint64(chunk.size); offset > response.RangeOffset {
+				response.Chunks = append(response.Chunks, chunk.toMessage())
+			}
+			if offset >= rangeEnd {
+				return
+			}
+		}
+		if offset != partEnd {
+			break
+		}
+	}
+	r.recordError(fmt.Errorf("upload %d has no chunk at offset %d", uploadID, offset))
+}

@@ -1,0 +1,123 @@
+package metadata
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// limits affect the rows that commands write, so all coordinators must use the same. Only tests change them.
+type limits struct {
+	// outcomesPerGeneration is the number of request outcomes that share a filter and are removed together.
+	outcomesPerGeneration uint32
+	// rowsPerCommand is the number of rows that one command sweeps before it leaves the rest to Expire.
+	rowsPerCommand int
+}
+
+var defaultLimits = limits{outcomesPerGeneration: 1 << 20, rowsPerCommand: 512}
+
+// machine executes commands. It keeps the small tables that every put needs in memory, and writes their changed rows
+// once per batch. It reads no clock and never lets map order affect a row or an outcome (R2).
+type machine struct {
+	limits   limits
+	rowCache *rowCache
+
+	state   *metadatapb.State
+	buckets map[string]*bucket
+	// volumes is indexed by volume ID minus 1.
+	volumes []*volume
+	inDoubt map[protocol.TransactionID]*transaction
+	// lockQueues holds the in-doubt client writes of each object row, in Prepare order (R4).
+	lockQueues map[objectName][]*transaction
+	// generations is in ascending ID. The last one is open.
+	generations []generation
+
+	// The current batch.
+	batch           *batch
+	effects         *Effects
+	changedObjects  map[objectName]*cachedRow
+	changedBuckets  map[string]*bucket
+	changedVolumes  []*volume
+	newTransactions []*transaction
+
+	// The current entry and command.
+	logTime    int64
+	unixMillis int64
+	rowBudget  int
+}
+
+// loadMachine returns a machine that is usable only if r has no error afterwards.
+func loadMachine(r *reader, cache *rowCache, limits limits) *machine {
+	m := &machine{
+		limits:         limits,
+		rowCache:       cache,
+		state:          r.getState(),
+		buckets:        map[string]*bucket{},
+		inDoubt:        map[protocol.TransactionID]*transaction{},
+		lockQueues:     map[objectName][]*transaction{},
+		changedBuckets: map[string]*bucket{},
+	}
+	m.loadBuckets(r)
+	m.loadVolumes(r)
+	m.loadTransactions(r)
+	m.loadGenerations(r)
+	return m
+}
+
+// getState returns the state row, or that of a new store.
+func (r *reader) getState() *metadatapb.State {
+	state := &metadatapb.State{OpenGeneration: &metadatapb.Generation{}}
+	if !r.getRecord(newKey(tableState), state) {
+		state.FormatVersion = formatVersion
+	}
+	if state.FormatVersion != formatVersion {
+		r.recordError(fmt.Errorf("metadata has format version %d, but this program supports only version %d",
+			state.FormatVersion, formatVersion))
+	}
+	return state
+}
+
+func toAppliedState(state *metadatapb.State) consensus.AppliedState {
+	return consensus.AppliedState{Index: state.AppliedIndex, Term: state.AppliedTerm, Group: state.Group}
+}
+
+func (m *machine) beginBatch(b *batch) {
+	m.batch, m.effects, m.changedObjects = b, &Effects{}, map[objectName]*cachedRow{}
+	clear(m.changedBuckets)
+	m.changedVolumes = m.changedVolumes[:0]
+}
+
+func (m *machine) beginEntry(entry consensus.Entry) {
+	if entry.Term > protocol.MaxTerm {
+		m.batch.recordError(fmt.Errorf("entry %d has term %d, above the limit of %d", entry.Index, entry.Term, protocol.MaxTerm))
+		return
+	}
+	m.logTime, m.unixMillis = entry.LogTime, entry.UnixMillis
+	m.state.Watermark = max(m.state.Watermark, protocol.NewTransactionID(entry.Term, 0))
+	m.removeExpiredGenerations()
+}
+
+// commitBatch makes the batch visible, first in Pebble and then in the row cache, and returns its size.
+func (m *machine) commitBatch(applied consensus.AppliedState) (byteCount int, err error) {
+	m.state.AppliedIndex, m.state.AppliedTerm, m.state.Group = applied.Index, applied.Term, bytes.Clone(applied.Group)
+	m.batch.setRecord(newKey(tableState), m.state)
+	m.writeObjectCounts()
+	m.writeVolumeCounters()
+	m.writeNewTransactions()
+	m.writeObjects()
+	if byteCount, err = m.batch.commit(); err != nil {
+		return 0, err
+	}
+	for _, row := range m.changedObjects {
+		m.rowCache.store(row)
+	}
+	return byteCount, nil
+}
+
+func (m *machine) allocateID() uint64 {
+	m.state.LastId++
+	return m.state.LastId
+}

@@ -1,0 +1,47 @@
+package metadata
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const metricPrefix = "zalstore_metadata_"
+
+type metrics struct {
+	commands, applySeconds, cachedLookups, uncachedLookups prometheus.Counter
+}
+
+func newMetrics(s *Store) *metrics {
+	factory := promauto.With(s.options.Registerer)
+	addCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	addGauge := func(name, help string, get func() uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help},
+			func() float64 { return float64(get()) })
+	}
+	addGauge("queued_deletions", "Replicas that wait in deletion queues.", s.CountQueuedDeletions)
+	addGauge("disk_bytes", "Size of the metadata on disk.",
+		func() uint64 { return s.getPebbleMetrics().DiskSpaceUsage() })
+	addGauge("compaction_debt_bytes", "Estimated bytes that compactions have yet to rewrite.",
+		func() uint64 { return s.getPebbleMetrics().Compact.EstimatedDebt })
+	addGauge("read_amplification", "Sorted runs that a read may consult.",
+		func() uint64 { return uint64(s.getPebbleMetrics().ReadAmp()) })
+	return &metrics{
+		commands:        addCounter("commands_total", "Commands applied."),
+		applySeconds:    addCounter("apply_seconds_total", "Time spent applying commands."),
+		cachedLookups:   addCounter("cached_lookups_total", "Lookups that the row cache answered."),
+		uncachedLookups: addCounter("uncached_lookups_total", "Lookups that read the LSM tree."),
+	}
+}
+
+// getPebbleMetrics returns zeros once the store is closed.
+func (s *Store) getPebbleMetrics() *pebble.Metrics {
+	result := &pebble.Metrics{}
+	_ = s.useDatabase(func(d *database) error {
+		result = d.pebble.Metrics()
+		return nil
+	})
+	return result
+}

@@ -1,0 +1,123 @@
+package metadata
+
+import (
+	"math"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// afterAllTransactions is the position in a lock queue of a write that has no transaction.
+	afterAllTransactions protocol.TransactionID = math.MaxUint64
+	// stackBufferBytes holds most object keys and rows without a heap allocation.
+	stackBufferBytes = 256
+)
+
+type objectName struct {
+	bucket, key string
+}
+
+// getObject returns the current row of name. Its slices are valid until the next read.
+func (m *machine) getObject(name objectName) objectRow {
+	row := m.changedObjects[name]
+	if row == nil {
+		key := appendObjectKey(make(rowKey, 0, stackBufferBytes), name.bucket, name.key)
+		if row = m.rowCache.probe(key).row; !row.hasKey(key) {
+			return m.batch.decodeObject(key, m.batch.get(makeObjectKey(name.bucket, name.key)))
+		}
+	}
+	return m.batch.decodeObject(row.getKey(), row.getValue())
+}
+
+// setObject writes or deletes the row of name. Only the batch's last version of a row reaches Pebble.
+func (m *machine) setObject(name objectName, object *objectRow) {
+	key := appendObjectKey(make(rowKey, 0, stackBufferBytes), name.bucket, name.key)
+	m.changedObjects[name] = newCachedRow(key, object.appendTo(make([]byte, 0, stackBufferBytes)))
+}
+
+func (m *machine) writeObjects() {
+	for _, row := range m.changedObjects {
+		if value := row.getValue(); value != nil {
+			m.batch.set(row.getKey(), value)
+		} else {
+			m.batch.delete(row.getKey())
+		}
+	}
+}
+
+// replaceObject is the linearization point of every put and delete. If the bucket exists and condition holds, it makes
+// object, which may be absent, the version of name, frees the previous version and aborts the transactions that queue
+// on name before writerID. Otherwise it returns a refusal.
+func (m *machine) replaceObject(
+	name objectName, object *objectRow, condition *protocol.Condition, writerID protocol.TransactionID,
+) *protocol.Outcome {
+	b := m.buckets[name.bucket]
+	if b == nil {
+		return newBucketNotFound(name.bucket)
+	}
+	previous := m.getObject(name)
+	if refusal := checkCondition(name, &previous, condition); refusal != nil {
+		return refusal
+	}
+	m.abortPredecessors(name, writerID)
+	switch {
+	case previous.kind == objectAbsent && object.kind == objectAbsent:
+		return nil
+	case previous.kind == objectAbsent:
+		m.setObjectCount(b, b.objectCount+1)
+	case object.kind == objectAbsent:
+		m.setObjectCount(b, b.objectCount-1)
+	}
+	m.setObject(name, object)
+	switch previous.kind {
+	case objectInline:
+		m.releaseChunk(&previous.chunk, queueAfterGrace)
+	case objectUploaded:
+		m.releaseCompletedUpload(previous.uploadID)
+	}
+	return nil
+}
+
+func checkCondition(name objectName, current *objectRow, condition *protocol.Condition) *protocol.Outcome {
+	exists, expectedETag := current.kind != objectAbsent, condition.GetIfMatch()
+	switch {
+	case exists && condition.GetIfAbsent():
+		return newRefusal(protocol.Code_PRECONDITION_FAILED, "key %q already exists", name.key)
+	case expectedETag == "":
+		return nil
+	case !exists:
+		return newKeyNotFound(name.bucket, name.key)
+	}
+	if actual := protocol.FormatETag(current.md5, current.partCount); expectedETag != "*" && actual != expectedETag {
+		return newRefusal(protocol.Code_PRECONDITION_FAILED, "key %q has ETag %q, expected %.64q", name.key, actual, expectedETag)
+	}
+	return nil
+}
+
+func (m *machine) putInlineObject(prepare *protocol.Prepare) *protocol.Outcome {
+	write := prepare.Write
+	object := objectRow{kind: objectInline, chunk: newChunkRow(prepare)}
+	object.setAttributes(m.unixMillis, write.Digests, write.Headers)
+	name := objectName{write.Owner.Bucket, write.Owner.Key}
+	if refusal := m.replaceObject(name, &object, write.Condition, prepare.TransactionId); refusal != nil {
+		return refusal
+	}
+	return &protocol.Outcome{ModifiedUnixMs: m.unixMillis}
+}
+
+func (m *machine) putEmptyObject(put *protocol.PutEmptyObject) *protocol.Outcome {
+	object := objectRow{kind: objectEmpty}
+	object.setAttributes(m.unixMillis, put.Digests, put.Headers)
+	if refusal := m.replaceObject(objectName{put.Bucket, put.Key}, &object, put.Condition, afterAllTransactions); refusal != nil {
+		return refusal
+	}
+	return &protocol.Outcome{ModifiedUnixMs: m.unixMillis}
+}
+
+func (m *machine) deleteObject(deletion *protocol.DeleteObject) *protocol.Outcome {
+	name := objectName{deletion.Bucket, deletion.Key}
+	if refusal := m.replaceObject(name, &objectRow{}, deletion.Condition, afterAllTransactions); refusal != nil {
+		return refusal
+	}
+	return &protocol.Outcome{}
+}

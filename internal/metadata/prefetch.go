@@ -1,0 +1,74 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// prefetchWorkerCount is the number of concurrent disk reads on behalf of Apply.
+	prefetchWorkerCount = 16
+	prefetchQueueLength = 1024
+	// prefetchGroupSize is the number of keys that share an iterator and a goroutine wake-up.
+	prefetchGroupSize = 16
+)
+
+// Prefetch starts to load the row that the commit of write will read, without waiting. Apply does so by itself when it
+// meets the Prepare.
+func (s *Store) Prefetch(write *protocol.ChunkWrite) {
+	if owner := write.GetOwner(); owner != nil {
+		s.current.Load().prefetchRows([]rowKey{makeOwnerKey(owner)})
+	}
+}
+
+// prefetchRows takes ownership of keys. It drops them if the workers are too far behind.
+func (d *database) prefetchRows(keys []rowKey) {
+	for group := range slices.Chunk(keys, prefetchGroupSize) {
+		trySend(d.prefetchQueue, group)
+	}
+}
+
+// getPrefetchKey returns the key of the possibly cold row that command or its commit will read, or nil.
+func getPrefetchKey(command *protocol.Command) rowKey {
+	if owner := command.GetPrepare().GetWrite().GetOwner(); owner != nil {
+		return makeOwnerKey(owner)
+	}
+	switch operation := command.GetMutation().GetOperation().(type) {
+	case *protocol.Mutation_DeleteObject:
+		return makeObjectKey(operation.DeleteObject.Bucket, operation.DeleteObject.Key)
+	case *protocol.Mutation_PutEmptyObject:
+		return makeObjectKey(operation.PutEmptyObject.Bucket, operation.PutEmptyObject.Key)
+	default:
+		return nil
+	}
+}
+
+func (d *database) runPrefetches(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case keys := <-d.prefetchQueue:
+			d.loadRows(keys)
+		}
+	}
+}
+
+// loadRows brings object rows into the row cache, and other rows into the block cache.
+func (d *database) loadRows(keys []rowKey) {
+	var probes [prefetchGroupSize]cacheProbe
+	for index, key := range keys {
+		probes[index] = d.rowCache.probe(key)
+	}
+	r := reader{source: d.pebble}
+	for index, key := range keys {
+		if key[0] != tableObject {
+			r.get(key)
+		} else if !probes[index].row.hasKey(key) {
+			d.rowCache.load(&r, probes[index], key)
+		}
+	}
+	_ = r.close() // A failed read caches nothing, so Apply repeats it and reports the error.
+}

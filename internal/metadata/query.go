@@ -1,0 +1,125 @@
+package metadata
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Query answers query at one applied index. A limit of 0 or above MaxListEntries means MaxListEntries.
+func (s *Store) Query(query *protocol.Query) (*protocol.QueryResult, error) {
+	return readStore(s, func(d *database, r *reader) (*protocol.QueryResult, error) {
+		switch operation := query.GetOperation().(type) {
+		case *protocol.Query_GetBucket:
+			return r.queryBucket(operation.GetBucket.GetBucket())
+		case *protocol.Query_ListBuckets:
+			return r.queryBuckets(), nil
+		case *protocol.Query_ListObjects:
+			return d.queryObjects(r, operation.ListObjects)
+		case *protocol.Query_ListUploads:
+			return d.queryUploads(r, operation.ListUploads)
+		case *protocol.Query_ListParts:
+			return r.queryParts(operation.ListParts)
+		case *protocol.Query_ListAccessKeys:
+			accessKeys := decodeRecords[protocol.AccessKey](r, r.scanPrefix(newKey(tableAccessKey)))
+			return &protocol.QueryResult{AccessKeys: slices.Collect(accessKeys)}, nil
+		default:
+			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "query has no known operation")
+		}
+	})
+}
+
+func getPageSize(limit uint32) int {
+	if limit == 0 {
+		return protocol.MaxListEntries
+	}
+	return int(min(limit, protocol.MaxListEntries))
+}
+
+func (r *reader) queryBucket(name string) (*protocol.QueryResult, error) {
+	b := r.getBucket(name)
+	if b == nil {
+		return nil, toError(newBucketNotFound(name))
+	}
+	return &protocol.QueryResult{Buckets: []*protocol.Bucket{b.Description}}, nil
+}
+
+func (r *reader) queryBuckets() *protocol.QueryResult {
+	result := &protocol.QueryResult{}
+	for _, b := range r.listBuckets() {
+		result.Buckets = append(result.Buckets, b.Description)
+	}
+	return result
+}
+
+func (d *database) queryObjects(r *reader, query *protocol.ListObjects) (*protocol.QueryResult, error) {
+	if r.get(makeBucketKey(query.GetBucket())) == nil {
+		return nil, toError(newBucketNotFound(query.GetBucket()))
+	}
+	result := &protocol.QueryResult{}
+	nameOffset := len(makeObjectKey(query.Bucket, ""))
+	d.listPage(r, result, &listing{
+		query:      query,
+		afterKey:   makeObjectKey(query.Bucket, query.StartAfter),
+		makePrefix: func(namePrefix string) rowKey { return makeObjectKey(query.Bucket, namePrefix) },
+		parseName:  func(key []byte) string { return string(key[nameOffset:]) },
+		addRow: func(name string, key, value []byte) {
+			row := r.decodeObject(key, value)
+			object := row.toMessage()
+			object.Key = name
+			result.Objects = append(result.Objects, object)
+		},
+	})
+	return result, nil
+}
+
+func (d *database) queryUploads(r *reader, query *protocol.ListUploads) (*protocol.QueryResult, error) {
+	b := r.getBucket(query.GetRange().GetBucket())
+	if b == nil {
+		return nil, toError(newBucketNotFound(query.GetRange().GetBucket()))
+	}
+	result := &protocol.QueryResult{}
+	var uploadIDs []uint64
+	d.listPage(r, result, &listing{
+		query:      query.Range,
+		afterKey:   makeUploadListingKey(b.Id, query.Range.StartAfter, cmp.Or(query.StartAfterUploadId, math.MaxUint64)),
+		makePrefix: func(namePrefix string) rowKey { return makeUploadListingPrefix(b.Id, namePrefix) },
+		parseName:  parseUploadListingKey,
+		addRow:     func(_ string, key, _ []byte) { uploadIDs = append(uploadIDs, parseLastUint64(key)) },
+	})
+	for _, id := range uploadIDs {
+		// The headers of a full page could take 8 MiB.
+		if upload := r.getUpload(id); upload != nil {
+			upload.Description.Headers = nil
+			result.Uploads = append(result.Uploads, upload.Description)
+		}
+	}
+	return result, nil
+}
+
+func (r *reader) queryParts(query *protocol.ListParts) (*protocol.QueryResult, error) {
+	upload, refusal := r.findUpload(query.GetUpload())
+	if refusal != nil {
+		return nil, toError(refusal)
+	}
+	if upload.Phase != metadatapb.UploadPhase_OPEN && !query.IncludeCompleted {
+		return nil, toError(newUploadNotFound(query.Upload.UploadId))
+	}
+	result := &protocol.QueryResult{Uploads: []*protocol.Upload{upload.Description}}
+	if query.StartAfterNumber >= protocol.MaxPartCount {
+		return result, nil
+	}
+	for part := range r.scanParts(query.Upload.UploadId, query.StartAfterNumber+1, protocol.MaxPartCount) {
+		if !part.IsFinished {
+			continue
+		}
+		if result.IsTruncated = len(result.Parts) == getPageSize(query.Limit); result.IsTruncated {
+			break
+		}
+		result.Parts = append(result.Parts, part.Description)
+	}
+	return result, nil
+}

@@ -1,0 +1,52 @@
+package metadata
+
+import "github.com/zalvora/zalstore/internal/protocol"
+
+// Resolve returns the status of each replica of the volume, all at one applied index (R6).
+func (s *Store) Resolve(volumeID protocol.VolumeID, replicas []*protocol.OwnedReplica) ([]protocol.Resolution, error) {
+	return readStore(s, func(_ *database, r *reader) ([]protocol.Resolution, error) {
+		// A store that does not know the volume cannot call its replicas dead (R7).
+		if r.get(newKey(tableVolume).addUint32(volumeID)) == nil {
+			return nil, toError(newVolumeNotFound(volumeID))
+		}
+		watermark := r.getState().Watermark
+		resolutions := make([]protocol.Resolution, len(replicas))
+		for index, replica := range replicas {
+			if owner := replica.GetOwner(); owner.GetUploadId() == 0 && (owner.GetBucket() == "" || owner.GetKey() == "") {
+				return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "replica %s has no owner",
+					protocol.FormatTransactionID(replica.GetTransactionId()))
+			}
+			resolutions[index] = r.resolveReplica(replicaName{volumeID, replica.TransactionId}, replica.Owner, watermark)
+		}
+		return resolutions, nil
+	})
+}
+
+func (r *reader) resolveReplica(name replicaName, owner *protocol.Owner, watermark protocol.TransactionID) protocol.Resolution {
+	if chunk, hasChunk := r.getChunk(owner); hasChunk && chunk.hasReplica(name) {
+		return protocol.Resolution_RESOLUTION_LIVE
+	}
+	if name.transactionID > watermark ||
+		r.get(makeInDoubtKey(name.transactionID)) != nil ||
+		r.get(makeReplicaKey(tableQueuedReplica, name)) != nil {
+		return protocol.Resolution_RESOLUTION_PENDING
+	}
+	return protocol.Resolution_RESOLUTION_DEAD
+}
+
+func (r *reader) getChunk(owner *protocol.Owner) (chunk chunkRow, hasChunk bool) {
+	key := makeOwnerKey(owner)
+	return r.decodeChunk(key, r.get(key))
+}
+
+// GetChunk returns the chunk in the row of owner, or an error with Code_KEY_NOT_FOUND if there is none.
+func (s *Store) GetChunk(owner *protocol.Owner) (*protocol.Chunk, error) {
+	return readStore(s, func(_ *database, r *reader) (*protocol.Chunk, error) {
+		if owner != nil {
+			if chunk, hasChunk := r.getChunk(owner); hasChunk {
+				return chunk.toMessage(), nil
+			}
+		}
+		return nil, protocol.Errorf(protocol.Code_KEY_NOT_FOUND, "owner row of key %q holds no chunk", owner.GetKey())
+	})
+}

@@ -1,0 +1,86 @@
+package metadata
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func (m *machine) completeUpload(completion *protocol.CompleteUpload) *protocol.Outcome {
+	upload, refusal := m.batch.findUpload(completion.Upload)
+	if refusal != nil {
+		return refusal
+	}
+	description := upload.Description
+	if !m.isUploadOpen(upload) {
+		if slices.Equal(upload.PartIds, completion.PartIds) {
+			return upload.Completion
+		}
+		return newUploadNotFound(description.UploadId)
+	}
+	attempts := slices.Collect(m.batch.scanParts(description.UploadId, 1, protocol.MaxPartCount))
+	partSizes, refusal := getPartSizes(attempts, completion.PartIds)
+	if refusal != nil {
+		return refusal
+	}
+	object, refusal := m.putUploadedObject(description, partSizes, completion)
+	if refusal != nil {
+		return refusal
+	}
+	for _, attempt := range attempts {
+		if _, isListed := slices.BinarySearch(completion.PartIds, attempt.Description.PartId); !isListed {
+			m.removePart(upload, attempt)
+		}
+	}
+	m.unlistUpload(upload)
+	upload.Phase, upload.PartIds, upload.PartSizes = metadatapb.UploadPhase_COMPLETED, completion.PartIds, partSizes
+	// A repeat gets the first result for this long even if the object is replaced.
+	upload.ExpiryLogTime = m.logTime + protocol.IdempotencyRetention.Milliseconds()
+	upload.Completion = &protocol.Outcome{ModifiedUnixMs: m.unixMillis, Object: object.toMessage()}
+	m.writeUpload(upload)
+	return upload.Completion
+}
+
+// getPartSizes returns the sizes of the listed parts, or a refusal. attempts is in ascending part ID.
+func getPartSizes(attempts []*metadatapb.Part, partIDs []uint64) ([]uint64, *protocol.Outcome) {
+	sizes := make([]uint64, len(partIDs))
+	for position, partID := range partIDs {
+		number := getPartNumber(partID)
+		index, exists := slices.BinarySearchFunc(attempts, partID, func(part *metadatapb.Part, id uint64) int {
+			return cmp.Compare(part.Description.PartId, id)
+		})
+		if !exists || !attempts[index].IsFinished {
+			return nil, newRefusal(protocol.Code_INVALID_PART, "part %d is unfinished or was replaced", number)
+		}
+		if position > 0 && number <= getPartNumber(partIDs[position-1]) {
+			return nil, newRefusal(protocol.Code_INVALID_PART_ORDER, "part %d follows part %d", number, getPartNumber(partIDs[position-1]))
+		}
+		sizes[position] = attempts[index].Description.Size
+	}
+	for position, size := range sizes[:len(sizes)-1] {
+		if size < protocol.MinPartBytes {
+			return nil, newRefusal(protocol.Code_PART_TOO_SMALL, "part %d has %d bytes, expected at least %d",
+				getPartNumber(partIDs[position]), size, protocol.MinPartBytes)
+		}
+	}
+	return sizes, nil
+}
+
+func (m *machine) putUploadedObject(
+	upload *protocol.Upload, partSizes []uint64, completion *protocol.CompleteUpload,
+) (*objectRow, *protocol.Outcome) {
+	object := &objectRow{kind: objectUploaded, uploadID: upload.UploadId}
+	for _, size := range partSizes {
+		object.size += size
+	}
+	if object.size > protocol.MaxObjectBytes {
+		return nil, newRefusal(protocol.Code_OBJECT_TOO_LARGE, "object has %d bytes, expected at most %d", object.size, protocol.MaxObjectBytes)
+	}
+	if upload.IsMultipart {
+		object.partCount = uint32(len(partSizes))
+	}
+	object.setAttributes(m.unixMillis, completion.Digests, upload.Headers)
+	return object, m.replaceObject(objectName{upload.Bucket, upload.Key}, object, completion.Condition, afterAllTransactions)
+}
