@@ -126,7 +126,9 @@ func (r *reader) addUploadChunks(response *protocol.LookupResponse, upload *meta
 				response.FirstChunkOffset = offset
 			}
 			if offset += uint64(chunk.size); offset > response.RangeOffset {
-				response.Chunks = append(response.Chunks, chunk.toMessage())
+				message := chunk.toMessage()
+				message.Owner = parseOwnerKey(key)
+				response.Chunks = append(response.Chunks, message)
 			}
 			if offset >= rangeEnd {
 				return
