@@ -23,9 +23,9 @@ func (b *Budget) RecordSuccess() {
 
 // TryRetry takes one retry from the budget and reports whether there was one.
 func (b *Budget) TryRetry() bool {
-	if b.debt.Load() > (maxRetryBurst-1)*successesPerRetry {
+	if b.debt.Add(successesPerRetry) > maxRetryBurst*successesPerRetry {
+		b.debt.Add(-successesPerRetry)
 		return false
 	}
-	b.debt.Add(successesPerRetry)
 	return true
 }

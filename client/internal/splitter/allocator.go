@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// minChunkBytes is the least size of a chunk that is cut short. Only growth up to it waits for memory.
-	minChunkBytes = protocol.BlockBytes
-	growthFactor  = 2
+	// A chunk that is cut short has at least minChunkBytes, and 1/minChunkDivisor of the bytes before it. The largest
+	// body then has under 10,000 chunks, which the metadata store accepts.
+	minChunkBytes   = protocol.BlockBytes
+	minChunkDivisor = 2048
+	growthFactor    = 2
 	// slowFillTime is the time after which a chunk that is still filling counts as slow.
 	slowFillTime = 500 * time.Millisecond
 
@@ -21,7 +23,7 @@ const (
 	eagerUtilization = 0.125
 	// Beyond slowUtilization, a slow chunk may hold only an equal share of that much memory.
 	slowUtilization = 0.5
-	// Beyond growthUtilization, no chunk grows past minChunkBytes.
+	// Beyond growthUtilization, no chunk grows past its minimum size.
 	growthUtilization = 0.875
 )
 
@@ -32,7 +34,9 @@ type Chunk struct {
 	IsLast      bool
 	reservation memory.Reservation
 	filledBytes int
-	startTime   time.Time
+	// minBytes is the size below which the chunk waits for memory instead of ending.
+	minBytes  int
+	startTime time.Time
 }
 
 // Release frees the chunk. It must be called once.
@@ -75,7 +79,7 @@ func (a *Allocator) grow(ctx context.Context, chunk *Chunk, maxBytes int, isSize
 		}
 	}
 	size := min(max(growthFactor*currentBytes, memory.ExemptBytes), maxBytes)
-	if size <= minChunkBytes {
+	if currentBytes < chunk.minBytes {
 		reservation, err := a.budget.Reserve(ctx, size)
 		if err == nil {
 			chunk.resize(size, reservation)

@@ -70,7 +70,7 @@ func (s *Splitter) Finish() (size int64, md5 []byte, err error) {
 // ReadChunk returns the next chunk, which the caller releases. The last one is returned only after the body has
 // returned io.EOF at its declared size.
 func (s *Splitter) ReadChunk(ctx context.Context) (*Chunk, error) {
-	chunk := &Chunk{startTime: time.Now()}
+	chunk := &Chunk{minBytes: int(max(minChunkBytes, s.splitBytes/minChunkDivisor)), startTime: time.Now()}
 	if err := s.fillChunk(ctx, chunk); err != nil {
 		chunk.Release()
 		return nil, err
@@ -133,7 +133,7 @@ func (s *Splitter) fillBuffer(ctx context.Context, chunk *Chunk) error {
 		}
 		chunk.filledBytes += s.read(data[chunk.filledBytes:min(digestedBytes+segmentBytes, len(data))])
 		isDone = chunk.filledBytes == len(data) || s.bodyError != nil ||
-			chunk.filledBytes >= minChunkBytes && s.allocator.exceedsShare(chunk, len(data))
+			chunk.filledBytes >= chunk.minBytes && s.allocator.exceedsShare(chunk, len(data))
 		if isDone || chunk.filledBytes == digestedBytes+segmentBytes {
 			if err := s.digester.write(chunk.Payload, data[digestedBytes:chunk.filledBytes]); err != nil {
 				return &ReadError{Cause: err}
