@@ -27,6 +27,8 @@ var (
 	ErrCommandTooLarge = errors.New("command is too large")
 	// ErrUnavailable is wrapped by the error of a read that this member cannot serve now. Another member may.
 	ErrUnavailable = errors.New("coordinator cannot serve linearizable reads")
+	// ErrInvalidCheckpoint is wrapped by an error of RestoreCheckpoint that left the old state usable.
+	ErrInvalidCheckpoint = errors.New("checkpoint is invalid")
 )
 
 // Entry is one committed log entry. Every index is delivered, so Commands may be empty.
@@ -47,7 +49,8 @@ type AppliedState struct {
 	Group []byte
 }
 
-// StateMachine is the replicated state. An error from any method stops the node.
+// StateMachine is the replicated state. An error stops the node, unless it comes from CreateCheckpoint or wraps
+// ErrInvalidCheckpoint.
 type StateMachine interface {
 	// Apply applies consecutive entries atomically with state, and returns one result per command. The effect is
 	// visible to readers on return, but need not be durable.
@@ -91,8 +94,10 @@ type Config struct {
 	OnLeadership func(term uint64, isLeader bool)
 	// GetVolumeClusterID returns a cluster ID that some volume has named, or 0. It may be nil.
 	GetVolumeClusterID func() uint64
-	Logger             *slog.Logger
-	Registerer         prometheus.Registerer
+	// LogRetentionBytes is the size of the log that is kept for lagging members. 0 means 512 MiB.
+	LogRetentionBytes int64
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Witness is a volume that holds a copy of the witness register (R17).

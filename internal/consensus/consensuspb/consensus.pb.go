@@ -626,7 +626,7 @@ func (x *Report) GetMembers() []string {
 type FetchEntriesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The entry that precedes the requested ones. The source's log must hold it.
+	// The entry that precedes the requested ones. A source whose log differs there returns none.
 	Previous *Position `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The checkpoint that the sender has restored, or 0. Its source retains the log that follows it.
 	CheckpointId  uint64 `protobuf:"fixed64,3,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
@@ -748,8 +748,10 @@ func (x *FetchEntriesResponse) GetCommitIndex() uint64 {
 }
 
 type OpenCheckpointRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The checkpoint must be beyond the sender's applied index.
+	AppliedIndex  uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +789,13 @@ func (*OpenCheckpointRequest) Descriptor() ([]byte, []int) {
 func (x *OpenCheckpointRequest) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *OpenCheckpointRequest) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
 	}
 	return 0
 }
@@ -1169,10 +1178,11 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x14FetchEntriesResponse\x12!\n" +
 	"\fis_compacted\x18\x01 \x01(\bR\visCompacted\x123\n" +
 	"\x04last\x18\x02 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\x04last\x12!\n" +
-	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"6\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"[\n" +
 	"\x15OpenCheckpointRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"8\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\"8\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\"\x94\x01\n" +

@@ -1,0 +1,111 @@
+package consensus
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+)
+
+const groupStateVersion = 1
+
+// appliedGroup is a decoded AppliedState.
+type appliedGroup struct {
+	index, term uint64
+	logTime     int64
+	// configuration is nil until the first change.
+	configuration *consensuspb.Configuration
+}
+
+func (g appliedGroup) getPosition() *consensuspb.Position {
+	return &consensuspb.Position{Term: g.term, Index: g.index}
+}
+
+// leaderClock is the log time of one term (R5): the last logged value plus the leader's monotonic elapsed time.
+type leaderClock struct {
+	term         uint64
+	startLogTime int64
+	startTime    time.Time
+}
+
+func (c *leaderClock) getLogTime() int64 {
+	return c.startLogTime + time.Since(c.startTime).Milliseconds()
+}
+
+// applier drives the state machine. One goroutine at a time may use it, but any may load state and clock.
+type applier struct {
+	stateMachine StateMachine
+	onLeadership func(term uint64, isLeader bool)
+	state        atomic.Pointer[appliedGroup]
+	// clock is set between the two OnLeadership calls of a term.
+	clock atomic.Pointer[leaderClock]
+}
+
+func newApplier(stateMachine StateMachine, onLeadership func(uint64, bool)) (*applier, error) {
+	result := &applier{stateMachine: stateMachine, onLeadership: onLeadership}
+	return result, result.loadState()
+}
+
+func (a *applier) getState() appliedGroup {
+	return *a.state.Load()
+}
+
+func (a *applier) loadState() error {
+	stored := a.stateMachine.GetAppliedState()
+	var group consensuspb.GroupState
+	if err := group.UnmarshalVT(stored.Group); err != nil {
+		return fmt.Errorf("decode group state at index %d: %w", stored.Index, err)
+	}
+	if stored.Index > 0 && group.Version != groupStateVersion {
+		return fmt.Errorf("group state has format version %d, this release reads %d", group.Version, groupStateVersion)
+	}
+	a.state.Store(&appliedGroup{index: stored.Index, term: stored.Term, logTime: group.LogTime, configuration: group.Configuration})
+	return nil
+}
+
+// applyEntries applies the committed entries that follow the applied index, and returns one result per command.
+func (a *applier) applyEntries(logEntries []*raftpb.Entry) ([]any, error) {
+	state := a.getState()
+	entries := make([]Entry, len(logEntries))
+	for i, logEntry := range logEntries {
+		if logEntry.GetIndex() != state.index+1 {
+			panic(fmt.Sprintf("consensus: entry %d follows applied index %d", logEntry.GetIndex(), state.index))
+		}
+		entries[i] = Entry{Index: logEntry.GetIndex(), Term: logEntry.GetTerm(), LogTime: state.logTime}
+		var err error
+		if logEntry.GetType() == raftpb.EntryConfChange {
+			_, state.configuration, err = decodeConfigurationEntry(logEntry)
+		} else {
+			err = decodeCommands(&entries[i], logEntry.Data)
+		}
+		if err != nil {
+			return nil, err
+		}
+		state.index, state.term, state.logTime = entries[i].Index, entries[i].Term, entries[i].LogTime
+	}
+	group, err := (&consensuspb.GroupState{Version: groupStateVersion, Configuration: state.configuration, LogTime: state.logTime}).MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	results, err := a.stateMachine.Apply(entries, AppliedState{Index: state.index, Term: state.term, Group: group})
+	if err != nil {
+		return nil, fmt.Errorf("apply entries up to index %d: %w", state.index, err)
+	}
+	a.state.Store(&state)
+	return results, nil
+}
+
+// announceLeadership reports a change of leadership. leaderTerm is the term that the node leads, or 0.
+func (a *applier) announceLeadership(leaderTerm uint64) {
+	if clock := a.clock.Load(); clock != nil && clock.term != leaderTerm {
+		a.clock.Store(nil)
+		a.onLeadership(clock.term, false)
+	}
+	if state := a.getState(); leaderTerm != 0 && state.term == leaderTerm && a.clock.Load() == nil {
+		a.clock.Store(&leaderClock{term: leaderTerm, startLogTime: state.logTime, startTime: time.Now()})
+		a.onLeadership(leaderTerm, true)
+	}
+}

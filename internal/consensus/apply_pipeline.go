@@ -1,0 +1,132 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// applyTask is either committed entries or the end of a term's leadership.
+type applyTask struct {
+	// leaderTerm is the term that the replica led when the entries committed, or 0.
+	leaderTerm uint64
+	entries    []*raftpb.Entry
+	responses  []*raftpb.Message
+	// proposals has one element per command of entries, or none if another leader proposed them. Without entries,
+	// their outcome is unknown.
+	proposals []Proposal
+	// dropped never entered the log.
+	dropped []Proposal
+}
+
+// applyPipeline runs tasks in order, so that Apply, OnApplied and OnLeadership are serialized. MaxCommittedSizePerReady
+// bounds it.
+type applyPipeline struct {
+	worker
+	queue []*applyTask
+}
+
+func (r *replica) enqueueCommittedEntries(message *raftpb.Message) {
+	var leaderTerm uint64
+	var proposals []Proposal
+	if r.leader != nil {
+		leaderTerm, proposals = r.state.term, r.leader.takeProposals(message.Entries[len(message.Entries)-1].GetIndex())
+	}
+	queue := r.applies.queue
+	if len(queue) == 0 || queue[len(queue)-1].leaderTerm != leaderTerm || len(queue[len(queue)-1].entries) == 0 {
+		r.applies.queue = append(r.applies.queue, &applyTask{leaderTerm: leaderTerm})
+	}
+	task := r.applies.queue[len(r.applies.queue)-1]
+	task.entries = append(task.entries, message.Entries...)
+	task.responses = append(task.responses, message.Responses...)
+	task.proposals = append(task.proposals, proposals...)
+}
+
+func (r *replica) startApply() {
+	if r.applies.isBusy || len(r.applies.queue) == 0 {
+		return
+	}
+	task := r.applies.queue[0]
+	r.applies.queue, r.applies.isBusy = slices.Delete(r.applies.queue, 0, 1), true
+	startTask(r, func() error { return r.node.reportFailure(task.run(r.node.applier)) }, func(err error) error {
+		if err != nil {
+			return err
+		}
+		return r.completeApply(task)
+	})
+}
+
+func (t *applyTask) run(applier *applier) error {
+	if len(t.entries) == 0 {
+		t.failProposals()
+		applier.announceLeadership(0)
+		return nil
+	}
+	results, err := applier.applyEntries(t.entries)
+	if err != nil {
+		t.failProposals()
+		return err
+	}
+	for i, proposal := range t.proposals {
+		if proposal != nil {
+			proposal.OnApplied(results[i], nil)
+		}
+	}
+	applier.announceLeadership(t.leaderTerm)
+	return nil
+}
+
+func (t *applyTask) failProposals() {
+	fail := func(proposals []Proposal, err error) {
+		for _, proposal := range proposals {
+			if proposal != nil {
+				proposal.OnApplied(nil, err)
+			}
+		}
+	}
+	fail(t.proposals, ErrOutcomeUnknown)
+	fail(t.dropped, ErrNotLeader)
+}
+
+// abandonApplyTasks settles the queued tasks of a replica whose goroutines have ended.
+func (r *replica) abandonApplyTasks() {
+	for _, task := range r.applies.queue {
+		task.failProposals()
+	}
+	r.node.applier.announceLeadership(0)
+}
+
+func (r *replica) completeApply(task *applyTask) error {
+	r.applies.worker = worker{}
+	for _, entry := range task.entries {
+		r.appliedIndex = entry.GetIndex()
+		if entry.GetType() == raftpb.EntryConfChange {
+			if err := r.applyConfiguration(entry); err != nil {
+				return err
+			}
+		}
+	}
+	for _, response := range task.responses {
+		r.step(response)
+	}
+	r.tail.trimEntries(r.appliedIndex, r.node.getTailBytes())
+	r.releaseReads()
+	return nil
+}
+
+func (r *replica) applyConfiguration(entry *raftpb.Entry) error {
+	change, configuration, err := decodeConfigurationEntry(entry)
+	if err != nil {
+		return err
+	}
+	r.node.config.Logger.Info("configuration changed",
+		"voters", configuration.Voters, "learners", configuration.Learners, "witness_count", len(configuration.Witnesses))
+	r.raft.ApplyConfChange(change)
+	r.setConfigurations(r.configurations[1:])
+	// Storing the commit index now keeps a restart from depending on the previous configuration's quorums.
+	r.appends.next.needsWrite = true
+	if !slices.Contains(r.configurations.listMembers(), r.node.config.Address) {
+		return errNotMember
+	}
+	return nil
+}

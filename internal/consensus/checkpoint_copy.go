@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/disk"
+)
+
+const (
+	// incomingDirectoryName holds the file in transit, and a directory that is named after the checkpoint's ID and
+	// holds its complete, synced files. A transfer therefore resumes even after a restart.
+	incomingDirectoryName = "checkpoint-in"
+	partialFileName       = "partial"
+
+	openCheckpointTimeout = 30 * time.Second
+	// A part of a file is requested for up to partRetryTimeout before another source is tried.
+	partRetryTimeout = 10 * time.Second
+)
+
+// copyCheckpoint replaces the state with a checkpoint of source.
+func (j *joiner) copyCheckpoint(ctx context.Context, source string) error {
+	checkpoint, err := j.openCheckpoint(ctx, source)
+	if err != nil {
+		return err
+	}
+	j.config.Logger.Info("copying a checkpoint", "source", source, "index", checkpoint.Applied.Index, "bytes", getCheckpointBytes(checkpoint))
+	fs, directory := j.config.FS, j.getPath(incomingDirectoryName, fmt.Sprintf("%016x", checkpoint.Id))
+	if _, err := fs.Stat(directory); err != nil {
+		if err := errors.Join(j.removeIncomingCheckpoint(), disk.CreateDirectory(fs, directory)); err != nil {
+			return err
+		}
+	}
+	for fileIndex, file := range checkpoint.Files {
+		path := fs.PathJoin(directory, file.Name)
+		if info, err := fs.Stat(path); err == nil && info.Size() == file.Size {
+			continue
+		}
+		request := &consensuspb.ReadCheckpointRequest{CheckpointId: checkpoint.Id, FileIndex: uint32(fileIndex)}
+		if err := j.copyFile(ctx, source, request, file.Size, path); err != nil {
+			return err
+		}
+	}
+	if err := disk.SyncDirectory(fs, directory); err != nil {
+		return err
+	}
+	j.checkpointID = checkpoint.Id
+	return j.storeLock.run(ctx, func() error { return j.restoreCheckpoint(ctx, directory) })
+}
+
+func (j *joiner) removeIncomingCheckpoint() error {
+	return j.config.FS.RemoveAll(j.getPath(incomingDirectoryName))
+}
+
+func (j *joiner) openCheckpoint(ctx context.Context, source string) (*consensuspb.Checkpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, openCheckpointTimeout)
+	defer cancel()
+	request := &consensuspb.OpenCheckpointRequest{ClusterId: j.getClusterID(), AppliedIndex: j.applier.getState().index}
+	checkpoint, err := consensuspb.MethodOpenCheckpoint.Call(ctx, j.config.Client.GetPeer(source), request)
+	if err != nil {
+		return nil, retryableError{err}
+	}
+	if index := checkpoint.GetApplied().GetIndex(); index <= request.AppliedIndex {
+		return nil, newRetryableError("the checkpoint of %s ends at index %d, which is already applied", source, index)
+	}
+	for _, file := range checkpoint.Files {
+		if !filepath.IsLocal(file.Name) {
+			return nil, newRetryableError("the checkpoint of %s has the invalid file name %q", source, file.Name)
+		}
+	}
+	return checkpoint, nil
+}
+
+func (j *joiner) copyFile(ctx context.Context, source string, request *consensuspb.ReadCheckpointRequest, size int64, path string) error {
+	partialPath := j.getPath(incomingDirectoryName, partialFileName)
+	file, err := j.config.FS.Create(partialPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for request.Offset < size {
+		part, err := j.fetchPart(ctx, source, request)
+		if err != nil {
+			return err
+		}
+		request.Offset += int64(part.Len())
+		_, err = file.Write(part.Bytes())
+		part.Release()
+		// Small syncs keep a large write-back from delaying other logs on the same disk.
+		if err := errors.Join(err, file.SyncData()); err != nil {
+			return fmt.Errorf("write %s: %w", partialPath, err)
+		}
+	}
+	return j.config.FS.Rename(partialPath, path)
+}
+
+// fetchPart returns the verified bytes at the request's offset.
+func (j *joiner) fetchPart(ctx context.Context, source string, request *consensuspb.ReadCheckpointRequest) (*buffer.Buffer, error) {
+	for deadline := time.Now().Add(partRetryTimeout); ; {
+		response, part, err := fetchPayload(ctx, j, consensuspb.MethodReadCheckpoint, source, request)
+		if err == nil && part.Len() > 0 && xxh3.Hash(part.Bytes()) == response.Checksum {
+			return part, nil
+		}
+		part.Release()
+		if err == nil {
+			err = newRetryableError("offset %d of checkpoint file %d from %s fails its checksum", request.Offset, request.FileIndex, source)
+		}
+		if time.Now().After(deadline) || sleep(ctx, joinRetryDelay) != nil {
+			return nil, err
+		}
+	}
+}
+
+// restoreCheckpoint requires storeLock.
+func (j *joiner) restoreCheckpoint(ctx context.Context, directory string) error {
+	restoreError := j.config.StateMachine.RestoreCheckpoint(directory)
+	if err := j.removeIncomingCheckpoint(); err != nil {
+		return errors.Join(restoreError, err)
+	}
+	if errors.Is(restoreError, ErrInvalidCheckpoint) {
+		j.config.Logger.Warn("discarded a checkpoint", "error", restoreError)
+		return retryableError{restoreError}
+	} else if restoreError != nil {
+		return fmt.Errorf("restore checkpoint: %w", restoreError)
+	}
+	j.metrics.restoredCheckpoints.Inc()
+	if err := j.applier.loadState(); err != nil {
+		return err
+	}
+	return j.replayLog(ctx)
+}

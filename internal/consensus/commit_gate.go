@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+)
+
+const (
+	// lateMemberDelay is how long an entry that a majority holds waits for the other voters before it goes to the
+	// witnesses instead.
+	lateMemberDelay = 10 * time.Millisecond
+	// witnessRetryDelay follows a failed witness write.
+	witnessRetryDelay = 50 * time.Millisecond
+	// witnessRefreshTicks is the interval of the writes that bring a witness with an old disk up to date.
+	witnessRefreshTicks = ticksPerSecond
+)
+
+// commitGate enforces R17 for one term's leader: an index commits only when every voter holds it, or a majority does
+// and the witnesses have recorded it. Raft sees followers' acknowledgments only up to safeIndex, so no other code
+// needs to know the rule.
+type commitGate struct {
+	// durableIndexes holds what each member has acknowledged, and releasedIndexes what Raft has seen of that.
+	durableIndexes, releasedIndexes map[uint64]uint64
+	safeIndex                       uint64
+	// witnessedIndex is the highest index that became safe through the witnesses.
+	witnessedIndex uint64
+
+	// The witnesses are written at writeTime, unless awaitedIndex is safe by then.
+	awaitedIndex uint64
+	writeTime    time.Time
+	timer        *time.Timer
+	isWriting    bool
+	idleTicks    int
+}
+
+// newCommitGate lets earlier terms' indexes pass, because Raft never commits them by counting acknowledgments.
+func newCommitGate(termStartIndex uint64, wakeReplica func()) commitGate {
+	return commitGate{
+		durableIndexes: map[uint64]uint64{}, releasedIndexes: map[uint64]uint64{},
+		safeIndex: termStartIndex - 1, timer: time.AfterFunc(lateMemberDelay, wakeReplica),
+	}
+}
+
+func (g *commitGate) getUnanimousIndex(active configurations) uint64 {
+	index := uint64(math.MaxUint64)
+	for _, configuration := range active {
+		for _, address := range configuration.Voters {
+			index = min(index, g.durableIndexes[getMemberID(address)])
+		}
+	}
+	return index
+}
+
+func (g *commitGate) getMajorityIndex(active configurations) uint64 {
+	indexes := make([]uint64, 0, maxMemberCount)
+	for _, address := range active.getApplied().Voters {
+		indexes = append(indexes, g.durableIndexes[getMemberID(address)])
+	}
+	slices.Sort(indexes)
+	return indexes[(len(indexes)-1)/2]
+}
+
+func (g *commitGate) scheduleWrite(index uint64, delay time.Duration) {
+	g.awaitedIndex, g.writeTime = index, time.Now().Add(delay)
+	g.timer.Reset(delay)
+}
+
+// stepThroughGate passes message to Raft, with a follower's acknowledgment lowered to the safe index.
+func (r *replica) stepThroughGate(message *raftpb.Message) {
+	if r.leader != nil && message.GetType() == raftpb.MsgAppResp && message.GetTerm() == r.state.term && !message.GetReject() {
+		gate, memberID := &r.leader.gate, message.GetFrom()
+		gate.durableIndexes[memberID] = max(gate.durableIndexes[memberID], message.GetIndex())
+		if !r.configurations.hasWitnesses() {
+			gate.safeIndex = max(gate.safeIndex, message.GetIndex())
+		}
+		if memberID != r.id {
+			message.Index = new(min(message.GetIndex(), gate.safeIndex))
+		}
+		gate.releasedIndexes[memberID] = max(gate.releasedIndexes[memberID], message.GetIndex())
+	}
+	r.step(message)
+}
+
+// releaseAcknowledgments shows Raft what has become safe, and turns to the witnesses for what has not.
+func (r *replica) releaseAcknowledgments() {
+	gate := &r.leader.gate
+	unanimousIndex := gate.getUnanimousIndex(r.configurations)
+	gate.safeIndex = max(gate.safeIndex, unanimousIndex)
+	for memberID, durableIndex := range gate.durableIndexes {
+		if index := min(durableIndex, gate.safeIndex); index > gate.releasedIndexes[memberID] {
+			gate.releasedIndexes[memberID] = index
+			r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(memberID), Term: new(r.state.term), Index: new(index)})
+		}
+	}
+	majorityIndex := gate.getMajorityIndex(r.configurations)
+	if majorityIndex <= gate.safeIndex || gate.isWriting {
+		return
+	}
+	// There is no point in waiting for a voter that still lacks what the witnesses recorded last time.
+	if gate.awaitedIndex <= gate.safeIndex && unanimousIndex >= gate.witnessedIndex {
+		gate.scheduleWrite(majorityIndex, lateMemberDelay)
+	} else if !time.Now().Before(gate.writeTime) {
+		r.node.metrics.witnessWrites.Inc()
+		r.recordIndex(majorityIndex)
+	}
+}
+
+func (r *replica) refreshWitnesses() {
+	gate := &r.leader.gate
+	gate.idleTicks++
+	if gate.idleTicks >= witnessRefreshTicks && !gate.isWriting && r.isEstablishedLeader() && r.configurations.hasWitnesses() {
+		r.recordIndex(r.appends.hardState.Commit)
+	}
+}
+
+// recordIndex writes an index of the leader's term to the witnesses. A majority must hold it: a position that could
+// still be lost would keep every starting member waiting for it.
+func (r *replica) recordIndex(index uint64) {
+	leader, active, term := r.leader, r.configurations, r.state.term
+	gate := &leader.gate
+	gate.isWriting, gate.idleTicks = true, 0
+	startTask(r, func() witnessOutcome {
+		return r.node.writeWitnesses(r.ctx, active, term, &consensuspb.Position{Term: term, Index: index})
+	}, func(outcome witnessOutcome) error {
+		gate.isWriting = false
+		r.raiseTerm(outcome.term)
+		switch {
+		case r.leader != leader || index <= gate.safeIndex:
+		case outcome.isAccepted(term):
+			gate.safeIndex, gate.witnessedIndex = index, index
+		default:
+			gate.scheduleWrite(index, witnessRetryDelay)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,42 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+const compactionInterval = 500 * time.Millisecond
+
+// runCompaction keeps the log within its size until ctx is done.
+func (n *Node) runCompaction(ctx context.Context) error {
+	for {
+		if err := sleep(ctx, compactionInterval); err != nil {
+			return err
+		}
+		if err := n.storeLock.run(ctx, n.compactLog); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *Node) compactLog() error {
+	stateMachine, retentionBytes := n.config.StateMachine, n.config.LogRetentionBytes
+	flushedIndex := stateMachine.GetFlushedIndex()
+	if flushedIndex < n.applier.getState().index && n.log.GetBytesAfter(flushedIndex) > retentionBytes/flushesPerRetention {
+		if err := stateMachine.Flush(); err != nil {
+			return fmt.Errorf("flush the state machine: %w", err)
+		}
+	}
+	// The log is the state machine's write-ahead log, so only flushed entries may go (R15).
+	maxIndex := stateMachine.GetFlushedIndex()
+	if checkpoint, retainedIndex, isIdle := n.checkpoints.getCheckpoint(); checkpoint != nil {
+		// Once the retained log outgrows the checkpoint, a slow receiver is better served by a new checkpoint.
+		if !isIdle && n.log.GetBytesAfter(retainedIndex) <= retentionBytes+getCheckpointBytes(checkpoint) {
+			maxIndex = min(maxIndex, retainedIndex)
+		} else if err := n.removeCheckpoint(); err != nil {
+			return err
+		}
+	}
+	return n.log.Compact(maxIndex, retentionBytes)
+}

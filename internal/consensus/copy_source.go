@@ -1,0 +1,181 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/raftlog"
+)
+
+const (
+	outgoingDirectoryName = "checkpoint-out"
+	// checkpointIdleTimeout is how long an unused checkpoint is kept, and so how long a transfer can be interrupted.
+	checkpointIdleTimeout = time.Minute
+)
+
+// checkpointLease tracks the one checkpoint that the node offers, and the log that its receiver will need.
+type checkpointLease struct {
+	mutex sync.Mutex
+	// checkpoint is nil if there is none. It changes only under storeLock.
+	checkpoint *consensuspb.Checkpoint
+	// The entries after retainedIndex must not be compacted.
+	retainedIndex uint64
+	lastUseTime   time.Time
+}
+
+func (l *checkpointLease) setCheckpoint(checkpoint *consensuspb.Checkpoint) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.checkpoint, l.retainedIndex, l.lastUseTime = checkpoint, checkpoint.GetApplied().GetIndex(), time.Now()
+}
+
+func (l *checkpointLease) getCheckpoint() (checkpoint *consensuspb.Checkpoint, retainedIndex uint64, isIdle bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.checkpoint, l.retainedIndex, time.Since(l.lastUseTime) > checkpointIdleTimeout
+}
+
+// renew extends the lease for a receiver that holds the log up to copiedIndex. It returns nil for an unknown ID.
+func (l *checkpointLease) renew(checkpointID, copiedIndex uint64) *consensuspb.Checkpoint {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.checkpoint == nil || l.checkpoint.Id != checkpointID {
+		return nil
+	}
+	l.retainedIndex, l.lastUseTime = max(l.checkpoint.Applied.Index, copiedIndex), time.Now()
+	return l.checkpoint
+}
+
+func (n *Node) checkClusterID(clusterID uint64) error {
+	if clusterID == 0 || clusterID != n.getClusterID() {
+		return fmt.Errorf("request is for cluster %016x, but this coordinator belongs to %016x", clusterID, n.getClusterID())
+	}
+	return nil
+}
+
+func (n *Node) handleFetchEntries(
+	_ context.Context, request *consensuspb.FetchEntriesRequest, _ *buffer.Buffer,
+) (*consensuspb.FetchEntriesResponse, *buffer.Buffer, error) {
+	if err := n.checkClusterID(request.ClusterId); err != nil {
+		return nil, nil, err
+	}
+	previous := request.Previous
+	n.checkpoints.renew(request.CheckpointId, previous.GetIndex())
+	// The stored commit index trails the applied index. The latter says nothing about a log that lacks the applied
+	// entry, so that is checked before the log is read.
+	var appliedIndex uint64
+	if applied := n.applier.getState(); n.log.HasEntry(applied.index, applied.term) {
+		appliedIndex = applied.index
+	}
+	slice, err := n.log.ReadEntries(previous.GetIndex()+1, copyBatchBytes)
+	response := &consensuspb.FetchEntriesResponse{Last: getLastPosition(slice.State), CommitIndex: max(slice.State.Commit, appliedIndex)}
+	switch {
+	case errors.Is(err, raftlog.ErrCorrupt):
+		n.config.Logger.Error("offering a checkpoint in place of damaged log entries", "error", err)
+		fallthrough
+	case errors.Is(err, raftlog.ErrCompacted):
+		response.IsCompacted = true
+		return response, nil, nil
+	case err != nil:
+		return nil, nil, err
+	case slice.PreviousTerm != previous.GetTerm():
+		return response, nil, nil
+	}
+	encoded, err := proto.Marshal(&raftpb.Message{Entries: limitEntries(slice.Entries, copyBatchBytes)})
+	return response, buffer.Wrap(encoded), err
+}
+
+func (n *Node) handleOpenCheckpoint(ctx context.Context, request *consensuspb.OpenCheckpointRequest) (*consensuspb.Checkpoint, error) {
+	if err := n.checkClusterID(request.ClusterId); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, openCheckpointTimeout)
+	defer cancel()
+	var checkpoint *consensuspb.Checkpoint
+	err := n.storeLock.run(ctx, func() (err error) {
+		checkpoint, _, _ = n.checkpoints.getCheckpoint()
+		if index := checkpoint.GetApplied().GetIndex(); index <= request.AppliedIndex || index+1 < n.log.GetState().FirstIndex {
+			checkpoint, err = n.createCheckpoint()
+		}
+		n.checkpoints.setCheckpoint(checkpoint)
+		return err
+	})
+	return checkpoint, err
+}
+
+// removeCheckpoint requires storeLock.
+func (n *Node) removeCheckpoint() error {
+	n.checkpoints.setCheckpoint(nil)
+	return n.config.FS.RemoveAll(n.getPath(outgoingDirectoryName))
+}
+
+func (n *Node) createCheckpoint() (*consensuspb.Checkpoint, error) {
+	if err := n.removeCheckpoint(); err != nil {
+		return nil, err
+	}
+	// A checkpoint omits what is not flushed (R15).
+	if err := n.reportFailure(n.config.StateMachine.Flush()); err != nil {
+		return nil, err
+	}
+	applied, err := n.config.StateMachine.CreateCheckpoint(n.getPath(outgoingDirectoryName))
+	if err != nil {
+		return nil, fmt.Errorf("create checkpoint: %w", err)
+	}
+	names, err := n.config.FS.List(n.getPath(outgoingDirectoryName))
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	checkpoint := &consensuspb.Checkpoint{Id: consensuspb.GenerateID(), Applied: &consensuspb.Position{Term: applied.Term, Index: applied.Index}}
+	for _, name := range names {
+		info, err := n.config.FS.Stat(n.getPath(outgoingDirectoryName, name))
+		if err != nil {
+			return nil, err
+		}
+		checkpoint.Files = append(checkpoint.Files, &consensuspb.CheckpointFile{Name: name, Size: info.Size()})
+	}
+	return checkpoint, nil
+}
+
+func getCheckpointBytes(checkpoint *consensuspb.Checkpoint) int64 {
+	var totalBytes int64
+	for _, file := range checkpoint.Files {
+		totalBytes += file.Size
+	}
+	return totalBytes
+}
+
+func (n *Node) handleReadCheckpoint(
+	_ context.Context, request *consensuspb.ReadCheckpointRequest, _ *buffer.Buffer,
+) (*consensuspb.ReadCheckpointResponse, *buffer.Buffer, error) {
+	files := n.checkpoints.renew(request.CheckpointId, 0).GetFiles()
+	if int(request.FileIndex) >= len(files) || request.Offset < 0 || request.Offset >= files[request.FileIndex].Size {
+		return nil, nil, fmt.Errorf("checkpoint %016x has expired or has no offset %d in file %d", request.CheckpointId, request.Offset, request.FileIndex)
+	}
+	description := files[request.FileIndex]
+	file, err := n.config.FS.Open(n.getPath(outgoingDirectoryName, description.Name))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	// A later checkpoint may have a different file of the same name.
+	if n.checkpoints.renew(request.CheckpointId, 0) == nil {
+		return nil, nil, fmt.Errorf("checkpoint %016x has expired", request.CheckpointId)
+	}
+	payload := buffer.Get(int(min(copyBatchBytes, description.Size-request.Offset)))
+	if count, err := file.ReadAt(payload.Bytes(), request.Offset); count < payload.Len() {
+		payload.Release()
+		return nil, nil, fmt.Errorf("read checkpoint file %s: %w", description.Name, err)
+	}
+	return &consensuspb.ReadCheckpointResponse{Checksum: xxh3.Hash(payload.Bytes())}, payload, nil
+}

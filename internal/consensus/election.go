@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// After leaderSilenceTicks without a message from the leader, a follower refuses reads and grants votes.
+	leaderSilenceTicks = 16
+	// The first follower campaigns after electionTicks, and each further one staggerTicks later. Unlike a random
+	// timeout, this neither splits the vote nor doubles the worst case.
+	electionTicks = 20
+	staggerTicks  = 3
+	// preVoteRetryTicks is the shortest interval between two campaigns of one member.
+	preVoteRetryTicks = 6
+	// Each term without a leader doubles the election timeout, up to maxElectionBackoff times, to suit slow disks.
+	maxElectionBackoff = 2
+)
+
+// electionTimer decides when a member that is not the leader campaigns.
+type electionTimer struct {
+	lastLeaderID uint64
+	silentTicks  int
+	// remainingTicks is the time until the first member in the stagger order campaigns.
+	remainingTicks      int
+	leaderlessTermCount int
+	hasYielded          bool
+	// voteRequests holds the requests of the current Ready.
+	voteRequests []*raftpb.Message
+}
+
+// newElectionTimer campaigns almost at once, which PreVote makes harmless to an existing leader.
+func newElectionTimer() electionTimer {
+	return electionTimer{silentTicks: leaderSilenceTicks, remainingTicks: 1}
+}
+
+func (t *electionTimer) observeLeader(leaderID uint64) {
+	*t = electionTimer{lastLeaderID: leaderID, remainingTicks: electionTicks}
+}
+
+func (t *electionTimer) observeElection() {
+	t.remainingTicks = electionTicks << min(t.leaderlessTermCount, maxElectionBackoff)
+	t.leaderlessTermCount++
+	t.hasYielded = false
+}
+
+// observePreVote gives the member that got this one's pre-vote time to win. It does so once per term, because that
+// member may be unable to receive the reply.
+func (t *electionTimer) observePreVote() {
+	if !t.hasYielded {
+		t.remainingTicks, t.hasYielded = max(t.remainingTicks, preVoteRetryTicks), true
+	}
+}
+
+func (t *electionTimer) isLeaderSilent() bool {
+	return t.silentTicks >= leaderSilenceTicks
+}
+
+func (r *replica) tickElection() {
+	timer := &r.election
+	timer.silentTicks++
+	timer.remainingTicks--
+	if timer.silentTicks == leaderSilenceTicks {
+		_ = r.raft.ForgetLeader()
+	}
+	if timer.remainingTicks > 0 {
+		return
+	}
+	candidates := r.configurations.getApplied().Voters
+	if timer.lastLeaderID != r.id {
+		candidates = removeAddress(candidates, r.addresses[timer.lastLeaderID])
+	}
+	if rank := slices.Index(candidates, r.node.config.Address); rank >= 0 && timer.remainingTicks <= -rank*staggerTicks {
+		timer.remainingTicks = preVoteRetryTicks + rand.IntN(preVoteRetryTicks)
+		_ = r.raft.Campaign()
+	}
+}
+
+// raiseTerm makes the replica a follower in term, unless it has reached that term.
+func (r *replica) raiseTerm(term uint64) {
+	// Any message with a higher term has this effect, and this one has no other.
+	r.step(&raftpb.Message{Type: raftpb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+}
+
+// requestVotes sends a candidate's vote requests once its term is recorded, so that a voter which then loses its disk
+// finds the term in its floor (R17).
+func (r *replica) requestVotes() {
+	requests, active := r.election.voteRequests, r.configurations
+	r.election.voteRequests = nil
+	if len(requests) == 0 {
+		return
+	}
+	term := requests[len(requests)-1].GetTerm()
+	startTask(r, func() witnessOutcome { return r.node.recordTerm(r.ctx, active, term) }, func(outcome witnessOutcome) error {
+		r.raiseTerm(outcome.term)
+		if outcome.isAccepted(term) {
+			for _, request := range requests {
+				r.sendMessage(request)
+			}
+		}
+		return nil
+	})
+}
+
+// recordTerm stores term on the witnesses or on every voter, whichever succeeds first.
+func (n *Node) recordTerm(ctx context.Context, active configurations, term uint64) witnessOutcome {
+	accepted := witnessOutcome{hasMajority: true, term: term}
+	if !active.hasWitnesses() {
+		return accepted
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isOnAllVoters := make(chan bool)
+	go func() {
+		_, ok := n.raiseMemberTerms(ctx, active.listMembers(), term, active.holdsForAllVoters)
+		if ok {
+			cancel()
+		}
+		isOnAllVoters <- ok
+	}()
+	outcome := n.writeWitnesses(ctx, active, term, nil)
+	if outcome.hasMajority || outcome.term > term {
+		cancel()
+	}
+	if <-isOnAllVoters {
+		return accepted
+	}
+	return outcome
+}

@@ -1,0 +1,151 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// The identity file is a state file that holds a consensuspb.Identity.
+	identityFileName = "identity"
+	identityVersion  = 1
+	// formationDelay gives the volumes of an existing cluster time to name it before a new one is formed.
+	formationDelay = 2 * protocol.HeartbeatInterval
+)
+
+func (n *Node) getClusterID() uint64 {
+	return n.cluster.Load().Id
+}
+
+func (n *Node) loadIdentity() error {
+	path := n.getPath(identityFileName)
+	content, err := disk.ReadStateFile(n.config.FS, path, identityVersion)
+	if errors.Is(err, os.ErrNotExist) {
+		n.cluster.Store(&consensuspb.Cluster{InitialMembers: n.config.Peers})
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var identity consensuspb.Identity
+	if err := identity.UnmarshalVT(content); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
+	}
+	if identity.Address != n.config.Address {
+		return fmt.Errorf("%s belongs to the coordinator at %s, but this coordinator's address is %s", n.config.Directory, identity.Address, n.config.Address)
+	}
+	n.cluster.Store(identity.Cluster)
+	return nil
+}
+
+// adoptCluster durably makes the node a part of cluster.
+func (n *Node) adoptCluster(cluster *consensuspb.Cluster) error {
+	if cluster.Id == n.getClusterID() {
+		return nil
+	}
+	content, err := (&consensuspb.Identity{Cluster: cluster, Address: n.config.Address}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	if err := disk.WriteStateFile(n.config.FS, n.getPath(identityFileName), identityVersion, content); err != nil {
+		return err
+	}
+	n.cluster.Store(cluster)
+	n.config.Logger.Info("recorded the cluster ID", "cluster_id", fmt.Sprintf("%016x", cluster.Id))
+	return nil
+}
+
+// resolveCluster returns nil once the node belongs to a cluster that is known to be formed. A member is bound to its
+// cluster ID from its first term on. Until then it may exchange the ID, so an interrupted formation always resumes.
+func (j *joiner) resolveCluster(received reports) error {
+	boundClusters, boundCounts := map[uint64]*consensuspb.Cluster{}, map[uint64]int{}
+	for _, report := range received {
+		if clusterID := report.GetCluster().GetId(); clusterID != 0 && report.Term > 0 {
+			boundClusters[clusterID] = report.Cluster
+			boundCounts[clusterID]++
+		}
+	}
+	if j.log.GetState().Term > 0 {
+		for clusterID, count := range boundCounts {
+			if clusterID != j.getClusterID() && count > len(j.addresses)/2 {
+				return fmt.Errorf("%s belongs to another cluster: it has cluster ID %016x, but the coordinators %q have %016x",
+					j.config.Directory, j.getClusterID(), j.addresses, clusterID)
+			}
+		}
+		return nil
+	}
+	if len(boundClusters) > 1 {
+		return newRetryableError("the coordinators %q belong to %d different clusters", j.addresses, len(boundClusters))
+	}
+	for _, cluster := range boundClusters {
+		return j.adoptCluster(cluster)
+	}
+	return j.formCluster(received)
+}
+
+// formCluster advances the formation (R16), and returns nil once every initial member has recorded the same ID.
+func (j *joiner) formCluster(received reports) error {
+	if err := j.checkFormation(received); err != nil {
+		return err
+	}
+	if err := j.adoptCluster(j.selectCluster(received)); err != nil {
+		return err
+	}
+	hasRecordedID := func(address string) bool {
+		return address == j.config.Address || received[address].Cluster.Id == j.getClusterID()
+	}
+	if j.getClusterID() == 0 || !holdsForAll(j.config.Peers, hasRecordedID) {
+		return newRetryableError("a new cluster is forming")
+	}
+	return nil
+}
+
+func (j *joiner) checkFormation(received reports) error {
+	if !slices.Contains(j.config.Peers, j.config.Address) {
+		return newRetryableError("none of the coordinators %q belongs to a cluster that this one could join", j.config.Peers)
+	}
+	volumeClusterID := j.config.GetVolumeClusterID()
+	for _, address := range removeAddress(j.config.Peers, j.config.Address) {
+		report, ok := received[address]
+		if !ok {
+			return newRetryableError("a new cluster needs every coordinator, but %s is unreachable", address)
+		}
+		if members := report.GetCluster().GetInitialMembers(); !slices.Equal(members, j.config.Peers) {
+			return newRetryableError("coordinator %s has the peers %q, but this one has %q", address, members, j.config.Peers)
+		}
+		volumeClusterID = max(volumeClusterID, report.VolumeClusterId)
+	}
+	if volumeClusterID != 0 {
+		return newRetryableError("every coordinator is empty, but a volume belongs to cluster %016x, so no new cluster is formed", volumeClusterID)
+	}
+	return nil
+}
+
+// selectCluster returns the cluster to record, whose ID may still be 0. The member with the lowest address decides.
+func (j *joiner) selectCluster(received reports) *consensuspb.Cluster {
+	own, founder := j.cluster.Load(), j.config.Peers[0]
+	if founder != j.config.Address {
+		if cluster := received[founder].Cluster; cluster.Id != 0 {
+			return cluster
+		}
+		return own
+	}
+	if own.Id != 0 {
+		return own
+	}
+	for _, address := range j.config.Peers[1:] {
+		if cluster := received[address].Cluster; cluster.Id != 0 {
+			return cluster
+		}
+	}
+	if time.Since(j.startTime) < formationDelay {
+		return own
+	}
+	return &consensuspb.Cluster{Id: consensuspb.GenerateID(), InitialMembers: j.config.Peers}
+}

@@ -1,0 +1,192 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// A log write or an Apply that takes this long is stalled.
+	appendStallTicks = ticksPerSecond
+	applyStallTicks  = 5 * ticksPerSecond
+
+	transferTimeout = 2 * time.Second
+)
+
+// proposedEntry holds one element per command of an entry that has not committed.
+type proposedEntry struct {
+	index     uint64
+	proposals []Proposal
+}
+
+// leaderState belongs to one term.
+type leaderState struct {
+	termStartIndex uint64
+	gate           commitGate
+	proposed       []proposedEntry
+	tickCount      int
+	// contactTicks holds the tickCount at each member's last message.
+	contactTicks map[uint64]int
+	// isTransferring holds proposals back, because Raft would drop them.
+	isTransferring bool
+}
+
+// takeProposals removes and returns the proposals of the entries up to index.
+func (l *leaderState) takeProposals(index uint64) []Proposal {
+	var proposals []Proposal
+	count := 0
+	for ; count < len(l.proposed) && l.proposed[count].index <= index; count++ {
+		proposals = append(proposals, l.proposed[count].proposals...)
+	}
+	l.proposed = slices.Delete(l.proposed, 0, count)
+	return proposals
+}
+
+func (r *replica) beginLeadership() {
+	r.leader = &leaderState{
+		termStartIndex: r.state.lastIndex, gate: newCommitGate(r.state.lastIndex, r.node.wakeReplica), contactTicks: map[uint64]int{},
+	}
+	r.node.proposals.reset(r.state.term)
+}
+
+func (r *replica) endLeadership() {
+	if r.leader == nil {
+		return
+	}
+	r.leader.gate.timer.Stop()
+	r.applies.queue = append(r.applies.queue, &applyTask{proposals: r.leader.takeProposals(math.MaxUint64), dropped: r.node.proposals.reset(0)})
+	r.leader = nil
+	r.publishRoster()
+}
+
+// isEstablishedLeader reports whether the replica leads and has applied everything of earlier terms.
+func (r *replica) isEstablishedLeader() bool {
+	return r.leader != nil && r.appliedIndex >= r.leader.termStartIndex
+}
+
+func (r *replica) canPropose() bool {
+	return r.isEstablishedLeader() && !r.leader.isTransferring
+}
+
+func (r *replica) isStalled() bool {
+	return r.appends.busyTicks >= appendStallTicks || r.applies.busyTicks >= applyStallTicks
+}
+
+// isResponsive reports whether the leader has recently heard from the member at address.
+func (r *replica) isResponsive(address string) bool {
+	contactTick, ok := r.leader.contactTicks[getMemberID(address)]
+	return address == r.node.config.Address || ok && r.leader.tickCount-contactTick < leaderSilenceTicks
+}
+
+func (r *replica) tickLeader() {
+	r.leader.tickCount++
+	r.leader.isTransferring = r.leader.isTransferring && r.raft.BasicStatus().LeadTransferee != raft.None
+	r.publishRoster()
+	r.refreshWitnesses()
+	r.renewWitnessRegisters()
+	r.promoteLearner()
+	r.resignIfStalled()
+}
+
+// resignIfStalled hands leadership over if the disk has stalled, unless the followers' disks are no faster.
+func (r *replica) resignIfStalled() {
+	gate := &r.leader.gate
+	isMajorityAhead := gate.getMajorityIndex(r.configurations) > gate.durableIndexes[r.id]
+	if !r.isStalled() || !isMajorityAhead && r.applies.busyTicks < applyStallTicks {
+		return
+	}
+	successor, ok := r.selectSuccessor()
+	if !ok {
+		return
+	}
+	r.node.config.Logger.Warn("resigning because the disk has stalled", "successor", successor)
+	r.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.id), To: new(getMemberID(successor)), Term: new(r.state.term)})
+	r.raiseTerm(r.state.term + 1)
+}
+
+// selectSuccessor returns the responsive voter with the longest log, or of those the one that was heard from last.
+func (r *replica) selectSuccessor() (address string, ok bool) {
+	candidates := removeAddress(r.configurations.getApplied().Voters, r.node.config.Address)
+	candidates = slices.DeleteFunc(candidates, func(address string) bool { return !r.isResponsive(address) })
+	if len(candidates) == 0 {
+		return "", false
+	}
+	indexes, ticks := r.leader.gate.durableIndexes, r.leader.contactTicks
+	return slices.MaxFunc(candidates, func(first, second string) int {
+		firstID, secondID := getMemberID(first), getMemberID(second)
+		return cmp.Or(cmp.Compare(indexes[firstID], indexes[secondID]), cmp.Compare(ticks[firstID], ticks[secondID]))
+	}), true
+}
+
+// callLeader runs action in the Raft loop and returns its error, or ErrNotLeader.
+func (n *Node) callLeader(ctx context.Context, action func(*replica) error) error {
+	result := make(chan error, 1)
+	guarded := func(r *replica) {
+		if r.isEstablishedLeader() {
+			result <- action(r)
+		} else {
+			result <- ErrNotLeader
+		}
+	}
+	for n.GetStatus().IsLeader {
+		select {
+		case n.actions <- guarded:
+			return <-result
+		case <-time.After(tickInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return ErrNotLeader
+}
+
+// TransferLeadership hands leadership to the voter at address, or to the most suitable one if address is empty, and
+// returns once another member leads. Commands that were accepted but not yet logged fail with ErrNotLeader.
+func (n *Node) TransferLeadership(ctx context.Context, address string) error {
+	if err := n.callLeader(ctx, func(r *replica) error { return r.startTransfer(address) }); err != nil || address == n.config.Address {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	err := pollUntil(ctx, func() (bool, error) {
+		leader := n.GetStatus().LeaderAddress
+		if leader == "" || leader == n.config.Address {
+			return false, nil
+		}
+		if address != "" && leader != address {
+			return false, fmt.Errorf("%s was elected instead of %s", leader, address)
+		}
+		return true, nil
+	})
+	if err != nil {
+		return fmt.Errorf("transfer leadership: %w", err)
+	}
+	return nil
+}
+
+func (r *replica) startTransfer(address string) error {
+	switch {
+	case address == r.node.config.Address:
+		return nil
+	case address == "":
+		var ok bool
+		if address, ok = r.selectSuccessor(); !ok {
+			return errors.New("no other coordinator can take over")
+		}
+	case !slices.Contains(r.configurations.getApplied().Voters, address):
+		return fmt.Errorf("%s is not a voting coordinator", address)
+	case !r.isResponsive(address):
+		return fmt.Errorf("coordinator %s does not respond", address)
+	}
+	r.leader.isTransferring = true
+	r.raft.TransferLeader(getMemberID(address))
+	return nil
+}

@@ -1,0 +1,196 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	// copyBatchBytes is the size of one read of the log or of a checkpoint file.
+	copyBatchBytes = 2 << 20
+	// copyBytesPerSecond keeps a member that catches up from saturating the disk and network of its source.
+	copyBytesPerSecond = 128 << 20
+	copyCallTimeout    = 5 * time.Second
+)
+
+func newCopyLimiter() *rate.Limiter {
+	return rate.NewLimiter(copyBytesPerSecond, rpc.MaxPayloadBytes)
+}
+
+// fetchPayload makes one rate-limited call to source. The caller releases the payload. Errors are retryable.
+func fetchPayload[Request, Response rpc.Message](
+	ctx context.Context, j *joiner, method rpc.Method[Request, Response], source string, request Request,
+) (Response, *buffer.Buffer, error) {
+	callContext, cancel := context.WithTimeout(ctx, copyCallTimeout)
+	defer cancel()
+	response, payload, err := method.CallWithPayload(callContext, j.config.Client.GetPeer(source).WithReplySize(copyBatchBytes), request, nil)
+	if err == nil {
+		j.metrics.copiedBytes.Add(float64(payload.Len()))
+		err = j.limiter.WaitN(ctx, payload.Len())
+	}
+	if err != nil {
+		payload.Release()
+		return response, nil, retryableError{err}
+	}
+	return response, payload, nil
+}
+
+// listSources returns the members whose log is not behind the local one, longest log first.
+func (j *joiner) listSources(received reports) []string {
+	last := getLastPosition(j.log.GetState())
+	sources := slices.DeleteFunc(slices.Collect(maps.Keys(received)), func(address string) bool {
+		return received[address].GetLast().GetIndex() == 0 || received[address].Last.IsBehind(last)
+	})
+	slices.SortFunc(sources, func(first, second string) int {
+		return cmp.Or(received[second].Last.Compare(received[first].Last), cmp.Compare(first, second))
+	})
+	return sources
+}
+
+// copyFromAnyMember copies the bulk of what is missing. It prefers followers, to spare the leader, and tries them in a
+// fixed order, so that an interrupted checkpoint resumes from the same source.
+func (j *joiner) copyFromAnyMember(ctx context.Context, received reports) (err error) {
+	var followers, others []string
+	for _, source := range j.listSources(received) {
+		if received[source].IsFollowing {
+			followers = append(followers, source)
+		} else {
+			others = append(others, source)
+		}
+	}
+	slices.Sort(followers)
+	for _, source := range append(followers, others...) {
+		if err = j.copyLog(ctx, source); !isRetryable(err) {
+			break
+		}
+	}
+	return err
+}
+
+// copyThrough copies until the log has reached target, which its sources may still be syncing.
+func (j *joiner) copyThrough(ctx context.Context, received reports, target *consensuspb.Position) error {
+	isReached := func() bool { return !getLastPosition(j.log.GetState()).IsBehind(target) }
+	deadline := time.Now().Add(syncTimeout)
+	return pollUntil(ctx, func() (bool, error) {
+		for _, source := range j.listSources(received) {
+			if isReached() {
+				break
+			}
+			if err := j.copyLog(ctx, source); err != nil && !isRetryable(err) {
+				return false, err
+			}
+		}
+		if !isReached() && time.Now().After(deadline) {
+			return false, newRetryableError("no reachable coordinator provides %s, which may be committed", target.Describe())
+		}
+		return isReached(), nil
+	})
+}
+
+// copyLog makes the local log equal to that of source, uncommitted entries included, and applies what is committed.
+func (j *joiner) copyLog(ctx context.Context, source string) error {
+	previous := j.applier.getState().getPosition()
+	for {
+		response, entries, err := j.fetchEntries(ctx, source, previous)
+		switch {
+		case err != nil:
+			return err
+		case response.Last.IsBehind(getLastPosition(j.log.GetState())):
+			// Only a log that would win an election against the local one may overwrite it.
+			return nil
+		case response.IsCompacted:
+			if err := j.copyCheckpoint(ctx, source); err != nil {
+				return err
+			}
+			previous = j.applier.getState().getPosition()
+			continue
+		case len(entries) == 0:
+			return nil
+		}
+		last := entries[len(entries)-1]
+		previous = &consensuspb.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+		if err := j.storeEntries(ctx, entries, response.Last.GetTerm(), min(response.CommitIndex, previous.Index)); err != nil {
+			return err
+		}
+		if err := j.replayLog(ctx); err != nil || previous.Index >= response.Last.GetIndex() {
+			return err
+		}
+	}
+}
+
+func (j *joiner) fetchEntries(ctx context.Context, source string, previous *consensuspb.Position) (*consensuspb.FetchEntriesResponse, []*raftpb.Entry, error) {
+	request := &consensuspb.FetchEntriesRequest{ClusterId: j.getClusterID(), Previous: previous, CheckpointId: j.checkpointID}
+	response, payload, err := fetchPayload(ctx, j, consensuspb.MethodFetchEntries, source, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer payload.Release()
+	var message raftpb.Message
+	if err := proto.Unmarshal(payload.Bytes(), &message); err != nil {
+		return nil, nil, newRetryableError("decode entries from %s: %w", source, err)
+	}
+	return response, message.Entries, nil
+}
+
+// storeEntries has the effect of an append message from the leader of term.
+func (j *joiner) storeEntries(ctx context.Context, entries []*raftpb.Entry, term, commitIndex uint64) error {
+	for len(entries) > 0 && j.log.HasEntry(entries[0].GetIndex(), entries[0].GetTerm()) {
+		entries = entries[1:]
+	}
+	return j.logLock.run(ctx, func() error {
+		stored := j.log.GetState().HardState
+		state := withMinTerm(stored, term)
+		state.Commit = max(state.Commit, commitIndex)
+		if len(entries) == 0 && state == stored {
+			return nil
+		}
+		return j.log.Append(state, entries)
+	})
+}
+
+// replayLog applies the log up to its commit index. A log that a restored checkpoint has overtaken is emptied first.
+func (j *joiner) replayLog(ctx context.Context) error {
+	applied := j.applier.getState()
+	if !j.log.HasEntry(applied.index, applied.term) {
+		return j.logLock.run(ctx, func() error {
+			state := withMinTerm(j.log.GetState().HardState, applied.term)
+			state.Commit = applied.index
+			return j.log.Reset(state, applied.index, applied.term)
+		})
+	}
+	return j.scanLog(applied.index+1, j.log.GetState().Commit, func(entries []*raftpb.Entry) error {
+		_, err := j.applier.applyEntries(entries)
+		return cmp.Or(err, ctx.Err())
+	})
+}
+
+// scanLog reads the entries from firstIndex to lastIndex from disk, in batches.
+func (n *Node) scanLog(firstIndex, lastIndex uint64, visit func([]*raftpb.Entry) error) error {
+	for firstIndex <= lastIndex {
+		slice, err := n.log.ReadEntries(firstIndex, copyBatchBytes)
+		if err != nil {
+			return err
+		}
+		if slice.State.LastIndex < lastIndex {
+			return fmt.Errorf("the log ends at index %d, expected at least %d", slice.State.LastIndex, lastIndex)
+		}
+		entries := slice.Entries[:min(uint64(len(slice.Entries)), lastIndex-firstIndex+1)]
+		if err := visit(entries); err != nil {
+			return err
+		}
+		firstIndex += uint64(len(entries))
+	}
+	return nil
+}

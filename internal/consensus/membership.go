@@ -1,0 +1,146 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+)
+
+// maxMemberCount leaves room to add two members to five before any is removed.
+const maxMemberCount = 7
+
+// AddMember adds the coordinator at address as a learner, and returns once it has caught up and become a voter. The
+// promotion does not depend on the call: any leader promotes a learner that has caught up. It is idempotent.
+func (n *Node) AddMember(ctx context.Context, address string) error {
+	if address == "" {
+		return errors.New("coordinator address is empty")
+	}
+	isMember := func(configuration *consensuspb.Configuration) bool {
+		return slices.Contains(configurations{configuration}.listMembers(), address)
+	}
+	err := n.changeConfiguration(ctx, func(next *consensuspb.Configuration) {
+		if !isMember(next) {
+			next.Learners = mergeAddresses(next.Learners, []string{address})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return pollUntil(ctx, func() (isVoter bool, err error) {
+		err = n.callLeader(ctx, func(r *replica) error {
+			applied := r.configurations.getApplied()
+			if !isMember(applied) {
+				return fmt.Errorf("coordinator %s was removed before it had caught up", address)
+			}
+			isVoter = slices.Contains(applied.Voters, address)
+			return nil
+		})
+		return isVoter, err
+	})
+}
+
+// RemoveMember removes the coordinator at address, unless the responsive voters would no longer be a majority. It is
+// idempotent. A leader that is asked to remove itself transfers leadership and returns ErrNotLeader, so that the
+// caller repeats the call on its successor.
+func (n *Node) RemoveMember(ctx context.Context, address string) error {
+	if address == n.config.Address {
+		if err := n.TransferLeadership(ctx, ""); err != nil {
+			return err
+		}
+		return ErrNotLeader
+	}
+	return n.changeConfiguration(ctx, func(next *consensuspb.Configuration) {
+		next.Voters, next.Learners = removeAddress(next.Voters, address), removeAddress(next.Learners, address)
+	})
+}
+
+// changeConfiguration logs the result of edit, which may change at most one member, after any change that is in
+// progress, and returns once it has been applied.
+func (n *Node) changeConfiguration(ctx context.Context, edit func(next *consensuspb.Configuration)) error {
+	var proposer *leaderState
+	err := pollUntil(ctx, func() (isDone bool, err error) {
+		err = n.callLeader(ctx, func(r *replica) error {
+			if proposer != nil && proposer != r.leader {
+				return ErrNotLeader
+			}
+			if !r.canChangeConfiguration() {
+				return nil
+			}
+			next := r.configurations.getApplied().CloneVT()
+			edit(next)
+			if isDone = proposer != nil || next.EqualVT(r.configurations.getApplied()); isDone {
+				return nil
+			}
+			if err := r.checkConfiguration(next); err != nil {
+				return err
+			}
+			proposer = r.leader
+			return r.proposeConfiguration(next)
+		})
+		return isDone, err
+	})
+	if proposer != nil && errors.Is(err, ErrNotLeader) {
+		return ErrOutcomeUnknown
+	}
+	return err
+}
+
+func (r *replica) canChangeConfiguration() bool {
+	return r.canPropose() && len(r.configurations) == 1
+}
+
+func (r *replica) checkConfiguration(next *consensuspb.Configuration) error {
+	if len(next.Voters)+len(next.Learners) > maxMemberCount {
+		return fmt.Errorf("a cluster has at most %d coordinators", maxMemberCount)
+	}
+	if !holdsForMajority(next.Voters, r.isResponsive) {
+		return fmt.Errorf("only %d of the coordinators %q respond, which is no majority", countFunc(next.Voters, r.isResponsive), next.Voters)
+	}
+	return nil
+}
+
+// proposeConfiguration logs next, which differs from the applied configuration by at most one member.
+func (r *replica) proposeConfiguration(next *consensuspb.Configuration) (err error) {
+	current := r.configurations.getApplied()
+	change := &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum()}
+	for _, address := range (configurations{current, next}).listMembers() {
+		if changeType := getChangeType(next, address); changeType != getChangeType(current, address) {
+			change.Type, change.NodeId = changeType.Enum(), new(getMemberID(address))
+		}
+	}
+	if change.Context, err = encodeConfiguration(next); err != nil {
+		return err
+	}
+	return r.raft.ProposeConfChange(change)
+}
+
+// getChangeType returns the change that gives a member the role that address has in configuration.
+func getChangeType(configuration *consensuspb.Configuration, address string) raftpb.ConfChangeType {
+	switch {
+	case slices.Contains(configuration.Voters, address):
+		return raftpb.ConfChangeAddNode
+	case slices.Contains(configuration.Learners, address):
+		return raftpb.ConfChangeAddLearnerNode
+	default:
+		return raftpb.ConfChangeRemoveNode
+	}
+}
+
+func (r *replica) promoteLearner() {
+	applied := r.configurations.getApplied()
+	for _, address := range applied.Learners {
+		durableIndex := r.leader.gate.durableIndexes[getMemberID(address)]
+		if !r.canChangeConfiguration() || durableIndex < max(r.tickCommitIndex, applied.Index) || !r.isResponsive(address) {
+			continue
+		}
+		next := applied.CloneVT()
+		next.Voters, next.Learners = mergeAddresses(next.Voters, []string{address}), removeAddress(next.Learners, address)
+		r.stop(r.proposeConfiguration(next))
+		return
+	}
+}

@@ -1,0 +1,43 @@
+package consensus
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const metricPrefix = "zalstore_raft_"
+
+type metrics struct {
+	syncSeconds         prometheus.Histogram
+	witnessWrites       prometheus.Counter
+	restoredCheckpoints prometheus.Counter
+	copiedBytes         prometheus.Counter
+}
+
+func newMetrics(node *Node) *metrics {
+	factory := promauto.With(node.config.Registerer)
+	addGauge := func(name, help string, getValue func() uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	addGauge("is_leader", "1 on the leader, else 0.", func() uint64 {
+		if node.GetStatus().IsLeader {
+			return 1
+		}
+		return 0
+	})
+	addGauge("applied_index", "Last applied log index.", func() uint64 { return node.GetStatus().AppliedIndex })
+	addGauge("term", "Current Raft term.", func() uint64 { return node.GetStatus().Term })
+	addGauge("log_bytes", "Disk space of the log's entries.", func() uint64 { return uint64(node.log.GetBytesAfter(0)) })
+	return &metrics{
+		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "log_sync_seconds", Help: "Duration of one synced log write.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15),
+		}),
+		witnessWrites:       addCounter("witness_writes_total", "Witness writes that a commit waited for because a member was late."),
+		restoredCheckpoints: addCounter("checkpoints_restored_total", "Checkpoints restored from another member."),
+		copiedBytes:         addCounter("copied_bytes_total", "Bytes of log and checkpoints copied to catch up."),
+	}
+}

@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	// maxEntryBytes is the size beyond which an entry takes no further command.
+	maxEntryBytes = 256 << 10
+	// maxQueuedCommandBytes is the size beyond which the queue refuses commands.
+	maxQueuedCommandBytes = 16 << 20
+)
+
+// commandBatch is a future entry.
+type commandBatch struct {
+	data      []byte
+	proposals []Proposal
+}
+
+// proposalQueue holds the accepted commands that are not in the log yet.
+type proposalQueue struct {
+	mutex sync.Mutex
+	// term is 0 unless the node leads.
+	term       uint64
+	batches    []commandBatch
+	totalBytes int
+}
+
+// Propose accepts command for the log of term, which OnLeadership has announced, without blocking. It copies command.
+// proposal may be nil.
+//
+// The commands that a term accepts enter the log in call order and in that term only, and none is dropped unless the
+// term's leadership ends (R6). After an error, proposal is not called.
+func (n *Node) Propose(term uint64, command []byte, proposal Proposal) error {
+	if len(command) > MaxCommandBytes {
+		return fmt.Errorf("%w: %d bytes, the limit is %d", ErrCommandTooLarge, len(command), MaxCommandBytes)
+	}
+	wasEmpty, err := n.proposals.addCommand(term, command, proposal)
+	if wasEmpty {
+		n.wakeReplica()
+	}
+	return err
+}
+
+func (q *proposalQueue) addCommand(term uint64, command []byte, proposal Proposal) (wasEmpty bool, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if term == 0 || term != q.term {
+		return false, ErrNotLeader
+	}
+	if q.totalBytes >= maxQueuedCommandBytes {
+		return false, ErrOverloaded
+	}
+	wasEmpty = len(q.batches) == 0
+	if wasEmpty || len(q.batches[len(q.batches)-1].data) >= maxEntryBytes {
+		q.batches = append(q.batches, commandBatch{})
+	}
+	batch := &q.batches[len(q.batches)-1]
+	previousBytes := len(batch.data)
+	batch.data, batch.proposals = appendCommand(batch.data, command), append(batch.proposals, proposal)
+	q.totalBytes += len(batch.data) - previousBytes
+	return wasEmpty, nil
+}
+
+// takeBatches empties the queue, which from then on accepts the commands of term.
+func (q *proposalQueue) takeBatches(term uint64) []commandBatch {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batches := q.batches
+	q.term, q.batches, q.totalBytes = term, nil, 0
+	return batches
+}
+
+// reset is takeBatches that drops the commands and returns their proposals.
+func (q *proposalQueue) reset(term uint64) (dropped []Proposal) {
+	for _, batch := range q.takeBatches(term) {
+		dropped = append(dropped, batch.proposals...)
+	}
+	return dropped
+}
+
+// proposeCommands turns the queue into entries whenever the log is idle. Commands that arrive during a sync could not
+// be written sooner, so they share an entry without a timer.
+func (r *replica) proposeCommands() {
+	if !r.canPropose() || r.appends.isBusy || r.appends.next.needsWrite || r.hasBacklog() {
+		return
+	}
+	for i, batch := range r.node.proposals.takeBatches(r.state.term) {
+		writeEntryHeader(batch.data, r.node.applier.clock.Load().getLogTime(), time.Now().UnixMilli())
+		r.leader.proposed = append(r.leader.proposed, proposedEntry{index: r.state.lastIndex + uint64(i) + 1, proposals: batch.proposals})
+		r.stop(r.raft.Propose(batch.data))
+	}
+}

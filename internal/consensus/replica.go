@@ -1,0 +1,278 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Timeouts count ticks. A ticker drops the ticks that a starved or paused process misses, so the process does not
+// mistake its own delay for the silence of others.
+const (
+	tickInterval   = 25 * time.Millisecond
+	ticksPerSecond = int(time.Second / tickInterval)
+	heartbeatTicks = 2
+	// checkQuorumTicks is the election timeout of etcd/raft, which also limits a leadership transfer. electionTimer
+	// starts elections sooner.
+	checkQuorumTicks = ticksPerSecond
+)
+
+const (
+	maxMessageBytes     = 1 << 20
+	maxInflightMessages = 1024
+	maxInflightBytes    = 8 << 20
+	maxApplyingBytes    = 4 << 20
+	// maxBacklogBytes bounds the entries in memory beyond the retained tail.
+	maxBacklogBytes = 32 << 20
+)
+
+// replica is a node's participation in Raft, from a join until it stops or must catch up again. One goroutine, the
+// Raft loop, owns all its state and never waits for the disk or the network.
+type replica struct {
+	node *Node
+	id   uint64
+	raft *raft.RawNode
+	tail *logTail
+
+	state          raftState
+	leaderID       uint64
+	appliedIndex   uint64
+	configurations configurations
+	addresses      map[uint64]string
+	encodingBuffer []byte
+	// tickCommitIndex is the commit index at the previous tick. Whatever has reached it counts as caught up.
+	tickCommitIndex uint64
+
+	appends  appendPipeline
+	applies  applyPipeline
+	reads    readRounds
+	election electionTimer
+	// leader is nil unless the replica is the leader.
+	leader *leaderState
+
+	ctx         context.Context
+	tasks       sync.WaitGroup
+	completions chan func() error
+	stopError   error
+}
+
+// runReplica returns a retryable error if the node must join again. The caller holds logLock.
+func (n *Node) runReplica(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &replica{
+		node: n, id: getMemberID(n.config.Address), addresses: map[uint64]string{},
+		reads: readRounds{nonce: rand.Uint64()}, ctx: ctx, completions: make(chan func() error),
+	}
+	if err := n.storeLock.run(ctx, r.loadState); err != nil {
+		return err
+	}
+	// Messages that arrived for an earlier replica would only send this one back to joining.
+	for range len(n.inbox) {
+		<-n.inbox
+	}
+	n.raftState.Store(new(r.state))
+	n.config.Logger.Info("joined the Raft group", "term", r.state.term, "last_index", r.state.lastIndex)
+
+	err := r.runLoop()
+
+	n.raftState.Store(nil)
+	r.refuseReads(errJoining)
+	r.endLeadership()
+	cancel()
+	r.tasks.Wait()
+	r.abandonApplyTasks()
+	return err
+}
+
+func (r *replica) loadState() (err error) {
+	if r.tail, err = r.node.loadTail(); err != nil {
+		return err
+	}
+	active, err := r.node.loadConfigurations()
+	if err != nil {
+		return err
+	}
+	r.setConfigurations(active)
+	logState := r.node.log.GetState()
+	r.state = raftState{term: logState.Term, lastIndex: logState.LastIndex, lastTerm: logState.LastTerm}
+	r.appliedIndex = r.node.applier.getState().index
+	r.appends.hardState = r.tail.initialHardState
+	r.election = newElectionTimer()
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: r.tail, Applied: r.appliedIndex, Logger: newRaftLogger(r.node.config.Logger),
+		ElectionTick: checkQuorumTicks, HeartbeatTick: heartbeatTicks,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
+		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+	})
+	return err
+}
+
+func (r *replica) runLoop() error {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for r.stopError == nil {
+		select {
+		case <-r.ctx.Done():
+			return r.ctx.Err()
+		case <-ticker.C:
+			r.handleTick()
+		case incoming := <-r.node.inbox:
+			r.receiveMessage(incoming)
+		case complete := <-r.completions:
+			r.stop(complete())
+		case action := <-r.node.actions:
+			action(r)
+		case <-r.node.wakeup:
+		}
+		for range len(r.node.inbox) {
+			r.receiveMessage(<-r.node.inbox)
+		}
+		r.advance()
+	}
+	return r.stopError
+}
+
+// stop ends the Raft loop unless err is nil.
+func (r *replica) stop(err error) {
+	r.stopError = cmp.Or(r.stopError, err)
+}
+
+// startTask runs work on another goroutine, and then complete, with the result, in the Raft loop.
+func startTask[Result any](r *replica, work func() Result, complete func(Result) error) {
+	r.tasks.Go(func() {
+		result := work()
+		select {
+		case r.completions <- func() error { return complete(result) }:
+		case <-r.ctx.Done():
+		}
+	})
+}
+
+// step ignores the error of RawNode.Step, which only says that a message was dropped.
+func (r *replica) step(message *raftpb.Message) {
+	_ = r.raft.Step(message)
+}
+
+func (r *replica) handleTick() {
+	r.appends.tick()
+	r.applies.tick()
+	if r.leader != nil {
+		r.tickLeader()
+	} else {
+		r.tickElection()
+	}
+	r.tickReads()
+	r.raft.Tick()
+	r.tickCommitIndex = r.appends.hardState.Commit
+}
+
+// advance does all the work that needs no further event.
+func (r *replica) advance() {
+	for r.stopError == nil {
+		// r.state and r.leader are current only while there is no Ready.
+		if r.raft.HasReady() {
+			r.handleReady(r.raft.Ready())
+			continue
+		}
+		if r.leader != nil {
+			r.releaseAcknowledgments()
+			r.proposeCommands()
+		}
+		r.startReadRound()
+		r.startApply()
+		r.startAppend()
+		if !r.raft.HasReady() {
+			return
+		}
+	}
+}
+
+func (r *replica) handleReady(ready raft.Ready) {
+	active, err := r.configurations.withEntries(ready.Entries)
+	if err != nil {
+		r.stop(err)
+		return
+	}
+	r.setConfigurations(active)
+	r.updateState(ready)
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			r.appends.addMessage(message)
+		case raftpb.MsgStorageApply:
+			r.enqueueCommittedEntries(message)
+		default:
+			r.routeMessage(message)
+		}
+	}
+	r.requestVotes()
+	for _, readState := range ready.ReadStates {
+		r.confirmReadRound(readState)
+	}
+}
+
+func (r *replica) updateState(ready raft.Ready) {
+	previous := r.state
+	if ready.HardState != nil {
+		r.state.term = ready.GetTerm()
+	}
+	if ready.SoftState != nil {
+		r.leaderID = ready.Lead
+		r.state.leaderAddress, r.state.isLeader = r.addresses[ready.Lead], ready.RaftState == raft.StateLeader
+	}
+	if count := len(ready.Entries); count > 0 {
+		r.state.lastIndex, r.state.lastTerm = ready.Entries[count-1].GetIndex(), ready.Entries[count-1].GetTerm()
+	}
+	if r.state == previous {
+		return
+	}
+	r.node.raftState.Store(new(r.state))
+	if r.state.term != previous.term || r.state.leaderAddress != previous.leaderAddress {
+		r.handleLeaderChange(r.state.term != previous.term)
+	}
+}
+
+func (r *replica) handleLeaderChange(isNewTerm bool) {
+	r.endLeadership()
+	if r.state.isLeader {
+		r.beginLeadership()
+	}
+	if r.leaderID != raft.None {
+		r.node.config.Logger.Info("leader changed", "leader", r.state.leaderAddress, "term", r.state.term)
+		r.election.observeLeader(r.leaderID)
+		r.reads.isRoundSent = false
+	} else if isNewTerm {
+		r.election.observeElection()
+	}
+}
+
+func (r *replica) setConfigurations(active configurations) {
+	if active.isEqual(r.configurations) {
+		return
+	}
+	r.configurations = active
+	for _, address := range active.listMembers() {
+		r.addresses[getMemberID(address)] = address
+	}
+	r.publishRoster()
+}
+
+func (r *replica) publishRoster() {
+	var matchIndexes map[uint64]uint64
+	if r.leader != nil {
+		matchIndexes = r.leader.gate.durableIndexes
+	}
+	r.node.publishRoster(r.configurations, matchIndexes)
+}
+
+// hasBacklog reports whether the replica holds so many unwritten or unapplied entries that it must take no more.
+func (r *replica) hasBacklog() bool {
+	return r.tail.totalBytes+r.appends.next.totalBytes > r.node.getTailBytes()+maxBacklogBytes
+}

@@ -1,0 +1,98 @@
+package consensus
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/raftlog"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// reports holds the replies of other members by address.
+type reports = map[string]*consensuspb.Report
+
+func (n *Node) handleReport(ctx context.Context, request *consensuspb.ReportRequest) (*consensuspb.Report, error) {
+	cluster := n.cluster.Load()
+	if cluster.Id != 0 && request.ClusterId == cluster.Id {
+		if err := n.raiseOwnTerm(ctx, request.MinTerm); err != nil {
+			return nil, err
+		}
+	}
+	report := &consensuspb.Report{Cluster: cluster, VolumeClusterId: n.config.GetVolumeClusterID(), Members: n.roster.Load().activeAddresses}
+	if state := n.raftState.Load(); state != nil {
+		report.Term, report.Last = state.term, &consensuspb.Position{Term: state.lastTerm, Index: state.lastIndex}
+		report.IsLeader, report.IsFollowing = state.isLeader, !state.isLeader && state.leaderAddress != ""
+	} else {
+		state := n.log.GetState()
+		report.Term, report.Last = state.Term, getLastPosition(state)
+	}
+	return report, nil
+}
+
+func getLastPosition(state raftlog.State) *consensuspb.Position {
+	return &consensuspb.Position{Term: state.LastTerm, Index: state.LastIndex}
+}
+
+// withMinTerm returns state in term, without a vote, unless it has reached that term.
+func withMinTerm(state raftlog.HardState, term uint64) raftlog.HardState {
+	if state.Term < term {
+		state.Term, state.Vote = term, 0
+	}
+	return state
+}
+
+// raiseOwnTerm returns once the node's durable term is at least term, whether or not a replica is running.
+func (n *Node) raiseOwnTerm(ctx context.Context, term uint64) error {
+	if n.log.GetState().Term >= term {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	isDurable := make(chan struct{})
+	select {
+	case n.logLock <- struct{}{}:
+		defer n.logLock.release()
+		return n.reportFailure(n.log.Append(withMinTerm(n.log.GetState().HardState, term), nil))
+	case n.actions <- func(r *replica) {
+		r.raiseTerm(term)
+		r.appends.next.waiters = append(r.appends.next.waiters, isDurable)
+	}:
+	case <-ctx.Done():
+	}
+	select {
+	case <-isDurable:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *Node) requestReports(ctx context.Context, addresses []string, minTerm uint64, timeout time.Duration, isEnough func(reports) bool) reports {
+	request := &consensuspb.ReportRequest{ClusterId: n.getClusterID(), MinTerm: minTerm}
+	start := func(address string, callback func(*consensuspb.Report, *buffer.Buffer, error)) rpc.Call {
+		return consensuspb.MethodReport.Start(n.config.Client.GetPeer(address), request, nil, callback)
+	}
+	return gatherResponses(ctx, timeout, removeAddress(addresses, n.config.Address), start, isEnough)
+}
+
+// removeForeignReports deletes the reports of other clusters' members. It keeps those of empty members.
+func (n *Node) removeForeignReports(received reports) {
+	maps.DeleteFunc(received, func(_ string, report *consensuspb.Report) bool {
+		clusterID := report.GetCluster().GetId()
+		return clusterID != 0 && clusterID != n.getClusterID()
+	})
+}
+
+// raiseMemberTerms durably raises the term of this node and of the members at addresses to at least term, until
+// hasQuorum accepts the set of those that have done so.
+func (n *Node) raiseMemberTerms(ctx context.Context, addresses []string, term uint64, hasQuorum func(func(address string) bool) bool) (reports, bool) {
+	isEnough := func(received reports) bool {
+		n.removeForeignReports(received)
+		return hasQuorum(func(address string) bool { return address == n.config.Address || received[address].GetTerm() >= term })
+	}
+	received := n.requestReports(ctx, addresses, term, syncTimeout, isEnough)
+	return received, isEnough(received) && n.raiseOwnTerm(ctx, term) == nil
+}

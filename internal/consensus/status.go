@@ -1,0 +1,52 @@
+package consensus
+
+import (
+	"slices"
+)
+
+// raftState is what a running replica publishes before it sends the messages that depend on it.
+type raftState struct {
+	term uint64
+	// lastIndex and lastTerm include unsynced entries.
+	lastIndex, lastTerm uint64
+	leaderAddress       string
+	isLeader            bool
+}
+
+// roster is the published view of the active configurations.
+type roster struct {
+	members   []Member
+	witnesses []Witness
+	// activeAddresses also holds the members of configurations that have not been applied.
+	activeAddresses []string
+}
+
+// publishRoster takes the match indexes by member ID, or nil.
+func (n *Node) publishRoster(active configurations, matchIndexes map[uint64]uint64) {
+	published, applied := &roster{activeAddresses: active.listMembers()}, active.getApplied()
+	for _, address := range active[:1].listMembers() {
+		published.members = append(published.members, Member{
+			Address: address, IsLearner: slices.Contains(applied.Learners, address), MatchIndex: matchIndexes[getMemberID(address)],
+		})
+	}
+	for _, witness := range applied.Witnesses {
+		published.witnesses = append(published.witnesses, Witness{VolumeID: witness.VolumeId, Address: witness.Address})
+	}
+	n.roster.Store(published)
+}
+
+// GetStatus returns the node's state without locking or allocating.
+func (n *Node) GetStatus() Status {
+	applied, roster := n.applier.getState(), n.roster.Load()
+	status := Status{
+		ClusterID: n.getClusterID(), Term: applied.term, LogTime: applied.logTime, AppliedIndex: applied.index,
+		Members: roster.members, Witnesses: roster.witnesses,
+	}
+	if state := n.raftState.Load(); state != nil {
+		status.Term, status.LeaderAddress = state.term, state.leaderAddress
+		if clock := n.applier.clock.Load(); state.isLeader && clock != nil && clock.term == state.term {
+			status.IsLeader, status.LogTime = true, clock.getLogTime()
+		}
+	}
+	return status
+}

@@ -1,0 +1,103 @@
+package consensus
+
+import (
+	"context"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+type incomingMessage struct {
+	sender  string
+	message *raftpb.Message
+}
+
+// handleRaftMessage drops what it cannot queue, which Raft tolerates.
+func (n *Node) handleRaftMessage(_ context.Context, request *consensuspb.RaftMessage, _ *buffer.Buffer, reply rpc.Reply[*consensuspb.Empty]) {
+	defer reply.Send(nil, nil)
+	if request.ClusterId != n.getClusterID() || n.raftState.Load() == nil {
+		return
+	}
+	message := new(raftpb.Message)
+	if err := proto.Unmarshal(request.Message, message); err != nil {
+		n.config.Logger.Warn("dropped a malformed Raft message", "sender", request.Sender, "error", err)
+		return
+	}
+	select {
+	case n.inbox <- incomingMessage{sender: request.Sender, message: message}:
+	default:
+	}
+}
+
+func (r *replica) receiveMessage(incoming incomingMessage) {
+	message := incoming.message
+	if message.GetTo() != r.id {
+		return
+	}
+	r.addresses[message.GetFrom()] = incoming.sender
+	if r.leader != nil {
+		r.leader.contactTicks[message.GetFrom()] = r.leader.tickCount
+	}
+	kind := message.GetType()
+	isFromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
+	if isFromLeader && message.GetTerm() >= r.state.term {
+		r.election.observeLeader(message.GetFrom())
+		if err := r.checkLogIsReachable(message); err != nil {
+			r.stop(err)
+			return
+		}
+	}
+	// An idle replica takes entries despite its backlog, because committing the backlog may need them.
+	if kind == raftpb.MsgApp && r.hasBacklog() && (r.appends.isBusy || r.applies.isBusy) {
+		return
+	}
+	r.stepThroughGate(message)
+}
+
+// checkLogIsReachable returns a retryable error if a leader's message shows that Raft cannot extend the local log.
+func (r *replica) checkLogIsReachable(message *raftpb.Message) error {
+	if index := message.GetSnapshot().GetMetadata().GetIndex(); index > r.appends.hardState.Commit {
+		return newRetryableError("the leader no longer holds index %d in memory", index)
+	}
+	// etcd/raft would panic. Joining prevents this unless more members lost their disks than R16 tolerates.
+	if message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > r.state.lastIndex {
+		return newRetryableError("the leader expects index %d, but the log ends at %d", message.GetCommit(), r.state.lastIndex)
+	}
+	return nil
+}
+
+// routeMessage sends a message of etcd/raft, or holds it if it requests a vote.
+func (r *replica) routeMessage(message *raftpb.Message) {
+	switch kind := message.GetType(); {
+	case kind == raftpb.MsgVote:
+		r.election.voteRequests = append(r.election.voteRequests, message)
+		return
+	case kind == raftpb.MsgPreVote && r.isStalled():
+		return
+	case kind == raftpb.MsgPreVoteResp && !message.GetReject():
+		r.election.observePreVote()
+	case kind == raftpb.MsgSnap:
+		// The member catches up by itself, so the leader goes back to probing it.
+		r.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	}
+	r.sendMessage(message)
+}
+
+func (r *replica) sendMessage(message *raftpb.Message) {
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(r.encodingBuffer[:0], message)
+	if err != nil {
+		r.stop(err)
+		return
+	}
+	r.encodingBuffer = encoded
+	config := &r.node.config
+	request := &consensuspb.RaftMessage{ClusterId: r.node.getClusterID(), Sender: config.Address, Message: encoded}
+	if err := consensuspb.MethodRaft.Send(config.Client.GetPeer(r.addresses[message.GetTo()]), request, nil); err != nil {
+		r.raft.ReportUnreachable(message.GetTo())
+	}
+}

@@ -1,0 +1,90 @@
+package consensus
+
+import (
+	"context"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const pollInterval = 5 * time.Millisecond
+
+// lock is a mutex that may be held during I/O and acquired in a select statement.
+type lock chan struct{}
+
+func newLock() lock {
+	return make(lock, 1)
+}
+
+// run calls function with the lock held, unless ctx is done first.
+func (l lock) run(ctx context.Context, function func() error) error {
+	select {
+	case l <- struct{}{}:
+		defer l.release()
+		return function()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l lock) release() {
+	<-l
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// pollUntil calls isDone until it returns true or an error. It suits rare, administrative operations.
+func pollUntil(ctx context.Context, isDone func() (bool, error)) error {
+	for {
+		if done, err := isDone(); done || err != nil {
+			return err
+		}
+		if err := sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// gatherResponses starts one call per target and returns the successful responses once all calls have completed,
+// timeout has passed, ctx is done, or isEnough, which may be nil, accepts them.
+func gatherResponses[Target comparable, Response any](
+	ctx context.Context, timeout time.Duration, targets []Target,
+	start func(Target, func(Response, *buffer.Buffer, error)) rpc.Call,
+	isEnough func(map[Target]Response) bool,
+) map[Target]Response {
+	type result struct {
+		target   Target
+		response Response
+		err      error
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	results := make(chan result, len(targets))
+	for _, target := range targets {
+		call := start(target, func(response Response, _ *buffer.Buffer, err error) { results <- result{target, response, err} })
+		defer call.Cancel()
+	}
+	responses := make(map[Target]Response, len(targets))
+	for range targets {
+		if isEnough != nil && isEnough(responses) {
+			break
+		}
+		select {
+		case result := <-results:
+			if result.err == nil {
+				responses[result.target] = result.response
+			}
+		case <-ctx.Done():
+			return responses
+		}
+	}
+	return responses
+}
