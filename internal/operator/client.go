@@ -14,12 +14,8 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-const (
-	// statusTimeout bounds a status call, which a paused leader without a successor would hold until it resumes.
-	statusTimeout = 10 * time.Second
-	// healthyDuration exceeds the time for which the leader still counts a volume that has just died as live.
-	healthyDuration = 5 * protocol.HeartbeatInterval
-)
+// statusTimeout bounds a status call, which a paused leader without a successor would hold until it resumes.
+const statusTimeout = 10 * time.Second
 
 // Client makes administrative calls to one cluster.
 type Client struct {
@@ -28,9 +24,6 @@ type Client struct {
 
 	coordinators []string
 }
-
-// ProgressFunc receives a one-line description of the work that remains.
-type ProgressFunc = func(message string)
 
 // NewClient returns a client that finds the leader through coordinators. It does not dial.
 func NewClient(network rpc.Network, coordinators []string) *Client {
@@ -65,29 +58,6 @@ func (c *Client) GetLeaderStatus(ctx context.Context) (*protocol.ClusterStatus, 
 	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "%s", strings.Join(lines, "\n  "))
 }
 
-// WaitUntilHealthy returns once the cluster has been healthy for healthyDuration without interruption.
-func (c *Client) WaitUntilHealthy(ctx context.Context, onProgress ProgressFunc) error {
-	lastProblemTime := time.Now()
-	return WaitUntil(ctx, func() error {
-		report, err := c.GetReport(ctx)
-		if err == nil && !report.IsHealthy {
-			err = errors.New(strings.Join(report.Problems, "; "))
-		}
-		if err != nil {
-			lastProblemTime = time.Now()
-			onProgress(getFirstLine(err))
-		} else if time.Since(lastProblemTime) < healthyDuration {
-			return fmt.Errorf("cluster has been observed healthy for less than %v", healthyDuration)
-		}
-		return err
-	})
-}
-
-func getFirstLine(err error) string {
-	line, _, _ := strings.Cut(err.Error(), "\n")
-	return line
-}
-
 // CheckWritable returns nil if the cluster accepts puts on at least volumeCount volumes and has witnesses, without
 // which a coordinator cannot restart while another is down (R17).
 func (c *Client) CheckWritable(ctx context.Context, volumeCount int) error {
@@ -107,23 +77,6 @@ func (c *Client) CheckWritable(ctx context.Context, volumeCount int) error {
 	}
 	if !hasWitness {
 		return fmt.Errorf("leader %s has not selected witnesses", status.LeaderAddress)
-	}
-	return nil
-}
-
-// WaitUntil calls check, at intervals that grow to half a second, until it returns nil. If ctx ends first, the error
-// includes the last complete result of check.
-func WaitUntil(ctx context.Context, check func() error) error {
-	lastErr := check()
-	for delay := 10 * time.Millisecond; lastErr != nil; delay = min(delay*5/4, 500*time.Millisecond) {
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
-		case <-time.After(delay):
-		}
-		if err := check(); err == nil || ctx.Err() == nil {
-			lastErr = err
-		}
 	}
 	return nil
 }

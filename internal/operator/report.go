@@ -58,6 +58,7 @@ type Report struct {
 type CoordinatorReport struct {
 	Address    string `json:"address"`
 	State      State  `json:"state"`
+	IsVoter    bool   `json:"voter"`
 	LagEntries uint64 `json:"lag_entries"`
 	// Activity is nil if the coordinator is down.
 	Activity *protocol.Activity `json:"-"`
@@ -159,7 +160,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 	for index, coordinator := range status.Coordinators {
 		report.Coordinators = append(report.Coordinators, CoordinatorReport{
 			Address: coordinator.Address, State: getCoordinatorState(coordinator, activities[index]),
-			LagEntries: coordinator.LagEntries, Activity: activities[index],
+			IsVoter: !coordinator.IsLearner, LagEntries: coordinator.LagEntries, Activity: activities[index],
 		})
 	}
 	for _, volumeStatus := range status.Volumes {

@@ -1,0 +1,93 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+// newCoordinatorTimeout is how long a coordinator that is being added may take to start listening.
+const newCoordinatorTimeout = 5 * time.Second
+
+// AddCoordinator adds the running coordinator at address as a learner, and returns once it has caught up and votes.
+func (c *Client) AddCoordinator(ctx context.Context, address string, onProgress ProgressFunc) error {
+	// A mistyped address would otherwise stay in the group as a learner.
+	probeContext, cancel := context.WithTimeoutCause(ctx, newCoordinatorTimeout, fmt.Errorf("no coordinator is running at %s", address))
+	defer cancel()
+	if err := WaitUntil(probeContext, func() error {
+		_, errs := c.probeCoordinators(ctx, []string{address})
+		return errs[0]
+	}); err != nil {
+		return err
+	}
+	defer c.reportProgress(ctx, onProgress, func(status *protocol.ClusterStatus) string {
+		for _, coordinator := range status.Coordinators {
+			if coordinator.Address == address {
+				return fmt.Sprintf("%s is catching up: %d log entries behind", address, coordinator.LagEntries)
+			}
+		}
+		return "adding " + address + " as a learner"
+	})()
+	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodAddCoordinator, &protocol.CoordinatorRequest{Address: address})
+	return err
+}
+
+// PlanRemoval returns the number of voting coordinators that remain if address is removed after addedCount others have
+// joined. It fails if address is not a member, or if the remaining ones would have no working majority.
+func (r *Report) PlanRemoval(address string, addedCount int) (voterCount int, err error) {
+	if !slices.Contains(r.GetCoordinatorAddresses(), address) {
+		return 0, fmt.Errorf("%s is not one of the coordinators %v", address, r.GetCoordinatorAddresses())
+	}
+	voterCount, healthyCount := addedCount, addedCount
+	for _, coordinator := range r.Coordinators {
+		if coordinator.Address == address || !coordinator.IsVoter {
+			continue
+		}
+		voterCount++
+		if coordinator.State == StateLeader || coordinator.State == StateFollower {
+			healthyCount++
+		}
+	}
+	if healthyCount <= voterCount/2 {
+		return 0, fmt.Errorf("without %s, only %d of %d coordinators would be healthy, which is no majority", address, healthyCount, voterCount)
+	}
+	return voterCount, nil
+}
+
+// GetCoordinatorAddresses returns the addresses of all coordinators.
+func (r *Report) GetCoordinatorAddresses() []string {
+	addresses := make([]string, len(r.Coordinators))
+	for index, coordinator := range r.Coordinators {
+		addresses[index] = coordinator.Address
+	}
+	return addresses
+}
+
+// RemoveCoordinator removes the coordinator at address from the group.
+func (c *Client) RemoveCoordinator(ctx context.Context, address string) error {
+	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodRemoveCoordinator, &protocol.CoordinatorRequest{Address: address})
+	return err
+}
+
+// TransferLeadership makes the coordinator at address the leader. An empty address selects the follower with the
+// least lag here, not on the leader, so that a repeated call cannot hand leadership back.
+func (c *Client) TransferLeadership(ctx context.Context, address string) error {
+	if address == "" {
+		report, err := c.GetReport(ctx)
+		if err != nil {
+			return err
+		}
+		followers := slices.DeleteFunc(report.Coordinators, func(other CoordinatorReport) bool { return other.State != StateFollower })
+		if len(followers) == 0 {
+			return fmt.Errorf("leader %s has no healthy follower", report.Leader)
+		}
+		address = slices.MinFunc(followers, func(a, b CoordinatorReport) int { return cmp.Compare(a.LagEntries, b.LagEntries) }).Address
+	}
+	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodTransferLeadership, &protocol.CoordinatorRequest{Address: address})
+	return err
+}

@@ -1,0 +1,98 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+// FindVolume returns the volume whose ID, name or address is reference. A replaced disk keeps its name and address
+// until it is removed, so among several matches isRetired selects by VolumeReport.IsRetired.
+func (c *Client) FindVolume(ctx context.Context, reference string, isRetired bool) (VolumeReport, error) {
+	status, err := c.GetLeaderStatus(ctx)
+	if err != nil {
+		return VolumeReport{}, err
+	}
+	var matches []VolumeReport
+	var descriptions []string
+	for _, volumeStatus := range status.Volumes {
+		volume := NewVolumeReport(volumeStatus)
+		if reference == fmt.Sprint(volume.ID) || strings.EqualFold(reference, volume.Name) || strings.EqualFold(reference, volume.Address) {
+			matches = append(matches, volume)
+			descriptions = append(descriptions, fmt.Sprintf("ID %d at %s is %s", volume.ID, volume.Address, volume.State))
+		}
+	}
+	if len(matches) == 0 {
+		return VolumeReport{}, protocol.Errorf(protocol.Code_VOLUME_NOT_FOUND, "no volume has the ID, name or address %q", reference)
+	}
+	if len(matches) > 1 {
+		matches = slices.DeleteFunc(matches, func(volume VolumeReport) bool { return volume.IsRetired() != isRetired })
+	}
+	if len(matches) != 1 {
+		return VolumeReport{}, fmt.Errorf("%q matches several volumes: %s", reference, strings.Join(descriptions, ", "))
+	}
+	return matches[0], nil
+}
+
+// SetDraining starts or cancels the drain of a volume. The drain continues without the caller.
+func (c *Client) SetDraining(ctx context.Context, id protocol.VolumeID, isDraining bool) error {
+	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodDrainVolume, &protocol.DrainVolumeRequest{VolumeId: id, Cancel: !isDraining})
+	return err
+}
+
+// WaitForDrain returns once the metadata names no replica on volume.
+func (c *Client) WaitForDrain(ctx context.Context, volume VolumeReport, onProgress ProgressFunc) error {
+	return c.watchStatus(ctx, onProgress, func(status *protocol.ClusterStatus) (string, error) {
+		index := slices.IndexFunc(status.Volumes, func(other *protocol.VolumeStatus) bool { return other.Volume.VolumeId == volume.ID })
+		switch {
+		case index >= 0 && status.Volumes[index].Volume.State == protocol.VolumeState_VOLUME_ACTIVE:
+			return "", fmt.Errorf("volume %s is no longer draining", volume.Name)
+		case index < 0 || status.Volumes[index].ReplicaCount == 0:
+			return "", nil
+		default:
+			return fmt.Sprintf("draining %s: %d of %d replicas left", volume.Name, status.Volumes[index].ReplicaCount, volume.ReplicaCount), nil
+		}
+	})
+}
+
+// RemoveVolume permanently removes a retired volume from the cluster.
+func (c *Client) RemoveVolume(ctx context.Context, id protocol.VolumeID) error {
+	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodRemoveVolume, &protocol.RemoveVolumeRequest{VolumeId: id})
+	return err
+}
+
+// PreviewRebalance scans all metadata for the replicas that a rebalance would move.
+func (c *Client) PreviewRebalance(ctx context.Context, onProgress ProgressFunc) (*protocol.RebalancePreview, error) {
+	startTime := time.Now()
+	defer c.reportProgress(ctx, onProgress, func(*protocol.ClusterStatus) string {
+		return fmt.Sprintf("scanning the metadata for %v", time.Since(startTime).Round(time.Second))
+	})()
+	return routing.CallLeader(ctx, c.Router, protocol.MethodPreviewRebalance, &protocol.Empty{})
+}
+
+// SetRebalancing starts or cancels a rebalance. The rebalance continues without the caller.
+func (c *Client) SetRebalancing(ctx context.Context, isRebalancing bool) error {
+	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodRebalance, &protocol.RebalanceRequest{Cancel: !isRebalancing})
+	return err
+}
+
+// WaitForRebalance returns once no rebalance is running.
+func (c *Client) WaitForRebalance(ctx context.Context, onProgress ProgressFunc) error {
+	return c.watchStatus(ctx, onProgress, func(status *protocol.ClusterStatus) (string, error) {
+		if !status.Repair.GetIsRebalancing() {
+			return "", nil
+		}
+		return fmt.Sprintf("rebalancing: %d replicas left", status.Repair.RebalanceRemainingCount), nil
+	})
+}
+
+// SetRepairRate bounds the copy traffic of each volume. 0 selects the default.
+func (c *Client) SetRepairRate(ctx context.Context, bytesPerSecond uint64) error {
+	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodSetRepairRate, &protocol.SetRepairRateRequest{VolumeBytesPerSecond: bytesPerSecond})
+	return err
+}
