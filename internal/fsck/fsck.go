@@ -1,0 +1,131 @@
+// Package fsck checks, on a cluster that stays in service, that every key has 3 replicas and that no volume keeps an
+// orphan. It reads keys as a client does, so it does not depend on the bookkeeping of repair.
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+const (
+	pageConcurrency   = 8
+	volumeConcurrency = 32
+)
+
+// Options configures CheckCluster.
+type Options struct {
+	// IsDeep makes the volumes read and verify each replica instead of consulting only their indexes.
+	IsDeep bool
+	// RequestsRepair reports damaged replicas to the leader, which replaces them.
+	RequestsRepair bool
+	// OnProgress is not called concurrently.
+	OnProgress operator.ProgressFunc
+}
+
+type checker struct {
+	inspector
+	options Options
+
+	mutex  sync.Mutex
+	result Result
+}
+
+// CheckCluster checks every key that exists throughout the call, and every volume. An error means that the check is
+// incomplete.
+func CheckCluster(ctx context.Context, admin *operator.Client, options Options) (*Result, error) {
+	c := &checker{
+		inspector: inspector{volumeSet: volumeSet{admin: admin}, isDeep: options.IsDeep},
+		options:   options, result: Result{IsDeep: options.IsDeep, Problems: []Problem{}},
+	}
+	listing, err := callCoordinator(ctx, admin, protocol.MethodQuery,
+		&protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{}}})
+	if err != nil {
+		return nil, err
+	}
+	for _, bucket := range listing.Buckets {
+		if err := c.checkBucket(ctx, bucket.Name); err != nil {
+			return nil, err
+		}
+	}
+	volumes, err := c.listVolumes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(volumeConcurrency)
+	for _, volume := range volumes {
+		group.Go(func() error { return c.scanVolume(ctx, volume) })
+	}
+	return &c.result, group.Wait()
+}
+
+func (c *checker) updateResult(update func(*Result)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	update(&c.result)
+	c.options.OnProgress(c.result.formatSummary())
+}
+
+func (c *checker) checkBucket(ctx context.Context, bucket string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(pageConcurrency)
+	request := &protocol.ListObjects{Bucket: bucket, Limit: protocol.MaxListEntries}
+	for {
+		page, err := callCoordinator(ctx, c.admin, protocol.MethodQuery, &protocol.Query{Operation: &protocol.Query_ListObjects{ListObjects: request}})
+		if err != nil && protocol.GetCode(err) != protocol.Code_BUCKET_NOT_FOUND {
+			return cmp.Or(group.Wait(), err)
+		}
+		var keys []string
+		for _, object := range page.GetObjects() {
+			keys = append(keys, object.Key)
+		}
+		group.Go(func() error { return c.checkKeys(ctx, bucket, keys) })
+		if !page.GetIsTruncated() {
+			return group.Wait()
+		}
+		request.StartAfter = keys[len(keys)-1]
+	}
+}
+
+func (c *checker) checkKeys(ctx context.Context, bucket string, keys []string) error {
+	reports, err := c.inspectKeys(ctx, bucket, keys, maxConfirmations)
+	if err != nil {
+		return err
+	}
+	reports = removeAbsent(reports)
+	c.updateResult(func(result *Result) {
+		for _, report := range reports {
+			result.addObject(report)
+		}
+	})
+	if !c.options.RequestsRepair {
+		return nil
+	}
+	return c.requestRepair(ctx, reports)
+}
+
+func (c *checker) requestRepair(ctx context.Context, reports []*ObjectReport) error {
+	for volume, replicas := range groupReplicasByVolume(reports) {
+		var damaged []*protocol.OwnedReplica
+		for _, replica := range replicas {
+			if replica.Health == HealthDamaged {
+				damaged = append(damaged, replica.name)
+			}
+		}
+		for batch := range slices.Chunk(damaged, maxBatchReplicas) {
+			request := &protocol.MarkDamaged{VolumeId: volume.ID, Replicas: batch}
+			if _, err := routing.CallLeader(ctx, c.admin.Router, protocol.MethodReportDamage, request); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
