@@ -6,6 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/statuspage"
 )
 
 func newCoordinatorCommand() *cobra.Command {
@@ -36,8 +38,13 @@ leadership first. The status page is at / on --metrics-listen.`,
 		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) error {
 			config.Network, config.Peers, config.Logger = environment.network, environment.coordinators, environment.logger
 			config.Registerer, config.SetReady = environment.monitor.Registry, environment.monitor.SetReady
+			admin := operator.NewClient(environment.network, []string{config.AdvertiseAddress})
+			defer admin.Close()
+			environment.monitor.HandleProtected("GET /{$}", statuspage.NewHandler(admin.GetReport))
 			return coordinator.Run(ctx, config)
 		})
 	}
+	command.AddCommand(newCoordinatorAddCommand(node.cluster), newCoordinatorRemoveCommand(node.cluster),
+		newCoordinatorReplaceCommand(node.cluster), newTransferLeadershipCommand(node.cluster))
 	return command
 }

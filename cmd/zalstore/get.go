@@ -35,8 +35,7 @@ Every byte is verified, and FILE is replaced only by the complete object.`,
 		if len(arguments) == 2 && arguments[1] != standardStream {
 			return downloadToFile(ctx, store, bucket, key, arguments[1], output)
 		}
-		progress := progressDisplay{isHidden: isTerminal(os.Stdout)}
-		defer progress.finish()
+		progress.isHidden = isTerminal(os.Stdout)
 		_, err = transfer.Download(ctx, store, bucket, key, command.OutOrStdout(), progress.startTransfer)
 		return err
 	})
@@ -47,13 +46,11 @@ func downloadToFile(ctx context.Context, store *client.Client, bucket, key, file
 	if info, err := os.Stat(filePath); err == nil && info.IsDir() {
 		filePath = filepath.Join(filePath, path.Base(key))
 	}
-	var progress progressDisplay
 	var info client.ObjectInfo
 	err := transfer.WriteFile(filePath, func(file io.Writer) (err error) {
 		info, err = transfer.Download(ctx, store, bucket, key, file, progress.startTransfer)
 		return err
 	})
-	progress.finish()
 	if err != nil {
 		return err
 	}

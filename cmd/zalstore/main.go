@@ -16,6 +16,7 @@ func main() {
 	context.AfterFunc(ctx, restoreInterrupt)
 
 	command, err := executeRootCommand(ctx, newRootCommand())
+	progress.finish()
 	if err == nil {
 		return
 	}

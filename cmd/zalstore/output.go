@@ -26,6 +26,7 @@ func addJSONFlag(command *cobra.Command) *printer {
 
 // printResult prints result as one line of JSON, or calls writeText with a writer that aligns tab-separated columns.
 func (p *printer) printResult(result any, writeText func(io.Writer)) error {
+	progress.finish()
 	if p.isJSON {
 		return json.NewEncoder(p.command.OutOrStdout()).Encode(result)
 	}
@@ -36,6 +37,7 @@ func (p *printer) printResult(result any, writeText func(io.Writer)) error {
 
 // printLine is printResult for a result whose text is one line.
 func (p *printer) printLine(result any, format string, arguments ...any) error {
+	progress.finish()
 	if p.isJSON {
 		return p.printResult(result, nil)
 	}

@@ -50,9 +50,7 @@ the file's name is appended to it. Success means that 3 copies are on disk.`,
 		if *contentType != "" {
 			options.Headers = map[string]string{"content-type": *contentType}
 		}
-		var progress progressDisplay
 		info, err := transfer.Upload(ctx, store, file, bucket, key, options, progress.startTransfer)
-		progress.finish()
 		if err != nil {
 			return err
 		}

@@ -52,11 +52,9 @@ func deletePrefix(ctx context.Context, store *client.Client, prefixPath string, 
 	if err := confirmation.confirmPreview(ctx, preview); err != nil {
 		return err
 	}
-	var progress progressDisplay
 	deletedCount, err := transfer.DeletePrefix(ctx, store, bucket, prefix, func(count int) {
 		progress.showMessage(fmt.Sprintf("deleting object %d of %d", count, objectCount))
 	})
-	progress.finish()
 	if err != nil {
 		return err
 	}

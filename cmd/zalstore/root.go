@@ -27,10 +27,11 @@ ZALSTORE_DATA_DIR. A flag overrides its variable.
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addCommandGroup(root, "Nodes:", newDevCommand(), newCoordinatorCommand(), newVolumeCommand(), newGatewayCommand())
+	addCommandGroup(root, "Nodes:", newDevCommand(), newInitCommand(), newCoordinatorCommand(), newVolumeCommand(), newGatewayCommand())
 	addCommandGroup(root, "Objects:", newPutCommand(), newGetCommand(), newRemoveCommand(), newListCommand(), newBucketCommand())
 	addCommandGroup(root, "Credentials:", newKeyCommand(), newPasswordCommand())
-	addCommandGroup(root, "Operations:", newStatusCommand(), newBenchCommand(), newVersionCommand())
+	addCommandGroup(root, "Operations:", newStatusCommand(), newStatCommand(), newFsckCommand(), newRebalanceCommand(),
+		newRepairRateCommand(), newBenchCommand(), newVersionCommand())
 	return root
 }
 

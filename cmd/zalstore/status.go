@@ -27,7 +27,7 @@ or draining, and every chunk has 3 available replicas. Any one node may then sto
 		if *timeout > 0 {
 			ctx, cancel := context.WithTimeoutCause(ctx, *timeout, fmt.Errorf("cluster is not healthy after %v", *timeout))
 			defer cancel()
-			if err := runWithProgress(func(onProgress operator.ProgressFunc) error { return admin.WaitUntilHealthy(ctx, onProgress) }); err != nil {
+			if err := admin.WaitUntilHealthy(ctx, progress.showMessage); err != nil {
 				return err
 			}
 		}

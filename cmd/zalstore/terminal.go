@@ -21,7 +21,9 @@ func isTerminal(file *os.File) bool {
 	return term.IsTerminal(int(file.Fd()))
 }
 
-// progressDisplay shows the progress of long work on standard error. The zero value is ready to use.
+// progress shows the progress of long work on standard error. Whatever prints after it calls finish first.
+var progress progressDisplay
+
 type progressDisplay struct {
 	// isHidden keeps a transfer's bar off a terminal that receives the content.
 	isHidden     bool
@@ -70,13 +72,6 @@ func (d *progressDisplay) finish() {
 	}
 }
 
-// runWithProgress displays the progress messages of run until it returns.
-func runWithProgress(run func(onProgress func(message string)) error) error {
-	var progress progressDisplay
-	defer progress.finish()
-	return run(progress.showMessage)
-}
-
 // confirmation guards a destructive step.
 type confirmation struct {
 	isGiven bool
@@ -90,6 +85,7 @@ func addYesFlag(command *cobra.Command) *confirmation {
 
 // confirmPreview prints preview, and returns nil if --yes was given or the user at the terminal agrees.
 func (c *confirmation) confirmPreview(ctx context.Context, preview string) error {
+	progress.finish()
 	fmt.Fprintln(os.Stderr, preview)
 	if c.isGiven {
 		return nil

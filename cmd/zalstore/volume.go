@@ -48,5 +48,6 @@ at once, and of existing ones after 'zalstore rebalance'.`,
 			return volume.Run(ctx, config)
 		})
 	}
+	command.AddCommand(newVolumeListCommand(node.cluster), newVolumeDrainCommand(node.cluster), newVolumeRemoveCommand(node.cluster))
 	return command
 }

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/fsck"
+	"github.com/zalvora/zalstore/internal/operator"
+)
+
+func newFsckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fsck",
+		Short: "Check that every key has 3 replicas and that no orphan remains",
+		Long: `Check that every chunk of every key is present on 3 volumes, and that no volume
+keeps an orphan: a replica that no key, upload, pending write or pending deletion
+accounts for. The exit code is 0 only if both hold.
+
+The cluster stays in service. Concurrent writes, deletes and repairs cause no
+false findings.`,
+		Example: `  zalstore fsck
+  zalstore fsck --deep --repair`,
+		Args: cobra.NoArgs,
+	}
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	options := fsck.Options{OnProgress: progress.showMessage}
+	command.Flags().BoolVar(&options.IsDeep, "deep", false, "read every replica and verify its checksums")
+	command.Flags().BoolVar(&options.RequestsRepair, "repair", false, "queue the damaged replicas for repair")
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+		result, err := fsck.CheckCluster(ctx, admin, options)
+		if err != nil {
+			return err
+		}
+		if err := output.printResult(result, result.WriteText); err != nil || result.ProblemCount == 0 {
+			return err
+		}
+		return fmt.Errorf("found %s", english.Plural(result.ProblemCount, "problem", ""))
+	})
+	return command
+}

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/deploy"
+)
+
+const initInstructions = `
+On every machine, as root, with the unpacked release archive and a copy of these files:
+
+  install zalstore /usr/local/bin/ && cp systemd/*.service /etc/systemd/system/
+  useradd --system zalstore
+  install -o zalstore -m 600 -D -t /etc/zalstore %s/*
+
+Start the nodes that belong on that machine:
+
+  systemctl enable --now zalstore-coordinator@1   # reads coordinator-1.env
+  systemctl enable --now zalstore-volume@ssd1     # reads volume-ssd1.env, a copy of volume-example.env
+  systemctl enable --now zalstore-gateway         # reads gateway.env
+
+Then create an access key:
+
+  export ZALSTORE_CLUSTER=/etc/zalstore/cluster.json
+  zalstore status --wait 1m
+  zalstore key create uploader --read-write '*'
+`
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Generate the secret and configuration of a cluster of real machines",
+		Long: `Generate a cluster secret, a cluster.json and the environment files that the systemd
+units read. Whoever holds the secret has full access to the cluster. No existing
+file is overwritten.`,
+		Example: `  zalstore init --coordinator-addresses meta-1:7100,meta-2:7100,meta-3:7100`,
+		Args:    cobra.NoArgs,
+	}
+	output := addJSONFlag(command)
+	directory := command.Flags().String("dir", "zalstore-config", "`directory` to write to")
+	addressTexts := command.Flags().StringSlice("coordinator-addresses", nil, "comma-separated `host:port` of the 3 or 5 coordinators (required)")
+	cobra.CheckErr(command.MarkFlagRequired("coordinator-addresses"))
+	command.RunE = func(*cobra.Command, []string) error {
+		coordinators, err := parseCoordinatorAddresses(*addressTexts)
+		if err != nil {
+			return err
+		}
+		if len(coordinators) != 3 && len(coordinators) != 5 {
+			return newUsageError("--coordinator-addresses lists %d, expected 3 or 5", len(coordinators))
+		}
+		paths, err := deploy.WriteConfiguration(*directory, coordinators)
+		if err != nil {
+			return err
+		}
+		return output.printResult(map[string][]string{"files": paths}, func(text io.Writer) {
+			for _, path := range paths {
+				fmt.Fprintln(text, "Wrote", path)
+			}
+			fmt.Fprintf(text, initInstructions, quoteForShell(*directory))
+		})
+	}
+	return command
+}

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/operator"
+)
+
+func newRepairRateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "repair-rate [BYTES_PER_SECOND|default]",
+		Short: "Show or set each volume's rate of repair, drain and rebalance",
+		Example: `  zalstore repair-rate
+  zalstore repair-rate 200MB/s`,
+		Args: expectArguments(0, 1),
+	}
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+		if len(arguments) == 1 {
+			var rate byteSize
+			text := strings.TrimSuffix(strings.ToLower(arguments[0]), "/s")
+			if text != "default" && (rate.Set(text) != nil || rate == 0) {
+				return newUsageError("rate is %q, expected 'default' or a positive size per second such as 200MB/s", arguments[0])
+			}
+			if err := admin.SetRepairRate(ctx, uint64(rate)); err != nil {
+				return err
+			}
+		}
+		status, err := admin.GetLeaderStatus(ctx)
+		if err != nil {
+			return err
+		}
+		rate := status.Repair.GetVolumeBytesPerSecond()
+		return output.printLine(map[string]uint64{"volume_bytes_per_second": rate}, "%s/s per volume", humanize.IBytes(rate))
+	})
+	return command
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/fsck"
+	"github.com/zalvora/zalstore/internal/operator"
+)
+
+func newStatCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "stat BUCKET/KEY",
+		Short: "Show an object's metadata, and the location and health of its replicas",
+		Long: `Show an object's metadata and replicas. Each volume reads and verifies its replica,
+which is then ok, damaged (missing or corrupt) or unreachable.`,
+		Example: `  zalstore stat photos/2026/cat.jpg`,
+		Args:    expectArguments(1, 1),
+	}
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+		bucket, key, err := parseObjectPath(arguments[0])
+		if err != nil {
+			return err
+		}
+		report, err := fsck.InspectObject(ctx, admin, bucket, key)
+		if err != nil {
+			return err
+		}
+		return output.printResult(report, report.WriteText)
+	})
+	return command
+}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/operator"
+)
+
+func newVolumeListCommand(cluster *clusterFlags) *cobra.Command {
+	command := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List all volumes", Args: cobra.NoArgs}
+	output := addJSONFlag(command)
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+		report, err := admin.GetReport(ctx)
+		if err != nil {
+			return err
+		}
+		return output.printResult(report.Volumes, func(table io.Writer) { operator.WriteVolumeTable(table, report.Volumes) })
+	})
+	return command
+}
+
+// addBackgroundFlags adds the flags of a command whose work the leader does in the background.
+func addBackgroundFlags(command *cobra.Command) (isDetached, isCancel *bool) {
+	isDetached = command.Flags().Bool("detach", false, "return once it has started; 'zalstore status' shows the progress")
+	isCancel = command.Flags().Bool("cancel", false, "stop it; replicas that have moved stay where they are")
+	command.MarkFlagsMutuallyExclusive("detach", "cancel")
+	return isDetached, isCancel
+}
+
+func newVolumeDrainCommand(cluster *clusterFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain VOLUME",
+		Short: "Move all replicas off a volume",
+		Long: `Move all replicas off the volume with the given ID, name or address, and wait until
+it is empty. Each replica is dropped only after its replacement is committed.
+The drain continues if this command is interrupted.`,
+		Example: `  zalstore volume drain volume-4 && zalstore volume remove volume-4`,
+		Args:    expectArguments(1, 1),
+	}
+	output := addJSONFlag(command)
+	isDetached, isCancel := addBackgroundFlags(command)
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+		volume, err := admin.FindVolume(ctx, arguments[0], false)
+		if err != nil {
+			return err
+		}
+		if err := admin.SetDraining(ctx, volume.ID, !*isCancel); err != nil {
+			return err
+		}
+		if !*isDetached && !*isCancel {
+			if err := admin.WaitForDrain(ctx, volume, progress.showMessage); err != nil {
+				return err
+			}
+		}
+		if volume, err = admin.FindVolume(ctx, fmt.Sprint(volume.ID), !*isCancel); err != nil {
+			return err
+		}
+		return output.printLine(volume, "Volume %s is %s and holds %d replicas", volume.Name, volume.State, volume.ReplicaCount)
+	})
+	return command
+}
+
+func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "remove VOLUME",
+		Short: "Remove a drained or lost volume that holds no replica",
+		Args:  expectArguments(1, 1),
+	}
+	output, confirmation := addJSONFlag(command), addYesFlag(command)
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+		volume, err := admin.FindVolume(ctx, arguments[0], true)
+		if err != nil {
+			return err
+		}
+		if !volume.IsRetired() {
+			return fmt.Errorf("volume %s is %s and holds %d replicas; run 'zalstore volume drain %d' first",
+				volume.Name, volume.State, volume.ReplicaCount, volume.ID)
+		}
+		preview := fmt.Sprintf("This permanently removes the %s volume %s (ID %d, %s), which holds no replica.\n"+
+			"Its data directory cannot join the cluster again.", volume.State, volume.Name, volume.ID, volume.Address)
+		if err := confirmation.confirmPreview(ctx, preview); err != nil {
+			return err
+		}
+		if err := admin.RemoveVolume(ctx, volume.ID); err != nil {
+			return err
+		}
+		return output.printLine(volume, "Removed volume %s; stop its process", volume.Name)
+	})
+	return command
+}
