@@ -86,7 +86,13 @@ func (c *Conn) Write(data []byte) (int, error) {
 
 // sendBatch sends the deferred writes followed by data, and returns how many bytes of data it sent.
 func (c *Conn) sendBatch(data []byte) (int, error) {
-	c.vector = append(c.vectorStorage[:0], c.batch.Bytes()[:c.batchBytes], data)
+	c.vector = c.vectorStorage[:0]
+	if c.batchBytes > 0 {
+		c.vector = append(c.vector, c.batch.Bytes()[:c.batchBytes])
+	}
+	if len(data) > 0 {
+		c.vector = append(c.vector, data)
+	}
 	sentBytes, err := c.sendVector()
 	sentBytes = max(0, sentBytes-c.batchBytes)
 	c.batch.Release()

@@ -1,0 +1,26 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+func TestClusterFailuresAreRetryableAndHideAddresses(t *testing.T) {
+	for cause, expected := range map[error]s3error.Code{
+		client.ErrUnavailable:    s3error.ServiceUnavailable,
+		client.ErrUnreadable:     s3error.ServiceUnavailable,
+		client.ErrOutcomeUnknown: s3error.ServiceUnavailable,
+		client.ErrOverloaded:     s3error.SlowDown,
+		errors.New("other"):      s3error.InternalError,
+	} {
+		actual := translateError(fmt.Errorf("call 127.0.0.1:9004: %w", cause))
+		require.Equal(t, expected, actual.Code, cause)
+		require.NotContains(t, actual.Message, "127.0.0.1")
+	}
+}

@@ -1,0 +1,48 @@
+package sigv2
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/signer"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+func presignRequest() *http.Request {
+	request := httptest.NewRequest(http.MethodPut, "http://localhost/photos/a%20b?uploadId=7&partNumber=1", nil)
+	request.Header.Set("Content-Type", "image/jpeg")
+	request.Header.Set("X-Amz-Meta-Name", "value")
+	return signer.PreSignV2(*request, "TESTKEY", "secret", 3600, false)
+}
+
+func verifyRequest(request *http.Request, now time.Time) error {
+	return VerifyPresigned("secret", request, request.URL.Query(), request.URL.EscapedPath(), now)
+}
+
+func TestVerifyPresigned(t *testing.T) {
+	require.NoError(t, verifyRequest(presignRequest(), time.Now()))
+	require.ErrorIs(t, verifyRequest(presignRequest(), time.Now().Add(2*time.Hour)), s3error.AccessDenied)
+	for name, modify := range map[string]func(*http.Request){
+		"method":       func(r *http.Request) { r.Method = http.MethodDelete },
+		"key":          func(r *http.Request) { r.URL.Path += "c" },
+		"content type": func(r *http.Request) { r.Header.Set("Content-Type", "text/html") },
+		"added header": func(r *http.Request) { r.Header.Set("X-Amz-Copy-Source", "a/b") },
+		"part number":  func(r *http.Request) { r.URL.RawQuery = "partNumber=2&" + r.URL.RawQuery },
+		"override":     func(r *http.Request) { r.URL.RawQuery += "&response-content-type=text/html" },
+		"expiry":       func(r *http.Request) { r.URL.RawQuery = "Expires=99999999999&" + r.URL.RawQuery },
+	} {
+		request := presignRequest()
+		modify(request)
+		require.ErrorIs(t, verifyRequest(request, time.Now()), s3error.SignatureDoesNotMatch, name)
+	}
+}
+
+func TestVerifyPolicy(t *testing.T) {
+	signature := signer.PostPresignSignatureV2("e30=", "secret")
+	require.NoError(t, VerifyPolicy("secret", "e30=", signature))
+	require.ErrorIs(t, VerifyPolicy("secret", "e31=", signature), s3error.SignatureDoesNotMatch)
+}
