@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +39,7 @@ type process struct {
 	// shutDown is nil while the process is not running. It returns the process's error.
 	shutDown func() error
 	host     *rpctest.Host
+	listener net.Listener
 }
 
 // incarnation is one run of a coordinator.
@@ -133,6 +135,7 @@ func (c *cluster) startProcess(p *process, open func(*rpc.Client, *rpc.Server) (
 	p.host = c.fabric.NewHost(p.name)
 	listener, err := p.host.Listen(p.name)
 	require.NoError(c.t, err)
+	p.listener = listener
 	client, server := rpc.NewClient(p.host), rpc.NewServer(c.newLogger(p.name))
 	run := open(client, server)
 	ctx, cancel := context.WithCancel(context.Background())

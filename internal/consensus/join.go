@@ -130,11 +130,22 @@ func (j *joiner) refreshConfigurations() (configurations, error) {
 	return active, nil
 }
 
+// noteSender remembers a member that has contacted the node. That is how a node with an old or empty disk finds its
+// cluster once all the members that it knows of have been replaced.
+func (n *Node) noteSender(clusterID uint64, address string) {
+	if ownID := n.getClusterID(); clusterID != 0 && (ownID == 0 || ownID == clusterID) {
+		n.lastSender.Store(&address)
+	}
+}
+
 // findCluster returns the reports of the cluster's other members, once some log names this node as a member.
 func (j *joiner) findCluster(ctx context.Context) (reports, error) {
 	active, err := j.refreshConfigurations()
 	if err != nil {
 		return nil, err
+	}
+	if sender := j.lastSender.Load(); sender != nil {
+		j.addresses = mergeAddresses(j.addresses, []string{*sender})
 	}
 	received := j.requestReports(ctx, j.addresses, 0, queryTimeout, nil)
 	if err := j.resolveCluster(received); err != nil {

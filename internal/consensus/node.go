@@ -37,8 +37,9 @@ type Node struct {
 	reads       readQueue
 	checkpoints checkpointLease
 
-	cluster atomic.Pointer[consensuspb.Cluster]
-	roster  atomic.Pointer[roster]
+	cluster    atomic.Pointer[consensuspb.Cluster]
+	roster     atomic.Pointer[roster]
+	lastSender atomic.Pointer[string]
 	// raftState is nil while no replica is running.
 	raftState atomic.Pointer[raftState]
 

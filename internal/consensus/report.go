@@ -15,6 +15,7 @@ import (
 type reports = map[string]*consensuspb.Report
 
 func (n *Node) handleReport(ctx context.Context, request *consensuspb.ReportRequest) (*consensuspb.Report, error) {
+	n.noteSender(request.ClusterId, request.Sender)
 	cluster := n.cluster.Load()
 	if cluster.Id != 0 && request.ClusterId == cluster.Id {
 		if err := n.raiseOwnTerm(ctx, request.MinTerm); err != nil {
@@ -71,7 +72,7 @@ func (n *Node) raiseOwnTerm(ctx context.Context, term uint64) error {
 }
 
 func (n *Node) requestReports(ctx context.Context, addresses []string, minTerm uint64, timeout time.Duration, isEnough func(reports) bool) reports {
-	request := &consensuspb.ReportRequest{ClusterId: n.getClusterID(), MinTerm: minTerm}
+	request := &consensuspb.ReportRequest{ClusterId: n.getClusterID(), MinTerm: minTerm, Sender: n.config.Address}
 	start := func(address string, callback func(*consensuspb.Report, *buffer.Buffer, error)) rpc.Call {
 		return consensuspb.MethodReport.Start(n.config.Client.GetPeer(address), request, nil, callback)
 	}

@@ -21,6 +21,7 @@ type incomingMessage struct {
 func (n *Node) handleRaftMessage(_ context.Context, request *consensuspb.RaftMessage, _ *buffer.Buffer, reply rpc.Reply[*consensuspb.Empty]) {
 	defer reply.Send(nil, nil)
 	if request.ClusterId != n.getClusterID() || n.raftState.Load() == nil {
+		n.noteSender(request.ClusterId, request.Sender)
 		return
 	}
 	message := new(raftpb.Message)

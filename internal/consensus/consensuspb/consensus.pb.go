@@ -477,6 +477,7 @@ type ReportRequest struct {
 	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// A member of the same cluster durably raises its term to min_term before it reports.
 	MinTerm       uint64 `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
+	Sender        string `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +524,13 @@ func (x *ReportRequest) GetMinTerm() uint64 {
 		return x.MinTerm
 	}
 	return 0
+}
+
+func (x *ReportRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
 }
 
 // Report is a member's contribution to another member's floor (R16).
@@ -1157,11 +1165,12 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\fR\amessage\"I\n" +
+	"\amessage\x18\x03 \x01(\fR\amessage\"a\n" +
 	"\rReportRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
-	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\"\x91\x02\n" +
+	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x12\x16\n" +
+	"\x06sender\x18\x03 \x01(\tR\x06sender\"\x91\x02\n" +
 	"\x06Report\x128\n" +
 	"\acluster\x18\x01 \x01(\v2\x1e.zalstore.consensus.v1.ClusterR\acluster\x12*\n" +
 	"\x11volume_cluster_id\x18\x02 \x01(\x06R\x0fvolumeClusterId\x12\x12\n" +

@@ -196,6 +196,7 @@ func (m *ReportRequest) CloneVT() *ReportRequest {
 	r := new(ReportRequest)
 	r.ClusterId = m.ClusterId
 	r.MinTerm = m.MinTerm
+	r.Sender = m.Sender
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -632,6 +633,9 @@ func (this *ReportRequest) EqualVT(that *ReportRequest) bool {
 		return false
 	}
 	if this.MinTerm != that.MinTerm {
+		return false
+	}
+	if this.Sender != that.Sender {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1336,6 +1340,13 @@ func (m *ReportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Sender) > 0 {
+		i -= len(m.Sender)
+		copy(dAtA[i:], m.Sender)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Sender)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.MinTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTerm))
@@ -2054,6 +2065,10 @@ func (m *ReportRequest) SizeVT() (n int) {
 	}
 	if m.MinTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinTerm))
+	}
+	l = len(m.Sender)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3198,6 +3213,38 @@ func (m *ReportRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sender", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Sender = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -73,8 +74,8 @@ type record struct {
 
 // encodeRecord returns the bytes to write at offset, reusing the memory of scratch.
 func encodeRecord(scratch []byte, r record, salt uint64, offset int64) ([]byte, error) {
-	encoded := append(scratch[:0], make([]byte, recordHeaderBytes)...)
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(encoded, &raftpb.Message{
+	scratch = append(scratch[:0], make([]byte, recordHeaderBytes)...)
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(scratch, &raftpb.Message{
 		Term: &r.hardState.Term, Vote: &r.hardState.Vote, Commit: &r.hardState.Commit,
 		Index: &r.previousIndex, LogTerm: &r.previousTerm, Entries: r.entries,
 	})
@@ -84,10 +85,15 @@ func encodeRecord(scratch []byte, r record, salt uint64, offset int64) ([]byte, 
 	if r.isReset {
 		encoded[20] = flagReset
 	}
+	sealRecord(encoded, salt, offset)
+	return encoded, nil
+}
+
+// sealRecord fills in the salt, size and checksum.
+func sealRecord(encoded []byte, salt uint64, offset int64) {
 	binary.LittleEndian.PutUint64(encoded, salt)
 	binary.LittleEndian.PutUint32(encoded[16:], uint32(len(encoded)-recordHeaderBytes))
 	binary.LittleEndian.PutUint64(encoded[8:], xxh3.HashSeed(encoded[16:], uint64(offset)))
-	return encoded, nil
 }
 
 // measureRecord returns the size of the record that starts data, which lies at offset, or 0 if there is none that
@@ -113,6 +119,9 @@ func decodeRecord(encoded []byte) (record, error) {
 		hardState:     HardState{Term: body.GetTerm(), Vote: body.GetVote(), Commit: body.GetCommit()},
 		previousIndex: body.GetIndex(), previousTerm: body.GetLogTerm(),
 		entries: body.Entries, isReset: encoded[20] == flagReset,
+	}
+	if decoded.previousIndex > math.MaxInt64 {
+		return record{}, fmt.Errorf("index %d is out of range", decoded.previousIndex)
 	}
 	for i, entry := range decoded.entries {
 		if expected := decoded.previousIndex + uint64(i) + 1; entry.GetIndex() != expected {
