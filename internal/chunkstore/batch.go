@@ -1,0 +1,158 @@
+package chunkstore
+
+import (
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+)
+
+// pageRun is the content of consecutive pages of a segment.
+type pageRun struct {
+	extent
+	buffers [][]byte
+}
+
+// batch lays out the records of one group commit. A batch starts and ends at page boundaries, so a torn write cannot
+// damage a page that an earlier batch has synced.
+type batch struct {
+	// small and large hold the writes that have no offset yet.
+	small, large []*pendingWrite
+	// unfinished is a large write whose payload did not fit the budget. It carries over to the next batch.
+	unfinished *pendingWrite
+	// finished holds the writes whose footers are in runs.
+	finished []*pendingWrite
+	runs     []pageRun
+	// scratchBuffers back the parts of runs that are not payload buffers.
+	scratchBuffers []*buffer.Buffer
+
+	codec footerCodec
+	// endOffset is where the next record goes.
+	endOffset                 int64
+	sequence, durableSequence uint64
+}
+
+func sumRecordBytes(writes []*pendingWrite) (recordBytes int64) {
+	for _, write := range writes {
+		recordBytes += write.getRecordBytes()
+	}
+	return recordBytes
+}
+
+// computeRequiredBytes returns the space that layOut will claim.
+func (b *batch) computeRequiredBytes() int64 {
+	requiredBytes := roundUpToPage(sumRecordBytes(b.small))
+	for _, write := range b.large {
+		requiredBytes += roundUpToPage(write.getRecordBytes())
+	}
+	return requiredBytes
+}
+
+func (b *batch) getUnfinishedBytes() int64 {
+	if b.unfinished == nil {
+		return 0
+	}
+	return b.unfinished.getRecordBytes() - b.unfinished.writtenBytes
+}
+
+// rejectWrites finishes the selected writes that have no offset yet with err.
+func (b *batch) rejectWrites(err error, isSelected func(*pendingWrite) bool) {
+	reject := func(write *pendingWrite) bool {
+		if !isSelected(write) {
+			return false
+		}
+		write.finish(err)
+		return true
+	}
+	b.small, b.large = slices.DeleteFunc(b.small, reject), slices.DeleteFunc(b.large, reject)
+}
+
+// layOut turns the writes into runs. Only the last large write may exceed largeBudgetBytes.
+func (b *batch) layOut(largeBudgetBytes int64) {
+	if write := b.unfinished; write != nil {
+		b.unfinished = nil
+		largeBudgetBytes -= b.addLargeWrite(write, largeBudgetBytes)
+	}
+	if len(b.small) > 0 {
+		startOffset := b.endOffset
+		content := b.allocateScratch(sumRecordBytes(b.small))
+		for _, write := range b.small {
+			write.entry = write.newEntry(b.codec.segmentID, startOffset+int64(len(content)))
+			content = b.appendRecordEnd(content, write)
+		}
+		b.addPaddedPages(startOffset, content)
+		b.endOffset += roundUpToPage(int64(len(content)))
+	}
+	for _, write := range b.large {
+		write.entry = write.newEntry(b.codec.segmentID, b.endOffset)
+		b.endOffset = roundUpToPage(write.entry.GetEndOffset())
+		largeBudgetBytes -= b.addLargeWrite(write, largeBudgetBytes)
+	}
+	b.small, b.large = clearSlice(b.small), clearSlice(b.large)
+}
+
+// addLargeWrite adds up to budgetBytes of whole payload pages, and the rest of the record if no such page remains. It
+// returns the part of the budget that it used.
+func (b *batch) addLargeWrite(write *pendingWrite, budgetBytes int64) int64 {
+	pages := write.payload.Bytes()[write.writtenBytes:roundDownToPage(int64(write.payloadBytes))]
+	addedBytes := min(int64(len(pages)), roundDownToPage(budgetBytes))
+	b.addPages(int64(write.entry.Offset)+write.writtenBytes, pages[:addedBytes])
+	write.writtenBytes += addedBytes
+	if addedBytes < int64(len(pages)) {
+		b.unfinished = write
+		return addedBytes
+	}
+	content := b.appendRecordEnd(b.allocateScratch(write.getRecordBytes()-write.writtenBytes), write)
+	b.addPaddedPages(int64(write.entry.Offset)+write.writtenBytes, content)
+	return addedBytes
+}
+
+// appendRecordEnd appends the unwritten payload and the footer. A copy takes no sequence number, so compaction never
+// advances the log position, which could hide a rollback of the disk (R12).
+func (b *batch) appendRecordEnd(content []byte, write *pendingWrite) []byte {
+	write.sequence, write.durableSequence = 0, b.durableSequence
+	if !write.isCopy() {
+		b.sequence++
+		write.sequence = b.sequence
+	}
+	b.finished = append(b.finished, write)
+	content = append(content, write.payload.Bytes()[write.writtenBytes:]...)
+	return b.codec.appendFooter(content, &write.footer, write.entry.GetFooterOffset())
+}
+
+func (b *batch) allocateScratch(size int64) []byte {
+	scratch := buffer.Get(int(roundUpToPage(size)))
+	b.scratchBuffers = append(b.scratchBuffers, scratch)
+	return scratch.Bytes()[:0]
+}
+
+func (b *batch) addPaddedPages(offset int64, scratch []byte) {
+	pages := scratch[:roundUpToPage(int64(len(scratch)))]
+	clear(pages[len(scratch):])
+	b.addPages(offset, pages)
+}
+
+func (b *batch) addPages(offset int64, pages []byte) {
+	if len(pages) == 0 {
+		return
+	}
+	if len(b.runs) == 0 || b.runs[len(b.runs)-1].end != offset {
+		b.runs = append(b.runs, pageRun{extent: extent{start: offset, end: offset}})
+	}
+	run := &b.runs[len(b.runs)-1]
+	run.buffers = append(run.buffers, pages)
+	run.end += int64(len(pages))
+}
+
+// reset prepares for the next batch after this one is durable.
+func (b *batch) reset() {
+	for _, scratch := range b.scratchBuffers {
+		scratch.Release()
+	}
+	b.finished, b.runs, b.scratchBuffers = clearSlice(b.finished), clearSlice(b.runs), clearSlice(b.scratchBuffers)
+	b.durableSequence = b.sequence
+}
+
+func clearSlice[Element any](elements []Element) []Element {
+	clear(elements)
+	return elements[:0]
+}

@@ -1,0 +1,161 @@
+package chunkstore
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/chunkstore/index"
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const checkpointInterval = 5 * time.Second
+
+// logState is saved atomically with the index. A checkpoint's metadata has this little-endian layout:
+//
+//	logState | ID uint32 of each segment that awaits reclamation
+type logState struct {
+	// Epoch and Sequence are the volume's position under R12.
+	Epoch    uint64
+	Sequence uint64
+	// UnauditedLossCount counts the losses of replicas that no registration has reported yet.
+	UnauditedLossCount uint64
+	ScrubCursor        protocol.TransactionID
+	// Every record with a later sequence starts at or after this segment and offset.
+	TailSegmentID uint32
+	TailOffset    uint32
+}
+
+// encodeMetadata requires the mutex.
+func (s *Store) encodeMetadata() ([]byte, error) {
+	metadata, err := binary.Append(nil, binary.LittleEndian, s.state)
+	for _, target := range s.listReclaimableSegments() {
+		metadata = binary.LittleEndian.AppendUint32(metadata, target.segmentID)
+	}
+	return metadata, err
+}
+
+func (s *Store) decodeMetadata(metadata []byte) error {
+	const segmentIDBytes = 4
+	stateBytes, err := binary.Decode(metadata, binary.LittleEndian, &s.state)
+	if err != nil || (len(metadata)-stateBytes)%segmentIDBytes != 0 {
+		return fmt.Errorf("%w: checkpoint metadata has %d bytes", disk.ErrCorrupt, len(metadata))
+	}
+	for encodedID := range slices.Chunk(metadata[stateBytes:], segmentIDBytes) {
+		if target := s.segments[binary.LittleEndian.Uint32(encodedID)]; target != nil {
+			target.markAllAsGarbage()
+		}
+	}
+	return nil
+}
+
+// Position identifies how recent the content of a store is (R12). Only Stage and StartEpoch advance it.
+type Position struct {
+	Epoch uint64
+	// Sequence is the highest number up to which all staged records have been durable.
+	Sequence uint64
+	// UnauditedLossCount is positive if replicas were lost in a way that only an audit can repair.
+	UnauditedLossCount uint64
+}
+
+// GetPosition returns a position that includes every replica that is readable.
+func (s *Store) GetPosition() Position {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return Position{Epoch: s.state.Epoch, Sequence: s.state.Sequence, UnauditedLossCount: s.state.UnauditedLossCount}
+}
+
+// StartEpoch records that the volume has registered with the position reported and obtained epoch. The volume must not
+// vote in that epoch until a later Sync has succeeded.
+func (s *Store) StartEpoch(epoch uint64, reported Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state.Epoch = epoch
+	s.state.UnauditedLossCount -= reported.UnauditedLossCount
+}
+
+// GetScrubCursor returns the last argument of SetScrubCursor, or an earlier one after a crash.
+func (s *Store) GetScrubCursor() protocol.TransactionID {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.state.ScrubCursor
+}
+
+// SetScrubCursor records the ID at which scrubbing resumes.
+func (s *Store) SetScrubCursor(id protocol.TransactionID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state.ScrubCursor = id
+}
+
+// Sync makes the effects of all completed calls durable.
+func (s *Store) Sync(ctx context.Context) error {
+	result := make(chan error, 1)
+	for requests := s.syncRequests; ; requests = nil {
+		select {
+		case requests <- result:
+		case err := <-result:
+			if disk.IsFull(err) {
+				return protocol.WithCode(protocol.Code_VOLUME_FULL, err)
+			}
+			return err
+		case <-s.stopped:
+			return errStopped
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (s *Store) runCheckpoints(ctx context.Context) error {
+	ticker := time.NewTicker(checkpointInterval)
+	defer ticker.Stop()
+	for {
+		var result chan<- error
+		select {
+		case result = <-s.syncRequests:
+		case <-s.longTailSignal:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+		err := s.checkpointWatch.observe(s.writeCheckpoint)
+		if result != nil {
+			result <- err
+		}
+		// A checkpoint that found the disk full left no file behind, so the next one can succeed.
+		if ignoreFullDisk(err) != nil {
+			return err
+		}
+	}
+}
+
+func (s *Store) writeCheckpoint() error {
+	checkpoint, metadata, err := s.beginCheckpoint()
+	if checkpoint == nil {
+		return err
+	}
+	if err := s.space.retryWithReserve(checkpoint.Write); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.index.FinishCheckpoint(checkpoint)
+	s.savedMetadata = metadata
+	return nil
+}
+
+// beginCheckpoint returns no checkpoint if nothing has changed since the last one.
+func (s *Store) beginCheckpoint() (*index.Checkpoint, []byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	metadata, err := s.encodeMetadata()
+	if err != nil || !s.index.HasChanges() && bytes.Equal(metadata, s.savedMetadata) {
+		return nil, nil, err
+	}
+	return s.index.BeginCheckpoint(metadata), metadata, nil
+}

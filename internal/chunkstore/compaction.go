@@ -1,0 +1,130 @@
+package chunkstore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/chunkstore/index"
+)
+
+const (
+	// A segment is compacted if at least 1/wasteDivisor of its occupied pages, and minWasteBytes, is unused. That copies
+	// at most 3 bytes for each byte that it frees.
+	wasteDivisor  = 4
+	minWasteBytes = 32 << 10
+	// A segment is also compacted if under 1/sparseDivisor of its length is live, which bounds the number of files.
+	sparseDivisor = 8
+	// minActiveAge keeps a trickle of removals from sealing a segment in every pass.
+	minActiveAge = time.Minute
+
+	compactionBytesPerSecond = 32 << 20
+	compactionRoundBytes     = 512 << 10
+	// maxCompactionPassBytes bounds how long compaction delays hole punching.
+	maxCompactionPassBytes = 256 << 20
+)
+
+type compactionCandidate struct {
+	segment      *segment
+	movableBytes int64
+}
+
+func (v *survey) needsCompaction() bool {
+	if v.movableBytes == 0 {
+		// An active segment without replicas is sealed, and then removed.
+		return v.pinnedBytes == 0
+	}
+	occupiedBytes := v.livePages.countBytes()
+	wasteBytes := occupiedBytes - v.movableBytes - v.pinnedBytes
+	return wasteBytes >= max(occupiedBytes/wasteDivisor, minWasteBytes) ||
+		!v.wasActive && occupiedBytes < v.segment.size.Load()/sparseDivisor
+}
+
+// compactSegments appends the live records of some candidates to the log again, which turns the originals into garbage.
+func (s *Store) compactSegments(ctx context.Context, candidates []compactionCandidate) (copiedBytes int64, err error) {
+	// On a full disk the copies fit in half of the reserve, and the other half holds the checkpoint that frees their sources.
+	budgetBytes := min(max(s.space.freeBytes.Load(), s.space.reserveTargetBytes.Load())/2, maxCompactionPassBytes)
+	entries := s.listMovableEntries(candidates, budgetBytes)
+	entries = entries[:countEntriesWithin(entries, budgetBytes)]
+	for len(entries) > 0 {
+		count := countEntriesWithin(entries, compactionRoundBytes)
+		roundBytes := s.copyRecords(entries[:count])
+		entries, copiedBytes = entries[count:], copiedBytes+roundBytes
+		s.metrics.compactedBytes.Add(float64(roundBytes))
+		select {
+		case <-time.After(time.Duration(roundBytes) * time.Second / compactionBytesPerSecond):
+		case <-ctx.Done():
+			return copiedBytes, context.Cause(ctx)
+		}
+	}
+	return copiedBytes, nil
+}
+
+// listMovableEntries returns, in the order of the log, the records of enough sealed candidates to use up budgetBytes.
+func (s *Store) listMovableEntries(candidates []compactionCandidate, budgetBytes int64) []index.Entry {
+	var segmentIDs []uint32
+	for _, candidate := range candidates {
+		switch target := candidate.segment; {
+		case target.isActive.Load():
+			if time.Since(target.openTime) >= minActiveAge || s.space.isFull() {
+				target.isSealRequested.Store(true)
+				s.queue.wakeSignal.notify()
+			}
+		case budgetBytes > 0:
+			segmentIDs = append(segmentIDs, target.segmentID)
+			budgetBytes -= candidate.movableBytes
+		}
+	}
+	if len(segmentIDs) == 0 {
+		return nil
+	}
+	var entries []index.Entry
+	for entry := range s.IterateReplicas(0) {
+		if _, isSelected := slices.BinarySearch(segmentIDs, entry.SegmentID); isSelected && entry.State != index.Damaged {
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortFunc(entries, func(left, right index.Entry) int {
+		return cmp.Or(cmp.Compare(left.SegmentID, right.SegmentID), cmp.Compare(left.Offset, right.Offset))
+	})
+	return entries
+}
+
+// countEntriesWithin returns the length of the longest prefix that fits in budgetBytes, or 1 if the first is too large.
+func countEntriesWithin(entries []index.Entry, budgetBytes int64) int {
+	for count, entry := range entries {
+		if budgetBytes -= entry.GetRecordBytes(); budgetBytes < 0 {
+			return max(count, 1)
+		}
+	}
+	return len(entries)
+}
+
+// copyRecords returns once the copies are durable or refused. A copy keeps the original's block checksums, and a record
+// that fails verification stays where it is.
+func (s *Store) copyRecords(entries []index.Entry) int64 {
+	var copiedBytes atomic.Int64
+	var pending sync.WaitGroup
+	var writes []*pendingWrite
+	for _, entry := range entries {
+		record, err := s.readVerified(entry.TransactionID)
+		if err != nil {
+			record.payload.Release()
+			continue
+		}
+		writes = append(writes, &pendingWrite{footer: record.footer, payload: record.payload, source: record.entry, done: func(err error) {
+			if err == nil {
+				copiedBytes.Add(entry.GetRecordBytes())
+			}
+			pending.Done()
+		}})
+	}
+	// Queued together, the copies share a batch and are packed without padding.
+	pending.Add(len(writes))
+	s.queue.push(writes...)
+	pending.Wait()
+	return copiedBytes.Load()
+}

@@ -1,0 +1,100 @@
+package index
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// A checkpoint file is a state file whose content has this little-endian layout:
+//
+//	fileHeader | metadata | changed entries | snapshot entries in ascending order
+const (
+	formatVersion = 1
+	fileSuffix    = ".checkpoint"
+)
+
+type fileHeader struct {
+	// OldestFileNumber is the first of the consecutive files, ending with this one, that make up the index.
+	OldestFileNumber uint64
+	// SnapshotLastID ends the snapshot's range, which starts after that of the previous file.
+	SnapshotLastID protocol.TransactionID
+	MetadataBytes  uint32
+	ChangeCount    uint32
+}
+
+// checkpointFile is a verified file whose entries are still encoded.
+type checkpointFile struct {
+	fileHeader
+	metadata, changes, snapshot []byte
+}
+
+// fileSet is a directory of numbered checkpoint files.
+type fileSet struct {
+	fs        vfs.FS
+	directory string
+}
+
+func (s fileSet) getPath(number uint64) string {
+	return s.fs.PathJoin(s.directory, fmt.Sprintf("%010d%s", number, fileSuffix))
+}
+
+// listFiles returns the files' numbers in ascending order.
+func (s fileSet) listFiles() ([]uint64, error) {
+	names, err := s.fs.List(s.directory)
+	var numbers []uint64
+	for _, name := range names {
+		digits, isCheckpoint := strings.CutSuffix(name, fileSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); isCheckpoint && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+func (s fileSet) writeFile(number uint64, header fileHeader, metadata []byte, changes, snapshot []Entry) error {
+	header.MetadataBytes, header.ChangeCount = uint32(len(metadata)), uint32(len(changes))
+	content := make([]byte, 0, binary.Size(header)+len(metadata)+(len(changes)+len(snapshot))*EntryBytes)
+	content, err := binary.Append(content, binary.LittleEndian, header)
+	if err != nil {
+		return err
+	}
+	content = appendEntries(appendEntries(append(content, metadata...), changes), snapshot)
+	return disk.WriteStateFile(s.fs, s.getPath(number), formatVersion, content)
+}
+
+func (s fileSet) readFile(number uint64) (file checkpointFile, err error) {
+	content, err := disk.ReadStateFile(s.fs, s.getPath(number), formatVersion)
+	if err != nil {
+		return file, err
+	}
+	metadataOffset, err := binary.Decode(content, binary.LittleEndian, &file.fileHeader)
+	changesOffset := metadataOffset + int(file.MetadataBytes)
+	snapshotOffset := changesOffset + int(file.ChangeCount)*EntryBytes
+	if err != nil || snapshotOffset > len(content) || (len(content)-snapshotOffset)%EntryBytes != 0 || file.OldestFileNumber > number {
+		return file, fmt.Errorf("read %s: %w: header %+v does not match %d bytes", s.getPath(number), disk.ErrCorrupt, file.fileHeader, len(content))
+	}
+	file.metadata, file.changes, file.snapshot = content[metadataOffset:changesOffset], content[changesOffset:snapshotOffset], content[snapshotOffset:]
+	return file, nil
+}
+
+// removeFiles removes the files from firstNumber up to but excluding endNumber, oldest first, so that a crash cannot
+// leave an outdated checkpoint as the newest.
+func (s fileSet) removeFiles(firstNumber, endNumber uint64) error {
+	for number := firstNumber; number < endNumber; number++ {
+		if err := s.fs.Remove(s.getPath(number)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package chunkstore
+
+import (
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/chunkstore/index"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Description is the content of a replica's footer.
+type Description struct {
+	Owner    *protocol.Owner
+	Checksum uint32
+}
+
+// Read returns blockCount blocks of a replica from firstBlock on, or all of them if blockCount is 0, together with the
+// block checksums of the whole replica. The caller verifies the blocks (R10) and releases them.
+func (s *Store) Read(id protocol.TransactionID, firstBlock, blockCount uint32) (*buffer.Buffer, protocol.BlockChecksums, error) {
+	selection := extent{start: int64(firstBlock) * protocol.BlockBytes, end: protocol.MaxChunkBytes}
+	if blockCount > 0 {
+		selection.end = selection.start + int64(blockCount)*protocol.BlockBytes
+	}
+	record, err := s.readReplica(id, selection)
+	if err == nil && record.payload.Len() == 0 {
+		record.payload.Release()
+		return nil, nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "first block is %d, but replica %s has %d blocks",
+			firstBlock, protocol.FormatTransactionID(id), protocol.CountBlocks(record.payloadBytes))
+	}
+	return record.payload, record.blockChecksums, err
+}
+
+// Describe reads a replica's footer.
+func (s *Store) Describe(id protocol.TransactionID) (Description, error) {
+	record, err := s.readReplica(id, noPayload)
+	defer record.payload.Release()
+	if err != nil {
+		s.markUnreadable(record.entry, err)
+		return Description{}, err
+	}
+	return record.describe()
+}
+
+// Verify reads a whole replica and records whether it is damaged. If only its payload is, the description is valid
+// although there is an error.
+func (s *Store) Verify(id protocol.TransactionID) (Description, error) {
+	record, verifyErr := s.readVerified(id)
+	defer record.payload.Release()
+	if record.payload == nil {
+		return Description{}, verifyErr
+	}
+	description, err := record.describe()
+	if err != nil {
+		return Description{}, err
+	}
+	return description, verifyErr
+}
+
+// HasReplica reports whether the index holds the replica and it is not known to be damaged.
+func (s *Store) HasReplica(id protocol.TransactionID) bool {
+	entry, _ := s.locateReplica(id)
+	return entry.State == index.Staged || entry.State == index.Published
+}
+
+// Selections of a payload, which are clipped to its length.
+var (
+	wholePayload = extent{start: 0, end: protocol.MaxChunkBytes}
+	noPayload    = extent{start: protocol.MaxChunkBytes, end: protocol.MaxChunkBytes}
+)
+
+// loadedRecord is a verified footer with the selected part of its payload.
+type loadedRecord struct {
+	footer
+	entry   index.Entry
+	payload *buffer.Buffer
+}
+
+func (f *footer) describe() (Description, error) {
+	description := Description{Owner: &protocol.Owner{}, Checksum: protocol.ComputeCRC32C(f.blockChecksums)}
+	return description, description.Owner.UnmarshalVT(f.encodedOwner)
+}
+
+func (s *Store) locateReplica(id protocol.TransactionID) (index.Entry, *segment) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	entry := s.index.Get(id)
+	return entry, s.segments[entry.SegmentID]
+}
+
+// readReplica takes no lock against reclamation. A record is punched only after the index has stopped naming its
+// location, which it never names again, so a read is valid if the location is unchanged afterwards. After an error
+// only the result's entry is set.
+func (s *Store) readReplica(id protocol.TransactionID, selection extent) (loadedRecord, error) {
+	entry, source := s.locateReplica(id)
+	for entry.State != index.Absent {
+		record, err := source.readRecord(entry, selection)
+		readLocation := entry.Location
+		if entry, source = s.locateReplica(id); entry.Location == readLocation {
+			record.entry = entry
+			return record, err
+		}
+		record.payload.Release()
+	}
+	return loadedRecord{entry: entry}, protocol.Errorf(protocol.Code_REPLICA_NOT_FOUND, "replica %s does not exist", protocol.FormatTransactionID(id))
+}
+
+// readRecord makes one disk read if selection reaches the end of the payload, else a second one for the footer.
+func (g *segment) readRecord(entry index.Entry, selection extent) (loadedRecord, error) {
+	footerOffset := entry.GetFooterOffset()
+	start, end := min(int64(entry.Offset)+selection.start, footerOffset), min(int64(entry.Offset)+selection.end, footerOffset)
+	if end < footerOffset {
+		record, err := g.readRecord(entry, noPayload)
+		record.payload.Release()
+		if err == nil {
+			record.payload, err = g.readExtent(extent{start: start, end: end})
+		}
+		return record, err
+	}
+	content, err := g.readExtent(extent{start: start, end: entry.GetEndOffset()})
+	if err != nil {
+		return loadedRecord{}, err
+	}
+	f, err := g.decodeFooter(slices.Clone(content.Bytes()[end-start:]), footerOffset)
+	if err == nil && f.transactionID != entry.TransactionID {
+		err = g.newCorruptionError(footerOffset, "record belongs to transaction "+protocol.FormatTransactionID(f.transactionID))
+	}
+	if err != nil {
+		content.Release()
+		return loadedRecord{}, err
+	}
+	content.Trim(0, int(end-start))
+	return loadedRecord{footer: f, payload: content}, nil
+}
+
+// readVerified reads a whole replica and updates its state. The payload is set, even after an error, if the footer is.
+func (s *Store) readVerified(id protocol.TransactionID) (loadedRecord, error) {
+	record, err := s.readReplica(id, wholePayload)
+	if err != nil {
+		s.markUnreadable(record.entry, err)
+		return record, err
+	}
+	err = record.verifyPayload(record.payload.Bytes())
+	if err != nil || record.entry.State == index.Damaged {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.setDamaged(record.entry, err != nil)
+	}
+	return record, err
+}
+
+// markUnreadable records a replica whose footer is lost. Its owner is unknown, so only an audit can get it repaired.
+func (s *Store) markUnreadable(entry index.Entry, cause error) {
+	s.mutex.Lock()
+	isNew := s.setDamaged(entry, true)
+	if isNew {
+		s.state.UnauditedLossCount++
+	}
+	s.mutex.Unlock()
+	if isNew {
+		s.logger.Error("replica is unreadable", "transaction", protocol.FormatTransactionID(entry.TransactionID), "error", cause)
+	}
+}
+
+// setDamaged reports whether it changed the state of the replica that was read at entry. A damaged replica keeps its
+// bytes (R7), and becomes staged again if the fault was transient. The caller holds the mutex.
+func (s *Store) setDamaged(entry index.Entry, isDamaged bool) bool {
+	current := s.index.Get(entry.TransactionID)
+	if current.State == index.Absent || current.Location != entry.Location || (current.State == index.Damaged) == isDamaged {
+		return false
+	}
+	current.State = index.Staged
+	if isDamaged {
+		current.State = index.Damaged
+	}
+	s.index.Set(current)
+	return true
+}

@@ -1,0 +1,159 @@
+package chunkstore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/chunkstore/index"
+)
+
+const (
+	spaceRefreshInterval = time.Second
+	// reclaimInterval spaces the passes, each of which scans the index. A full store does not wait for it.
+	reclaimInterval = 10 * time.Second
+	// maxSurveyedSegments bounds the memory of one scan to 32 MiB of bitmaps.
+	maxSurveyedSegments = 1024
+)
+
+// addGarbage records that entry has left the index. The caller holds the mutex.
+func (s *Store) addGarbage(entry index.Entry) {
+	target := s.segments[entry.SegmentID]
+	target.garbage = append(target.garbage, getExtent(entry))
+}
+
+// markAllAsGarbage makes the next pass free every page that no replica uses. The segment must not be active.
+func (g *segment) markAllAsGarbage() {
+	g.garbage = []extent{{start: 0, end: g.size.Load()}}
+}
+
+// listReclaimableSegments returns segments in ascending order. The caller holds the mutex.
+func (s *Store) listReclaimableSegments() []*segment {
+	var targets []*segment
+	for _, candidate := range s.segments {
+		if len(candidate.garbage) > 0 || candidate.isSparse {
+			targets = append(targets, candidate)
+		}
+	}
+	slices.SortFunc(targets, func(left, right *segment) int { return cmp.Compare(left.segmentID, right.segmentID) })
+	return targets
+}
+
+func (s *Store) runReclamation(ctx context.Context) error {
+	ticker := time.NewTicker(spaceRefreshInterval)
+	defer ticker.Stop()
+	for lastPassTime, isCompacting := time.Now(), false; ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+		if isCompacting || s.space.isFull() || time.Since(lastPassTime) >= reclaimInterval {
+			copiedBytes, err := s.reclaimSpace(ctx)
+			if ignoreFullDisk(err) != nil && ctx.Err() == nil {
+				return err
+			}
+			lastPassTime, isCompacting = time.Now(), copiedBytes > 0
+		}
+		if err := s.refreshSpace(); err != nil {
+			return err
+		}
+	}
+}
+
+// reclaimSpace frees the pages that hold only garbage, and compacts some segments whose garbage shares pages with live
+// records. The next pass frees what compaction has copied.
+func (s *Store) reclaimSpace(ctx context.Context) (copiedBytes int64, err error) {
+	s.mutex.RLock()
+	targets := s.listReclaimableSegments()
+	s.mutex.RUnlock()
+	var candidates []compactionCandidate
+	for group := range slices.Chunk(targets, maxSurveyedSegments) {
+		surveys := s.surveySegments(group)
+		// Every removal and move that the surveys reflect must be durable before its bytes are freed (R11).
+		if err := s.Sync(ctx); err != nil {
+			return 0, err
+		}
+		for _, result := range surveys {
+			if err := cmp.Or(ctx.Err(), s.freeDeadPages(result)); err != nil {
+				return 0, err
+			}
+			if result.needsCompaction() {
+				candidates = append(candidates, compactionCandidate{segment: result.segment, movableBytes: result.movableBytes})
+			}
+		}
+	}
+	return s.compactSegments(ctx, candidates)
+}
+
+// survey describes what is alive in a segment. Computing it from the index, instead of maintaining reference counts
+// for shared pages, costs no memory between passes and cannot drift.
+type survey struct {
+	segment *segment
+	// wasActive and garbage are as of the start of the scan.
+	wasActive bool
+	garbage   []extent
+	livePages pageSet
+	// movableBytes counts the undamaged records, and pinnedBytes the pages of the damaged ones.
+	movableBytes, pinnedBytes int64
+}
+
+func (s *Store) surveySegments(targets []*segment) []*survey {
+	surveys := make([]*survey, len(targets))
+	surveysByID := make(map[uint32]*survey, len(targets))
+	s.mutex.RLock()
+	for position, target := range targets {
+		surveys[position] = &survey{segment: target, wasActive: target.isActive.Load(), garbage: target.garbage}
+		surveysByID[target.segmentID] = surveys[position]
+	}
+	s.mutex.RUnlock()
+
+	// The scan may miss records that are appended meanwhile, but those share no page with earlier garbage.
+	var current *survey
+	var currentID uint32
+	for entry := range s.IterateReplicas(0) {
+		if entry.SegmentID != currentID {
+			current, currentID = surveysByID[entry.SegmentID], entry.SegmentID
+		}
+		if current == nil {
+			continue
+		}
+		record := getExtent(entry)
+		current.livePages.addExtent(record)
+		if entry.State == index.Damaged {
+			current.pinnedBytes += roundUpToPage(record.end) - roundDownToPage(record.start)
+		} else {
+			current.movableBytes += entry.GetRecordBytes()
+		}
+	}
+	return surveys
+}
+
+func (s *Store) freeDeadPages(result *survey) error {
+	target := result.segment
+	if len(result.livePages) == 0 && !result.wasActive {
+		return s.removeSegment(target)
+	}
+	var garbagePages pageSet
+	for _, dead := range result.garbage {
+		garbagePages.addExtent(dead)
+	}
+	holes := garbagePages.subtract(result.livePages)
+	for _, hole := range holes {
+		if err := s.space.retryWithReserve(func() error { return target.file.PunchHole(hole.start, hole.end-hole.start) }); err != nil {
+			return err
+		}
+	}
+	// Only the writer syncs the active segment, because the kernel reports a write error to just one caller.
+	if len(holes) > 0 && !target.isActive.Load() {
+		if err := target.file.Sync(); err != nil {
+			return err
+		}
+	}
+	isSparse := result.needsCompaction()
+	s.mutex.Lock()
+	target.garbage, target.isSparse = append([]extent(nil), target.garbage[len(result.garbage):]...), isSparse
+	s.mutex.Unlock()
+	return s.measureSegment(target)
+}

@@ -1,0 +1,145 @@
+package chunkstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/chunkstore/index"
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	segmentSuffix   = ".segment"
+	scanWindowBytes = 32 << 20
+)
+
+// extent is a byte range of a segment that excludes end.
+type extent struct {
+	start, end int64
+}
+
+func getExtent(entry index.Entry) extent {
+	return extent{start: int64(entry.Offset), end: entry.GetEndOffset()}
+}
+
+func roundDownToPage(offset int64) int64 {
+	return offset &^ (disk.PageBytes - 1)
+}
+
+func roundUpToPage(offset int64) int64 {
+	return roundDownToPage(offset + disk.PageBytes - 1)
+}
+
+// segment is one file of the log.
+type segment struct {
+	footerCodec
+	file     disk.SparseFile
+	openTime time.Time
+	// size and allocatedBytes are as of the last measureSegment.
+	size, allocatedBytes atomic.Int64
+	// isActive is true while the writer may append. isSealRequested asks it to stop.
+	isActive, isSealRequested atomic.Bool
+
+	// garbage holds the extents that died and are not yet punched. They may overlap live records.
+	// isSparse means that the segment awaits compaction. Store.mutex guards both.
+	garbage  []extent
+	isSparse bool
+}
+
+func getSegmentPath(fs vfs.FS, directory string, segmentID uint32) string {
+	return fs.PathJoin(directory, fmt.Sprintf("%010d%s", segmentID, segmentSuffix))
+}
+
+// listSegmentIDs returns the segments in directory in ascending order.
+func listSegmentIDs(fs vfs.FS, directory string) ([]uint32, error) {
+	names, err := fs.List(directory)
+	var segmentIDs []uint32
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if segmentID, err := strconv.ParseUint(digits, 10, 32); isSegment && err == nil {
+			segmentIDs = append(segmentIDs, uint32(segmentID))
+		}
+	}
+	slices.Sort(segmentIDs)
+	return segmentIDs, err
+}
+
+// openSegment opens or creates a segment and adds it to the store.
+func (s *Store) openSegment(segmentID uint32) (*segment, error) {
+	file, err := s.fs.OpenSparseFile(getSegmentPath(s.fs, s.directory, segmentID))
+	if err != nil {
+		return nil, err
+	}
+	opened := &segment{footerCodec: footerCodec{marker: s.marker, segmentID: segmentID}, file: file, openTime: time.Now()}
+	s.mutex.Lock()
+	s.segments[segmentID] = opened
+	s.mutex.Unlock()
+	return opened, s.measureSegment(opened)
+}
+
+// measureSegment updates the space accounting after an allocation or a deallocation.
+func (s *Store) measureSegment(target *segment) error {
+	size, allocatedBytes, err := target.file.GetSize()
+	if err == nil {
+		target.size.Store(size)
+		s.space.segmentBytes.Add(allocatedBytes - target.allocatedBytes.Swap(allocatedBytes))
+	}
+	return err
+}
+
+// removeSegment need not be durable, because Open finds every segment without replicas.
+func (s *Store) removeSegment(target *segment) error {
+	s.mutex.Lock()
+	delete(s.segments, target.segmentID)
+	s.mutex.Unlock()
+	s.space.segmentBytes.Add(-target.allocatedBytes.Swap(0))
+	return errors.Join(target.file.Close(), s.fs.Remove(getSegmentPath(s.fs, s.directory, target.segmentID)))
+}
+
+// readExtent returns the bytes of target with one disk read.
+func (g *segment) readExtent(target extent) (*buffer.Buffer, error) {
+	content := buffer.Get(int(target.end - target.start))
+	if _, err := g.file.ReadAt(content.Bytes(), target.start); err != nil {
+		content.Release()
+		return nil, protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "segment %d, offset %d: %v", g.segmentID, target.start, err)
+	}
+	return content, nil
+}
+
+// scanRecords calls visit for each record with a valid footer within target, in the order of their offsets. It skips
+// holes, padding and damage alike. The footer is valid only during the call.
+func scanRecords(file io.ReaderAt, codec footerCodec, target extent, visit func(entry index.Entry, f *footer, isIntact bool)) error {
+	storage := make([]byte, min(max(target.end-target.start, 0), protocol.MaxChunkBytes+scanWindowBytes+maxFooterBytes))
+	for windowStart := target.start; windowStart < target.end; windowStart += scanWindowBytes {
+		// The content includes the whole record of every footer that starts in the window.
+		contentOffset := max(target.start, windowStart-protocol.MaxChunkBytes)
+		content := storage[:min(target.end, windowStart+scanWindowBytes+maxFooterBytes)-contentOffset]
+		if _, err := file.ReadAt(content, contentOffset); err != nil {
+			return fmt.Errorf("scan segment %d at offset %d: %w", codec.segmentID, contentOffset, err)
+		}
+		for position := int(windowStart - contentOffset); ; position++ {
+			distance := bytes.Index(content[position:], codec.marker[:])
+			position += distance
+			offset := contentOffset + int64(position)
+			if distance < 0 || offset >= windowStart+scanWindowBytes {
+				break
+			}
+			if f, err := codec.decodeFooter(content[position:], offset); err == nil && f.payloadBytes <= position {
+				isIntact := f.verifyPayload(content[position-f.payloadBytes:position]) == nil
+				visit(f.newEntry(codec.segmentID, offset-int64(f.payloadBytes)), &f, isIntact)
+			}
+		}
+	}
+	return nil
+}

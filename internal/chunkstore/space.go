@@ -1,0 +1,120 @@
+package chunkstore
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/zalvora/zalstore/internal/chunkstore/index"
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Freeing space needs space: a removal is checkpointed before its record is punched, and compaction copies before it
+// frees. New replicas therefore leave some headroom. Because another process can use that up, the store also holds a
+// reserve file, which it gives up when the disk is really full.
+const (
+	headroomDivisor  = 32
+	maxHeadroomBytes = 1 << 30
+
+	reserveFileName = "reserve"
+	reserveDivisor  = 256
+	minReserveBytes = 128 << 10
+	maxReserveBytes = 64 << 20
+)
+
+// space accounts for the disk space of a store.
+type space struct {
+	fs        disk.FS
+	directory string
+	// limitBytes is 0 if only the file system limits the store.
+	limitBytes int64
+	reserve    disk.SparseFile
+
+	// segmentBytes is the space that the segments occupy.
+	segmentBytes atomic.Int64
+	// The remaining fields are as of the last measureFreeBytes.
+	capacityBytes, freeBytes, reserveTargetBytes atomic.Int64
+}
+
+func ignoreFullDisk(err error) error {
+	if disk.IsFull(err) {
+		return nil
+	}
+	return err
+}
+
+func (p *space) open() (err error) {
+	p.reserve, err = p.fs.OpenSparseFile(p.fs.PathJoin(p.directory, reserveFileName))
+	return err
+}
+
+func (p *space) close() error {
+	if p.reserve == nil {
+		return nil
+	}
+	return p.reserve.Close()
+}
+
+func (p *space) isFull() bool {
+	return p.freeBytes.Load() <= min(protocol.MaxChunkBytes, p.capacityBytes.Load()/headroomDivisor)
+}
+
+// measureFreeBytes returns the space that is available to new replicas.
+func (s *Store) measureFreeBytes() (int64, error) {
+	s.mutex.RLock()
+	indexBytes := s.index.CountEntries() * index.EntryBytes
+	s.mutex.RUnlock()
+
+	p := &s.space
+	usage, usageErr := p.fs.GetDiskUsage(p.directory)
+	_, reserveBytes, reserveErr := p.reserve.GetSize()
+	if err := errors.Join(usageErr, reserveErr); err != nil {
+		return 0, err
+	}
+	segmentBytes := p.segmentBytes.Load()
+	capacityBytes, availableBytes := int64(usage.TotalBytes), int64(usage.AvailBytes)+reserveBytes
+	if p.limitBytes > 0 {
+		capacityBytes, availableBytes = min(capacityBytes, p.limitBytes), min(availableBytes, p.limitBytes-segmentBytes-indexBytes)
+	}
+	// A checkpoint holds each entry at most twice.
+	reserveTargetBytes := roundUpToPage(min(minReserveBytes+segmentBytes/reserveDivisor+2*indexBytes, maxReserveBytes))
+	freeBytes := max(availableBytes-reserveTargetBytes-min(capacityBytes/headroomDivisor, maxHeadroomBytes), 0)
+	p.capacityBytes.Store(capacityBytes)
+	p.reserveTargetBytes.Store(reserveTargetBytes)
+	p.freeBytes.Store(freeBytes)
+	return freeBytes, nil
+}
+
+// refreshSpace measures the free space and resizes the reserve file.
+func (s *Store) refreshSpace() error {
+	if _, err := s.measureFreeBytes(); err != nil {
+		return err
+	}
+	p := &s.space
+	targetBytes := p.reserveTargetBytes.Load()
+	switch reserveBytes, allocatedBytes, err := p.reserve.GetSize(); {
+	case err != nil || reserveBytes == targetBytes && allocatedBytes >= targetBytes:
+		return err
+	case reserveBytes > targetBytes:
+		return p.reserve.Truncate(targetBytes)
+	default:
+		// On a full disk this takes whatever is left, before another process does.
+		return ignoreFullDisk(p.reserve.Allocate(0, targetBytes))
+	}
+}
+
+// retryWithReserve runs operation, and again without the reserve file if the disk is full.
+func (p *space) retryWithReserve(operation func() error) error {
+	if err := operation(); !disk.IsFull(err) {
+		return err
+	}
+	p.freeBytes.Store(0)
+	if err := p.reserve.Truncate(0); err != nil {
+		return err
+	}
+	// A journaling file system reuses the blocks only after their release has committed.
+	if err := p.reserve.Sync(); err != nil {
+		return err
+	}
+	return operation()
+}

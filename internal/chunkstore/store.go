@@ -1,0 +1,154 @@
+// Package chunkstore keeps the replicas of one volume on its disk.
+//
+// The write-ahead log is the store: a replica is appended to a segment once and read from there. Publishing and
+// removing change only the index, which is checkpointed every few seconds, so a restart replays just the records after
+// the last checkpoint. A crash or a rebuilt index can therefore bring a replica back as staged, and the caller resolves
+// it again (R6). Space returns to the file system by hole punching and by compaction.
+package chunkstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/chunkstore/index"
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const defaultSegmentBytes = 1 << 30
+
+var errStopped = protocol.Errorf(protocol.Code_UNAVAILABLE, "chunk store has stopped")
+
+// Options configures a Store. FS and Directory are required.
+type Options struct {
+	FS        disk.FS
+	Directory string
+	// CapacityBytes limits the disk space that the store uses. 0 means the capacity of the file system.
+	CapacityBytes int64
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+
+	// segmentBytes is the size at which a segment is sealed.
+	segmentBytes int64
+}
+
+// Store is safe for concurrent use. Its errors carry a protocol.Code.
+type Store struct {
+	fs        disk.FS
+	directory string
+	logger    *slog.Logger
+	metrics   metrics
+	marker    marker
+	space     space
+	queue     writeQueue
+	writer    writer
+
+	// syncRequests carries the channel for the result of each waiting Sync.
+	syncRequests chan chan<- error
+	// longTailSignal asks for an early checkpoint.
+	longTailSignal              signal
+	writeWatch, checkpointWatch stallWatch
+	stopped                     chan struct{}
+
+	// mutex guards the following fields. It is never held during I/O.
+	mutex    sync.RWMutex
+	index    *index.Index
+	segments map[uint32]*segment
+	state    logState
+	// savedMetadata is the metadata of the last checkpoint.
+	savedMetadata []byte
+}
+
+// Open recovers the store in options.Directory, or creates it. Replicas are readable at once; all else needs Run.
+func Open(ctx context.Context, options Options) (*Store, error) {
+	s := &Store{
+		fs:             options.FS,
+		directory:      options.Directory,
+		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		metrics:        newMetrics(options.Registerer),
+		space:          space{fs: options.FS, directory: options.Directory, limitBytes: options.CapacityBytes},
+		queue:          writeQueue{wakeSignal: newSignal()},
+		syncRequests:   make(chan chan<- error),
+		longTailSignal: newSignal(),
+		stopped:        make(chan struct{}),
+		segments:       map[uint32]*segment{},
+	}
+	s.writer = writer{store: s, segmentBytes: cmp.Or(options.segmentBytes, defaultSegmentBytes)}
+	if err := s.recoverFromDisk(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("open chunk store %s: %w", s.directory, err), s.Close())
+	}
+	return s, nil
+}
+
+// Run writes records, checkpoints the index and reclaims space until ctx is done. It returns an error if a write or a
+// sync fails for any reason but a full disk; nothing is acknowledged after that (R11). It must be called at most once.
+func (s *Store) Run(ctx context.Context) error {
+	defer close(s.stopped)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.writer.run(ctx) })
+	group.Go(func() error { return s.runCheckpoints(ctx) })
+	group.Go(func() error { return s.runReclamation(ctx) })
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("chunk store %s: %w", s.directory, err)
+	}
+	return ignoreFullDisk(s.writeCheckpoint())
+}
+
+// Close releases the store's files. Run must have returned, if it was called.
+func (s *Store) Close() error {
+	err := s.space.close()
+	for _, opened := range s.segments {
+		err = errors.Join(err, opened.file.Close())
+	}
+	return err
+}
+
+// Usage describes the content and the health of a store.
+type Usage struct {
+	// LiveBytes and StagedBytes count the payload of published and of staged replicas.
+	LiveBytes, StagedBytes   int64
+	ReplicaCount             int64
+	DamagedReplicaCount      int64
+	CapacityBytes, FreeBytes int64
+	// IsFull means that Stage is likely to fail with Code_VOLUME_FULL.
+	IsFull bool
+	// IsStalled means that a write or a sync has been in progress for too long.
+	IsStalled bool
+}
+
+// GetUsage does not wait for the disk.
+func (s *Store) GetUsage() Usage {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return Usage{
+		LiveBytes:           s.index.GetTotal(index.Published).PayloadBytes,
+		StagedBytes:         s.index.GetTotal(index.Staged).PayloadBytes,
+		ReplicaCount:        s.index.CountEntries(),
+		DamagedReplicaCount: s.index.GetTotal(index.Damaged).ReplicaCount,
+		CapacityBytes:       s.space.capacityBytes.Load(),
+		FreeBytes:           s.space.freeBytes.Load(),
+		IsFull:              s.space.isFull(),
+		IsStalled:           s.writeWatch.isStalled() || s.checkpointWatch.isStalled(),
+	}
+}
+
+// signal wakes one goroutine. Notifications that it has not yet received are merged.
+type signal chan struct{}
+
+func newSignal() signal {
+	return make(signal, 1)
+}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

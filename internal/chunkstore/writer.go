@@ -1,0 +1,232 @@
+package chunkstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// The budgets bound the duration of a batch, and so the time that a small record waits behind large ones.
+	smallBudgetBytes = 1 << 20
+	largeBudgetBytes = 2 << 20
+	// maxTailBytes bounds what a restart replays.
+	maxTailBytes = 256 << 20
+
+	// Preallocation doubles each time it is used up, and is released if it lasts for preallocationLifetime.
+	maxPreallocationBytes = 64 << 20
+	preallocationLifetime = 2 * time.Second
+)
+
+// writer is the only goroutine that appends to the log. It syncs each batch before it writes the next, and takes
+// whatever has queued up in the meantime, so a batch grows with the load and no record waits for a timer.
+type writer struct {
+	store         *Store
+	segmentBytes  int64
+	nextSegmentID uint32
+	// active is nil until there is a record to write.
+	active             *segment
+	batch              batch
+	preallocationBytes int64
+	preallocationTimer *time.Timer
+	tailBytes          int64
+}
+
+func (w *writer) run(ctx context.Context) (err error) {
+	defer w.failPendingWrites()
+	w.preallocationTimer = time.NewTimer(preallocationLifetime)
+	defer w.preallocationTimer.Stop()
+	for err == nil {
+		select {
+		case <-w.store.queue.wakeSignal:
+			err = w.store.writeWatch.observe(w.writeNextBatch)
+		case <-w.preallocationTimer.C:
+			w.preallocationBytes = 0
+			err = w.store.writeWatch.observe(w.releasePreallocation)
+		case <-ctx.Done():
+			return w.releasePreallocation()
+		}
+	}
+	return err
+}
+
+func (w *writer) failPendingWrites() {
+	w.store.queue.close()
+	for _, write := range slices.Concat(w.batch.small, w.batch.large, w.batch.finished) {
+		write.finish(errStopped)
+	}
+	if w.batch.unfinished != nil {
+		w.batch.unfinished.finish(errStopped)
+	}
+}
+
+// writeNextBatch holds the durability order: allocate, write, sync, update the index, acknowledge.
+func (w *writer) writeNextBatch() error {
+	startTime := time.Now()
+	if err := w.fillBatch(); err != nil {
+		return err
+	}
+	w.batch.layOut(largeBudgetBytes)
+	for _, run := range w.batch.runs {
+		if err := w.writeRun(run); err != nil {
+			return err
+		}
+	}
+	if len(w.batch.finished) > 0 {
+		if err := w.active.file.Sync(); err != nil {
+			return err
+		}
+		w.store.metrics.batchSeconds.Observe(time.Since(startTime).Seconds())
+		w.store.indexBatch(&w.batch)
+		for _, write := range w.batch.finished {
+			write.finish(write.result)
+		}
+	}
+	w.batch.reset()
+	if w.batch.unfinished != nil || w.isSealDue() {
+		w.store.queue.wakeSignal.notify()
+	}
+	return nil
+}
+
+func (w *writer) isSealDue() bool {
+	return w.active != nil && (w.batch.endOffset >= w.segmentBytes || w.active.isSealRequested.Load())
+}
+
+// fillBatch takes the next writes from the queue, and rejects those for which there is no space.
+func (w *writer) fillBatch() error {
+	remainingBudgetBytes := largeBudgetBytes - w.batch.getUnfinishedBytes()
+	if w.isSealDue() {
+		if w.batch.unfinished != nil {
+			remainingBudgetBytes = 0
+		} else if err := w.sealSegment(); err != nil {
+			return err
+		}
+	}
+	w.store.queue.take(&w.batch, smallBudgetBytes, remainingBudgetBytes)
+	err := w.allocateSpace(false)
+	if !disk.IsFull(err) {
+		return err
+	}
+	w.store.space.freeBytes.Store(0)
+	fullError := protocol.Errorf(protocol.Code_VOLUME_FULL, "volume is full: %v", err)
+	w.batch.rejectWrites(fullError, func(write *pendingWrite) bool { return !write.isCopy() })
+	if err = w.store.space.retryWithReserve(func() error { return w.allocateSpace(true) }); disk.IsFull(err) {
+		w.batch.rejectWrites(fullError, (*pendingWrite).isCopy)
+	}
+	return ignoreFullDisk(err)
+}
+
+// allocateSpace extends the active segment to hold the batch, so that a full disk is detected before any write.
+func (w *writer) allocateSpace(mayUseHeadroom bool) error {
+	requiredBytes := w.batch.computeRequiredBytes()
+	if requiredBytes == 0 || w.active != nil && w.batch.endOffset+requiredBytes <= w.active.size.Load() {
+		return nil
+	}
+	freeBytes, err := w.store.measureFreeBytes()
+	if err != nil {
+		return err
+	}
+	if requiredBytes > freeBytes && !mayUseHeadroom {
+		return fmt.Errorf("batch needs %d bytes, and %d are free: %w", requiredBytes, freeBytes, syscall.ENOSPC)
+	}
+	if w.active == nil {
+		if err := w.createSegment(); err != nil {
+			return err
+		}
+	}
+	length := requiredBytes + min(w.preallocationBytes, max(freeBytes-requiredBytes, 0)/8)
+	if allocateErr := w.active.file.Allocate(w.batch.endOffset, length); allocateErr != nil {
+		// A failed allocation keeps what it has obtained.
+		if err := w.truncateSegment(); err != nil {
+			return err
+		}
+		return allocateErr
+	}
+	w.preallocationBytes = min(2*length, maxPreallocationBytes)
+	w.preallocationTimer.Reset(preallocationLifetime)
+	return w.store.measureSegment(w.active)
+}
+
+func (w *writer) writeRun(run pageRun) error {
+	if err := w.store.space.retryWithReserve(func() error { return w.active.file.WritePages(run.start, run.buffers...) }); err != nil {
+		return err
+	}
+	w.store.metrics.writtenBytes.Add(float64(run.end - run.start))
+	if w.tailBytes += run.end - run.start; w.tailBytes >= maxTailBytes {
+		w.tailBytes = 0
+		w.store.longTailSignal.notify()
+	}
+	return nil
+}
+
+func (w *writer) createSegment() error {
+	created, err := w.store.openSegment(w.nextSegmentID)
+	if err != nil {
+		return err
+	}
+	created.isActive.Store(true)
+	w.active, w.batch.codec, w.batch.endOffset = created, created.footerCodec, 0
+	w.nextSegmentID++
+	if err := disk.SyncDirectory(w.store.fs, w.store.directory); err != nil {
+		// The cause is not wrapped, because a failed sync stops the store even if it reports a full disk (R11).
+		return fmt.Errorf("sync directory for segment %d: %s", created.segmentID, err.Error())
+	}
+	return nil
+}
+
+func (w *writer) releasePreallocation() error {
+	if w.active == nil || w.active.size.Load() == w.batch.endOffset {
+		return nil
+	}
+	return w.truncateSegment()
+}
+
+func (w *writer) truncateSegment() error {
+	if err := w.active.file.Truncate(w.batch.endOffset); err != nil {
+		return err
+	}
+	return w.store.measureSegment(w.active)
+}
+
+func (w *writer) sealSegment() error {
+	if err := w.releasePreallocation(); err != nil {
+		return err
+	}
+	// The records are already durable. This covers the truncation and the holes punched so far.
+	if err := w.active.file.Sync(); err != nil {
+		return err
+	}
+	w.active.isActive.Store(false)
+	w.active = nil
+	return nil
+}
+
+// indexBatch makes the durable records of b visible and sets their results.
+func (s *Store) indexBatch(b *batch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, write := range b.finished {
+		switch current := s.index.Get(write.transactionID); {
+		case current.Location != write.source.Location:
+			// A concurrent Stage of the same replica came first, or the replica was removed while it was copied.
+			s.addGarbage(write.entry)
+			write.result = ErrExists
+		case write.isCopy():
+			s.addGarbage(current)
+			write.entry.State = current.State
+			s.index.Set(write.entry)
+		default:
+			s.index.Set(write.entry)
+		}
+	}
+	s.state.Sequence, s.state.TailSegmentID, s.state.TailOffset = b.sequence, b.codec.segmentID, uint32(b.endOffset)
+	if b.unfinished != nil {
+		s.state.TailOffset = b.unfinished.entry.Offset
+	}
+}
