@@ -1,7 +1,11 @@
 package volume
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"log/slog"
+	"math"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -32,4 +36,32 @@ type Config struct {
 	Registerer    prometheus.Registerer
 	// SetReady is told whether the volume is registered and serves client requests.
 	SetReady func(isReady bool)
+}
+
+func (c *Config) applyDefaults() {
+	if c.FS == nil {
+		c.FS = disk.OS
+	}
+	if c.SetReady == nil {
+		c.SetReady = func(bool) {}
+	}
+	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
+	c.Name = cmp.Or(c.Name, c.AdvertiseAddress)
+	c.FailureDomain = cmp.Or(c.FailureDomain, c.Name)
+	c.Weight = cmp.Or(c.Weight, 1)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.Network == nil || c.ListenAddress == "":
+		return errors.New("volume needs a network and a listen address")
+	case len(c.Coordinators) == 0:
+		return errors.New("volume needs at least one coordinator address")
+	case c.Weight < 0 || math.IsNaN(c.Weight) || math.IsInf(c.Weight, 0):
+		return fmt.Errorf("volume weight is %v, expected a positive number", c.Weight)
+	case c.CapacityBytes < 0:
+		return fmt.Errorf("volume capacity is %d bytes, expected 0 or more", c.CapacityBytes)
+	}
+	return nil
 }

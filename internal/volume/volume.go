@@ -4,9 +4,214 @@ package volume
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zalvora/zalstore/internal/chunkstore"
+	"github.com/zalvora/zalstore/internal/consensus/witness"
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// Run serves the volume until ctx is done or its disk fails.
-func Run(_ context.Context, _ Config) error {
-	return errors.New("volume server is not implemented yet")
+const (
+	storeDirectoryName = "chunks"
+	// drainDuration is how long a stopping volume serves the transactions that the leader has already placed on it.
+	drainDuration = 300 * time.Millisecond
+)
+
+// volume is the state of one running volume.
+type volume struct {
+	config    Config
+	logger    *slog.Logger
+	metrics   metrics
+	rpcClient *rpc.Client
+	router    *routing.Router
+
+	// store is nil until recovery has finished. A status with an epoch implies that it is set.
+	store      atomic.Pointer[chunkstore.Store]
+	status     atomic.Pointer[status]
+	isStopping atomic.Bool
+
+	// leaderHeardTime is when a coordinator last named a leader.
+	leaderHeardTime   atomic.Pointer[time.Time]
+	heartbeatRequests chan struct{}
+	// loggedStates carries the volume's logged state, or nil, from each heartbeat reply that names a leader.
+	loggedStates chan *protocol.Volume
+	readJobs     chan func()
+	copyBytes    *semaphore.Weighted
+}
+
+// Run serves the volume until ctx is done, its disk fails or the cluster refuses it.
+func Run(ctx context.Context, config Config) error {
+	config.applyDefaults()
+	if err := config.validate(); err != nil {
+		return err
+	}
+	listener, err := config.Network.Listen(config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	lock, err := disk.LockDataDirectory(config.FS, config.DataDirectory, "volume")
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	storedIdentity, err := loadIdentity(config.FS, config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	register, err := witness.Open(config.FS, config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	v := newVolume(config, storedIdentity)
+	server := rpc.NewServer(v.logger)
+	register.Serve(server)
+	v.addHandlers(server)
+
+	// The services outlive ctx by drainDuration. The witness and the heartbeats do not wait for recovery (R16, R17).
+	serviceContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServices()
+	services, serviceContext := errgroup.WithContext(serviceContext)
+	services.Go(func() error { return register.Run(serviceContext) })
+	services.Go(func() error { return v.runStore(serviceContext) })
+	startService(serviceContext, services, func(ctx context.Context) { server.Serve(ctx, listener) })
+	startService(serviceContext, services, v.sendHeartbeats)
+	select {
+	case <-ctx.Done():
+		v.drainWrites(serviceContext)
+	case <-serviceContext.Done():
+	}
+	stopServices()
+	return errors.Join(services.Wait(), v.close())
+}
+
+func newVolume(config Config, storedIdentity identity) *volume {
+	v := &volume{
+		config:            config,
+		logger:            config.Logger,
+		rpcClient:         rpc.NewClient(config.Network),
+		heartbeatRequests: make(chan struct{}, 1),
+		loggedStates:      make(chan *protocol.Volume, maxQueuedHeartbeatReplies),
+		readJobs:          make(chan func(), maxQueuedReads),
+		copyBytes:         semaphore.NewWeighted(maxCopyBytes),
+	}
+	v.router = routing.New(v.rpcClient, config.Coordinators)
+	v.status.Store(&status{identity: storedIdentity})
+	v.metrics = newMetrics(config.Registerer, v.getUsage)
+	return v
+}
+
+func (v *volume) addHandlers(server *rpc.Server) {
+	protocol.MethodStage.HandleInline(server, v.handleStage)
+	protocol.MethodRead.HandleInline(server, v.handleRead)
+	protocol.MethodApplyDecisions.HandleInline(server, v.handleApplyDecisions)
+	protocol.MethodPollVotes.Handle(server, v.handlePollVotes)
+	protocol.MethodDeleteReplicas.Handle(server, v.handleDeleteReplicas)
+	protocol.MethodCopy.Handle(server, v.handleCopy)
+	protocol.MethodCheckReplicas.Handle(server, v.handleCheckReplicas)
+	protocol.MethodListReplicas.Handle(server, v.handleListReplicas)
+}
+
+// runStore recovers the chunk store, and then runs it and the services that need it.
+func (v *volume) runStore(ctx context.Context) error {
+	startTime := time.Now()
+	store, err := chunkstore.Open(ctx, chunkstore.Options{
+		FS: v.config.FS, Directory: v.config.FS.PathJoin(v.config.DataDirectory, storeDirectoryName),
+		CapacityBytes: v.config.CapacityBytes, Logger: v.logger, Registerer: v.config.Registerer,
+	})
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	v.store.Store(store)
+	recoveredUsage := store.GetUsage()
+	v.logger.Info("chunk store opened", "replica_count", recoveredUsage.ReplicaCount, "duration", time.Since(startTime))
+
+	services, ctx := errgroup.WithContext(ctx)
+	services.Go(func() error { return store.Run(ctx) })
+	services.Go(func() error { return v.maintainRegistration(ctx) })
+	startService(ctx, services, v.runResolver)
+	startService(ctx, services, func(ctx context.Context) { v.runScrubber(ctx, recoveredUsage) })
+	for range readWorkerCount {
+		startService(ctx, services, v.runReadWorker)
+	}
+	return services.Wait()
+}
+
+// drainWrites takes the volume out of placement, so that stopping it fails no write.
+func (v *volume) drainWrites(ctx context.Context) {
+	v.isStopping.Store(true)
+	v.announceStatus()
+	if v.status.Load().access == accessVote {
+		sleep(ctx, drainDuration)
+	}
+}
+
+func (v *volume) close() error {
+	v.config.SetReady(false)
+	v.router.Close()
+	v.rpcClient.Close()
+	if store := v.store.Load(); store != nil {
+		return store.Close()
+	}
+	return nil
+}
+
+func (v *volume) getUsage() chunkstore.Usage {
+	if store := v.store.Load(); store != nil {
+		return store.GetUsage()
+	}
+	return chunkstore.Usage{}
+}
+
+// Dump writes the identity of the volume in dataDirectory and one line for each record in its segments.
+func Dump(fs vfs.FS, dataDirectory string, output io.Writer) error {
+	stored, err := readIdentity(fs, dataDirectory)
+	if err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintf(output, "cluster=%016x volume=%d disk=%x\n", stored.ClusterID, stored.VolumeID, stored.DiskID); err != nil {
+		return err
+	}
+	return chunkstore.Dump(fs, fs.PathJoin(dataDirectory, storeDirectoryName), output)
+}
+
+// startService runs a service that cannot fail.
+func startService(ctx context.Context, services *errgroup.Group, run func(context.Context)) {
+	services.Go(func() error {
+		run(ctx)
+		return nil
+	})
+}
+
+// sleep reports whether duration passed before ctx was done.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// trySend reports whether channel accepted value without blocking.
+func trySend[Value any](channel chan<- Value, value Value) bool {
+	select {
+	case channel <- value:
+		return true
+	default:
+		return false
+	}
 }

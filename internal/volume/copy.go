@@ -1,0 +1,87 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+const (
+	// maxCopyBytes bounds the payload that the copies in progress hold in memory.
+	maxCopyBytes = 128 << 20
+	// copyStepTimeout bounds the wait for that memory, and the read from each source.
+	copyStepTimeout = 5 * time.Second
+)
+
+// handleCopy stages a replica that it reads from another volume (R13).
+func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) (vote *protocol.Vote, err error) {
+	if _, err := v.admitRequest(request.Stage, accessVote); err != nil {
+		return nil, err
+	}
+	if request.Size == 0 || request.Size > protocol.MaxChunkBytes || len(request.Sources) == 0 {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "copy has size %d and %d sources", request.Size, len(request.Sources))
+	}
+	waitContext, cancel := context.WithTimeout(ctx, copyStepTimeout)
+	defer cancel()
+	if err := v.copyBytes.Acquire(waitContext, int64(request.Size)); err != nil {
+		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "copies in progress hold %d bytes", maxCopyBytes)
+	}
+	defer v.copyBytes.Release(int64(request.Size))
+
+	payload, err := v.readFirstIntactSource(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer payload.Release()
+	staged := make(chan struct{})
+	v.stageReplica(request.Stage, payload, func(stageVote *protocol.Vote, stageErr error) {
+		vote, err = stageVote, stageErr
+		close(staged)
+	})
+	<-staged
+	return vote, err
+}
+
+func (v *volume) readFirstIntactSource(ctx context.Context, request *protocol.CopyRequest) (*buffer.Buffer, error) {
+	var failures error
+	for _, source := range request.Sources {
+		payload, err := v.readSource(ctx, request, source)
+		if err == nil {
+			return payload, nil
+		}
+		failures = errors.Join(failures, err)
+		if code := protocol.GetCode(err); code == protocol.Code_REPLICA_CORRUPT || code == protocol.Code_REPLICA_NOT_FOUND {
+			routing.NotifyLeader(v.router, protocol.MethodReportDamage, &protocol.MarkDamaged{
+				VolumeId: source.Replica.GetVolumeId(),
+				Replicas: []*protocol.OwnedReplica{{TransactionId: source.Replica.GetTransactionId(), Owner: request.Stage.Owner}},
+			})
+		}
+	}
+	// A source's code is not passed on, because the caller would attribute it to this volume.
+	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "no source of the copy is readable: %v", failures)
+}
+
+func (v *volume) readSource(ctx context.Context, request *protocol.CopyRequest, source *protocol.CopySource) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithTimeout(ctx, copyStepTimeout)
+	defer cancel()
+	peer := v.rpcClient.GetPeer(source.Address).WithReplySize(int(request.Size))
+	response, payload, err := protocol.MethodRead.CallWithPayload(ctx, peer, &protocol.ReadRequest{
+		ClusterId: request.Stage.ClusterId, VolumeId: source.Replica.GetVolumeId(), TransactionId: source.Replica.GetTransactionId(),
+	}, nil)
+	if err != nil {
+		return nil, err
+	}
+	err = protocol.VerifyBlocks(request.Stage.Checksum, response.BlockChecksums, 0, payload.Bytes())
+	if err == nil && payload.Len() != int(request.Size) {
+		err = protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "source %s returned %d bytes, expected %d", source.Address, payload.Len(), request.Size)
+	}
+	if err != nil {
+		payload.Release()
+		return nil, err
+	}
+	return payload, nil
+}

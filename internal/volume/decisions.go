@@ -1,0 +1,117 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// This file holds every path that removes a replica. Each needs an explicit word from the volume's own cluster (R3, R7).
+
+const (
+	resolveInterval = 2 * time.Second
+	// Replicas in the deletion queue stay pending for minutes, so each pending one delays the next round.
+	resolveDelayPerPendingReplica = time.Millisecond
+	maxResolveInterval            = 20 * time.Second
+	resolveBatchReplicas          = 1024
+)
+
+func (v *volume) handleApplyDecisions(_ context.Context, request *protocol.DecisionsRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
+	payload.Release()
+	store, err := v.admitRequest(request, accessMaintain)
+	if err != nil {
+		reply.Fail(err)
+		return
+	}
+	store.Publish(request.PublishTransactionIds)
+	store.Remove(request.DiscardTransactionIds)
+	reply.Send(&protocol.Empty{}, nil)
+}
+
+func (v *volume) handleDeleteReplicas(ctx context.Context, request *protocol.DeleteReplicasRequest) (*protocol.Empty, error) {
+	store, err := v.admitRequest(request, accessMaintain)
+	if err != nil {
+		return nil, err
+	}
+	store.Remove(request.TransactionIds)
+	return &protocol.Empty{}, store.Sync(ctx)
+}
+
+// runResolver settles the staged replicas whose decision was lost, or arrived before their payload (R6).
+func (v *volume) runResolver(ctx context.Context) {
+	// IDs rise with time, so the replicas up to the last one that was staged a round ago are overdue.
+	var lastOverdueID protocol.TransactionID = math.MaxUint64
+	for interval := resolveInterval; sleep(ctx, interval); {
+		if !v.canCallCoordinators() {
+			continue
+		}
+		pendingCount, err := v.resolveStagedReplicas(ctx, lastOverdueID)
+		if err != nil && ctx.Err() == nil {
+			v.logger.Warn("resolving staged replicas failed", "error", err)
+		}
+		lastOverdueID = 0
+		for entry := range v.store.Load().IterateStagedReplicas() {
+			lastOverdueID = entry.TransactionID
+		}
+		interval = min(resolveInterval+time.Duration(pendingCount)*resolveDelayPerPendingReplica, maxResolveInterval)
+	}
+}
+
+func (v *volume) resolveStagedReplicas(ctx context.Context, lastID protocol.TransactionID) (pendingCount int, err error) {
+	var ids []protocol.TransactionID
+	resolveBatch := func() error {
+		replicas, err := v.readOwners(ctx, ids)
+		if err != nil {
+			return err
+		}
+		resolved, err := v.resolveReplicas(ctx, replicas)
+		ids, pendingCount = ids[:0], pendingCount+len(resolved[protocol.Resolution_RESOLUTION_PENDING])
+		return err
+	}
+	for entry := range v.store.Load().IterateStagedReplicas() {
+		if entry.TransactionID > lastID {
+			break
+		}
+		if ids = append(ids, entry.TransactionID); len(ids) == resolveBatchReplicas {
+			if err := resolveBatch(); err != nil {
+				return pendingCount, err
+			}
+		}
+	}
+	err = resolveBatch()
+	return pendingCount, err
+}
+
+// resolveReplicas publishes the live replicas and removes the dead ones. It returns their IDs by resolution.
+func (v *volume) resolveReplicas(ctx context.Context, replicas []*protocol.OwnedReplica) (map[protocol.Resolution][]protocol.TransactionID, error) {
+	if len(replicas) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
+	defer cancel()
+	current := v.status.Load()
+	response, err := routing.CallAny(ctx, v.router, protocol.MethodResolve, &protocol.ResolveRequest{
+		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Replicas: replicas,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if response.ClusterId != current.ClusterID || len(response.Resolutions) != len(replicas) {
+		return nil, fmt.Errorf("cluster %016x returned %d resolutions, expected %d from cluster %016x",
+			response.ClusterId, len(response.Resolutions), len(replicas), current.ClusterID)
+	}
+	resolved := map[protocol.Resolution][]protocol.TransactionID{}
+	for position, resolution := range response.Resolutions {
+		resolved[resolution] = append(resolved[resolution], replicas[position].TransactionId)
+	}
+	store := v.store.Load()
+	store.Publish(resolved[protocol.Resolution_RESOLUTION_LIVE])
+	store.Remove(resolved[protocol.Resolution_RESOLUTION_DEAD])
+	return resolved, nil
+}

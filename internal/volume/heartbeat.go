@@ -1,0 +1,94 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	maxQueuedHeartbeatReplies = 16
+	// silenceLogInterval is how long all heartbeats must fail before that is logged.
+	silenceLogInterval = 10 * time.Second
+)
+
+type heartbeatReply struct {
+	response *protocol.HeartbeatResponse
+	err      error
+}
+
+// sendHeartbeats reports to the configured coordinators and to the current members, periodically and on request.
+func (v *volume) sendHeartbeats(ctx context.Context) {
+	ticker := time.NewTicker(protocol.HeartbeatInterval)
+	defer ticker.Stop()
+	replies := make(chan heartbeatReply, maxQueuedHeartbeatReplies)
+	latestView, silenceStartTime := &protocol.View{}, time.Now()
+	calls := v.startHeartbeats(nil, latestView, replies)
+	for {
+		select {
+		case <-ticker.C:
+			calls = v.startHeartbeats(calls, latestView, replies)
+		case <-v.heartbeatRequests:
+			calls = v.startHeartbeats(calls, latestView, replies)
+		case reply := <-replies:
+			if reply.err == nil {
+				silenceStartTime = time.Now()
+				latestView = v.observeHeartbeatResponse(reply.response, latestView)
+			} else if time.Since(silenceStartTime) >= silenceLogInterval {
+				silenceStartTime = time.Now()
+				v.logger.Warn("no coordinator accepts heartbeats", "error", reply.err)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// startHeartbeats abandons previousCalls, so that an unresponsive coordinator accumulates none.
+func (v *volume) startHeartbeats(previousCalls []rpc.Call, view *protocol.View, replies chan<- heartbeatReply) []rpc.Call {
+	for _, call := range previousCalls {
+		call.Cancel()
+	}
+	current, usage := v.status.Load(), v.getUsage()
+	heartbeat := &protocol.Heartbeat{
+		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Epoch: current.epoch,
+		IsWritable:    v.isReady() && !usage.IsFull && !usage.IsStalled,
+		CapacityBytes: uint64(usage.CapacityBytes), FreeBytes: uint64(usage.FreeBytes),
+		LiveBytes: uint64(usage.LiveBytes), StagedBytes: uint64(usage.StagedBytes), ReplicaCount: uint64(usage.ReplicaCount),
+	}
+	addresses := slices.Concat(v.config.Coordinators, view.CoordinatorAddresses)
+	slices.Sort(addresses)
+	calls := previousCalls[:0]
+	for _, address := range slices.Compact(addresses) {
+		calls = append(calls, protocol.MethodHeartbeat.Start(v.rpcClient.GetPeer(address), heartbeat, nil,
+			func(response *protocol.HeartbeatResponse, _ *buffer.Buffer, err error) {
+				trySend(replies, heartbeatReply{response: response, err: err})
+			}))
+	}
+	return calls
+}
+
+// observeHeartbeatResponse returns the newer of latestView and the response's view.
+func (v *volume) observeHeartbeatResponse(response *protocol.HeartbeatResponse, latestView *protocol.View) *protocol.View {
+	// Before registration a foreign cluster is followed too, so that it refuses the volume with a clear error.
+	view, current := response.View, v.status.Load()
+	if view.GetLeaderAddress() == "" || current.epoch != 0 && view.ClusterId != current.ClusterID {
+		return latestView
+	}
+	v.router.ObserveView(view)
+	v.leaderHeardTime.Store(new(time.Now()))
+	trySend(v.loggedStates, response.Volume)
+	if view.Term < latestView.Term {
+		return latestView
+	}
+	return view
+}
+
+// canCallCoordinators reports whether background work may call the cluster. Without a leader each call would poll it.
+func (v *volume) canCallCoordinators() bool {
+	return v.status.Load().epoch != 0 && time.Since(*v.leaderHeardTime.Load()) <= 2*protocol.HeartbeatInterval
+}

@@ -1,0 +1,57 @@
+package volume
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	identityFileName      = "identity"
+	identityFormatVersion = 1
+)
+
+// identity is stored in a state file, with its fields in this order and little-endian.
+type identity struct {
+	DiskID [16]byte
+	// ClusterID and VolumeID are 0 until the first registration, and never change after it.
+	ClusterID protocol.ClusterID
+	VolumeID  protocol.VolumeID
+}
+
+// loadIdentity reads the identity in directory, or creates one if the directory is new.
+func loadIdentity(fs vfs.FS, directory string) (identity, error) {
+	stored, err := readIdentity(fs, directory)
+	if !errors.Is(err, os.ErrNotExist) {
+		return stored, err
+	}
+	// Under a new volume ID, all existing replicas would resolve as dead (R7).
+	if _, statErr := fs.Stat(fs.PathJoin(directory, storeDirectoryName)); !errors.Is(statErr, os.ErrNotExist) {
+		return identity{}, fmt.Errorf("data directory %s has a chunk store but no identity; restore that file or empty the directory: %w", directory, err)
+	}
+	_, _ = rand.Read(stored.DiskID[:]) // It never fails.
+	return stored, writeIdentity(fs, directory, stored)
+}
+
+func readIdentity(fs vfs.FS, directory string) (stored identity, err error) {
+	content, err := disk.ReadStateFile(fs, fs.PathJoin(directory, identityFileName), identityFormatVersion)
+	if err == nil {
+		_, err = binary.Decode(content, binary.LittleEndian, &stored)
+	}
+	return stored, err
+}
+
+func writeIdentity(fs vfs.FS, directory string, stored identity) error {
+	content, err := binary.Append(nil, binary.LittleEndian, stored)
+	if err != nil {
+		return err
+	}
+	return disk.WriteStateFile(fs, fs.PathJoin(directory, identityFileName), identityFormatVersion, content)
+}

@@ -1,0 +1,87 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// inspectionParallelism is the queue depth that one maintenance request presents to the disk.
+	inspectionParallelism = 8
+	maxListedReplicas     = 2048
+)
+
+// inspectReplicas returns the result of inspect for each of ids. It fails only if ctx is done.
+func inspectReplicas[Result any](ctx context.Context, ids []protocol.TransactionID, inspect func(protocol.TransactionID) Result) ([]Result, error) {
+	results := make([]Result, len(ids))
+	var workers sync.WaitGroup
+	for first := range min(inspectionParallelism, len(ids)) {
+		workers.Go(func() {
+			for position := first; position < len(ids) && ctx.Err() == nil; position += inspectionParallelism {
+				results[position] = inspect(ids[position])
+			}
+		})
+	}
+	workers.Wait()
+	return results, ctx.Err()
+}
+
+// readOwners omits the replicas that are gone or whose footer is unreadable. The latter cause an audit.
+func (v *volume) readOwners(ctx context.Context, ids []protocol.TransactionID) ([]*protocol.OwnedReplica, error) {
+	replicas, err := inspectReplicas(ctx, ids, func(id protocol.TransactionID) *protocol.OwnedReplica {
+		description, err := v.store.Load().Describe(id)
+		if err != nil {
+			return nil
+		}
+		return &protocol.OwnedReplica{TransactionId: id, Owner: description.Owner}
+	})
+	return slices.DeleteFunc(replicas, func(replica *protocol.OwnedReplica) bool { return replica == nil }), err
+}
+
+func (v *volume) handleCheckReplicas(ctx context.Context, request *protocol.CheckReplicasRequest) (*protocol.CheckReplicasResponse, error) {
+	store, err := v.admitRequest(request, accessMaintain)
+	if err != nil {
+		return nil, err
+	}
+	// The epoch is read first, so that the checks reflect every loss that its registration reported.
+	response := &protocol.CheckReplicasResponse{Epoch: v.status.Load().epoch}
+	areIntact, err := inspectReplicas(ctx, request.TransactionIds, func(id protocol.TransactionID) bool {
+		if !request.VerifyPayload {
+			return store.HasReplica(id)
+		}
+		_, err := store.Verify(id)
+		return err == nil
+	})
+	for position, isIntact := range areIntact {
+		if !isIntact {
+			response.DamagedTransactionIds = append(response.DamagedTransactionIds, request.TransactionIds[position])
+		}
+	}
+	return response, err
+}
+
+func (v *volume) handleListReplicas(ctx context.Context, request *protocol.ListReplicasRequest) (*protocol.ListReplicasResponse, error) {
+	store, err := v.admitRequest(request, accessMaintain)
+	limit := int(min(cmp.Or(request.Limit, maxListedReplicas), maxListedReplicas))
+	response := &protocol.ListReplicasResponse{}
+	// An empty page ends the listing, so a page whose replicas were all omitted is skipped.
+	for lastID := request.StartAfterTransactionId; err == nil && len(response.Replicas) == 0 && lastID != math.MaxUint64; {
+		var ids []protocol.TransactionID
+		for entry := range store.IterateReplicas(lastID + 1) {
+			if ids = append(ids, entry.TransactionID); len(ids) == limit {
+				break
+			}
+		}
+		if len(ids) == 0 {
+			break
+		}
+		lastID = ids[len(ids)-1]
+		response.Replicas, err = v.readOwners(ctx, ids)
+	}
+	return response, err
+}

@@ -1,0 +1,56 @@
+package volume
+
+import (
+	"context"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	// readWorkerCount is the queue depth that client reads present to the disk.
+	readWorkerCount = 32
+	maxQueuedReads  = 4096
+)
+
+func (v *volume) runReadWorker(ctx context.Context) {
+	for {
+		select {
+		case job := <-v.readJobs:
+			job()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (v *volume) queueReadJob(job func()) error {
+	if !trySend(v.readJobs, job) {
+		return protocol.Errorf(protocol.Code_OVERLOADED, "read queue holds %d requests", maxQueuedReads)
+	}
+	return nil
+}
+
+func (v *volume) handleRead(_ context.Context, request *protocol.ReadRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.ReadResponse]) {
+	payload.Release()
+	_, err := v.admitRequest(request, accessRead)
+	if err == nil {
+		err = v.queueReadJob(func() { v.serveRead(request, reply) })
+	}
+	if err != nil {
+		reply.Fail(err)
+	}
+}
+
+func (v *volume) serveRead(request *protocol.ReadRequest, reply rpc.Reply[*protocol.ReadResponse]) {
+	blocks, blockChecksums, err := v.store.Load().Read(request.TransactionId, request.FirstBlock, request.BlockCount)
+	if err != nil {
+		reply.Fail(err)
+		return
+	}
+	defer blocks.Release()
+	v.metrics.reads.Inc()
+	v.metrics.readBytes.Add(float64(blocks.Len()))
+	reply.Send(&protocol.ReadResponse{BlockChecksums: blockChecksums}, blocks)
+}

@@ -1,0 +1,99 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+const (
+	coordinatorCallTimeout = 10 * time.Second
+	// minAuditInterval lets one audit, which scans all metadata, cover the losses found in that time.
+	minAuditInterval = time.Minute
+)
+
+// maintainRegistration registers at the start, when the epoch is stale and to request an audit (R12). Heartbeat replies
+// pace it, so hundreds of volumes do not poll a cluster that has no leader. An error is permanent.
+func (v *volume) maintainRegistration(ctx context.Context) error {
+	store := v.store.Load()
+	var lastAuditTime time.Time
+	for mustRegister := true; ; {
+		var logged *protocol.Volume
+		select {
+		case logged = <-v.loggedStates:
+		case <-ctx.Done():
+			return nil
+		}
+		isAuditDue := store.GetPosition().UnauditedLossCount > 0 && time.Since(lastAuditTime) >= minAuditInterval
+		if mustRegister || isAuditDue || logged.GetEpoch() > v.status.Load().epoch {
+			isRegistered, err := v.register(ctx)
+			if err != nil {
+				return err
+			}
+			if mustRegister = !isRegistered; mustRegister {
+				continue
+			}
+		}
+		next := *v.status.Load()
+		if next.needsAudit {
+			lastAuditTime = time.Now()
+			if next.needsAudit = logged.GetEpoch() != next.epoch || logged.NeedsAudit; !next.needsAudit {
+				v.logger.Info("audit finished", "epoch", next.epoch)
+			}
+		}
+		// Sync can fail only temporarily, on a full disk. Any other failure stops the store.
+		next.isEpochDurable = next.isEpochDurable || store.Sync(ctx) == nil
+		v.setStatus(next)
+	}
+}
+
+// register makes one attempt to obtain a new epoch.
+func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
+	// Voting stops before the position is read, because a later vote could commit and make this disk look old.
+	next := *v.status.Load()
+	next.isEpochDurable = false
+	v.setStatus(next)
+	store := v.store.Load()
+	position := store.GetPosition()
+
+	callContext, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
+	defer cancel()
+	response, err := routing.CallLeader(callContext, v.router, protocol.MethodRegister, &protocol.RegisterVolume{
+		ClusterId: next.ClusterID, DiskId: next.DiskID[:], Address: v.config.AdvertiseAddress,
+		Name: v.config.Name, FailureDomain: v.config.FailureDomain, Weight: v.config.Weight,
+		StoredEpoch: position.Epoch, LogPosition: position.Sequence, RequestsAudit: position.UnauditedLossCount > 0,
+	})
+	switch protocol.GetCode(err) {
+	case protocol.Code_OK:
+	case protocol.Code_WRONG_CLUSTER:
+		return false, fmt.Errorf("data directory %s belongs to another cluster: %w", v.config.DataDirectory, err)
+	case protocol.Code_INVALID_ARGUMENT, protocol.Code_VOLUME_NOT_FOUND, protocol.Code_WRONG_VOLUME:
+		return false, fmt.Errorf("cluster refused the volume in %s: %w", v.config.DataDirectory, err)
+	default:
+		v.logger.Warn("registration failed", "error", err)
+		return false, nil
+	}
+	assigned := identity{DiskID: next.DiskID, ClusterID: response.ClusterId, VolumeID: response.Volume.GetVolumeId()}
+	if err := v.adoptIdentity(next.identity, assigned); err != nil {
+		return false, err
+	}
+	next.identity, next.epoch, next.needsAudit = assigned, response.Volume.GetEpoch(), response.Volume.GetNeedsAudit()
+	store.StartEpoch(next.epoch, position)
+	v.setStatus(next)
+	v.logger.Info("volume registered", "volume", next.VolumeID, "epoch", next.epoch, "log_position", position.Sequence, "needs_audit", next.needsAudit)
+	return true, nil
+}
+
+func (v *volume) adoptIdentity(stored, assigned identity) error {
+	switch {
+	case stored.ClusterID == 0:
+		return writeIdentity(v.config.FS, v.config.DataDirectory, assigned)
+	case stored != assigned:
+		return fmt.Errorf("data directory %s belongs to volume %d of cluster %016x, but was registered as volume %d of cluster %016x",
+			v.config.DataDirectory, stored.VolumeID, stored.ClusterID, assigned.VolumeID, assigned.ClusterID)
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package volume
+
+import (
+	"github.com/zalvora/zalstore/internal/chunkstore"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// access is what R12 allows a volume to do. Each level includes the lower ones.
+type access int
+
+const (
+	// accessNone lasts until the first registration of this process.
+	accessNone access = iota
+	// accessMaintain allows decisions, deletions and checks, while the disk may be an old copy.
+	accessMaintain
+	// accessRead allows client reads. It is never revoked, because a disk cannot be swapped under a running process.
+	accessRead
+	// accessVote requires that the epoch is current and durable, and that no audit is pending.
+	accessVote
+)
+
+// status is immutable. Only maintainRegistration replaces it.
+type status struct {
+	identity
+	access access
+	// epoch is 0 until this process has registered.
+	epoch          uint64
+	isEpochDurable bool
+	needsAudit     bool
+}
+
+// setStatus derives the access level from the other fields of next, and publishes the result.
+func (v *volume) setStatus(next status) {
+	switch {
+	case next.epoch == 0:
+		next.access = accessNone
+	case next.needsAudit && next.access < accessRead:
+		next.access = accessMaintain
+	case next.needsAudit || !next.isEpochDurable:
+		next.access = accessRead
+	default:
+		next.access = accessVote
+	}
+	if previous := v.status.Swap(&next); *previous != next {
+		v.announceStatus()
+	}
+}
+
+func (v *volume) isReady() bool {
+	return v.status.Load().access == accessVote && !v.isStopping.Load()
+}
+
+func (v *volume) announceStatus() {
+	v.config.SetReady(v.isReady())
+	trySend(v.heartbeatRequests, struct{}{})
+}
+
+// addressedRequest names the volume that it is meant for.
+type addressedRequest interface {
+	GetClusterId() protocol.ClusterID
+	GetVolumeId() protocol.VolumeID
+}
+
+// admitRequest returns the store if request is meant for this volume (R7) and the volume has the required access.
+func (v *volume) admitRequest(request addressedRequest, required access) (*chunkstore.Store, error) {
+	switch current := v.status.Load(); {
+	case current.ClusterID != 0 && request.GetClusterId() != current.ClusterID:
+		return nil, protocol.Errorf(protocol.Code_WRONG_CLUSTER, "request is for cluster %016x, but the volume belongs to %016x", request.GetClusterId(), current.ClusterID)
+	case current.VolumeID != 0 && request.GetVolumeId() != current.VolumeID:
+		return nil, protocol.Errorf(protocol.Code_WRONG_VOLUME, "request is for volume %d, but this is volume %d", request.GetVolumeId(), current.VolumeID)
+	default:
+		return v.store.Load(), current.checkAccess(required)
+	}
+}
+
+func (s *status) checkAccess(required access) error {
+	switch {
+	case s.access >= required:
+		return nil
+	case s.needsAudit:
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d is being audited", s.VolumeID)
+	default:
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume is registering")
+	}
+}

@@ -1,0 +1,95 @@
+package volume
+
+import (
+	"context"
+	"errors"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/chunkstore"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+func (v *volume) handleStage(_ context.Context, request *protocol.StageRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Vote]) {
+	defer payload.Release()
+	v.stageReplica(request, payload, func(vote *protocol.Vote, err error) {
+		if err != nil {
+			v.metrics.refusedStages.WithLabelValues(protocol.GetCode(err).String()).Inc()
+			reply.Fail(err)
+			return
+		}
+		reply.Send(vote, nil)
+	})
+}
+
+// stageReplica does not block. It calls done with a vote once the replica is durable.
+func (v *volume) stageReplica(request *protocol.StageRequest, payload *buffer.Buffer, done func(*protocol.Vote, error)) {
+	store, err := v.admitRequest(request, accessVote)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	store.Stage(request.TransactionId, request.Owner, request.Checksum, payload, func(err error) {
+		if err == nil {
+			done(v.castVote(request.Checksum))
+			return
+		}
+		if errors.Is(err, chunkstore.ErrExists) {
+			err = v.queueReadJob(func() { done(v.repeatVote(request)) })
+		}
+		if err != nil {
+			done(nil, err)
+		}
+	})
+}
+
+// castVote votes for a replica that is durable.
+func (v *volume) castVote(checksum uint32) (*protocol.Vote, error) {
+	// Reading the position before the status keeps it at or below the one that a concurrent registration reports.
+	position := v.store.Load().GetPosition()
+	current := v.status.Load()
+	if err := current.checkAccess(accessVote); err != nil {
+		return nil, err
+	}
+	v.metrics.votes.Inc()
+	return &protocol.Vote{VolumeId: current.VolumeID, Epoch: current.epoch, LogPosition: position.Sequence, Checksum: checksum}, nil
+}
+
+func (v *volume) voteForStoredReplica(id protocol.TransactionID) (*protocol.Vote, error) {
+	store := v.store.Load()
+	description, err := store.Describe(id)
+	if err != nil {
+		return nil, err
+	}
+	if !store.HasReplica(id) {
+		return nil, protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "replica %s is damaged", protocol.FormatTransactionID(id))
+	}
+	return v.castVote(description.Checksum)
+}
+
+// repeatVote answers a Stage for a replica that exists. The stored bytes are kept, because they may have been voted on.
+func (v *volume) repeatVote(request *protocol.StageRequest) (*protocol.Vote, error) {
+	vote, err := v.voteForStoredReplica(request.TransactionId)
+	if err == nil && vote.Checksum != request.Checksum {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "replica %s exists with checksum %08x, not %08x",
+			protocol.FormatTransactionID(request.TransactionId), vote.Checksum, request.Checksum)
+	}
+	return vote, err
+}
+
+func (v *volume) handlePollVotes(ctx context.Context, request *protocol.PollVotesRequest) (*protocol.PollVotesResponse, error) {
+	if _, err := v.admitRequest(request, accessVote); err != nil {
+		return nil, err
+	}
+	votes, err := inspectReplicas(ctx, request.TransactionIds, func(id protocol.TransactionID) *protocol.Vote {
+		vote, _ := v.voteForStoredReplica(id) // The response omits a replica without a vote.
+		return vote
+	})
+	response := &protocol.PollVotesResponse{Votes: map[protocol.TransactionID]*protocol.Vote{}}
+	for position, vote := range votes {
+		if vote != nil {
+			response.Votes[request.TransactionIds[position]] = vote
+		}
+	}
+	return response, err
+}
