@@ -1,0 +1,178 @@
+// Package liveness derives the health of volumes from their heartbeats. Every coordinator tracks it in memory, so a
+// flap adds nothing to the log and a new leader already knows which volumes are live.
+package liveness
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/coordinator/periodic"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// HeartbeatTimeout is the silence after which a volume is down.
+	HeartbeatTimeout = 4 * protocol.HeartbeatInterval
+	// A volume that was down is not preferred until it has been live for its recovery delay. The delay doubles with
+	// each outage, and is forgotten after flapWindow without one.
+	minRecoveryDelay = time.Second
+	maxRecoveryDelay = 16 * time.Second
+	flapWindow       = 2 * maxRecoveryDelay
+)
+
+// history is what the tracker has observed of one volume. Its durations are sums of ticks, not differences of clock
+// readings, so a pause of this coordinator counts against no volume.
+type history struct {
+	heartbeat *protocol.Heartbeat
+	// connectionClosed belongs to the connection that delivered heartbeat.
+	connectionClosed <-chan struct{}
+	silence          time.Duration
+
+	loggedEpoch uint64
+	health      Health
+	// stateDuration is the time since health.IsLive or loggedEpoch changed.
+	stateDuration time.Duration
+	recoveryDelay time.Duration
+}
+
+func (h *history) isHeartbeatCurrent() bool {
+	select {
+	case <-h.connectionClosed:
+		return false
+	default:
+		return h.heartbeat != nil && h.silence < HeartbeatTimeout
+	}
+}
+
+func (h *history) updateHealth(volume *protocol.Volume) {
+	isLive := h.isHeartbeatCurrent() && h.heartbeat.Epoch >= volume.Epoch && volume.State != protocol.VolumeState_VOLUME_LOST
+	if h.health.IsLive && !isLive {
+		if h.stateDuration >= flapWindow {
+			h.recoveryDelay = 0
+		}
+		h.recoveryDelay = min(max(2*h.recoveryDelay, minRecoveryDelay), maxRecoveryDelay)
+	}
+	if isLive != h.health.IsLive || volume.Epoch != h.loggedEpoch {
+		h.stateDuration, h.loggedEpoch = 0, volume.Epoch
+	}
+	h.health.IsLive = isLive
+	h.health.IsServing = isLive && !volume.NeedsAudit
+	h.health.IsWritable = h.health.IsServing && h.heartbeat.IsWritable && volume.State == protocol.VolumeState_VOLUME_ACTIVE
+	h.health.IsPreferred = h.health.IsWritable && h.stateDuration >= h.recoveryDelay
+}
+
+// Tracker combines heartbeats with the logged state of the volumes. It is safe for concurrent use.
+type Tracker struct {
+	logger   *slog.Logger
+	snapshot atomic.Pointer[Snapshot]
+
+	mutex     sync.Mutex
+	volumes   []*protocol.Volume
+	histories map[protocol.VolumeID]*history
+}
+
+// NewTracker returns a tracker without volumes.
+func NewTracker(logger *slog.Logger) *Tracker {
+	tracker := &Tracker{logger: logger, histories: map[protocol.VolumeID]*history{}}
+	tracker.snapshot.Store(NewSnapshot(nil))
+	return tracker
+}
+
+// GetSnapshot returns the current snapshot. It is the same pointer until a volume's state or health changes.
+func (t *Tracker) GetSnapshot() *Snapshot {
+	return t.snapshot.Load()
+}
+
+// SetVolumes replaces the logged state. volumes is in ascending volume ID.
+func (t *Tracker) SetVolumes(volumes []*protocol.Volume) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.volumes = t.volumes[:0]
+	for _, volume := range volumes {
+		if volume.State != protocol.VolumeState_VOLUME_REMOVED {
+			t.volumes = append(t.volumes, volume)
+			t.updateHealth(volume)
+		}
+	}
+	t.publishSnapshot()
+}
+
+// RecordHeartbeat stores a heartbeat of this cluster, which takes effect at the next tick. The volume is down as soon
+// as connectionClosed is, which detects a killed process without waiting for HeartbeatTimeout.
+func (t *Tracker) RecordHeartbeat(heartbeat *protocol.Heartbeat, connectionClosed <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	history := t.getHistory(heartbeat.VolumeId)
+	history.heartbeat, history.connectionClosed, history.silence = heartbeat, connectionClosed, 0
+}
+
+// GetHeartbeat returns the volume's last heartbeat, or nil.
+func (t *Tracker) GetHeartbeat(id protocol.VolumeID) *protocol.Heartbeat {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getHistory(id).heartbeat
+}
+
+// GetDownDuration returns for how long the volume has been down in its current epoch. It counts only time in which
+// this coordinator was running and some other volume was live.
+func (t *Tracker) GetDownDuration(id protocol.VolumeID) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if history := t.getHistory(id); !history.health.IsLive {
+		return history.stateDuration
+	}
+	return 0
+}
+
+// Run updates the snapshot until ctx is done.
+func (t *Tracker) Run(ctx context.Context) {
+	periodic.Run(ctx, tickInterval, t.advanceTime)
+}
+
+func (t *Tracker) advanceTime() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// A coordinator that hears no volume is more likely to be cut off than all volumes are to be lost.
+	isIsolated := t.GetSnapshot().ServingCount == 0
+	hasChanged := false
+	for _, volume := range t.volumes {
+		history := t.getHistory(volume.VolumeId)
+		history.silence += tickInterval
+		if !isIsolated {
+			history.stateDuration += tickInterval
+		}
+		hasChanged = t.updateHealth(volume) || hasChanged
+	}
+	if hasChanged {
+		t.publishSnapshot()
+	}
+}
+
+func (t *Tracker) updateHealth(volume *protocol.Volume) (hasChanged bool) {
+	history := t.getHistory(volume.VolumeId)
+	previous := history.health
+	history.updateHealth(volume)
+	if history.health.IsLive != previous.IsLive {
+		t.logger.Info("volume liveness changed", "volume_id", volume.VolumeId, "name", volume.Name, "is_live", history.health.IsLive)
+	}
+	return history.health != previous
+}
+
+func (t *Tracker) getHistory(id protocol.VolumeID) *history {
+	if t.histories[id] == nil {
+		t.histories[id] = &history{}
+	}
+	return t.histories[id]
+}
+
+func (t *Tracker) publishSnapshot() {
+	volumes := make([]*Volume, len(t.volumes))
+	for index, volume := range t.volumes {
+		volumes[index] = &Volume{Volume: volume, Health: t.getHistory(volume.VolumeId).health}
+	}
+	t.snapshot.Store(NewSnapshot(volumes))
+}
