@@ -1,0 +1,135 @@
+// Package proposer logs metadata commands on behalf of one leader term.
+package proposer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Node is the part of *consensus.Node that a Proposer uses.
+type Node interface {
+	Propose(term uint64, command []byte, proposal consensus.Proposal) error
+	GetStatus() consensus.Status
+}
+
+// Callback receives the outcome of an applied command, or an error if there is none to report. It must not block.
+type Callback func(*protocol.Outcome, error)
+
+// Proposer logs commands in one term only, so work that outlives its term cannot change the metadata. Its errors
+// have protocol codes.
+type Proposer struct {
+	node Node
+	term uint64
+}
+
+// New returns a proposer for term.
+func New(node Node, term uint64) *Proposer {
+	return &Proposer{node: node, term: term}
+}
+
+// GetTerm returns the term in which commands are logged.
+func (p *Proposer) GetTerm() uint64 {
+	return p.term
+}
+
+// GetLogTime returns the current log time in milliseconds.
+func (p *Proposer) GetLogTime() int64 {
+	return p.node.GetStatus().LogTime
+}
+
+type proposal struct {
+	proposer *Proposer
+	callback Callback
+}
+
+func (p *proposal) OnApplied(result any, err error) {
+	if err != nil {
+		p.callback(nil, ConvertError(p.proposer.node, err))
+		return
+	}
+	p.callback(result.(*protocol.Outcome), nil)
+}
+
+// Start proposes command without blocking. Accepted commands enter the log in call order. If Start returns nil,
+// callback is called once, and never within Start.
+func (p *Proposer) Start(command *protocol.Command, callback Callback) error {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return fmt.Errorf("encode command: %w", err)
+	}
+	return ConvertError(p.node, p.node.Propose(p.term, encoded, &proposal{proposer: p, callback: callback}))
+}
+
+// Submit is Start that reports a refusal through callback.
+func (p *Proposer) Submit(command *protocol.Command, callback Callback) {
+	if err := p.Start(command, callback); err != nil {
+		callback(nil, err)
+	}
+}
+
+// Apply proposes command and waits until it has been applied. An outcome other than Code_OK is an error.
+func (p *Proposer) Apply(ctx context.Context, command *protocol.Command) (*protocol.Outcome, error) {
+	return WaitForOutcome(ctx, func(callback Callback) error { return p.Start(command, callback) })
+}
+
+// WaitForOutcome calls start, which has the contract of Proposer.Start, and waits for its callback or for ctx. An
+// outcome other than Code_OK is an error.
+func WaitForOutcome(ctx context.Context, start func(Callback) error) (*protocol.Outcome, error) {
+	var outcome *protocol.Outcome
+	result := make(chan error, 1)
+	err := start(func(applied *protocol.Outcome, err error) {
+		outcome = applied
+		result <- RequireSuccess(applied, err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case err := <-result:
+		return outcome, err
+	case <-ctx.Done():
+		return nil, protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "wait for command: %v", context.Cause(ctx))
+	}
+}
+
+// RequireSuccess converts the arguments of a Callback to an error, which is nil only for an outcome of Code_OK.
+func RequireSuccess(outcome *protocol.Outcome, err error) error {
+	if err == nil && outcome.Code != protocol.Code_OK {
+		return protocol.Errorf(outcome.Code, "%s", outcome.Message)
+	}
+	return err
+}
+
+// ConvertError gives an error of package consensus its protocol code. It returns any other err unchanged.
+func ConvertError(node Node, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, consensus.ErrNotLeader):
+		return NewNotLeaderError(node)
+	case errors.Is(err, consensus.ErrOutcomeUnknown):
+		return protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "%v", err)
+	case errors.Is(err, consensus.ErrOverloaded):
+		return protocol.Errorf(protocol.Code_OVERLOADED, "%v", err)
+	case errors.Is(err, consensus.ErrUnavailable):
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "%v", err)
+	case errors.Is(err, consensus.ErrCommandTooLarge):
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "%v", err)
+	default:
+		return err
+	}
+}
+
+// NewNotLeaderError returns an error that redirects to the leader that node knows. A node that leads Raft but has not
+// started or has ended its duties names no leader, so that the caller backs off instead of retrying at once.
+func NewNotLeaderError(node Node) error {
+	status := node.GetStatus()
+	if status.IsLeader {
+		return protocol.NewNotLeaderError("")
+	}
+	return protocol.NewNotLeaderError(status.LeaderAddress)
+}

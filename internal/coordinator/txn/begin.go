@@ -1,0 +1,144 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/proposer"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// maxTransactionCount bounds the in-doubt transactions. It is over half a second of puts at the design target.
+	maxTransactionCount = 1 << 15
+	// maxBytesInFlight bounds the payload of one volume's in-doubt transactions.
+	maxBytesInFlight = 256 << 20
+)
+
+// Begin places a client's write and proposes its Prepare. callback is called once the Prepare has been applied.
+func (m *Manager) Begin(request *protocol.BeginRequest, callback func(*protocol.BeginResponse, error)) {
+	volumes := m.config.GetVolumes()
+	txn := &transaction{
+		prepare:      &protocol.Prepare{Write: request.Write},
+		beginTime:    time.Now(),
+		stallTimeout: computeStallTimeout(request.RetryCount),
+	}
+	err := m.prepareWrite(txn, volumes, request.AvoidedVolumeIds, func(outcome *protocol.Outcome, err error) {
+		if err := proposer.RequireSuccess(outcome, err); err != nil {
+			callback(nil, err)
+			return
+		}
+		callback(m.newBeginResponse(txn.prepare, volumes), nil)
+	})
+	if err != nil {
+		callback(nil, err)
+	}
+}
+
+func (m *Manager) newBeginResponse(prepare *protocol.Prepare, volumes *liveness.Snapshot) *protocol.BeginResponse {
+	routes := make([]*protocol.VolumeRoute, len(prepare.VolumeIds))
+	for index, volumeID := range prepare.VolumeIds {
+		routes[index] = volumes.GetVolume(volumeID).Route
+	}
+	return &protocol.BeginResponse{ClusterId: m.config.ClusterID, TransactionId: prepare.TransactionId, Volumes: routes}
+}
+
+// prepareWrite selects the volumes of txn and proposes its Prepare.
+func (m *Manager) prepareWrite(
+	txn *transaction, volumes *liveness.Snapshot, avoidedIDs []protocol.VolumeID, onPrepared proposer.Callback,
+) error {
+	write := txn.prepare.Write
+	if write.GetOwner() == nil || write.Size == 0 || write.Size > protocol.MaxChunkBytes {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"write needs an owner and a size of 1 to %d bytes, but has size %d", protocol.MaxChunkBytes, write.GetSize())
+	}
+	isAvoided := func(id protocol.VolumeID) bool { return slices.Contains(avoidedIDs, id) }
+	// The ranking is the most expensive step, so the common case computes it without the mutex.
+	txn.prepare.VolumeIds = volumes.SelectWritable(write.Owner, protocol.ReplicaCount, nil, isAvoided)
+	if count := len(txn.prepare.VolumeIds); count < protocol.ReplicaCount {
+		return newTooFewVolumesError(count, "live and writable")
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.replaceSaturatedVolumes(txn.prepare, volumes, isAvoided)
+	return m.proposePrepare(txn, onPrepared)
+}
+
+// replaceSaturatedVolumes moves prepare off the volumes that cannot admit it, unless it would then span fewer failure
+// domains: load may delay a write, but not weaken it.
+func (m *Manager) replaceSaturatedVolumes(
+	prepare *protocol.Prepare, volumes *liveness.Snapshot, isAvoided func(protocol.VolumeID) bool,
+) {
+	isSaturated := func(id protocol.VolumeID) bool { return m.isSaturated(id, prepare) }
+	if !slices.ContainsFunc(prepare.VolumeIds, isSaturated) {
+		return
+	}
+	alternative := volumes.SelectWritable(prepare.Write.Owner, protocol.ReplicaCount, nil, func(id protocol.VolumeID) bool {
+		return isAvoided(id) || isSaturated(id)
+	})
+	if countSharedDomains(volumes, alternative) <= countSharedDomains(volumes, prepare.VolumeIds) {
+		prepare.VolumeIds = alternative
+	}
+}
+
+// countSharedDomains returns the number of pairs in volumeIDs that share a failure domain.
+func countSharedDomains(volumes *liveness.Snapshot, volumeIDs []protocol.VolumeID) int {
+	count := 0
+	for index, id := range volumeIDs {
+		for _, otherID := range volumeIDs[:index] {
+			if volumes.GetVolume(id).SharesFailureDomain(volumes.GetVolume(otherID)) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// scaleLimit halves an admission limit for a copy, so that repair is refused before any client is.
+func scaleLimit(limit int64, prepare *protocol.Prepare) int64 {
+	if prepare.Replaces != nil {
+		return limit / 2
+	}
+	return limit
+}
+
+func (m *Manager) isSaturated(id protocol.VolumeID, prepare *protocol.Prepare) bool {
+	return m.bytesInFlight[id]+int64(prepare.Write.Size) > scaleLimit(maxBytesInFlight, prepare)
+}
+
+// proposePrepare admits txn, assigns its ID and proposes it. The ID may be handed out once it returns nil (R6).
+func (m *Manager) proposePrepare(txn *transaction, onPrepared proposer.Callback) error {
+	prepare := txn.prepare
+	if count := int64(len(m.transactions)); count >= scaleLimit(maxTransactionCount, prepare) {
+		return protocol.Errorf(protocol.Code_OVERLOADED, "%d transactions are in doubt", count)
+	}
+	for _, id := range prepare.VolumeIds {
+		if m.isSaturated(id, prepare) {
+			return protocol.Errorf(protocol.Code_OVERLOADED, "volume %d has %d bytes in flight", id, m.bytesInFlight[id])
+		}
+	}
+	if m.lastSequence == protocol.MaxSequence {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "term %d has no transaction ID left", m.config.Proposer.GetTerm())
+	}
+	prepare.TransactionId = protocol.NewTransactionID(m.config.Proposer.GetTerm(), m.lastSequence+1)
+	command := &protocol.Command{Operation: &protocol.Command_Prepare{Prepare: prepare}}
+	if err := m.config.Proposer.Start(command, txn.suspendTimeout(onPrepared)); err != nil {
+		return err
+	}
+	m.lastSequence++
+	m.addTransaction(txn)
+	return nil
+}
+
+// NeedsNewTerm reports whether the term has used half of its transaction IDs, which takes months at the design target.
+func (m *Manager) NeedsNewTerm() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.lastSequence > protocol.MaxSequence/2
+}
+
+func newTooFewVolumesError(count int, requirement string) error {
+	return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
+		"%d volumes are %s, but a write needs %d", count, requirement, protocol.ReplicaCount)
+}

@@ -1,0 +1,200 @@
+// Package txn is the leader's side of two-phase commit: it places and prepares transactions, proposes their decisions
+// in per-key order, decides abandoned ones, and tells volumes the applied outcomes.
+//
+// Safety does not depend on this package's memory. The state machine takes the first decision in the log (R2), so a
+// duplicate or late proposal is harmless, and a new leader rebuilds everything from the in-doubt transactions.
+package txn
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/periodic"
+	"github.com/zalvora/zalstore/internal/coordinator/proposer"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// tickInterval is the resolution of the manager's timeouts, and how long outcomes are batched for a volume.
+const tickInterval = 50 * time.Millisecond
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	ClusterID  protocol.ClusterID
+	Proposer   *proposer.Proposer
+	GetVolumes func() *liveness.Snapshot
+	Client     *rpc.Client
+	Logger     *slog.Logger
+	// PutDuration observes the seconds from Begin until the commit applies.
+	PutDuration prometheus.Observer
+}
+
+// transaction exists from the proposal of its Prepare until its decision has been applied.
+type transaction struct {
+	prepare *protocol.Prepare
+	// beginTime is zero for a copy and for an inherited transaction.
+	beginTime time.Time
+	// activeStepCount counts the proposals, polls and copies in progress. The keepalive timeout runs only while it is 0.
+	activeStepCount atomic.Int32
+	// idleDuration is the sum of the ticks since the last keepalive.
+	idleDuration time.Duration
+
+	// queue is nil for a transaction that takes no key lock or has given up its position.
+	queue *keyQueue
+	// stallTimeout is how long a successor in queue waits for this transaction.
+	stallTimeout time.Duration
+	// waitingCommits are proposed when the transaction leaves queue.
+	waitingCommits []waitingCommand
+}
+
+// Manager manages the transactions of one leader term. Unless stated otherwise its methods do not block, and they
+// call their callback exactly once, possibly with the manager's mutex held.
+type Manager struct {
+	config Config
+	polls  sync.WaitGroup
+
+	// mutex is held across proposals, so that transaction IDs and a key's decisions enter the log in order.
+	mutex         sync.Mutex
+	lastSequence  uint64
+	transactions  map[protocol.TransactionID]*transaction
+	queues        map[objectKey]*keyQueue
+	bytesInFlight map[protocol.VolumeID]int64
+	unsent        outcomeBatches
+}
+
+// NewManager returns a manager that takes over inDoubt, which is in ascending transaction ID. ApplyDecisions must
+// receive every decision that is applied after inDoubt was read.
+func NewManager(config Config, inDoubt []*protocol.Prepare) *Manager {
+	manager := &Manager{
+		config:        config,
+		transactions:  map[protocol.TransactionID]*transaction{},
+		queues:        map[objectKey]*keyQueue{},
+		bytesInFlight: map[protocol.VolumeID]int64{},
+		unsent:        outcomeBatches{},
+	}
+	for _, prepare := range inDoubt {
+		manager.addTransaction(&transaction{prepare: prepare, stallTimeout: computeStallTimeout(0)})
+	}
+	return manager
+}
+
+// Run resolves the inherited transactions and then serves timeouts until ctx, which ends with the term, is done.
+func (m *Manager) Run(ctx context.Context) {
+	m.startPoll(ctx, m.isInherited)
+	periodic.Run(ctx, tickInterval, func() {
+		m.startPoll(ctx, advanceKeepaliveTimeout)
+		m.advanceAllQueues()
+		m.sendOutcomes()
+	})
+	m.sendOutcomes()
+	m.polls.Wait()
+}
+
+// Commit proposes commit once the transaction's predecessors on its key are decided or have stalled (R4). A
+// transaction that is not in doubt is proposed too, because only the state machine knows its request's outcome.
+func (m *Manager) Commit(commit *protocol.Commit, callback proposer.Callback) {
+	command := &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	txn := m.transactions[commit.TransactionId]
+	if txn != nil && txn.hasPredecessor() {
+		txn.waitingCommits = append(txn.waitingCommits, newWaitingCommand(command, callback))
+		return
+	}
+	m.proposeDecision(txn, command, callback)
+}
+
+// Abort proposes to abort a transaction. It has no effect if a Commit applies first.
+func (m *Manager) Abort(abort *protocol.Abort, callback proposer.Callback) {
+	command := &protocol.Command{Operation: &protocol.Command_Abort{Abort: abort}}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.proposeDecision(m.transactions[abort.TransactionId], command, callback)
+}
+
+// Mutate proposes mutation. One that replaces or deletes a key first waits briefly for the key's transactions, which
+// it would abort.
+func (m *Manager) Mutate(mutation *protocol.Mutation, callback proposer.Callback) {
+	command := &protocol.Command{Operation: &protocol.Command_Mutation{Mutation: mutation}}
+	key, writesKey := getWrittenKey(mutation)
+	if !writesKey {
+		m.config.Proposer.Submit(command, callback)
+		return
+	}
+	if count := m.config.GetVolumes().ServingCount; count < protocol.ReplicaCount {
+		callback(nil, newTooFewVolumesError(count, "live"))
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if queue := m.queues[key]; queue != nil {
+		queue.mutations = append(queue.mutations, newWaitingCommand(command, callback))
+		return
+	}
+	m.config.Proposer.Submit(command, callback)
+}
+
+// ApplyDecisions ends the transactions whose decisions have been applied, and queues the outcomes for their volumes.
+func (m *Manager) ApplyDecisions(decisions []metadata.Decision) {
+	now := time.Now()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, decision := range decisions {
+		m.unsent.addDecision(decision)
+		if txn := m.transactions[decision.Prepare.TransactionId]; txn != nil {
+			m.removeTransaction(txn)
+			if decision.IsCommitted && !txn.beginTime.IsZero() {
+				m.config.PutDuration.Observe(now.Sub(txn.beginTime).Seconds())
+			}
+		}
+	}
+}
+
+func (m *Manager) addTransaction(txn *transaction) {
+	m.transactions[txn.prepare.TransactionId] = txn
+	m.addBytesInFlight(txn.prepare, +1)
+	m.enqueueOnKey(txn)
+}
+
+func (m *Manager) removeTransaction(txn *transaction) {
+	delete(m.transactions, txn.prepare.TransactionId)
+	m.addBytesInFlight(txn.prepare, -1)
+	m.releaseKey(txn)
+}
+
+func (m *Manager) addBytesInFlight(prepare *protocol.Prepare, sign int64) {
+	for _, volumeID := range prepare.VolumeIds {
+		m.bytesInFlight[volumeID] += sign * int64(prepare.Write.Size)
+	}
+}
+
+// proposeDecision proposes command and lets the successors of txn, which may be nil, follow it into the log.
+func (m *Manager) proposeDecision(txn *transaction, command *protocol.Command, callback proposer.Callback) {
+	if txn == nil {
+		m.config.Proposer.Submit(command, callback)
+		return
+	}
+	m.config.Proposer.Submit(command, txn.suspendTimeout(callback))
+	m.releaseKey(txn)
+}
+
+// suspendTimeout restarts the keepalive timeout and suspends it until the result, which wraps callback, is called.
+func (t *transaction) suspendTimeout(callback proposer.Callback) proposer.Callback {
+	t.idleDuration = 0
+	t.activeStepCount.Add(1)
+	return func(outcome *protocol.Outcome, err error) {
+		t.activeStepCount.Add(-1)
+		callback(outcome, err)
+	}
+}
+
+// ignoreOutcome is the callback of a decision that the leader makes by itself. If the proposal is refused, the
+// keepalive timeout decides the transaction again.
+func ignoreOutcome(*protocol.Outcome, error) {}
