@@ -1,0 +1,99 @@
+// Package repair makes the volumes' contents converge on the metadata: it declares volumes lost, copies the replicas
+// that are lost, damaged, draining or misplaced, audits old disks and delivers deletions.
+//
+// All work is derived from logged state, so a new leader resumes it without any handover, and a volume that merely
+// misses heartbeats causes none.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/proposer"
+	"github.com/zalvora/zalstore/internal/coordinator/txn"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	// DefaultVolumeBytesPerSecond lets 299 volumes take over 12 TB in 20 minutes, at a third of their client writes.
+	DefaultVolumeBytesPerSecond = 32 << 20
+	// MinVolumeBytesPerSecond is the lowest rate that an operator may set.
+	MinVolumeBytesPerSecond = 64 << 10
+
+	// pollInterval is how often an idle duty checks for work. The checks read only memory.
+	pollInterval = 250 * time.Millisecond
+	// scanParallelism is the number of goroutines of one metadata scan.
+	scanParallelism = 8
+)
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	ClusterID         protocol.ClusterID
+	Store             *metadata.Store
+	Liveness          *liveness.Tracker
+	Proposer          *proposer.Proposer
+	Transactions      *txn.Manager
+	Client            *rpc.Client
+	DeletionGrace     time.Duration
+	VolumeLostTimeout time.Duration
+	Logger            *slog.Logger
+}
+
+// Manager runs the repair duties of one leader term.
+type Manager struct {
+	config Config
+	// settingsLock is held from reading the logged settings until their replacement has been applied.
+	settingsLock *semaphore.Weighted
+
+	copiedCount        atomic.Uint64
+	copiedBytes        atomic.Uint64
+	failedCopyCount    atomic.Uint64
+	rebalanceRemaining atomic.Int64
+}
+
+// NewManager returns a manager that does nothing until Run is called.
+func NewManager(config Config) *Manager {
+	return &Manager{config: config, settingsLock: semaphore.NewWeighted(1)}
+}
+
+// Run performs all duties until ctx, which ends with the term, is done.
+func (m *Manager) Run(ctx context.Context) {
+	var duties sync.WaitGroup
+	duties.Go(func() { m.declareLostVolumes(ctx) })
+	duties.Go(func() { m.superviseCopies(ctx) })
+	duties.Go(func() { m.auditVolumes(ctx) })
+	duties.Go(func() { m.deliverDeletions(ctx) })
+	duties.Wait()
+}
+
+// UpdateSettings logs the current settings as modified by update.
+func (m *Manager) UpdateSettings(ctx context.Context, update func(*protocol.RepairSettings)) error {
+	if err := m.settingsLock.Acquire(ctx, 1); err != nil {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "wait for another change of the repair settings: %v", err)
+	}
+	defer m.settingsLock.Release(1)
+	settings := m.config.Store.GetRepairSettings().CloneVT()
+	update(settings)
+	_, err := m.config.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_SetRepairSettings{SetRepairSettings: settings}})
+	return err
+}
+
+func getVolumeBytesPerSecond(settings *protocol.RepairSettings) uint64 {
+	return cmp.Or(settings.VolumeBytesPerSecond, DefaultVolumeBytesPerSecond)
+}
+
+// logFailure logs err, if any, unless the cancellation of ctx explains it. Every duty retries by itself.
+func (m *Manager) logFailure(ctx context.Context, err error, message string, attributes ...any) {
+	if err != nil && ctx.Err() == nil {
+		m.config.Logger.Warn(message, append(attributes, "error", err)...)
+	}
+}
