@@ -3,18 +3,194 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/periodic"
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// Run serves until ctx is done, and then returns nil, or until the coordinator fails.
-func Run(ctx context.Context, config Config) error {
+// Subdirectories of a coordinator's data directory.
+const (
+	MetadataDirectoryName  = "metadata"
+	ConsensusDirectoryName = "raft"
+)
+
+const (
+	readinessInterval = 250 * time.Millisecond
+	// handoverTimeout bounds a leadership transfer that the coordinator starts by itself.
+	handoverTimeout = 2 * time.Second
+	// drainTimeout bounds the wait for the reads that are in progress when the coordinator stops.
+	drainTimeout      = time.Second
+	drainPollInterval = 20 * time.Millisecond
+)
+
+type coordinator struct {
+	config    Config
+	client    *rpc.Client
+	server    *rpc.Server
+	store     *metadata.Store
+	node      *consensus.Node
+	liveness  *liveness.Tracker
+	durations *prometheus.HistogramVec
+	// lookups has its own workers, so that a long listing never delays a get.
+	lookups, queries *readPool
+
+	// leadership is nil unless this coordinator leads.
+	leadership atomic.Pointer[leadership]
+	// volumeClusterID is a cluster ID that some volume's heartbeat named, or 0.
+	volumeClusterID atomic.Uint64
+	isReady         atomic.Bool
+	goroutines      sync.WaitGroup
+}
+
+// Run serves until the coordinator fails or ctx is done. In the second case it hands over leadership, finishes the
+// requests in progress and returns nil.
+func Run(ctx context.Context, config Config) (err error) {
 	config = config.withDefaults()
+	lock, err := disk.LockDataDirectory(config.FS, config.DataDirectory, "coordinator")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	listener, err := config.Network.Listen(config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen on %s: %w", config.ListenAddress, err)
 	}
-	rpc.NewServer(config.Logger).Serve(ctx, listener)
-	return nil
+	defer listener.Close()
+
+	c := &coordinator{
+		config:   config,
+		client:   rpc.NewClient(config.Network),
+		server:   rpc.NewServer(config.Logger),
+		liveness: liveness.NewTracker(config.Logger),
+	}
+	defer c.client.Close()
+	if err := c.openStore(); err != nil {
+		return fmt.Errorf("open metadata: %w", err)
+	}
+	defer func() { err = errors.Join(err, c.store.Close()) }()
+	if err := c.openNode(); err != nil {
+		return fmt.Errorf("open consensus: %w", err)
+	}
+	c.lookups, c.queries = newReadPool(c.node, lookupPoolLimits), newReadPool(c.node, queryPoolLimits)
+	c.registerMetrics()
+	c.registerMemberMethods()
+	c.registerLeaderMethods()
+	return c.serve(ctx, listener)
+}
+
+func (c *coordinator) openStore() (err error) {
+	c.store, err = metadata.Open(metadata.Options{
+		FS:         c.config.FS,
+		Directory:  c.config.FS.PathJoin(c.config.DataDirectory, MetadataDirectoryName),
+		CacheBytes: c.config.CacheBytes,
+		Logger:     c.config.Logger,
+		Registerer: c.config.Registerer,
+		OnEffects:  c.applyEffects,
+	})
+	if err == nil {
+		c.liveness.SetVolumes(c.store.ListVolumes())
+	}
+	return err
+}
+
+func (c *coordinator) openNode() (err error) {
+	c.node, err = consensus.Open(consensus.Config{
+		FS:                 c.config.FS,
+		Directory:          c.config.FS.PathJoin(c.config.DataDirectory, ConsensusDirectoryName),
+		Address:            c.config.AdvertiseAddress,
+		Peers:              c.config.Peers,
+		Client:             c.client,
+		Server:             c.server,
+		StateMachine:       c.store,
+		OnLeadership:       c.changeLeadership,
+		GetVolumeClusterID: c.volumeClusterID.Load,
+		Logger:             c.config.Logger,
+		Registerer:         c.config.Registerer,
+	})
+	return err
+}
+
+// applyEffects runs on the apply goroutine.
+func (c *coordinator) applyEffects(effects *metadata.Effects) {
+	if effects.VolumesChanged || effects.IsRestored {
+		c.liveness.SetVolumes(c.store.ListVolumes())
+	}
+	if leader := c.leadership.Load(); leader != nil && len(effects.Decided) > 0 {
+		leader.transactions.ApplyDecisions(effects.Decided)
+	}
+}
+
+// serve runs all components until one fails, or until the graceful stop that follows the end of ctx is complete.
+func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
+	ctx, beginStop := context.WithCancel(ctx)
+	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
+	storage, componentContext := errgroup.WithContext(componentContext)
+	storage.Go(func() error { return c.node.Run(componentContext) })
+	storage.Go(func() error { return c.store.WaitForFailure(componentContext) })
+	c.goroutines.Go(func() { c.server.Serve(componentContext, listener) })
+	c.goroutines.Go(func() { c.liveness.Run(componentContext) })
+	c.goroutines.Go(func() { c.lookups.run(componentContext) })
+	c.goroutines.Go(func() { c.queries.run(componentContext) })
+	c.goroutines.Go(func() {
+		defer stopComponents()
+		periodic.Run(ctx, readinessInterval, func() { c.setReady(c.node.WaitForRead(ctx) == nil) })
+		c.setReady(false)
+		c.prepareToStop(componentContext)
+	})
+	err := storage.Wait()
+	beginStop()
+	c.endLeadership()
+	c.goroutines.Wait()
+	return err
+}
+
+func (c *coordinator) setReady(isReady bool) {
+	if c.isReady.Swap(isReady) != isReady {
+		c.config.SetReady(isReady)
+	}
+}
+
+// prepareToStop moves this coordinator's work elsewhere. The next leader inherits the in-doubt transactions.
+func (c *coordinator) prepareToStop(ctx context.Context) {
+	if ctx.Err() == nil {
+		c.handOverLeadership(ctx, "", "coordinator is stopping")
+	}
+	c.lookups.stopAccepting()
+	c.queries.stopAccepting()
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	// One more interval after the last read lets its reply leave the connection's queue.
+	wasIdle := false
+	periodic.Run(ctx, drainPollInterval, func() {
+		if wasIdle {
+			cancel()
+		}
+		wasIdle = c.lookups.isIdle() && c.queries.isIdle()
+	})
+}
+
+// handOverLeadership transfers leadership, if this coordinator has it, to address or, if that is empty, to any member.
+func (c *coordinator) handOverLeadership(ctx context.Context, address, reason string) {
+	if status := c.node.GetStatus(); !status.IsLeader || len(status.Members) == 1 {
+		return
+	}
+	c.config.Logger.Info("handing over leadership", "reason", reason)
+	transferContext, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	if err := c.node.TransferLeadership(transferContext, address); err != nil && ctx.Err() == nil {
+		c.config.Logger.Warn("leadership was not handed over", "error", err)
+	}
 }

@@ -1,0 +1,64 @@
+// Package admin implements the methods through which an operator inspects and changes the cluster.
+package admin
+
+import (
+	"context"
+	"net"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/proposer"
+	"github.com/zalvora/zalstore/internal/coordinator/repair"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Service serves the administrative methods during one leader term.
+type Service struct {
+	Node     *consensus.Node
+	Store    *metadata.Store
+	Liveness *liveness.Tracker
+	Proposer *proposer.Proposer
+	Repair   *repair.Manager
+}
+
+// PreviewRebalance serves protocol.MethodPreviewRebalance.
+func (s *Service) PreviewRebalance(ctx context.Context, _ *protocol.Empty) (*protocol.RebalancePreview, error) {
+	return s.Repair.PreviewRebalance(ctx)
+}
+
+// Rebalance serves protocol.MethodRebalance.
+func (s *Service) Rebalance(ctx context.Context, request *protocol.RebalanceRequest) (*protocol.Empty, error) {
+	return &protocol.Empty{}, s.Repair.UpdateSettings(ctx, func(settings *protocol.RepairSettings) {
+		settings.IsRebalancing = !request.Cancel
+	})
+}
+
+// SetRepairRate serves protocol.MethodSetRepairRate.
+func (s *Service) SetRepairRate(ctx context.Context, request *protocol.SetRepairRateRequest) (*protocol.Empty, error) {
+	if rate := request.VolumeBytesPerSecond; rate != 0 && rate < repair.MinVolumeBytesPerSecond {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"repair rate is %d bytes per second, expected at least %d", rate, repair.MinVolumeBytesPerSecond)
+	}
+	return &protocol.Empty{}, s.Repair.UpdateSettings(ctx, func(settings *protocol.RepairSettings) {
+		settings.VolumeBytesPerSecond = request.VolumeBytesPerSecond
+	})
+}
+
+// AddCoordinator serves protocol.MethodAddCoordinator.
+func (s *Service) AddCoordinator(ctx context.Context, request *protocol.CoordinatorRequest) (*protocol.Empty, error) {
+	if _, _, err := net.SplitHostPort(request.Address); err != nil {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "coordinator address must be host:port: %v", err)
+	}
+	return &protocol.Empty{}, s.Node.AddMember(ctx, request.Address)
+}
+
+// RemoveCoordinator serves protocol.MethodRemoveCoordinator.
+func (s *Service) RemoveCoordinator(ctx context.Context, request *protocol.CoordinatorRequest) (*protocol.Empty, error) {
+	return &protocol.Empty{}, s.Node.RemoveMember(ctx, request.Address)
+}
+
+// TransferLeadership serves protocol.MethodTransferLeadership.
+func (s *Service) TransferLeadership(ctx context.Context, request *protocol.CoordinatorRequest) (*protocol.Empty, error) {
+	return &protocol.Empty{}, s.Node.TransferLeadership(ctx, request.Address)
+}

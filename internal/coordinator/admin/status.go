@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// GetStatus serves protocol.MethodGetStatus.
+func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.ClusterStatus, error) {
+	group, volumes := s.Node.GetStatus(), s.Liveness.GetSnapshot()
+	status := &protocol.ClusterStatus{
+		ClusterId:     group.ClusterID,
+		Term:          group.Term,
+		LeaderAddress: group.LeaderAddress,
+		AppliedIndex:  group.AppliedIndex,
+		InDoubtCount:  uint64(s.Store.CountInDoubt()),
+		Repair:        s.Repair.GetStatus(),
+		AcceptsPuts:   volumes.WritableCount >= protocol.ReplicaCount,
+	}
+	for _, member := range group.Members {
+		status.Coordinators = append(status.Coordinators, &protocol.CoordinatorStatus{
+			Address:    member.Address,
+			IsLeader:   member.Address == group.LeaderAddress,
+			IsLearner:  member.IsLearner,
+			LagEntries: group.AppliedIndex - min(member.MatchIndex, group.AppliedIndex),
+		})
+	}
+	for _, volume := range volumes.Volumes {
+		status.Volumes = append(status.Volumes, s.getVolumeStatus(volume, group.Witnesses))
+	}
+	return status, nil
+}
+
+func (s *Service) getVolumeStatus(volume *liveness.Volume, witnesses []consensus.Witness) *protocol.VolumeStatus {
+	heartbeat := s.Liveness.GetHeartbeat(volume.VolumeId)
+	return &protocol.VolumeStatus{
+		Volume:        volume.Volume,
+		IsLive:        volume.IsLive,
+		IsWritable:    volume.IsWritable,
+		IsWitness:     slices.ContainsFunc(witnesses, func(witness consensus.Witness) bool { return witness.VolumeID == volume.VolumeId }),
+		CapacityBytes: heartbeat.GetCapacityBytes(),
+		FreeBytes:     heartbeat.GetFreeBytes(),
+		LiveBytes:     heartbeat.GetLiveBytes(),
+		StagedBytes:   heartbeat.GetStagedBytes(),
+		ReplicaCount:  s.Store.GetReplicaCount(volume.VolumeId),
+	}
+}

@@ -1,0 +1,107 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/coordinator/admin"
+	"github.com/zalvora/zalstore/internal/coordinator/proposer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// registerLeaderMethods registers the methods that redirect unless this coordinator leads.
+func (c *coordinator) registerLeaderMethods() {
+	handleOnLeader(c, protocol.MethodBegin, (*leadership).serveBegin)
+	handleOnLeader(c, protocol.MethodCommit, (*leadership).serveCommit)
+	handleOnLeader(c, protocol.MethodAbort, (*leadership).serveAbort)
+	handleOnLeader(c, protocol.MethodKeepalive, (*leadership).serveKeepalive)
+	handleOnLeader(c, protocol.MethodMutate, (*leadership).serveMutation)
+	handleOnLeader(c, protocol.MethodRegister, (*leadership).serveRegistration)
+	handleOnLeader(c, protocol.MethodReportDamage, (*leadership).serveDamageReport)
+
+	handleAdmin(c, protocol.MethodGetStatus, (*admin.Service).GetStatus)
+	handleAdmin(c, protocol.MethodDrainVolume, (*admin.Service).DrainVolume)
+	handleAdmin(c, protocol.MethodRemoveVolume, (*admin.Service).RemoveVolume)
+	handleAdmin(c, protocol.MethodPreviewRebalance, (*admin.Service).PreviewRebalance)
+	handleAdmin(c, protocol.MethodRebalance, (*admin.Service).Rebalance)
+	handleAdmin(c, protocol.MethodSetRepairRate, (*admin.Service).SetRepairRate)
+	handleAdmin(c, protocol.MethodAddCoordinator, (*admin.Service).AddCoordinator)
+	handleAdmin(c, protocol.MethodRemoveCoordinator, (*admin.Service).RemoveCoordinator)
+	handleAdmin(c, protocol.MethodTransferLeadership, (*admin.Service).TransferLeadership)
+}
+
+// handleOnLeader serves method on the connection's goroutine, so handler must not block.
+func handleOnLeader[Request, Response rpc.Message](
+	c *coordinator, method rpc.Method[Request, Response], handler func(*leadership, Request, rpc.Reply[Response]),
+) {
+	method.HandleInline(c.server, func(_ context.Context, request Request, payload *buffer.Buffer, reply rpc.Reply[Response]) {
+		payload.Release()
+		if leader := c.leadership.Load(); leader != nil {
+			handler(leader, request, reply)
+		} else {
+			reply.Fail(proposer.NewNotLeaderError(c.node))
+		}
+	})
+}
+
+// handleAdmin serves each call of method on its own goroutine.
+func handleAdmin[Request, Response rpc.Message](
+	c *coordinator, method rpc.Method[Request, Response], handler func(*admin.Service, context.Context, Request) (Response, error),
+) {
+	method.Handle(c.server, func(ctx context.Context, request Request) (response Response, err error) {
+		leader := c.leadership.Load()
+		if leader == nil {
+			return response, proposer.NewNotLeaderError(c.node)
+		}
+		response, err = handler(leader.admin, ctx, request)
+		return response, proposer.ConvertError(c.node, err)
+	})
+}
+
+func (l *leadership) serveBegin(request *protocol.BeginRequest, reply rpc.Reply[*protocol.BeginResponse]) {
+	l.transactions.Begin(request, func(response *protocol.BeginResponse, err error) { sendReply(reply, response, err) })
+}
+
+func (l *leadership) serveCommit(commit *protocol.Commit, reply rpc.Reply[*protocol.Outcome]) {
+	l.transactions.Commit(commit, func(outcome *protocol.Outcome, err error) { sendReply(reply, outcome, err) })
+}
+
+func (l *leadership) serveAbort(abort *protocol.Abort, reply rpc.Reply[*protocol.Empty]) {
+	l.transactions.Abort(abort, func(_ *protocol.Outcome, err error) { sendReply(reply, &protocol.Empty{}, err) })
+}
+
+func (l *leadership) serveKeepalive(request *protocol.KeepaliveRequest, reply rpc.Reply[*protocol.Empty]) {
+	l.transactions.Keepalive(request.TransactionIds)
+	reply.Send(&protocol.Empty{}, nil)
+}
+
+func (l *leadership) serveMutation(mutation *protocol.Mutation, reply rpc.Reply[*protocol.Outcome]) {
+	arrivalTime := time.Now()
+	l.transactions.Mutate(mutation, func(outcome *protocol.Outcome, err error) {
+		sendReply(reply, outcome, err)
+		l.mutationDuration.Observe(time.Since(arrivalTime).Seconds())
+	})
+}
+
+func (l *leadership) serveRegistration(request *protocol.RegisterVolume, reply rpc.Reply[*protocol.RegisterResponse]) {
+	if request.ClusterId != 0 {
+		if err := checkClusterID(request.ClusterId, l.clusterID); err != nil {
+			reply.Fail(err)
+			return
+		}
+	}
+	command := &protocol.Command{Operation: &protocol.Command_RegisterVolume{RegisterVolume: request}}
+	l.proposer.Submit(command, func(outcome *protocol.Outcome, err error) {
+		response := &protocol.RegisterResponse{ClusterId: l.clusterID, Volume: outcome.GetVolume()}
+		sendReply(reply, response, proposer.RequireSuccess(outcome, err))
+	})
+}
+
+func (l *leadership) serveDamageReport(request *protocol.MarkDamaged, reply rpc.Reply[*protocol.Empty]) {
+	command := &protocol.Command{Operation: &protocol.Command_MarkDamaged{MarkDamaged: request}}
+	l.proposer.Submit(command, func(outcome *protocol.Outcome, err error) {
+		sendReply(reply, &protocol.Empty{}, proposer.RequireSuccess(outcome, err))
+	})
+}

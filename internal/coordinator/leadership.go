@@ -1,0 +1,101 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zalvora/zalstore/internal/coordinator/admin"
+	"github.com/zalvora/zalstore/internal/coordinator/periodic"
+	"github.com/zalvora/zalstore/internal/coordinator/proposer"
+	"github.com/zalvora/zalstore/internal/coordinator/repair"
+	"github.com/zalvora/zalstore/internal/coordinator/txn"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	expiryInterval = time.Second
+	// maxExpiryCommands bounds the share of the log that expiry takes in one interval.
+	maxExpiryCommands = 64
+)
+
+// leadership is all that a coordinator holds for one term as the leader. It is discarded when the term ends, so no
+// timer or queue acts in a later one.
+type leadership struct {
+	*coordinator
+	clusterID        protocol.ClusterID
+	proposer         *proposer.Proposer
+	transactions     *txn.Manager
+	repair           *repair.Manager
+	admin            *admin.Service
+	mutationDuration prometheus.Observer
+	cancel           context.CancelFunc
+}
+
+// changeLeadership is serialized with applyEffects, so the transaction manager misses no decision.
+func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
+	if !isLeader {
+		c.endLeadership()
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	leader := c.newLeadership(term, cancel)
+	c.leadership.Store(leader)
+	for _, runDuty := range []func(context.Context){
+		leader.transactions.Run, leader.repair.Run, leader.maintainWitnesses, leader.expireUploads, leader.resignIfUnfit,
+	} {
+		c.goroutines.Go(func() { runDuty(ctx) })
+	}
+}
+
+func (c *coordinator) endLeadership() {
+	if leader := c.leadership.Swap(nil); leader != nil {
+		leader.cancel()
+	}
+}
+
+func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *leadership {
+	leader := &leadership{
+		coordinator:      c,
+		clusterID:        c.node.GetStatus().ClusterID,
+		proposer:         proposer.New(c.node, term),
+		mutationDuration: c.durations.WithLabelValues(operationMutation),
+		cancel:           cancel,
+	}
+	logger := c.config.Logger.With("term", term)
+	leader.transactions = txn.NewManager(txn.Config{
+		ClusterID:   leader.clusterID,
+		Proposer:    leader.proposer,
+		GetVolumes:  c.liveness.GetSnapshot,
+		Client:      c.client,
+		Logger:      logger,
+		PutDuration: c.durations.WithLabelValues(operationPut),
+	}, c.store.ListInDoubt())
+	leader.repair = repair.NewManager(repair.Config{
+		ClusterID:         leader.clusterID,
+		Store:             c.store,
+		Liveness:          c.liveness,
+		Proposer:          leader.proposer,
+		Transactions:      leader.transactions,
+		Client:            c.client,
+		DeletionGrace:     c.config.DeletionGrace,
+		VolumeLostTimeout: c.config.VolumeLostTimeout,
+		Logger:            logger,
+	})
+	leader.admin = &admin.Service{Node: c.node, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer, Repair: leader.repair}
+	return leader
+}
+
+// expireUploads logs Expire commands while the state machine holds uploads whose time has passed.
+func (l *leadership) expireUploads(ctx context.Context) {
+	command := &protocol.Command{Operation: &protocol.Command_Expire{Expire: &protocol.Expire{}}}
+	periodic.Run(ctx, expiryInterval, func() {
+		for count := 0; count < maxExpiryCommands && l.store.HasExpiredState(l.proposer.GetLogTime()); count++ {
+			if _, err := l.proposer.Apply(ctx, command); err != nil {
+				l.config.Logger.Debug("expiry was not logged", "error", err)
+				return
+			}
+		}
+	})
+}

@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	model "github.com/prometheus/client_model/go"
+
+	"github.com/zalvora/zalstore/internal/coordinator/repair"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Values of the label "operation".
+const (
+	operationPut      = "put"
+	operationLookup   = "lookup"
+	operationMutation = "mutation"
+	operationQuery    = "query"
+	operationResolve  = "resolve"
+)
+
+// registerMetrics registers metrics that are computed when they are scraped.
+func (c *coordinator) registerMetrics() {
+	factory := promauto.With(c.config.Registerer)
+	c.durations = factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "zalstore_coordinator_request_duration_seconds",
+		Help:    "Time that requests spent in this coordinator. A put counts from Begin until its commit applies.",
+		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 17),
+	}, []string{"operation"})
+	addGauge := func(name, help string, getValue func() uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addCounter := func(name, help string, getValue func() uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addGauge("zalstore_txns_in_doubt", "Prepared transactions without a decision.",
+		func() uint64 { return uint64(c.store.CountInDoubt()) })
+	addGauge("zalstore_volumes_registered", "Volumes that have registered and have not been removed.",
+		func() uint64 { return uint64(len(c.liveness.GetSnapshot().Volumes)) })
+	addGauge("zalstore_volumes_live", "Volumes that send heartbeats to this coordinator and serve reads.",
+		func() uint64 { return uint64(c.liveness.GetSnapshot().ServingCount) })
+	addGauge("zalstore_volumes_writable", "Live volumes that accept new replicas.",
+		func() uint64 { return uint64(c.liveness.GetSnapshot().WritableCount) })
+	addGauge("zalstore_chunks_under_replicated", "Chunks with fewer than 3 intact replicas on live volumes, once per missing replica.",
+		func() uint64 { return c.getRepairStatus().UnderReplicatedCount })
+	addGauge("zalstore_repair_backlog_replicas", "Replicas that are damaged or on a lost or draining volume.",
+		func() uint64 { return c.getRepairStatus().BacklogCount })
+	addGauge("zalstore_repair_damaged_replicas", "Replicas that were reported missing or corrupt and have not been replaced.",
+		c.store.CountDamaged)
+	addCounter("zalstore_repair_copies_total", "Replicas copied in the current leader term.",
+		func() uint64 { return c.getRepairStatus().CopiedCount })
+	addCounter("zalstore_repair_copied_bytes_total", "Payload bytes copied in the current leader term.",
+		func() uint64 { return c.getRepairStatus().CopiedBytes })
+	addCounter("zalstore_repair_failed_copies_total", "Copies that failed or were aborted in the current leader term.",
+		func() uint64 { return c.getRepairStatus().FailedCopyCount })
+}
+
+// getRepairStatus reports the backlog on a follower too, so that it never reads 0 during a change of leader.
+func (c *coordinator) getRepairStatus() *protocol.RepairStatus {
+	if leader := c.leadership.Load(); leader != nil {
+		return leader.repair.GetStatus()
+	}
+	return repair.GetBacklog(c.store, c.liveness.GetSnapshot())
+}
+
+func (c *coordinator) getActivity(context.Context, *protocol.Empty) (*protocol.Activity, error) {
+	activity := &protocol.Activity{IsReady: c.isReady.Load()}
+	for _, operation := range []string{operationPut, operationLookup, operationMutation} {
+		var metric model.Metric
+		if err := c.durations.WithLabelValues(operation).(prometheus.Metric).Write(&metric); err != nil {
+			return nil, fmt.Errorf("read the %s histogram: %w", operation, err)
+		}
+		histogram := &protocol.OperationActivity{Operation: operation, Count: metric.Histogram.GetSampleCount()}
+		for _, bucket := range metric.Histogram.Bucket {
+			histogram.BucketUpperSeconds = append(histogram.BucketUpperSeconds, bucket.GetUpperBound())
+			histogram.CumulativeCounts = append(histogram.CumulativeCounts, bucket.GetCumulativeCount())
+		}
+		activity.Operations = append(activity.Operations, histogram)
+	}
+	return activity, nil
+}

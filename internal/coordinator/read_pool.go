@@ -1,0 +1,131 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+type readPoolLimits struct {
+	// workerCount is the number of reads that may wait for the disk at a time.
+	workerCount int
+	// batchSize is the number of reads that a worker takes for one wake-up.
+	batchSize      int
+	maxActiveCount int64
+}
+
+var (
+	lookupPoolLimits = readPoolLimits{workerCount: 64, batchSize: 16, maxActiveCount: 1 << 14}
+	queryPoolLimits  = readPoolLimits{workerCount: 16, batchSize: 1, maxActiveCount: 1 << 12}
+)
+
+// readBarrier is the part of *consensus.Node that makes a read linearizable (R8).
+type readBarrier interface {
+	StartRead(callback func(error))
+}
+
+// readPool runs linearizable reads on a fixed set of goroutines. A ReadIndex round releases many reads at once on a
+// goroutine of package consensus, which only appends them to a queue: it neither reads the disk nor wakes a goroutine
+// for each.
+type readPool struct {
+	barrier     readBarrier
+	limits      readPoolLimits
+	activeCount atomic.Int64
+	isStopping  atomic.Bool
+	// wakeup holds a token while reads are queued that no awake worker is about to take.
+	wakeup chan struct{}
+
+	mutex sync.Mutex
+	queue []func(error)
+}
+
+func newReadPool(barrier readBarrier, limits readPoolLimits) *readPool {
+	return &readPool{barrier: barrier, limits: limits, wakeup: make(chan struct{}, 1)}
+}
+
+// start calls read(nil) on a worker once the store reflects everything that was acknowledged before this call, or
+// calls read with the reason why it cannot; that call must not block. start itself does not block.
+func (p *readPool) start(read func(error)) {
+	count := p.activeCount.Add(1)
+	switch {
+	case count > p.limits.maxActiveCount:
+		p.finish(read, protocol.Errorf(protocol.Code_OVERLOADED, "%d reads are in progress", count-1))
+	case p.isStopping.Load():
+		p.finish(read, protocol.Errorf(protocol.Code_UNAVAILABLE, "coordinator is stopping"))
+	default:
+		p.barrier.StartRead(func(err error) {
+			if err != nil {
+				p.finish(read, protocol.Errorf(protocol.Code_UNAVAILABLE, "%v", err))
+				return
+			}
+			p.enqueue(read)
+		})
+	}
+}
+
+func (p *readPool) finish(read func(error), err error) {
+	read(err)
+	p.activeCount.Add(-1)
+}
+
+func (p *readPool) enqueue(read func(error)) {
+	p.mutex.Lock()
+	p.queue = append(p.queue, read)
+	wasEmpty := len(p.queue) == 1
+	p.mutex.Unlock()
+	if wasEmpty {
+		p.wakeWorker()
+	}
+}
+
+func (p *readPool) wakeWorker() {
+	select {
+	case p.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// takeBatch removes the oldest reads from the queue, and wakes another worker for the rest.
+func (p *readPool) takeBatch() []func(error) {
+	p.mutex.Lock()
+	count := min(len(p.queue), p.limits.batchSize)
+	batch, rest := p.queue[:count], p.queue[count:]
+	p.queue = rest
+	p.mutex.Unlock()
+	if len(rest) > 0 {
+		p.wakeWorker()
+	}
+	return batch
+}
+
+// run serves reads until ctx is done.
+func (p *readPool) run(ctx context.Context) {
+	var workers sync.WaitGroup
+	for range p.limits.workerCount {
+		workers.Go(func() { p.runWorker(ctx) })
+	}
+	workers.Wait()
+}
+
+func (p *readPool) runWorker(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.wakeup:
+			for _, read := range p.takeBatch() {
+				p.finish(read, nil)
+			}
+		}
+	}
+}
+
+func (p *readPool) stopAccepting() {
+	p.isStopping.Store(true)
+}
+
+func (p *readPool) isIdle() bool {
+	return p.activeCount.Load() == 0
+}

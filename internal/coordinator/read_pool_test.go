@@ -1,0 +1,69 @@
+package coordinator
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+type manualBarrier struct {
+	callbacks []func(error)
+}
+
+func (b *manualBarrier) StartRead(callback func(error)) {
+	b.callbacks = append(b.callbacks, callback)
+}
+
+func (b *manualBarrier) releaseReads(err error) {
+	for _, callback := range b.callbacks {
+		callback(err)
+	}
+	b.callbacks = nil
+	synctest.Wait()
+}
+
+func TestReadPoolWaitsForBarrierAndNeverBlocksIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		barrier := &manualBarrier{}
+		pool := newReadPool(barrier, readPoolLimits{workerCount: 4, batchSize: 8, maxActiveCount: 100})
+		go pool.run(t.Context())
+		var startedCount atomic.Int32
+		diskResponse := make(chan struct{})
+		for range 100 {
+			pool.start(func(error) {
+				startedCount.Add(1)
+				<-diskResponse
+			})
+		}
+		synctest.Wait()
+		require.Zero(t, startedCount.Load())
+
+		barrier.releaseReads(nil)
+		require.EqualValues(t, 4, startedCount.Load())
+		close(diskResponse)
+		synctest.Wait()
+		require.EqualValues(t, 100, startedCount.Load())
+		require.True(t, pool.isIdle())
+	})
+}
+
+func TestReadPoolRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		barrier := &manualBarrier{}
+		pool := newReadPool(barrier, readPoolLimits{maxActiveCount: 1})
+		var codes []protocol.Code
+		recordCode := func(err error) { codes = append(codes, protocol.GetCode(err)) }
+		pool.start(recordCode)
+		pool.start(recordCode)
+		barrier.releaseReads(consensus.ErrUnavailable)
+		pool.stopAccepting()
+		pool.start(recordCode)
+		require.Equal(t, []protocol.Code{protocol.Code_OVERLOADED, protocol.Code_UNAVAILABLE, protocol.Code_UNAVAILABLE}, codes)
+		require.True(t, pool.isIdle())
+	})
+}

@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/coordinator/liveness/livenesstest"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func TestSelectWitnesses(t *testing.T) {
+	type ids = []protocol.VolumeID
+	for name, test := range map[string]struct {
+		volumes           string
+		downDuration      time.Duration
+		current, expected ids
+	}{
+		"too few volumes":        {volumes: "a b"},
+		"small cluster":          {volumes: "a b c d", expected: ids{1, 2, 3}},
+		"grown cluster":          {volumes: "a b c d e f", current: ids{4, 5, 6}, expected: ids{1, 2, 4, 5, 6}},
+		"new failure domains":    {volumes: "a a a a a b b c", current: ids{1, 2, 3, 4, 5}, expected: ids{1, 2, 6, 7, 8}},
+		"brief outage":           {volumes: "a:down b:flapping c a b c", downDuration: 29 * time.Second, current: ids{1, 2, 3, 4, 5}},
+		"long outage":            {volumes: "a:down b c a b c", downDuration: 30 * time.Second, current: ids{1, 2, 3, 4, 5}, expected: ids{2, 3, 4, 5, 6}},
+		"lost or draining":       {volumes: "a:lost b:draining c d e", current: ids{1, 2, 3, 4, 5}, expected: ids{3, 4, 5}},
+		"no healthy replacement": {volumes: "a:lost b c d:flapping", current: ids{1, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			volumes := livenesstest.ParseSnapshot(test.volumes)
+			listWitnesses := func(volumeIDs ids) (witnesses []consensus.Witness) {
+				for _, id := range volumeIDs {
+					witnesses = append(witnesses, newWitness(volumes.GetVolume(id)))
+				}
+				return witnesses
+			}
+			getDownDuration := func(protocol.VolumeID) time.Duration { return test.downDuration }
+			actual := selectWitnesses(listWitnesses(test.current), volumes, getDownDuration)
+			require.ElementsMatch(t, listWitnesses(test.expected), actual)
+			if actual != nil {
+				require.Nil(t, selectWitnesses(actual, volumes, getDownDuration), "the selection must be stable")
+			}
+		})
+	}
+}
