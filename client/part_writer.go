@@ -38,6 +38,9 @@ func (w *partWriter) write(ctx context.Context, first *splitter.Chunk) error {
 		return protocol.WithoutEffect(err)
 	}
 	w.partID = outcome.PartId
+	if first.Payload == nil {
+		return nil // An empty part has no chunk.
+	}
 
 	ctx, fail := context.WithCancelCause(ctx)
 	var renewer sync.WaitGroup

@@ -7,11 +7,17 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
+// repeatInterval is the least time between two attempts on one target.
+const repeatInterval = 50 * time.Millisecond
+
 type attempt struct {
 	call rpc.Call
 	// startTime is zero until the target is called.
 	startTime time.Time
 	isPending bool
+	// failure is the target's last failure, and isRepeatable says that it was transient.
+	failure      error
+	isRepeatable bool
 }
 
 // attemptSet tracks the attempts of one HedgedCall, by target index.
@@ -25,8 +31,8 @@ func newAttemptSet(targets []*Health, affinity uint64) attemptSet {
 	return attemptSet{targets: targets, attempts: make([]attempt, len(targets)), firstIndex: int(affinity % uint64(len(targets)))}
 }
 
-// findNext returns the index of the best target that has not been called, or -1.
-func (s attemptSet) findNext() int {
+// findUncalled returns the index of the best target that has not been called, or -1.
+func (s attemptSet) findUncalled() int {
 	suspectedIndex := -1
 	for step := range s.targets {
 		index := (s.firstIndex + step) % len(s.targets)
@@ -43,6 +49,21 @@ func (s attemptSet) findNext() int {
 	return suspectedIndex
 }
 
+// findHedgeTarget is findUncalled that falls back to the target whose transient failure is oldest. Without that, a call
+// that the other targets refused during an election would wait for a paused one until its timeout.
+func (s attemptSet) findHedgeTarget() int {
+	if index := s.findUncalled(); index >= 0 {
+		return index
+	}
+	oldestIndex, oldestTime := -1, time.Now().Add(-repeatInterval)
+	for index, candidate := range s.attempts {
+		if candidate.isRepeatable && candidate.startTime.Before(oldestTime) {
+			oldestIndex, oldestTime = index, candidate.startTime
+		}
+	}
+	return oldestIndex
+}
+
 func (s attemptSet) hasPending() bool {
 	return slices.ContainsFunc(s.attempts, func(candidate attempt) bool { return candidate.isPending })
 }
@@ -51,6 +72,22 @@ func (s attemptSet) hasPending() bool {
 func (s attemptSet) finish(index int) time.Duration {
 	s.attempts[index].isPending = false
 	return time.Since(s.attempts[index].startTime)
+}
+
+func (s attemptSet) recordFailure(index int, failure error, isPermanent bool) {
+	s.attempts[index].failure, s.attempts[index].isRepeatable = failure, !isPermanent
+	if !isPermanent {
+		s.targets[index].Suspect()
+	}
+}
+
+func (s attemptSet) joinFailures() (joined error) {
+	for _, candidate := range s.attempts {
+		if candidate.failure != nil {
+			joined = appendError(joined, candidate.failure)
+		}
+	}
+	return joined
 }
 
 // areUnresponsive reports whether the target of every pending attempt is unresponsive. It probes all of them.

@@ -62,10 +62,12 @@ type HedgedCall[Response any] struct {
 	Start func(targetIndex int, callback func(Response, *buffer.Buffer, error)) rpc.Call
 	// Verify runs on the caller's goroutine. It returns nil to accept a reply, or the reason to try another target.
 	Verify func(Reply[Response]) error
+	// IsPermanent, if not nil, identifies the reasons that describe the requested data instead of the target's health.
+	IsPermanent func(error) bool
 }
 
 // Run returns the first accepted reply, whose payload the caller releases. It calls the next target when one fails
-// or is slow, and each target at most once. It fails when all have, after Timeout, or when ctx ends.
+// or is slow. It fails when all targets have, after Timeout, or when ctx ends.
 func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[Response], error) {
 	attempts := newAttemptSet(c.Targets, c.Affinity)
 	defer attempts.cancelPending()
@@ -73,8 +75,7 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 	startTime, delay := time.Now(), hedger.getDelay()+c.TransferTime
 	ticker := time.NewTicker(delay)
 	defer ticker.Stop()
-	var failures error
-	for c.startNext(attempts, replies); attempts.hasPending(); {
+	for c.startAttempt(attempts, attempts.findUncalled(), replies); attempts.hasPending(); {
 		select {
 		case reply := <-replies:
 			latency := attempts.finish(reply.TargetIndex)
@@ -85,30 +86,31 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 				return reply, nil
 			}
 			reply.Payload.Release()
-			failures = appendError(failures, err)
-			c.startNext(attempts, replies)
+			attempts.recordFailure(reply.TargetIndex, err, c.IsPermanent != nil && c.IsPermanent(err))
+			c.startAttempt(attempts, attempts.findUncalled(), replies)
 		case <-ticker.C:
 			if time.Since(startTime) >= c.Timeout {
-				return Reply[Response]{}, appendError(failures, fmt.Errorf("no reply within %v", c.Timeout))
+				return Reply[Response]{}, appendError(attempts.joinFailures(), fmt.Errorf("no reply within %v", c.Timeout))
 			}
-			if len(replies) == 0 && attempts.findNext() >= 0 && (attempts.areUnresponsive() || hedger.budget.TryRetry()) {
+			index := attempts.findHedgeTarget()
+			if len(replies) == 0 && index >= 0 && (attempts.areUnresponsive() || hedger.budget.TryRetry()) {
 				hedger.hedgeCount.Add(1)
-				c.startNext(attempts, replies)
+				c.startAttempt(attempts, index, replies)
 			}
 		case <-ctx.Done():
 			return Reply[Response]{}, context.Cause(ctx)
 		}
 	}
-	return Reply[Response]{}, failures
+	return Reply[Response]{}, attempts.joinFailures()
 }
 
-func (c *HedgedCall[Response]) startNext(attempts attemptSet, replies chan<- Reply[Response]) {
-	index := attempts.findNext()
+// startAttempt does nothing if index is -1.
+func (c *HedgedCall[Response]) startAttempt(attempts attemptSet, index int, replies chan<- Reply[Response]) {
 	if index < 0 {
 		return
 	}
 	started := &attempts.attempts[index]
-	started.startTime, started.isPending = time.Now(), true
+	started.startTime, started.isPending, started.isRepeatable = time.Now(), true, false
 	started.call = c.Start(index, func(response Response, payload *buffer.Buffer, err error) {
 		replies <- Reply[Response]{TargetIndex: index, Response: response, Payload: payload, Err: err}
 	})

@@ -126,3 +126,17 @@ func TestSuspicionLastsUntilAProbeSucceeds(t *testing.T) {
 		require.EqualValues(t, 2, recovering.callCount.Load())
 	})
 }
+
+func TestFailedTargetIsRepeatedWhileAnotherIsPaused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outageDuration = 300 * time.Millisecond
+		call, startTime := newFakeCall(&fakeNode{}, newPausedNode()), time.Now()
+		call.Verify = func(Reply[int]) error {
+			if time.Since(startTime) < outageDuration {
+				return errInjected
+			}
+			return nil
+		}
+		require.Less(t, runConcurrently(t, call, &Hedger{}, 1), outageDuration+2*repeatInterval)
+	})
+}

@@ -42,7 +42,6 @@ func CallWithAffinity[Request, Response rpc.Message](
 					return nil
 				}
 				isOverloaded = isOverloaded || code == protocol.Code_OVERLOADED
-				members.healths[reply.TargetIndex].Suspect()
 				router.RequestViews()
 				return reply.Err
 			},

@@ -82,17 +82,15 @@ func (r *Reader) Read(ctx context.Context, blocks BlockRange) (*buffer.Buffer, e
 		},
 		Verify: func(reply retry.Reply[*protocol.ReadResponse]) error {
 			err := verifyReply(blocks, reply)
-			switch protocol.GetCode(err) {
-			case protocol.Code_OK:
-			case protocol.Code_REPLICA_NOT_FOUND, protocol.Code_REPLICA_CORRUPT:
+			if isDamage(err) {
 				damagedCount++
 				r.reportDamage(blocks, replicas[reply.TargetIndex], err)
-			default:
-				healths[reply.TargetIndex].Suspect()
-				r.volumes.router.RequestViews()
+			} else if err != nil {
+				r.volumes.router.RequestViews() // The volume may have moved.
 			}
 			return err
 		},
+		IsPermanent: isDamage,
 	}
 	reply, err := call.Run(ctx, &r.hedger)
 	if damagedCount == len(replicas) {
@@ -112,6 +110,11 @@ func (r *Reader) startRead(blocks BlockRange, replica *protocol.Replica, callbac
 		ClusterId: clusterID, VolumeId: replica.VolumeId, TransactionId: replica.TransactionId,
 		FirstBlock: uint32(blocks.Start / protocol.BlockBytes), BlockCount: uint32(protocol.CountBlocks(size)),
 	}, nil, callback)
+}
+
+func isDamage(err error) bool {
+	code := protocol.GetCode(err)
+	return code == protocol.Code_REPLICA_NOT_FOUND || code == protocol.Code_REPLICA_CORRUPT
 }
 
 func verifyReply(blocks BlockRange, reply retry.Reply[*protocol.ReadResponse]) error {
