@@ -69,7 +69,7 @@ func recordCrashPoints(t *testing.T) []crashPoint {
 			acknowledge(ids, func(id protocol.TransactionID) { current.mustExist[id] = true })
 			store.Publish(ids[:15])
 		}
-		removed := slices.DeleteFunc(listIDs(1, (round+1)*60, 1), func(id protocol.TransactionID) bool { return id%(2<<round) != 1 })
+		removed := slices.DeleteFunc(listIDs(1, (round+1)*60, 1), func(id protocol.TransactionID) bool { return id%(2<<round) == 1 })
 		acknowledge(removed, func(id protocol.TransactionID) { delete(current.mustExist, id) })
 		store.Remove(removed)
 		store.mustSync()
