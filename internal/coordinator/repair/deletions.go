@@ -12,7 +12,7 @@ import (
 
 const (
 	deletionInterval  = time.Second
-	deletionBatchSize = 4096
+	deletionBatchSize = 8192
 	// batchCallTimeout bounds a call that makes a volume delete or check one batch of replicas.
 	batchCallTimeout = 30 * time.Second
 )

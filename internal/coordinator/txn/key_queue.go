@@ -65,11 +65,12 @@ func (q *keyQueue) listStalled() []*transaction {
 		longestWait = time.Since(q.mutations[0].arrivalTime)
 	}
 	for _, txn := range slices.Backward(q.transactions) {
-		if len(txn.waitingCommits) > 0 {
+		switch {
+		case len(txn.waitingCommits) > 0:
 			longestWait = max(longestWait, time.Since(txn.waitingCommits[0].arrivalTime))
-		} else if longestWait >= txn.stallTimeout {
+		case longestWait >= txn.stallTimeout:
 			stalled = append(stalled, txn)
-		} else {
+		default:
 			// Those behind txn keep their position, or their commits could overtake it.
 			stalled = stalled[:0]
 		}

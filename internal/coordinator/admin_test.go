@@ -1,0 +1,76 @@
+package coordinator_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/coordinator/repair"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func TestDrainAndRemoveVolume(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, c *testCluster) {
+		c.putPhotos(40)
+		drained := findVolume(c.getStatus(), c.Volumes[0])
+		removal := &protocol.RemoveVolumeRequest{VolumeId: drained.Volume.VolumeId}
+		_, err := tryCallLeader(c, protocol.MethodRemoveVolume, removal)
+		require.ErrorContains(t, err, "drain it first")
+
+		callLeader(c, protocol.MethodSetRepairRate, &protocol.SetRepairRateRequest{VolumeBytesPerSecond: repair.MinVolumeBytesPerSecond})
+		callLeader(c, protocol.MethodDrainVolume, &protocol.DrainVolumeRequest{VolumeId: removal.VolumeId})
+		_, err = tryCallLeader(c, protocol.MethodRemoveVolume, removal)
+		require.ErrorContains(t, err, "is not drained")
+		c.putPhotos(10)
+		require.Equal(t, drained.ReplicaCount, c.waitUntilRepaired().Repair.CopiedCount)
+
+		for range 2 {
+			require.Equal(t, protocol.VolumeState_VOLUME_REMOVED, callLeader(c, protocol.MethodRemoveVolume, removal).State)
+		}
+		c.Volumes[0].Kill()
+		status := c.waitUntilRepaired()
+		require.Len(t, status.Volumes, 3)
+		_, err = tryCallLeader(c, protocol.MethodDrainVolume, &protocol.DrainVolumeRequest{VolumeId: status.Volumes[0].Volume.VolumeId})
+		require.ErrorContains(t, err, "would leave 2 active volumes")
+	})
+}
+
+func TestRebalanceMakesThePreviewedMovesAcrossLeaderChange(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, c *testCluster) {
+		const emptyVolumeID = 4
+		callLeader(c, protocol.MethodDrainVolume, &protocol.DrainVolumeRequest{VolumeId: emptyVolumeID})
+		c.putPhotos(40)
+		require.Zero(t, callLeader(c, protocol.MethodPreviewRebalance, &protocol.Empty{}).MoveCount)
+		callLeader(c, protocol.MethodDrainVolume, &protocol.DrainVolumeRequest{VolumeId: emptyVolumeID, Cancel: true})
+		preview := callLeader(c, protocol.MethodPreviewRebalance, &protocol.Empty{})
+		require.EqualValues(t, 40, preview.ScannedChunkCount)
+		require.Equal(t, preview.MoveCount*photoBytes, preview.Volumes[emptyVolumeID-1].IncomingBytes)
+
+		callLeader(c, protocol.MethodSetRepairRate, &protocol.SetRepairRateRequest{VolumeBytesPerSecond: repair.MinVolumeBytesPerSecond})
+		callLeader(c, protocol.MethodRebalance, &protocol.RebalanceRequest{})
+		status := c.waitForStatus(time.Minute, func(status *protocol.ClusterStatus) bool {
+			return status.Repair.CopiedCount > 0 && status.Repair.CopiedCount+status.Repair.RebalanceRemainingCount == preview.MoveCount
+		})
+		follower := c.CoordinatorAddresses[(slices.Index(c.CoordinatorAddresses, status.LeaderAddress)+1)%len(c.Coordinators)]
+		callLeader(c, protocol.MethodTransferLeadership, &protocol.CoordinatorRequest{Address: follower})
+
+		status = c.waitUntilRepaired()
+		require.Equal(t, follower, status.LeaderAddress)
+		require.Equal(t, preview.MoveCount, status.Volumes[emptyVolumeID-1].ReplicaCount)
+		require.Zero(t, callLeader(c, protocol.MethodPreviewRebalance, &protocol.Empty{}).MoveCount)
+		c.waitUntilReclaimed()
+	})
+}
+
+func TestInvalidAdministrativeRequestsAreRefused(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
+		_, err := tryCallLeader(c, protocol.MethodDrainVolume, &protocol.DrainVolumeRequest{VolumeId: 99})
+		require.Equal(t, protocol.Code_VOLUME_NOT_FOUND, protocol.GetCode(err))
+		_, err = tryCallLeader(c, protocol.MethodSetRepairRate, &protocol.SetRepairRateRequest{VolumeBytesPerSecond: 1})
+		require.Equal(t, protocol.Code_INVALID_ARGUMENT, protocol.GetCode(err))
+		_, err = tryCallLeader(c, protocol.MethodAddCoordinator, &protocol.CoordinatorRequest{Address: "no-port"})
+		require.Equal(t, protocol.Code_INVALID_ARGUMENT, protocol.GetCode(err))
+	})
+}
