@@ -88,11 +88,16 @@ func (s *Store) CreateCheckpoint(directory string) (consensus.AppliedState, erro
 }
 
 // RestoreCheckpoint replaces the state with the checkpoint in directory, which it consumes. A crash leaves the old
-// state or the new one, and a checkpoint that does not load leaves the old state in use.
+// state or the new one, and a checkpoint that does not load gives consensus.ErrInvalidCheckpoint and changes nothing.
 func (s *Store) RestoreCheckpoint(directory string) error {
-	err := inspectDirectory(&s.options, directory, func(r *reader) { loadMachine(r, nil, s.options.limits) })
+	err := inspectDirectory(&s.options, directory, func(r *reader) {
+		// Pebble takes a damaged manifest for a torn one, and can then open an empty database.
+		if loadMachine(r, nil, s.options.limits).state.AppliedIndex == 0 {
+			r.recordError(errors.New("it has no applied state"))
+		}
+	})
 	if err != nil {
-		return fmt.Errorf("verify checkpoint: %w", err)
+		return fmt.Errorf("%w: %w", consensus.ErrInvalidCheckpoint, err)
 	}
 	if err := s.installCheckpoint(directory); err != nil {
 		return s.failure.set(fmt.Errorf("install checkpoint %s: %w", directory, err))

@@ -28,7 +28,6 @@ func (d *database) compactIfSparse(r *reader, bounds keyRange) {
 		return
 	}
 	stepCounts := r.iterator.Stats().ForwardStepCount
-	r.iterator.ResetStats()
 	if stepCounts[pebble.InternalIterCall]-stepCounts[pebble.InterfaceCall] <= maxSkippedEntries {
 		return
 	}
