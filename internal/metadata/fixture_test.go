@@ -36,9 +36,10 @@ type testingT interface {
 // fixture plays the leader of one store: it numbers entries, transactions and requests.
 type fixture struct {
 	*Store
-	t      testingT
-	fs     *disktest.FS
-	limits limits
+	t          testingT
+	fs         *disktest.FS
+	limits     limits
+	cacheBytes int64
 
 	log            []consensus.Entry
 	term, sequence uint64
@@ -49,7 +50,7 @@ type fixture struct {
 }
 
 func newEmptyFixture(t testingT, limits limits) *fixture {
-	f := &fixture{t: t, fs: disktest.New(), limits: limits, term: 1}
+	f := &fixture{t: t, fs: disktest.New(), limits: limits, cacheBytes: 1 << 20, term: 1}
 	f.open()
 	t.Cleanup(func() { _ = f.Close() })
 	return f
@@ -58,16 +59,22 @@ func newEmptyFixture(t testingT, limits limits) *fixture {
 // newFixture returns a store with testBucket and testVolumeCount volumes.
 func newFixture(t testingT, limits limits) *fixture {
 	f := newEmptyFixture(t, limits)
-	for id := 1; id <= testVolumeCount; id++ {
-		f.apply(newRegistration(id))
-	}
-	f.mustSucceed(f.mutate(&protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{CreateBucket: &protocol.CreateBucket{Bucket: testBucket}}}))
+	f.applyEntries(f.appendEntry(f.newSetupCommands(testVolumeCount)...))
 	return f
+}
+
+func (f *fixture) newSetupCommands(volumeCount int) []*protocol.Command {
+	creation := &protocol.CreateBucket{Bucket: testBucket}
+	commands := []*protocol.Command{f.newMutationCommand(&protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{CreateBucket: creation}})}
+	for index := range volumeCount {
+		commands = append(commands, newRegistration(index+1))
+	}
+	return commands
 }
 
 func (f *fixture) getOptions() Options {
 	return Options{
-		FS: f.fs, Directory: testDirectory, CacheBytes: 1 << 20, limits: f.limits,
+		FS: f.fs, Directory: testDirectory, CacheBytes: f.cacheBytes, limits: f.limits,
 		OnEffects: func(effects *Effects) { f.effects = effects },
 	}
 }
@@ -179,6 +186,34 @@ func (f *fixture) putObject(key string) *protocol.Prepare {
 	f.mustSucceed(f.apply(wrapPrepare(prepare)))
 	f.mustSucceed(f.apply(wrapCommit(f.newCommit(prepare))))
 	return prepare
+}
+
+// mutateAll applies one mutation for each of keys, in one entry.
+func (f *fixture) mutateAll(keys []string, newMutation func(key string) *protocol.Mutation) {
+	var commands []*protocol.Command
+	for _, key := range keys {
+		commands = append(commands, f.newMutationCommand(newMutation(key)))
+	}
+	for _, result := range f.applyEntries(f.appendEntry(commands...)) {
+		f.mustSucceed(result.(*protocol.Outcome))
+	}
+}
+
+func makeKeys(prefix string, count int) []string {
+	keys := make([]string, count)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("%s%08d", prefix, index)
+	}
+	return keys
+}
+
+// getVersion returns 0 for an absent key.
+func (f *fixture) getVersion(key string) uint64 {
+	response, err := f.Lookup(&protocol.LookupRequest{Bucket: testBucket, Key: key})
+	if protocol.GetCode(err) != protocol.Code_KEY_NOT_FOUND {
+		require.NoError(f.t, err)
+	}
+	return response.GetObject().GetVersion()
 }
 
 func (f *fixture) getDigest() Digest {

@@ -1,0 +1,125 @@
+package metadata
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+var loadedKeyCount = flag.Int("keys", 1_000_000, "number of keys that benchmarks load before they measure")
+
+func newLoadedWorkload(b *testing.B) *workload {
+	w := newWorkload(b)
+	w.loadEntries(func(consume func(consensus.Entry)) { w.generateEntries(*loadedKeyCount, traffic{putsPerEntry: 1000}, consume) })
+	return w
+}
+
+// BenchmarkApply measures one put, which is a Prepare and a Commit. Use a count such as -benchtime 1000000x.
+func BenchmarkApply(b *testing.B) {
+	w := newLoadedWorkload(b)
+	run := func(name string, traffic traffic) {
+		b.Run(name, func(b *testing.B) {
+			var entries []consensus.Entry
+			w.generateEntries(b.N, traffic, func(entry consensus.Entry) { entries = append(entries, entry) })
+			before := w.getPebbleMetrics().Total()
+			measureCPU(b, func() {
+				for _, entry := range entries {
+					w.applyEntry(entry)
+				}
+			})
+			after := w.getPebbleMetrics().Total()
+			b.ReportMetric(float64(after.TableBytesCompacted-before.TableBytesCompacted)/float64(b.N), "compacted-B/op")
+		})
+	}
+	run("batch=8", traffic{putsPerEntry: 8})
+	run("batch=64", traffic{putsPerEntry: 64})
+	run("deletes", traffic{putsPerEntry: 64, hasDeletes: true})
+	run("hot-key", traffic{putsPerEntry: 8, hasOneKey: true})
+}
+
+func BenchmarkRead(b *testing.B) {
+	w := newLoadedWorkload(b)
+	w.reopen()
+	b.Run("lookup-cached", func(b *testing.B) { benchmarkLookup(b, w, 1000) })
+	b.Run("lookup-uniform", func(b *testing.B) { benchmarkLookup(b, w, *loadedKeyCount) })
+}
+
+func benchmarkLookup(b *testing.B, w *workload, keyCount int) {
+	numbers, keys := make([]uint64, b.N), make([]string, b.N)
+	for index := range keys {
+		numbers[index] = rand.Uint64N(uint64(keyCount))
+		keys[index] = makePhotoKey(numbers[index])
+	}
+	request := &protocol.LookupRequest{Bucket: testBucket}
+	measureCPU(b, func() {
+		for index, key := range keys {
+			request.Key = key
+			if response, err := w.Lookup(request); err != nil || response.Object.Version != protocol.NewTransactionID(1, numbers[index]+1) {
+				b.Fatal(response, err)
+			}
+		}
+	})
+}
+
+// BenchmarkWholeStore measures operations whose cost can depend on the number of keys.
+func BenchmarkWholeStore(b *testing.B) {
+	w := newLoadedWorkload(b)
+	w.reopen()
+	b.Run("restart", func(b *testing.B) {
+		for b.Loop() {
+			w.reopen()
+		}
+		objectBytes, err := w.current.Load().pebble.EstimateDiskUsage(newKey(tableObject), makePrefixEnd(newKey(tableObject)))
+		require.NoError(b, err)
+		b.ReportMetric(float64(objectBytes)/float64(*loadedKeyCount), "object-B/key")
+		b.ReportMetric(float64(w.getPebbleMetrics().Total().TablesSize)/float64(*loadedKeyCount), "total-B/key")
+	})
+	for _, parallelism := range []int{1, 8} {
+		b.Run(fmt.Sprint("scan/parallelism=", parallelism), func(b *testing.B) {
+			for b.Loop() {
+				var chunkCount atomic.Uint64
+				isSelected := func(id protocol.VolumeID) bool { return id == 1 }
+				require.NoError(b, w.ScanChunks(b.Context(), parallelism, isSelected, func(*protocol.Owner, *protocol.Chunk) error {
+					chunkCount.Add(1)
+					return nil
+				}))
+				require.Equal(b, w.GetReplicaCount(1), chunkCount.Load())
+			}
+			b.ReportMetric(float64(b.N**loadedKeyCount)/b.Elapsed().Seconds(), "rows/s")
+		})
+	}
+}
+
+// BenchmarkListPage reads full pages from random positions in a bucket of empty objects.
+func BenchmarkListPage(b *testing.B) {
+	for _, keyCount := range []int{10_000, *loadedKeyCount} {
+		b.Run(fmt.Sprint("keys=", keyCount), func(b *testing.B) {
+			w := newWorkload(b)
+			w.loadEntries(func(consume func(consensus.Entry)) {
+				commands := make([]*protocol.Command, 1000)
+				for range keyCount / len(commands) {
+					for index := range commands {
+						commands[index] = w.newMutationCommand(newPutEmpty(makePhotoKey(w.putCount)))
+						w.putCount++
+					}
+					consume(w.newEntry(commands))
+				}
+			})
+			w.reopen()
+			for b.Loop() {
+				startAfter := fmt.Sprintf("users/%08d", rand.IntN(34_000_000))
+				result, err := w.Query(wrapListObjects(&protocol.ListObjects{Bucket: testBucket, StartAfter: startAfter}))
+				if err != nil || len(result.Objects) != protocol.MaxListEntries {
+					b.Fatal(len(result.GetObjects()), err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,111 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func TestSlowReaderDoesNotCacheReplacedRow(t *testing.T) {
+	f := newFixture(t, testLimits)
+	f.putObject("a")
+	f.restart()
+	d, key := f.current.Load(), makeObjectKey(testBucket, "a")
+	probe, r := d.rowCache.probe(key), reader{source: d.pebble}
+	r.get(key)
+
+	version := f.putObject("a").TransactionId
+	d.rowCache.load(&r, probe, key)
+	require.NoError(t, r.close())
+	require.Equal(t, version, f.LookupCached(&protocol.LookupRequest{Bucket: testBucket, Key: "a"}).Object.Version)
+}
+
+func TestRowCacheStaysWithinCapacity(t *testing.T) {
+	const capacityBytes = 64 << 10
+	cache := newRowCache(capacityBytes)
+	for _, key := range makeKeys("", 2000) {
+		cache.store(newCachedRow([]byte(key), []byte("old")))
+		cache.store(newCachedRow([]byte(key), make([]byte, 4<<10)))
+		if row := cache.probe([]byte(key)).row; row.hasKey([]byte(key)) {
+			require.Len(t, row.getValue(), 4<<10)
+		}
+	}
+	dataBytes := 0
+	for index := range cache.slots {
+		if row := cache.slots[index].Load(); row != nil {
+			dataBytes += len(row.data)
+		}
+	}
+	require.LessOrEqual(t, dataBytes, capacityBytes)
+}
+
+func TestLookupsSeeEveryFinishedApply(t *testing.T) {
+	f := newFixture(t, defaultLimits)
+	f.cacheBytes = 2 << 10 // Three slots for four keys, so that readers keep filling them.
+	f.restart()
+	keys := makeKeys("", 4)
+	versions := make([]atomic.Uint64, len(keys))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var readers errgroup.Group
+	for index, key := range keys {
+		readers.Go(func() error {
+			for ctx.Err() == nil {
+				expected := versions[index].Load()
+				response, err := f.Lookup(&protocol.LookupRequest{Bucket: testBucket, Key: key})
+				if actual := response.GetObject().GetVersion(); actual < expected {
+					return fmt.Errorf("key %s has version %d, expected at least %d: %w", key, actual, expected, err)
+				}
+			}
+			return nil
+		})
+	}
+	for step := 1; step <= 3000; step++ {
+		versions[step%len(keys)].Store(f.putObject(keys[step%len(keys)]).TransactionId)
+		if step%1000 == 0 {
+			_, err := f.CreateCheckpoint(checkpointDirectory)
+			require.NoError(t, err)
+			require.NoError(t, f.RestoreCheckpoint(checkpointDirectory))
+		}
+	}
+	cancel()
+	require.NoError(t, readers.Wait())
+}
+
+func TestParallelScanVisitsEachChunkOnce(t *testing.T) {
+	f := newFixture(t, defaultLimits)
+	expected := map[string]int{}
+	for index, keyCount := range []int{scanPageRows + 10, 100, 100} {
+		var commands []*protocol.Command
+		for _, key := range makeKeys(strings.Repeat("k", index), keyCount) {
+			prepare := f.newPrepare(key)
+			if f.sequence%7 != 0 {
+				prepare.VolumeIds[f.sequence%3], expected[key] = 4, 1
+			}
+			commands = append(commands, wrapPrepare(prepare), wrapCommit(f.newCommit(prepare)))
+		}
+		f.applyEntries(f.appendEntry(commands...))
+		require.NoError(t, f.Flush())
+	}
+	var mutex sync.Mutex
+	actual := map[string]int{}
+	isSelected := func(id protocol.VolumeID) bool { return id == 4 }
+	require.NoError(t, f.ScanChunks(t.Context(), 4, isSelected, func(owner *protocol.Owner, _ *protocol.Chunk) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		actual[owner.Key]++
+		return nil
+	}))
+	require.Equal(t, expected, actual)
+
+	err := f.ScanChunks(t.Context(), 4, isSelected, func(*protocol.Owner, *protocol.Chunk) error { return context.DeadlineExceeded })
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}

@@ -1,0 +1,81 @@
+package metadata
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// newFixtureWithEveryTable returns a store that has rows in every table.
+func newFixtureWithEveryTable(t *testing.T) *fixture {
+	s := &script{fixture: newFixture(t, limits{outcomesPerGeneration: 7, rowsPerCommand: 4}), t: t, commits: map[string]*protocol.Commit{}}
+	for _, step := range []string{
+		`put key=a`,
+		`put key=a volumes=4 replaces=1/1.1`,
+		`command mark_damaged{volume_id:2 replicas{transaction_id:1.1 owner{bucket:"photos" key:"a"}}}`,
+		`mutate put_empty_object{bucket:"photos" key:"b" digests{checksum_algorithm:"CRC32" checksum:"1234" checksum_is_composite:true}
+			headers{name:"content-type" value:"image/jpeg"} headers{name:"x-amz-meta-a" value:""}}`,
+		`mutate create_upload{upload{bucket:"photos" key:"c" is_multipart:true}}`,
+		`mutate begin_part{upload{bucket:"photos" key:"c" upload_id:2} number:1}`,
+		`put key=c upload=2 part=1#3`,
+		`mutate create_access_key{access_key{id:"A" secret:"hidden"}}`,
+		`command set_repair_settings{is_rebalancing:true}`,
+		`prepare key=d`,
+	} {
+		require.Contains(t, s.runStep(step), "OK")
+	}
+	return s.fixture
+}
+
+// TestFormatIsStable fails on any change to the bytes of a row. Such a change needs a new formatVersion.
+func TestFormatIsStable(t *testing.T) {
+	f := newFixtureWithEveryTable(t)
+	f.restart()
+	require.True(t, f.GetRepairSettings().IsRebalancing)
+	require.NoError(t, f.Close())
+	datadriven.RunTest(t, "testdata/format", func(t *testing.T, data *datadriven.TestData) string {
+		var output strings.Builder
+		if data.Cmd == "dump" {
+			require.NoError(t, Dump(f.fs, testDirectory, &output))
+			return output.String()
+		}
+		require.NoError(t, inspectDirectory(&f.options, f.options.getDatabasePath(1), func(r *reader) {
+			for key, value := range r.scanRange(nil, nil) {
+				fmt.Fprintf(&output, "%c%x=%x\n", key[0], key[1:], value)
+			}
+		}))
+		return output.String()
+	})
+}
+
+func TestUnknownVersionsAreRefused(t *testing.T) {
+	f := newFixture(t, testLimits)
+	d := f.current.Load()
+	require.NoError(t, d.pebble.Set(makeObjectKey(testBucket, "a"), []byte{2<<objectKindBits | byte(objectEmpty)}, pebble.NoSync))
+	_, err := f.Lookup(&protocol.LookupRequest{Bucket: testBucket, Key: "a"})
+	require.ErrorContains(t, err, "object row has version 2, expected 1")
+
+	d.stopWorkers() // One of them would see the new version after the flush, and fail the store.
+	d.users.Wait()
+	d.machine.state.FormatVersion++
+	f.applyEntries(f.appendEntry())
+	require.NoError(t, f.Flush())
+	require.NoError(t, f.Close())
+	_, err = Open(f.getOptions())
+	require.ErrorContains(t, err, "metadata has format version 2, but this program supports only version 1")
+}
+
+func TestTruncatedObjectRowIsAnError(t *testing.T) {
+	object := objectRow{kind: objectInline, chunk: newChunkRow(newFixture(t, testLimits).newPrepare("a")), md5: []byte("md5")}
+	encoded := object.appendTo(nil)
+	require.NoError(t, new(objectRow).decode(encoded))
+	for length := range encoded {
+		require.Error(t, new(objectRow).decode(encoded[:length]), "length %d", length)
+	}
+}

@@ -1,0 +1,273 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const historyGrace = 10 * time.Minute
+
+// TestRandomHistories compares the store with the model after every action, then deletes everything and checks that
+// each committed replica was freed exactly once.
+func TestRandomHistories(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h := newHistory(t)
+		t.Repeat(h.listActions())
+		h.reclaimEverything()
+		h.checkState(t)
+		for name, replica := range h.replicas {
+			require.True(t, replica.isRemoved, "replica %v leaked", name)
+		}
+		for table := range h.countRows() {
+			require.Contains(t, []string{"state", "bucket", "object_count", "volume", "volume_counters", "outcome"}, table)
+		}
+	})
+}
+
+// TestReplayGivesEqualState applies a history's log again, in other batches and with power losses and checkpoints.
+func TestReplayGivesEqualState(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h := newHistory(t)
+		actions := h.listActions()
+		delete(actions, "")
+		t.Repeat(actions)
+
+		follower := newEmptyFixture(t, testLimits)
+		for faultCount := 0; follower.GetAppliedState().Index < uint64(len(h.log)); {
+			entries := h.log[follower.GetAppliedState().Index:]
+			entries = entries[:min(len(entries), rapid.SampledFrom([]int{16, 64, 5, 2}).Draw(t, "batchSize"))]
+			for index, result := range follower.applyEntries(entries) {
+				expected := h.outcomes[entries[index].Index]
+				require.True(t, expected.EqualVT(result.(*protocol.Outcome)), "outcome is %v, expected %v", result, expected)
+			}
+			h.checkDigest(follower)
+			if faultCount < 4 && rapid.Bool().Draw(t, "hasFault") {
+				faultCount++
+				interruptReplay(t, follower, h, fmt.Sprint("/checkpoint-", faultCount))
+				h.checkDigest(follower)
+			}
+		}
+		require.Equal(t, h.CountInDoubt(), follower.CountInDoubt())
+		require.Equal(t, h.CountQueuedDeletions(), follower.CountQueuedDeletions())
+	})
+}
+
+func interruptReplay(t *rapid.T, follower *fixture, h *history, checkpointDirectory string) {
+	switch rapid.SampledFrom([]string{"restart", "power loss", "checkpoint"}).Draw(t, "fault") {
+	case "restart":
+		follower.restart()
+	case "power loss":
+		flushedIndex := follower.GetFlushedIndex()
+		follower.reopenOn(follower.fs.Crash(rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))))
+		require.GreaterOrEqual(t, follower.GetAppliedState().Index, flushedIndex)
+	case "checkpoint":
+		applied, err := follower.CreateCheckpoint(checkpointDirectory)
+		require.NoError(t, err)
+		// The restore must also discard what these entries leave in memory.
+		if later := h.log[applied.Index:]; len(later) > 0 {
+			follower.applyEntries(later)
+		}
+		require.NoError(t, follower.RestoreCheckpoint(checkpointDirectory))
+		require.True(t, follower.effects.IsRestored)
+		require.Equal(t, applied, follower.GetAppliedState())
+	}
+}
+
+// history drives a store and the model with the same commands, and plays the volumes.
+type history struct {
+	*fixture
+	model        model
+	transactions []*modelTransaction
+	uploads      []*modelUpload
+	parts        []*modelPart
+	requestCodes map[string]protocol.Code
+	replicas     map[replicaName]*stagedReplica
+	// outcomes and digests are by log index.
+	outcomes map[uint64]*protocol.Outcome
+	digests  map[uint64]Digest
+}
+
+type stagedReplica struct {
+	owner                *protocol.Owner
+	isRemoved, isDamaged bool
+	// neededUntil is the end of the grace period after the last lookup that returned the replica.
+	neededUntil int64
+}
+
+func newHistory(t *rapid.T) *history {
+	h := &history{
+		fixture:      newEmptyFixture(t, testLimits),
+		model:        model{objects: map[string][]*modelChunk{}},
+		requestCodes: map[string]protocol.Code{},
+		replicas:     map[replicaName]*stagedReplica{},
+		outcomes:     map[uint64]*protocol.Outcome{},
+	}
+	h.digests = map[uint64]Digest{0: h.getDigest()}
+	for _, command := range h.newSetupCommands(testVolumeCount) {
+		h.mustSucceed(h.run(command))
+	}
+	return h
+}
+
+func (h *history) run(command *protocol.Command) *protocol.Outcome {
+	outcome := h.apply(command)
+	index := uint64(len(h.log))
+	h.outcomes[index], h.digests[index] = outcome, h.getDigest()
+	for _, prepare := range h.effects.Prepared {
+		for _, name := range newModelChunk(prepare).replicas {
+			h.replicas[name] = &stagedReplica{owner: prepare.Write.Owner}
+		}
+	}
+	for _, decision := range h.effects.Decided {
+		for _, name := range newModelChunk(decision.Prepare).replicas {
+			if !decision.IsCommitted {
+				h.removeReplica(name)
+			}
+		}
+	}
+	return outcome
+}
+
+func (h *history) removeReplica(name replicaName) {
+	replica := h.replicas[name]
+	require.False(h.t, replica.isRemoved, "replica %v is removed twice", name)
+	require.GreaterOrEqual(h.t, h.logTime, replica.neededUntil, "replica %v is removed within its grace period", name)
+	replica.isRemoved = true
+}
+
+func (h *history) deliverDeletions(volumeID protocol.VolumeID, limit int) {
+	ids, cursor, err := h.ListDueDeletions(volumeID, h.logTime, historyGrace, limit)
+	require.NoError(h.t, err)
+	for _, id := range ids {
+		h.removeReplica(replicaName{volumeID, id})
+	}
+	if len(ids) > 0 {
+		h.mustSucceed(h.run(newDeletionsDone(volumeID, cursor)))
+	}
+}
+
+func (h *history) reclaimEverything() {
+	for _, transaction := range slices.Clone(h.model.inDoubt) {
+		h.model.endTransaction(transaction)
+		h.run(newAbort(transaction.prepare.TransactionId))
+	}
+	for _, key := range historyKeys {
+		h.deleteObject(key)
+	}
+	h.advanceBy(protocol.MultipartIdleTimeout)
+	for h.run(newExpire()); h.HasExpiredState(h.logTime); {
+		h.run(newExpire())
+	}
+	h.advanceBy(historyGrace)
+	for id := range protocol.VolumeID(testVolumeCount) {
+		h.deliverDeletions(id+1, MaxReplicasPerCommand)
+	}
+}
+
+func (h *history) checkDigest(follower *fixture) {
+	require.Equal(h.t, h.digests[follower.GetAppliedState().Index], follower.getDigest())
+}
+
+func (h *history) checkState(t *rapid.T) {
+	inDoubt := h.ListInDoubt()
+	require.Len(t, inDoubt, len(h.model.inDoubt))
+	for index, expected := range h.model.inDoubt {
+		require.Equal(t, expected.prepare.TransactionId, inDoubt[index].TransactionId)
+	}
+	for _, key := range historyKeys {
+		h.checkLookup(key, 0, 0)
+		boundaries := rapid.SampledFrom([]uint64{1, 2, protocol.MinPartBytes, protocol.MinPartBytes + 1, 3 * protocol.MinPartBytes})
+		h.checkLookup(key, boundaries.Draw(t, "offset"), boundaries.Draw(t, "length"))
+	}
+	h.checkReplicas()
+}
+
+func (h *history) checkLookup(key string, offset, length uint64) {
+	response, err := h.Lookup(&protocol.LookupRequest{Bucket: testBucket, Key: key, Offset: int64(offset), Length: length})
+	chunks := h.model.objects[key]
+	if chunks == nil {
+		require.Equal(h.t, protocol.Code_KEY_NOT_FOUND, protocol.GetCode(err))
+		return
+	}
+	require.NoError(h.t, err)
+	require.Equal(h.t, sumSizes(chunks), response.Object.Size)
+	var expected, actual []replicaName
+	for index, chunk := range chunks {
+		start := sumSizes(chunks[:index])
+		if start+uint64(chunk.size) > offset && (length == 0 || start < offset+length) {
+			if expected == nil {
+				require.Equal(h.t, start, response.FirstChunkOffset)
+			}
+			expected = append(expected, chunk.replicas...)
+		}
+	}
+	for _, chunk := range response.Chunks {
+		actual = append(actual, listReplicaNames(chunk)...)
+	}
+	require.Equal(h.t, expected, actual)
+	for _, name := range actual {
+		h.replicas[name].neededUntil = h.logTime + historyGrace.Milliseconds()
+	}
+}
+
+func listReplicaNames(chunk *protocol.Chunk) (names []replicaName) {
+	for _, replica := range chunk.Replicas {
+		names = append(names, replicaName{replica.VolumeId, replica.TransactionId})
+	}
+	return names
+}
+
+// checkReplicas checks that a replica is live exactly while a row names it, and dead exactly once it was removed.
+func (h *history) checkReplicas() {
+	isNamed, countByVolume := map[replicaName]bool{}, [testVolumeCount + 1]uint64{}
+	for name, replica := range h.replicas {
+		if chunk, err := h.GetChunk(replica.owner); err == nil && slices.Contains(listReplicaNames(chunk), name) {
+			isNamed[name] = true
+			countByVolume[name.volumeID]++
+		}
+	}
+	var damagedCount uint64
+	for name, replica := range h.replicas {
+		resolutions, err := h.Resolve(name.volumeID, []*protocol.OwnedReplica{{TransactionId: name.transactionID, Owner: replica.owner}})
+		require.NoError(h.t, err)
+		require.Equal(h.t, isNamed[name], resolutions[0] == protocol.Resolution_RESOLUTION_LIVE, "replica %v", name)
+		require.Equal(h.t, replica.isRemoved, resolutions[0] == protocol.Resolution_RESOLUTION_DEAD, "replica %v", name)
+		if isNamed[name] && replica.isDamaged {
+			damagedCount++
+		}
+	}
+	require.Equal(h.t, damagedCount, h.CountDamaged())
+	for id, expected := range countByVolume {
+		require.Equal(h.t, expected, h.GetReplicaCount(protocol.VolumeID(id)))
+	}
+	h.checkScan()
+}
+
+// checkScan checks that repair would find every chunk that a client can reach.
+func (h *history) checkScan() {
+	isScanned := map[replicaName]bool{}
+	selectAll := func(protocol.VolumeID) bool { return true }
+	require.NoError(h.t, h.ScanChunks(context.Background(), 1, selectAll, func(_ *protocol.Owner, chunk *protocol.Chunk) error {
+		isScanned[listReplicaNames(chunk)[0]] = true
+		return nil
+	}))
+	var chunks []*modelChunk
+	for _, key := range historyKeys {
+		chunks = append(chunks, h.model.objects[key]...)
+	}
+	for _, part := range h.parts {
+		chunks = append(chunks, part.listChunks()...)
+	}
+	for _, chunk := range chunks {
+		require.True(h.t, isScanned[chunk.replicas[0]] || !h.model.isOwned(chunk, h.parts), "chunk %v", chunk.replicas)
+	}
+}
