@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/zalvora/zalstore/internal/buffer"
 )
 
@@ -18,6 +20,9 @@ const (
 	// The kernel wakes a blocked writer only after a large fraction of the send buffer has drained. Smaller progress
 	// shows only in a new attempt, so the idle timeout is divided among several.
 	attemptsPerTimeout = 4
+	// maxUnsentBytes bounds what the kernel queues beyond the peer's window. By default a stalled download holds 4 MiB,
+	// and a few thousand exhaust the TCP memory of the whole machine. Bytes in flight are not limited.
+	maxUnsentBytes = 128 << 10
 )
 
 // Listener accepts connections of type *Conn.
@@ -33,7 +38,19 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if tcpConn, ok := conn.(*net.TCPConn); ok {
+		limitUnsentBytes(tcpConn)
+	}
 	return &Conn{Conn: conn, idleTimeout: l.IdleTimeout}, nil
+}
+
+// limitUnsentBytes ignores errors: they mean that the peer has reset the connection, which the first read reports.
+func limitUnsentBytes(conn *net.TCPConn) {
+	if rawConn, err := conn.SyscallConn(); err == nil {
+		_ = rawConn.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		})
+	}
 }
 
 // Conn is a connection that manages its own write deadline.
