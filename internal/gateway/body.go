@@ -58,6 +58,10 @@ func (b *bodyReader) Read(output []byte) (int, error) {
 	return byteCount, b.err
 }
 
+func (b *bodyReader) hasFailed() bool {
+	return b.err != nil && !errors.Is(b.err, io.EOF)
+}
+
 // boundedReader fails unless its source, which decodes a request body, has minBytes to maxBytes bytes.
 type boundedReader struct {
 	source              io.Reader

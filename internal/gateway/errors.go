@@ -9,6 +9,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // clientErrorCodes maps the errors of package client. The first match applies.
@@ -39,8 +40,8 @@ var clientErrorCodes = []struct {
 	{client.ErrInvalidArgument, s3error.InvalidArgument},
 }
 
-// translateError returns what the S3 client is told about err. The details of a server error name internal addresses,
-// so they go only to the log.
+// translateError returns what the S3 client is told about err. It omits the addresses of nodes, and with them
+// the details of a server error, which go to the log.
 func translateError(err error) *s3error.Error {
 	if s3Err, ok := errors.AsType[*s3error.Error](err); ok {
 		return s3Err
@@ -51,6 +52,8 @@ func translateError(err error) *s3error.Error {
 		}
 		if mapping.code.IsServerError() {
 			err = mapping.class
+		} else if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Message != "" {
+			err = refusal
 		}
 		return &s3error.Error{Code: mapping.code, Message: err.Error()}
 	}
@@ -67,6 +70,10 @@ type errorDocument struct {
 
 // reportError counts, logs and sends the failure of a request.
 func (h *handler) reportError(r *request, err error) {
+	if r.body.hasFailed() && !errors.Is(err, client.ErrOutcomeUnknown) {
+		// A failed read also cancels the context, and a chunk in flight may report that first.
+		err = r.body.err
+	}
 	s3Err := translateError(err)
 	requestID := rand.Text()
 	isServerError := s3Err.Code.IsServerError()

@@ -54,10 +54,11 @@ func (r *request) parseCopySource() (source client.CopySource, err error) {
 	return source, r.accessKey.checkAccess(source.Bucket, accessRead)
 }
 
-// parseCopySourceName parses "[/]bucket/key[?versionId=null]", which is percent-encoded.
+// parseCopySourceName parses "[/]bucket/key[?versionId=null]", which is percent-encoded. s5cmd encodes a space
+// as '+'.
 func parseCopySourceName(header string) (bucket, key string, err error) {
 	encodedPath, versionID, _ := strings.Cut(header, "?versionId=")
-	path, err := url.PathUnescape(encodedPath)
+	path, err := url.QueryUnescape(encodedPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" {
 		return "", "", s3error.InvalidArgument.Errorf("x-amz-copy-source is %q, expected a percent-encoded BUCKET/KEY", header)

@@ -25,6 +25,11 @@ type xmlElement struct {
 	Text    string `xml:",chardata"`
 }
 
+// MarshalXML keeps the element in its parent's namespace, which encoding/xml would reset.
+func (e xmlElement) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
+	return encoder.EncodeElement(e.Text, xml.StartElement{Name: e.XMLName})
+}
+
 // exactText is text, such as a key, that must not be altered. encoding/xml replaces the characters that XML 1.0 forbids
 // with U+FFFD, which would name a different key. Like S3, exactText writes them as character references.
 type exactText string
