@@ -1,0 +1,60 @@
+package s3_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/minio/minio-go/v7"
+
+	"github.com/zalvora/zalstore/test/fixture"
+)
+
+// minio-go sends signed chunks over HTTP and an unsigned body over HTTPS, each with or without a trailer.
+func (s *s3Suite) TestMinioRoundTrip() {
+	for _, minioClient := range []*minio.Client{
+		s.newMinioClient(s.plain, false), s.newMinioClient(s.plain, true), s.newMinioClient(s.secure, false), s.newMinioClient(s.secure, true),
+	} {
+		for _, size := range []int{0, 1, 400_000, 17 << 20} {
+			key, content := fmt.Sprint("a b+é/", size), fixture.GenerateContent(size)
+			_, err := minioClient.PutObject(s.ctx, s.bucket, key, bytes.NewReader(content), int64(size), minio.PutObjectOptions{})
+			s.NoError(err, key)
+			s.requireContent(key, content)
+
+			object, err := minioClient.GetObject(s.ctx, s.bucket, key, minio.GetObjectOptions{})
+			s.NoError(err)
+			_, err = object.Seek(int64(size/3), io.SeekStart)
+			s.NoError(err)
+			actual, err := io.ReadAll(object)
+			s.NoError(err)
+			s.NoError(object.Close())
+			fixture.RequireSameContent(s.T(), content[size/3:], actual)
+		}
+	}
+}
+
+func (s *s3Suite) TestMinioPostsCopiesListsAndRemoves() {
+	minioClient := s.newMinioClient(s.plain, false)
+	policy := minio.NewPostPolicy()
+	s.NoError(policy.SetBucket(s.bucket))
+	s.NoError(policy.SetKey("a b+é"))
+	s.NoError(policy.SetExpires(time.Now().Add(time.Hour)))
+	_, fields, err := minioClient.PresignedPostPolicy(s.ctx, policy)
+	s.NoError(err)
+	s.requireStatus(204, s.sendForm(&s3.PresignedPostRequest{Values: fields}, nil, "content"))
+
+	_, err = minioClient.CopyObject(s.ctx, minio.CopyDestOptions{Bucket: s.bucket, Object: "c/d"}, minio.CopySrcOptions{Bucket: s.bucket, Object: "a b+é"})
+	s.NoError(err)
+	s.requireContent("c/d", []byte("content"))
+
+	var removedKeys []string
+	objects := minioClient.ListObjects(s.ctx, s.bucket, minio.ListObjectsOptions{Recursive: true})
+	for result := range minioClient.RemoveObjectsWithResult(s.ctx, s.bucket, objects, minio.RemoveObjectsOptions{}) {
+		s.NoError(result.Err)
+		removedKeys = append(removedKeys, result.ObjectName)
+	}
+	s.Equal([]string{"a b+é", "c/d"}, removedKeys)
+	s.NoError(minioClient.RemoveBucket(s.ctx, s.bucket))
+}
