@@ -251,6 +251,19 @@ func TestDamagedIndexIsRebuiltAfterPunchingAndCompaction(t *testing.T) {
 	})
 }
 
+func TestReplayedTailReachesCheckpointsOfLargeIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const replicasPerRun = 10_000
+		fs := disktest.New()
+		for run := range protocol.TransactionID(4) {
+			store := openStore(t, fs)
+			require.EqualValues(t, run*replicasPerRun, store.GetUsage().ReplicaCount)
+			store.stageTogether(listIDs(run*replicasPerRun+1, (run+1)*replicasPerRun, 1), withSize(10))
+			fs = fs.Crash(nil)
+		}
+	})
+}
+
 func TestTailLongerThanScanWindowIsReplayed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := disktest.New()

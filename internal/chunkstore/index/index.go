@@ -28,7 +28,7 @@ type Index struct {
 	files fileSet
 	// changes holds the arguments of Set since the last checkpoint.
 	changes []Entry
-	// isTrackingChanges is false until the first checkpoint begins, before which no snapshot can be outdated.
+	// isTrackingChanges is false between Create and the first checkpoint, when no snapshot can be outdated.
 	isTrackingChanges bool
 	// snapshotLastIDs holds the upper bound of the snapshot in each required file, oldest first.
 	snapshotLastIDs []protocol.TransactionID

@@ -42,7 +42,7 @@ func Load(fs vfs.FS, directory string) (*Index, []byte, error) {
 	if len(numbers) == 0 {
 		return nil, nil, fmt.Errorf("no checkpoint in %s: %w", directory, os.ErrNotExist)
 	}
-	index.nextFileNumber = numbers[len(numbers)-1] + 1
+	index.nextFileNumber, index.isTrackingChanges = numbers[len(numbers)-1]+1, true
 	newest, err := index.files.readFile(index.nextFileNumber - 1)
 	if err != nil {
 		return nil, nil, err
