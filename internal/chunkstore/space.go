@@ -29,6 +29,8 @@ type space struct {
 	// limitBytes is 0 if only the file system limits the store.
 	limitBytes int64
 	reserve    disk.SparseFile
+	// reserveLock keeps refreshSpace from taking the reserve back before the operation that needed it has run.
+	reserveLock chan struct{}
 
 	// segmentBytes is the space that the segments occupy.
 	segmentBytes atomic.Int64
@@ -44,6 +46,7 @@ func ignoreFullDisk(err error) error {
 }
 
 func (p *space) open() (err error) {
+	p.reserveLock = make(chan struct{}, 1)
 	p.reserve, err = p.fs.OpenSparseFile(p.fs.PathJoin(p.directory, reserveFileName))
 	return err
 }
@@ -53,6 +56,11 @@ func (p *space) close() error {
 		return nil
 	}
 	return p.reserve.Close()
+}
+
+func (p *space) lockReserve() (unlock func()) {
+	p.reserveLock <- struct{}{}
+	return func() { <-p.reserveLock }
 }
 
 func (p *space) isFull() bool {
@@ -91,6 +99,7 @@ func (s *Store) refreshSpace() error {
 		return err
 	}
 	p := &s.space
+	defer p.lockReserve()()
 	targetBytes := p.reserveTargetBytes.Load()
 	switch reserveBytes, allocatedBytes, err := p.reserve.GetSize(); {
 	case err != nil || reserveBytes == targetBytes && allocatedBytes >= targetBytes:
@@ -108,6 +117,7 @@ func (p *space) retryWithReserve(operation func() error) error {
 	if err := operation(); !disk.IsFull(err) {
 		return err
 	}
+	defer p.lockReserve()()
 	p.freeBytes.Store(0)
 	if err := p.reserve.Truncate(0); err != nil {
 		return err

@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"syscall"
@@ -174,10 +175,14 @@ func (w *writer) createSegment() error {
 	w.active, w.batch.codec, w.batch.endOffset = created, created.footerCodec, 0
 	w.nextSegmentID++
 	if err := disk.SyncDirectory(w.store.fs, w.store.directory); err != nil {
-		// The cause is not wrapped, because a failed sync stops the store even if it reports a full disk (R11).
-		return fmt.Errorf("sync directory for segment %d: %s", created.segmentID, err.Error())
+		return newSyncError(err)
 	}
 	return nil
+}
+
+// newSyncError does not wrap cause, because a failed sync stops the store even if it reports a full disk (R11).
+func newSyncError(cause error) error {
+	return errors.New("sync failed: " + cause.Error())
 }
 
 func (w *writer) releasePreallocation() error {
@@ -187,19 +192,19 @@ func (w *writer) releasePreallocation() error {
 	return w.truncateSegment()
 }
 
+// truncateSegment also makes the holes durable that were punched in the segment so far.
 func (w *writer) truncateSegment() error {
 	if err := w.active.file.Truncate(w.batch.endOffset); err != nil {
 		return err
+	}
+	if err := w.active.file.Sync(); err != nil {
+		return newSyncError(err)
 	}
 	return w.store.measureSegment(w.active)
 }
 
 func (w *writer) sealSegment() error {
-	if err := w.releasePreallocation(); err != nil {
-		return err
-	}
-	// The records are already durable. This covers the truncation and the holes punched so far.
-	if err := w.active.file.Sync(); err != nil {
+	if err := w.truncateSegment(); err != nil {
 		return err
 	}
 	w.active.isActive.Store(false)
