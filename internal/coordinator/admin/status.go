@@ -36,7 +36,10 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 }
 
 func (s *Service) getVolumeStatus(volume *liveness.Volume, witnesses []consensus.Witness) *protocol.VolumeStatus {
-	heartbeat := s.Liveness.GetHeartbeat(volume.VolumeId)
+	var heartbeat *protocol.Heartbeat
+	if volume.State != protocol.VolumeState_VOLUME_LOST {
+		heartbeat = s.Liveness.GetHeartbeat(volume.VolumeId)
+	}
 	return &protocol.VolumeStatus{
 		Volume:        volume.Volume,
 		IsLive:        volume.IsLive,
