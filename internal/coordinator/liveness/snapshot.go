@@ -79,24 +79,44 @@ func (v *Volume) SharesFailureDomain(other *Volume) bool {
 	return v.FailureDomain != "" && v.FailureDomain == other.FailureDomain
 }
 
-// SelectWritable returns up to count writable volumes for owner's key that are not in existing. Volumes that were
-// down recently, or that isAvoided reports, are selected only if there are too few others. isAvoided may be nil.
+// CountSharedDomains returns the number of pairs in volumeIDs that share a failure domain.
+func (s *Snapshot) CountSharedDomains(volumeIDs []protocol.VolumeID) int {
+	count := 0
+	for index, id := range volumeIDs {
+		for _, otherID := range volumeIDs[:index] {
+			if s.GetVolume(id).SharesFailureDomain(s.GetVolume(otherID)) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// SelectWritable returns up to count writable volumes for owner's key that are not in existing. A volume that was down
+// recently is selected only to reach count or to gain a failure domain, and one that isAvoided reports only to reach
+// count. isAvoided may be nil.
 func (s *Snapshot) SelectWritable(
 	owner *protocol.Owner, count int, existing []protocol.VolumeID, isAvoided func(protocol.VolumeID) bool,
 ) []protocol.VolumeID {
+	isWritable := func(id protocol.VolumeID) bool { return s.GetVolume(id).IsWritable }
 	isAllowed := func(id protocol.VolumeID) bool { return isAvoided == nil || !isAvoided(id) }
-	selected := s.Placement.Select(owner.Bucket, owner.Key, count, existing, func(id protocol.VolumeID) bool {
+	preferred := s.Placement.Select(owner.Bucket, owner.Key, count, existing, func(id protocol.VolumeID) bool {
 		return s.GetVolume(id).IsPreferred && isAllowed(id)
 	})
-	for _, includesAvoided := range []bool{false, true} {
-		if len(selected) == count {
-			break
-		}
-		isEligible := func(id protocol.VolumeID) bool {
-			return s.GetVolume(id).IsWritable && (includesAvoided || isAllowed(id))
-		}
-		used := slices.Concat(existing, selected)
-		selected = append(selected, s.Placement.Select(owner.Bucket, owner.Key, count-len(selected), used, isEligible)...)
+	sharedCount := s.CountSharedDomains(append(preferred, existing...))
+	if len(preferred) == count && sharedCount == 0 {
+		return preferred
 	}
-	return selected
+	allowed := s.Placement.Select(owner.Bucket, owner.Key, count, existing, func(id protocol.VolumeID) bool {
+		return isWritable(id) && isAllowed(id)
+	})
+	used := slices.Concat(existing, allowed)
+	switch {
+	case len(allowed) < count:
+		return append(allowed, s.Placement.Select(owner.Bucket, owner.Key, count-len(allowed), used, isWritable)...)
+	case len(preferred) < count || s.CountSharedDomains(used) < sharedCount:
+		return allowed
+	default:
+		return preferred
+	}
 }

@@ -39,6 +39,14 @@ func TestBeginSelectsHealthiestVolumes(t *testing.T) {
 	}
 }
 
+func TestFlappingVolumeIsUsedForItsFailureDomain(t *testing.T) {
+	runWithManager(t, "a:flapping b c b c", nil, func(t *testing.T, h *harness) {
+		response, err := h.tryBegin(&protocol.BeginRequest{Write: newWrite("k", 1)})
+		require.NoError(t, err)
+		require.Contains(t, listVolumeIDs(response), protocol.VolumeID(1))
+	})
+}
+
 func TestWritesAreRefusedWithTwoLiveVolumes(t *testing.T) {
 	runWithManager(t, "a b c:down", nil, func(t *testing.T, h *harness) {
 		_, err := h.tryBegin(&protocol.BeginRequest{Write: newWrite("k", 1)})
