@@ -13,12 +13,14 @@ import (
 const (
 	// minCopyCostBytes is charged for a smaller chunk, so that the rate also bounds disk operations and log entries.
 	minCopyCostBytes = 32 << 10
-	// maxIncomingCopies bounds the copies that one volume receives at a time.
-	maxIncomingCopies = 16
+	// A volume receives at most windowBytes at a time, a quarter of what the transaction manager admits for it, in at
+	// most maxIncomingCopies copies.
+	windowBytes       = 64 << 20
+	maxIncomingCopies = 64
 )
 
 type volumeLimits struct {
-	incomingCopies *semaphore.Weighted
+	incomingWindow *semaphore.Weighted
 	incomingBytes  *rate.Limiter
 	outgoingBytes  *rate.Limiter
 }
@@ -42,7 +44,7 @@ func (t *throttle) getLimits(id protocol.VolumeID) *volumeLimits {
 		// A burst of a tenth of a second absorbs timer granularity without a visible spike of traffic.
 		burstBytes := int(min(t.bytesPerSecond/10, protocol.MaxChunkBytes))
 		t.limits[id] = &volumeLimits{
-			incomingCopies: semaphore.NewWeighted(maxIncomingCopies),
+			incomingWindow: semaphore.NewWeighted(windowBytes),
 			incomingBytes:  rate.NewLimiter(rate.Limit(t.bytesPerSecond), burstBytes),
 			outgoingBytes:  rate.NewLimiter(rate.Limit(t.bytesPerSecond), burstBytes),
 		}
@@ -53,10 +55,11 @@ func (t *throttle) getLimits(id protocol.VolumeID) *volumeLimits {
 // runCopy calls copyChunk once both volumes' limits allow a copy of sizeBytes.
 func (t *throttle) runCopy(ctx context.Context, sourceID, destinationID protocol.VolumeID, sizeBytes int, copyChunk func() error) error {
 	source, destination := t.getLimits(sourceID), t.getLimits(destinationID)
-	if err := destination.incomingCopies.Acquire(ctx, 1); err != nil {
+	weight := int64(max(sizeBytes, windowBytes/maxIncomingCopies))
+	if err := destination.incomingWindow.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	defer destination.incomingCopies.Release(1)
+	defer destination.incomingWindow.Release(weight)
 	burstBytes := source.outgoingBytes.Burst()
 	for remaining := max(sizeBytes, minCopyCostBytes); remaining > 0; remaining -= burstBytes {
 		for _, limiter := range []*rate.Limiter{source.outgoingBytes, destination.incomingBytes} {

@@ -62,6 +62,9 @@ func (m *Manager) prepareWrite(
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.replaceSaturatedVolumes(txn.prepare, volumes, isAvoided)
+	if err := m.admitWrite(txn.prepare); err != nil {
+		return err
+	}
 	return m.proposePrepare(txn, onPrepared)
 }
 
@@ -77,47 +80,32 @@ func (m *Manager) replaceSaturatedVolumes(
 	alternative := volumes.SelectWritable(prepare.Write.Owner, protocol.ReplicaCount, nil, func(id protocol.VolumeID) bool {
 		return isAvoided(id) || isSaturated(id)
 	})
-	if countSharedDomains(volumes, alternative) <= countSharedDomains(volumes, prepare.VolumeIds) {
+	if volumes.CountSharedDomains(alternative) <= volumes.CountSharedDomains(prepare.VolumeIds) {
 		prepare.VolumeIds = alternative
 	}
 }
 
-// countSharedDomains returns the number of pairs in volumeIDs that share a failure domain.
-func countSharedDomains(volumes *liveness.Snapshot, volumeIDs []protocol.VolumeID) int {
-	count := 0
-	for index, id := range volumeIDs {
-		for _, otherID := range volumeIDs[:index] {
-			if volumes.GetVolume(id).SharesFailureDomain(volumes.GetVolume(otherID)) {
-				count++
-			}
-		}
-	}
-	return count
-}
-
-// scaleLimit halves an admission limit for a copy, so that repair is refused before any client is.
-func scaleLimit(limit int64, prepare *protocol.Prepare) int64 {
-	if prepare.Replaces != nil {
-		return limit / 2
-	}
-	return limit
-}
-
 func (m *Manager) isSaturated(id protocol.VolumeID, prepare *protocol.Prepare) bool {
-	return m.bytesInFlight[id]+int64(prepare.Write.Size) > scaleLimit(maxBytesInFlight, prepare)
+	return m.bytesInFlight[id]+int64(prepare.Write.Size) > maxBytesInFlight
 }
 
-// proposePrepare admits txn, assigns its ID and proposes it. The ID may be handed out once it returns nil (R6).
-func (m *Manager) proposePrepare(txn *transaction, onPrepared proposer.Callback) error {
-	prepare := txn.prepare
-	if count := int64(len(m.transactions)); count >= scaleLimit(maxTransactionCount, prepare) {
-		return protocol.Errorf(protocol.Code_OVERLOADED, "%d transactions are in doubt", count)
+// admitWrite applies the limits to a client's write. Copies count towards them but are never refused, because repair
+// bounds its own share and must not starve under sustained overload.
+func (m *Manager) admitWrite(prepare *protocol.Prepare) error {
+	if len(m.transactions) >= maxTransactionCount {
+		return protocol.Errorf(protocol.Code_OVERLOADED, "%d transactions are in doubt", len(m.transactions))
 	}
 	for _, id := range prepare.VolumeIds {
 		if m.isSaturated(id, prepare) {
 			return protocol.Errorf(protocol.Code_OVERLOADED, "volume %d has %d bytes in flight", id, m.bytesInFlight[id])
 		}
 	}
+	return nil
+}
+
+// proposePrepare assigns the ID of txn and proposes it. The ID may be handed out once it returns nil (R6).
+func (m *Manager) proposePrepare(txn *transaction, onPrepared proposer.Callback) error {
+	prepare := txn.prepare
 	if m.lastSequence == protocol.MaxSequence {
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "term %d has no transaction ID left", m.config.Proposer.GetTerm())
 	}
