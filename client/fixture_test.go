@@ -24,7 +24,7 @@ import (
 const (
 	bucket     = "photos"
 	clientHost = "client"
-	// videoBytes is the size of an object of two chunks.
+	// videoBytes is the size of an object of several chunks.
 	videoBytes = protocol.MaxChunkBytes + 1<<20 + 123
 )
 

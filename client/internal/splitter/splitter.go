@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// streamChunkBytes is the chunk size of a body that needs several chunks. It sets the memory of a large put.
+	streamChunkBytes = 4 << 20
 	// segmentBytes is the unit in which received bytes are digested. It fits in a core's cache.
 	segmentBytes = 256 << 10
 	// From minOverlappedBytes on, overlapping the digests with receiving saves more than the goroutines cost.
@@ -82,11 +84,20 @@ func (s *Splitter) ReadChunk(ctx context.Context) (*Chunk, error) {
 	return chunk, nil
 }
 
-func (s *Splitter) fillChunk(ctx context.Context, chunk *Chunk) error {
-	maxBytes := protocol.MaxChunkBytes
-	if s.declaredBytes > 0 {
-		maxBytes = int(min(s.declaredBytes-s.splitBytes, protocol.MaxChunkBytes))
+// getMaxChunkBytes returns the size at which the next chunk ends.
+func (s *Splitter) getMaxChunkBytes() int {
+	maxBytes := int64(protocol.MaxChunkBytes)
+	if s.splitBytes > 0 || s.declaredBytes > maxBytes {
+		maxBytes = streamChunkBytes
 	}
+	if s.declaredBytes > 0 {
+		maxBytes = min(maxBytes, s.declaredBytes-s.splitBytes)
+	}
+	return int(maxBytes)
+}
+
+func (s *Splitter) fillChunk(ctx context.Context, chunk *Chunk) error {
+	maxBytes := s.getMaxChunkBytes()
 	for {
 		if !s.hasLookahead {
 			s.hasLookahead = s.read(s.lookahead[:]) > 0
