@@ -33,8 +33,8 @@ func (d *database) apply(entries []consensus.Entry, state consensus.AppliedState
 	m.beginBatch(newBatch(d.pebble))
 	for _, entry := range entries {
 		m.beginEntry(entry)
-		for _, encoded := range entry.Commands {
-			results = append(results, m.applyCommand(&commands[len(results)], encoded))
+		for range entry.Commands {
+			results = append(results, m.applyCommand(&commands[len(results)]))
 		}
 	}
 	byteCount, err := m.commitBatch(state)
@@ -69,11 +69,11 @@ func (d *database) decodeCommands(entries []consensus.Entry) []protocol.Command 
 	return commands
 }
 
-func (m *machine) applyCommand(command *protocol.Command, encoded []byte) *protocol.Outcome {
+func (m *machine) applyCommand(command *protocol.Command) *protocol.Outcome {
 	m.rowBudget = m.limits.rowsPerCommand
 	switch operation := command.Operation.(type) {
 	case *protocol.Command_Prepare:
-		return m.prepareTransaction(operation.Prepare, encoded)
+		return m.prepareTransaction(operation.Prepare)
 	case *protocol.Command_Commit:
 		return m.commitTransaction(operation.Commit)
 	case *protocol.Command_Abort:
@@ -96,7 +96,7 @@ func (m *machine) applyCommand(command *protocol.Command, encoded []byte) *proto
 		m.state.RepairSettings = operation.SetRepairSettings
 		return &protocol.Outcome{}
 	default:
-		return newRefusal(protocol.Code_INVALID_ARGUMENT, "command of %d bytes has no known operation", len(encoded))
+		return newRefusal(protocol.Code_INVALID_ARGUMENT, "command is malformed or has no known operation")
 	}
 }
 

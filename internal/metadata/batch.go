@@ -29,9 +29,11 @@ func (b *batch) set(key, value []byte) {
 	b.finishWrite(b.writes.Set(key, value, nil))
 }
 
-func (b *batch) setRecord(key []byte, value record) {
+// setRecord returns the encoded size of value.
+func (b *batch) setRecord(key []byte, value record) int {
 	b.scratch = b.appendRecord(b.scratch[:0], value)
 	b.set(key, b.scratch)
+	return len(b.scratch)
 }
 
 func (b *batch) appendRecord(buffer []byte, value record) []byte {

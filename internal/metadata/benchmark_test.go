@@ -17,7 +17,9 @@ var loadedKeyCount = flag.Int("keys", 1_000_000, "number of keys that benchmarks
 
 func newLoadedWorkload(b *testing.B) *workload {
 	w := newWorkload(b)
-	w.loadEntries(func(consume func(consensus.Entry)) { w.generateEntries(*loadedKeyCount, traffic{putsPerEntry: 1000}, consume) })
+	w.loadEntries(func(consume func(consensus.Entry)) {
+		w.generateEntries(*loadedKeyCount, traffic{putsPerEntry: 1000}, consume)
+	})
 	return w
 }
 

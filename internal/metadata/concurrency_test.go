@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,32 @@ func TestLookupsSeeEveryFinishedApply(t *testing.T) {
 	}
 	cancel()
 	require.NoError(t, readers.Wait())
+}
+
+func TestResolveDuringCommitIsNeverDead(t *testing.T) {
+	f := newFixture(t, defaultLimits)
+	var current atomic.Pointer[protocol.OwnedReplica]
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var resolver errgroup.Group
+	resolver.Go(func() error {
+		for ctx.Err() == nil {
+			if replica := current.Load(); replica != nil {
+				resolutions, err := f.Resolve(1, slices.Repeat([]*protocol.OwnedReplica{replica}, 20))
+				if err != nil || slices.Contains(resolutions, protocol.Resolution_RESOLUTION_DEAD) {
+					return fmt.Errorf("replica %v resolves to %v: %w", replica, resolutions, err)
+				}
+			}
+		}
+		return nil
+	})
+	for _, key := range makeKeys("", 2000) {
+		owner := &protocol.Owner{Bucket: testBucket, Key: key}
+		current.Store(&protocol.OwnedReplica{TransactionId: protocol.NewTransactionID(f.term, f.sequence+1), Owner: owner})
+		f.putObject(key)
+	}
+	cancel()
+	require.NoError(t, resolver.Wait())
 }
 
 func TestParallelScanVisitsEachChunkOnce(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -42,13 +44,25 @@ func Dump(fs vfs.FS, directory string, output io.Writer) error {
 	}
 	encoder := json.NewEncoder(output)
 	return inspectDirectory(options, options.getDatabasePath(number), func(r *reader) {
-		r.getState() // Refuses an unknown format.
-		for key, value := range r.scanRange(nil, nil) {
-			if row := r.describeRow(key, value); r.err == nil {
-				r.checkRow(key, encoder.Encode(row))
-			}
-		}
+		r.describeRows(func(row dumpedRow) { r.recordError(encoder.Encode(row)) })
 	})
+}
+
+// describeRows shows the sum of the delta log in place of its rows.
+func (r *reader) describeRows(emit func(dumpedRow)) {
+	r.getState() // Refuses an unknown format.
+	for key, value := range r.scanRange(nil, nil) {
+		if key[0] != tableDelta {
+			emit(r.describeRow(key, value))
+		}
+	}
+	replayed := r.replayDeltaLog()
+	for _, id := range slices.Sorted(maps.Keys(replayed.counters)) {
+		emit(dumpedRow{"volume_counters", dumpedFields{"volume_id": id}, describeCounters(replayed.counters[id])})
+	}
+	for _, prepare := range replayed.listInDoubt() {
+		emit(dumpedRow{"in_doubt", nil, dumpedMessage{prepare}})
+	}
 }
 
 func (r *reader) describeRow(key, value []byte) dumpedRow {
@@ -65,10 +79,6 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 	case tableObjectCount:
 		count, _ := binary.Uvarint(value)
 		return dumpedRow{"object_count", dumpedFields{"bucket": string(key[1:])}, count}
-	case tableVolumeCounters:
-		return dumpedRow{"volume_counters", dumpedFields{"volume_id": parseFirstUint32(key)}, r.describeCounters(key, value)}
-	case tableInDoubt:
-		return dumpedRow{"in_doubt", nil, decode(&protocol.Command{})}
 	case tableAccessKey:
 		accessKey := &protocol.AccessKey{}
 		message := decode(accessKey)
@@ -117,8 +127,7 @@ func describeReplica(key []byte) dumpedFields {
 	return dumpedFields{"replica": dumpedMessage{replica}}
 }
 
-func (r *reader) describeCounters(key, value []byte) dumpedFields {
-	counters := r.decodeVolumeCounters(key, value)
+func describeCounters(counters volumeCounters) dumpedFields {
 	return dumpedFields{
 		"required_epoch":        counters.requiredPosition.epoch,
 		"required_log_position": counters.requiredPosition.logPosition,

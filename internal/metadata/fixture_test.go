@@ -226,9 +226,7 @@ func (f *fixture) getDigest() Digest {
 func (f *fixture) countRows() map[string]int {
 	counts, err := readStore(f.Store, func(_ *database, r *reader) (map[string]int, error) {
 		counts := map[string]int{}
-		for key, value := range r.scanRange(nil, nil) {
-			counts[r.describeRow(key, value).Table]++
-		}
+		r.describeRows(func(row dumpedRow) { counts[row.Table]++ })
 		return counts, nil
 	})
 	require.NoError(f.t, err)

@@ -17,10 +17,8 @@ const (
 	tableState = 'A'
 	// (bucket name) -> uvarint number of objects
 	tableObjectCount = 'B'
-	// (volume ID) -> volumeCounters
-	tableVolumeCounters = 'C'
-	// (transaction ID) -> the protocol.Command that prepared it
-	tableInDoubt = 'D'
+	// (position) -> metadatapb.Delta
+	tableDelta = 'D'
 
 	// (access key ID) -> protocol.AccessKey
 	tableAccessKey = 'a'
@@ -112,10 +110,6 @@ func makeObjectKey(bucket, key string) rowKey {
 
 func makeBucketKey(name string) rowKey {
 	return newKey(tableBucket).addString(name)
-}
-
-func makeInDoubtKey(id protocol.TransactionID) rowKey {
-	return newKey(tableInDoubt).addUint64(id)
 }
 
 func makeUploadKey(uploadID uint64) rowKey {

@@ -29,19 +29,20 @@ type machine struct {
 	buckets map[string]*bucket
 	// volumes is indexed by volume ID minus 1.
 	volumes []*volume
-	inDoubt map[protocol.TransactionID]*transaction
+	inDoubt map[protocol.TransactionID]*protocol.Prepare
 	// lockQueues holds the in-doubt client writes of each object row, in Prepare order (R4).
-	lockQueues map[objectName][]*transaction
+	lockQueues map[objectName][]*protocol.Prepare
 	// generations is in ascending ID. The last one is open.
 	generations []generation
+	deltaLog    deltaLog
 
 	// The current batch.
-	batch           *batch
-	effects         *Effects
-	changedObjects  map[objectName]*cachedRow
-	changedBuckets  map[string]*bucket
-	changedVolumes  []*volume
-	newTransactions []*transaction
+	batch          *batch
+	effects        *Effects
+	changedObjects map[objectName]*cachedRow
+	changedBuckets map[string]*bucket
+	changedVolumes []*volume
+	counterBuffer  []byte
 
 	// The current entry and command.
 	logTime    int64
@@ -56,13 +57,16 @@ func loadMachine(r *reader, cache *rowCache, limits limits) *machine {
 		rowCache:       cache,
 		state:          r.getState(),
 		buckets:        map[string]*bucket{},
-		inDoubt:        map[protocol.TransactionID]*transaction{},
-		lockQueues:     map[objectName][]*transaction{},
+		inDoubt:        map[protocol.TransactionID]*protocol.Prepare{},
+		lockQueues:     map[objectName][]*protocol.Prepare{},
 		changedBuckets: map[string]*bucket{},
 	}
 	m.loadBuckets(r)
-	m.loadVolumes(r)
-	m.loadTransactions(r)
+	replayed := r.replayDeltaLog()
+	m.loadVolumes(r, replayed.counters)
+	for _, prepare := range replayed.listInDoubt() {
+		m.addTransaction(prepare)
+	}
 	m.loadGenerations(r)
 	return m
 }
@@ -105,8 +109,7 @@ func (m *machine) commitBatch(applied consensus.AppliedState) (byteCount int, er
 	m.state.AppliedIndex, m.state.AppliedTerm, m.state.Group = applied.Index, applied.Term, bytes.Clone(applied.Group)
 	m.batch.setRecord(newKey(tableState), m.state)
 	m.writeObjectCounts()
-	m.writeVolumeCounters()
-	m.writeNewTransactions()
+	m.writeDelta()
 	m.writeObjects()
 	if byteCount, err = m.batch.commit(); err != nil {
 		return 0, err

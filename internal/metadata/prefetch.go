@@ -15,14 +15,6 @@ const (
 	prefetchGroupSize = 16
 )
 
-// Prefetch starts to load the row that the commit of write will read, without waiting. Apply does so by itself when it
-// meets the Prepare.
-func (s *Store) Prefetch(write *protocol.ChunkWrite) {
-	if owner := write.GetOwner(); owner != nil {
-		s.current.Load().prefetchRows([]rowKey{makeOwnerKey(owner)})
-	}
-}
-
 // prefetchRows takes ownership of keys. It drops them if the workers are too far behind.
 func (d *database) prefetchRows(keys []rowKey) {
 	for group := range slices.Chunk(keys, prefetchGroupSize) {

@@ -2,33 +2,38 @@ package metadata
 
 import "github.com/zalvora/zalstore/internal/protocol"
 
-// Resolve returns the status of each replica of the volume, all at one applied index (R6).
+// Resolve returns the status of each replica of the volume. Each status holds at one applied index (R6): either the
+// transaction is undecided in the summary, or it is decided there and so also at the later index of the iterator.
 func (s *Store) Resolve(volumeID protocol.VolumeID, replicas []*protocol.OwnedReplica) ([]protocol.Resolution, error) {
-	return readStore(s, func(_ *database, r *reader) ([]protocol.Resolution, error) {
-		// A store that does not know the volume cannot call its replicas dead (R7).
-		if r.get(newKey(tableVolume).addUint32(volumeID)) == nil {
-			return nil, toError(newVolumeNotFound(volumeID))
-		}
-		watermark := r.getState().Watermark
-		resolutions := make([]protocol.Resolution, len(replicas))
+	return readStore(s, func(d *database, r *reader) ([]protocol.Resolution, error) {
+		// This loop must end before the first read opens the iterator.
+		isDecided := make([]bool, len(replicas))
 		for index, replica := range replicas {
 			if owner := replica.GetOwner(); owner.GetUploadId() == 0 && (owner.GetBucket() == "" || owner.GetKey() == "") {
 				return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "replica %s has no owner",
 					protocol.FormatTransactionID(replica.GetTransactionId()))
 			}
-			resolutions[index] = r.resolveReplica(replicaName{volumeID, replica.TransactionId}, replica.Owner, watermark)
+			isDecided[index] = d.summary.isDecided(replica.TransactionId)
+		}
+		// A store that does not know the volume cannot call its replicas dead (R7).
+		if r.get(newKey(tableVolume).addUint32(volumeID)) == nil {
+			return nil, toError(newVolumeNotFound(volumeID))
+		}
+		resolutions := make([]protocol.Resolution, len(replicas))
+		for index, replica := range replicas {
+			if isDecided[index] {
+				resolutions[index] = r.resolveDecided(replicaName{volumeID, replica.TransactionId}, replica.Owner)
+			}
 		}
 		return resolutions, nil
 	})
 }
 
-func (r *reader) resolveReplica(name replicaName, owner *protocol.Owner, watermark protocol.TransactionID) protocol.Resolution {
+func (r *reader) resolveDecided(name replicaName, owner *protocol.Owner) protocol.Resolution {
 	if chunk, hasChunk := r.getChunk(owner); hasChunk && chunk.hasReplica(name) {
 		return protocol.Resolution_RESOLUTION_LIVE
 	}
-	if name.transactionID > watermark ||
-		r.get(makeInDoubtKey(name.transactionID)) != nil ||
-		r.get(makeReplicaKey(tableQueuedReplica, name)) != nil {
+	if r.get(makeReplicaKey(tableQueuedReplica, name)) != nil {
 		return protocol.Resolution_RESOLUTION_PENDING
 	}
 	return protocol.Resolution_RESOLUTION_DEAD

@@ -1,8 +1,8 @@
 // Package metadata is the deterministic state machine that coordinators replicate: commands in, outcomes and effects
 // out.
 //
-// The state is the rows of a Pebble database (keys.go). The rows at an applied index depend only on the log, never on
-// how it was batched or on restarts, and everything in memory is derived from them. Type machine executes commands and
+// The state is the rows of a Pebble database (keys.go). The state at an applied index depends only on the log, never
+// on its batching or on restarts, and everything in memory is derived from the rows. Type machine executes commands and
 // belongs to the goroutine that calls Apply. All other goroutines read through a reader, the rowCache or the summary.
 package metadata
 

@@ -21,6 +21,7 @@ type summary struct {
 	inDoubt         map[protocol.TransactionID]*protocol.Prepare
 	repairSettings  *protocol.RepairSettings
 	nextTaskLogTime int64
+	watermark       protocol.TransactionID
 }
 
 func newSummary(m *machine) *summary {
@@ -29,18 +30,14 @@ func newSummary(m *machine) *summary {
 		inDoubt:        map[protocol.TransactionID]*protocol.Prepare{},
 		repairSettings: &protocol.RepairSettings{},
 	}
-	effects := &Effects{VolumesChanged: true}
-	for _, transaction := range m.inDoubt {
-		effects.Prepared = append(effects.Prepared, transaction.prepare)
-	}
-	s.update(m, effects, m.volumes)
+	s.update(m, &Effects{Prepared: slices.Collect(maps.Values(m.inDoubt)), VolumesChanged: true}, m.volumes)
 	return s
 }
 
 func (s *summary) update(m *machine, effects *Effects, changedVolumes []*volume) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.applied = toAppliedState(m.state)
+	s.applied, s.watermark = toAppliedState(m.state), m.state.Watermark
 	s.repairSettings = cmp.Or(m.state.RepairSettings, s.repairSettings)
 	s.nextTaskLogTime = math.MaxInt64
 	if len(m.state.FirstTaskKey) > 0 {
@@ -67,6 +64,13 @@ func (s *summary) getAppliedState() consensus.AppliedState {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.applied
+}
+
+// isDecided reports whether the transaction has ended or can never begin. Once true, it stays true (R6).
+func (s *summary) isDecided(id protocol.TransactionID) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return id <= s.watermark && s.inDoubt[id] == nil
 }
 
 func readSummary[T any](store *Store, get func(*summary) T) T {
@@ -122,8 +126,7 @@ func (s *Store) sumCounters(get func(volumeCounters) uint64) uint64 {
 // ListInDoubt returns the undecided transactions in ascending ID. The messages must not be modified.
 func (s *Store) ListInDoubt() []*protocol.Prepare {
 	prepares := readSummary(s, func(s *summary) []*protocol.Prepare { return slices.Collect(maps.Values(s.inDoubt)) })
-	slices.SortFunc(prepares, func(a, b *protocol.Prepare) int { return cmp.Compare(a.TransactionId, b.TransactionId) })
-	return prepares
+	return sortPrepares(prepares)
 }
 
 // CountInDoubt returns the number of undecided transactions.

@@ -2,7 +2,7 @@ package metadata
 
 import (
 	"bytes"
-	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -12,12 +12,11 @@ type volume struct {
 	// description is shared with readers, so it is replaced, never modified.
 	description *protocol.Volume
 	counters    volumeCounters
-	// isChanged is true while counters differs from its row.
+	// isChanged is true while counters differs from the delta log.
 	isChanged bool
 }
 
-// volumeCounters is the part of a volume's state that puts and deletes change. Its row holds the fields that
-// listFields returns, as uvarints.
+// volumeCounters is the part of a volume's state that puts and deletes change.
 type volumeCounters struct {
 	// A disk that registers before requiredPosition may lack a committed replica (R12).
 	requiredPosition diskPosition
@@ -26,28 +25,11 @@ type volumeCounters struct {
 	queues           [queueKindCount]queueBounds
 }
 
-func (c *volumeCounters) listFields() [8]*uint64 {
-	return [...]*uint64{
-		&c.requiredPosition.epoch, &c.requiredPosition.logPosition, &c.replicaCount, &c.damagedCount,
-		&c.queues[queueImmediate].head, &c.queues[queueImmediate].tail,
-		&c.queues[queueAfterGrace].head, &c.queues[queueAfterGrace].tail,
-	}
-}
-
 func (c *volumeCounters) countQueuedDeletions() (count uint64) {
 	for _, queue := range c.queues {
 		count += queue.tail - queue.head
 	}
 	return count
-}
-
-func (r *reader) decodeVolumeCounters(key, value []byte) (counters volumeCounters) {
-	d := decoder{remaining: value}
-	for _, field := range counters.listFields() {
-		*field = d.readUvarint()
-	}
-	r.checkRow(key, d.err)
-	return counters
 }
 
 // findByVolumeID returns the element for id of a slice that starts at volume 1, or nil.
@@ -58,13 +40,13 @@ func findByVolumeID[T any](volumes []*T, id protocol.VolumeID) *T {
 	return volumes[id-1]
 }
 
-func (m *machine) loadVolumes(r *reader) {
+func (m *machine) loadVolumes(r *reader, countersByID map[protocol.VolumeID]volumeCounters) {
 	for description := range decodeRecords[protocol.Volume](r, r.scanPrefix(newKey(tableVolume))) {
-		m.volumes = append(m.volumes, &volume{description: description})
-	}
-	for _, v := range m.volumes {
-		key := newKey(tableVolumeCounters).addUint32(v.description.VolumeId)
-		v.counters = r.decodeVolumeCounters(key, r.get(key))
+		counters, hasCounters := countersByID[description.VolumeId]
+		if !hasCounters {
+			r.recordError(fmt.Errorf("delta log has no counters of volume %d", description.VolumeId))
+		}
+		m.volumes = append(m.volumes, &volume{description: description, counters: counters})
 	}
 }
 
@@ -76,18 +58,6 @@ func (m *machine) changeCounters(id protocol.VolumeID) *volumeCounters {
 		m.changedVolumes = append(m.changedVolumes, v)
 	}
 	return &v.counters
-}
-
-func (m *machine) writeVolumeCounters() {
-	prefix, b := newKey(tableVolumeCounters), m.batch
-	for _, v := range m.changedVolumes {
-		b.scratch = b.scratch[:0]
-		for _, field := range v.counters.listFields() {
-			b.scratch = binary.AppendUvarint(b.scratch, *field)
-		}
-		b.set(prefix.addUint32(v.description.VolumeId), b.scratch)
-		v.isChanged = false
-	}
 }
 
 // updateVolume replaces the description of v with a copy that change has modified.

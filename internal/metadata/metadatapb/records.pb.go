@@ -203,6 +203,76 @@ func (x *State) GetLastTaskId() uint64 {
 	return 0
 }
 
+// Delta is a row of the delta log.
+type Delta struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotIndex uint64                 `protobuf:"varint,1,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	Prepared      []*protocol.Prepare    `protobuf:"bytes,2,rep,name=prepared,proto3" json:"prepared,omitempty"`
+	DecidedIds    []uint64               `protobuf:"fixed64,3,rep,packed,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
+	// Consecutive results of volumeCounters.appendTo.
+	VolumeCounters []byte `protobuf:"bytes,4,opt,name=volume_counters,json=volumeCounters,proto3" json:"volume_counters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Delta) Reset() {
+	*x = Delta{}
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delta) ProtoMessage() {}
+
+func (x *Delta) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delta.ProtoReflect.Descriptor instead.
+func (*Delta) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Delta) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
+func (x *Delta) GetPrepared() []*protocol.Prepare {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
+}
+
+func (x *Delta) GetDecidedIds() []uint64 {
+	if x != nil {
+		return x.DecidedIds
+	}
+	return nil
+}
+
+func (x *Delta) GetVolumeCounters() []byte {
+	if x != nil {
+		return x.VolumeCounters
+	}
+	return nil
+}
+
 // Generation is a group of request outcomes that are removed together.
 type Generation struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -216,7 +286,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +298,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +311,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Generation) GetId() uint32 {
@@ -276,7 +346,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +358,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +371,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Bucket) GetDescription() *protocol.Bucket {
@@ -336,7 +406,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +418,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +431,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Upload) GetDescription() *protocol.Upload {
@@ -436,7 +506,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +518,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +531,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Part) GetDescription() *protocol.Part {
@@ -513,7 +583,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +595,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +608,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Task) GetAction() isTask_Action {
@@ -593,7 +663,7 @@ type ExpiryCheck struct {
 
 func (x *ExpiryCheck) Reset() {
 	*x = ExpiryCheck{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +675,7 @@ func (x *ExpiryCheck) String() string {
 func (*ExpiryCheck) ProtoMessage() {}
 
 func (x *ExpiryCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +688,7 @@ func (x *ExpiryCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryCheck.ProtoReflect.Descriptor instead.
 func (*ExpiryCheck) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExpiryCheck) GetUploadId() uint64 {
@@ -648,7 +718,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +730,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +743,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sweep) GetPrefix() []byte {
@@ -701,7 +771,7 @@ var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xc6\x03\n" +
+	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xc6\x03\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -715,7 +785,13 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x0frepair_settings\x18\n" +
 	" \x01(\v2\x1b.zalstore.v1.RepairSettingsR\x0erepairSettings\x12 \n" +
 	"\flast_task_id\x18\v \x01(\x04R\n" +
-	"lastTaskId\"i\n" +
+	"lastTaskId\"\xaa\x01\n" +
+	"\x05Delta\x12%\n" +
+	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x120\n" +
+	"\bprepared\x18\x02 \x03(\v2\x14.zalstore.v1.PrepareR\bprepared\x12\x1f\n" +
+	"\vdecided_ids\x18\x03 \x03(\x06R\n" +
+	"decidedIds\x12'\n" +
+	"\x0fvolume_counters\x18\x04 \x01(\fR\x0evolumeCounters\"i\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12#\n" +
@@ -774,38 +850,41 @@ func file_internal_metadata_metadatapb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(UploadPhase)(0),                // 0: zalstore.metadata.v1.UploadPhase
 	(*State)(nil),                   // 1: zalstore.metadata.v1.State
-	(*Generation)(nil),              // 2: zalstore.metadata.v1.Generation
-	(*Bucket)(nil),                  // 3: zalstore.metadata.v1.Bucket
-	(*Upload)(nil),                  // 4: zalstore.metadata.v1.Upload
-	(*Part)(nil),                    // 5: zalstore.metadata.v1.Part
-	(*Task)(nil),                    // 6: zalstore.metadata.v1.Task
-	(*ExpiryCheck)(nil),             // 7: zalstore.metadata.v1.ExpiryCheck
-	(*Sweep)(nil),                   // 8: zalstore.metadata.v1.Sweep
-	(*protocol.RepairSettings)(nil), // 9: zalstore.v1.RepairSettings
-	(*protocol.Bucket)(nil),         // 10: zalstore.v1.Bucket
-	(*protocol.Upload)(nil),         // 11: zalstore.v1.Upload
-	(*protocol.Outcome)(nil),        // 12: zalstore.v1.Outcome
-	(*protocol.Part)(nil),           // 13: zalstore.v1.Part
+	(*Delta)(nil),                   // 2: zalstore.metadata.v1.Delta
+	(*Generation)(nil),              // 3: zalstore.metadata.v1.Generation
+	(*Bucket)(nil),                  // 4: zalstore.metadata.v1.Bucket
+	(*Upload)(nil),                  // 5: zalstore.metadata.v1.Upload
+	(*Part)(nil),                    // 6: zalstore.metadata.v1.Part
+	(*Task)(nil),                    // 7: zalstore.metadata.v1.Task
+	(*ExpiryCheck)(nil),             // 8: zalstore.metadata.v1.ExpiryCheck
+	(*Sweep)(nil),                   // 9: zalstore.metadata.v1.Sweep
+	(*protocol.RepairSettings)(nil), // 10: zalstore.v1.RepairSettings
+	(*protocol.Prepare)(nil),        // 11: zalstore.v1.Prepare
+	(*protocol.Bucket)(nil),         // 12: zalstore.v1.Bucket
+	(*protocol.Upload)(nil),         // 13: zalstore.v1.Upload
+	(*protocol.Outcome)(nil),        // 14: zalstore.v1.Outcome
+	(*protocol.Part)(nil),           // 15: zalstore.v1.Part
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
-	2,  // 0: zalstore.metadata.v1.State.open_generation:type_name -> zalstore.metadata.v1.Generation
-	9,  // 1: zalstore.metadata.v1.State.repair_settings:type_name -> zalstore.v1.RepairSettings
-	10, // 2: zalstore.metadata.v1.Bucket.description:type_name -> zalstore.v1.Bucket
-	11, // 3: zalstore.metadata.v1.Upload.description:type_name -> zalstore.v1.Upload
-	0,  // 4: zalstore.metadata.v1.Upload.phase:type_name -> zalstore.metadata.v1.UploadPhase
-	12, // 5: zalstore.metadata.v1.Upload.completion:type_name -> zalstore.v1.Outcome
-	13, // 6: zalstore.metadata.v1.Part.description:type_name -> zalstore.v1.Part
-	7,  // 7: zalstore.metadata.v1.Task.expiry_check:type_name -> zalstore.metadata.v1.ExpiryCheck
-	8,  // 8: zalstore.metadata.v1.Task.sweep:type_name -> zalstore.metadata.v1.Sweep
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 0: zalstore.metadata.v1.State.open_generation:type_name -> zalstore.metadata.v1.Generation
+	10, // 1: zalstore.metadata.v1.State.repair_settings:type_name -> zalstore.v1.RepairSettings
+	11, // 2: zalstore.metadata.v1.Delta.prepared:type_name -> zalstore.v1.Prepare
+	12, // 3: zalstore.metadata.v1.Bucket.description:type_name -> zalstore.v1.Bucket
+	13, // 4: zalstore.metadata.v1.Upload.description:type_name -> zalstore.v1.Upload
+	0,  // 5: zalstore.metadata.v1.Upload.phase:type_name -> zalstore.metadata.v1.UploadPhase
+	14, // 6: zalstore.metadata.v1.Upload.completion:type_name -> zalstore.v1.Outcome
+	15, // 7: zalstore.metadata.v1.Part.description:type_name -> zalstore.v1.Part
+	8,  // 8: zalstore.metadata.v1.Task.expiry_check:type_name -> zalstore.metadata.v1.ExpiryCheck
+	9,  // 9: zalstore.metadata.v1.Task.sweep:type_name -> zalstore.metadata.v1.Sweep
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }
@@ -813,7 +892,7 @@ func file_internal_metadata_metadatapb_records_proto_init() {
 	if File_internal_metadata_metadatapb_records_proto != nil {
 		return
 	}
-	file_internal_metadata_metadatapb_records_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_metadata_metadatapb_records_proto_msgTypes[6].OneofWrappers = []any{
 		(*Task_ExpiryCheck)(nil),
 		(*Task_Sweep)(nil),
 	}
@@ -823,7 +902,7 @@ func file_internal_metadata_metadatapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_records_proto_rawDesc), len(file_internal_metadata_metadatapb_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
