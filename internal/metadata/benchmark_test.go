@@ -49,6 +49,7 @@ func BenchmarkApply(b *testing.B) {
 func BenchmarkRead(b *testing.B) {
 	w := newLoadedWorkload(b)
 	w.reopen()
+	w.generateEntries(100_000, traffic{putsPerEntry: 64}, w.applyEntry) // A store under load has a memtable.
 	b.Run("lookup-cached", func(b *testing.B) { benchmarkLookup(b, w, 1000) })
 	b.Run("lookup-uniform", func(b *testing.B) { benchmarkLookup(b, w, *loadedKeyCount) })
 }

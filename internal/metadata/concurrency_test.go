@@ -33,15 +33,15 @@ func TestRowCacheStaysWithinCapacity(t *testing.T) {
 	const capacityBytes = 64 << 10
 	cache := newRowCache(capacityBytes)
 	for _, key := range makeKeys("", 2000) {
-		cache.store(newCachedRow([]byte(key), []byte("old")))
-		cache.store(newCachedRow([]byte(key), make([]byte, 4<<10)))
+		cache.store(newCachedRow([]byte(key), []byte("old")), 1)
+		cache.store(newCachedRow([]byte(key), make([]byte, 4<<10)), 2)
 		if row := cache.probe([]byte(key)).row; row.hasKey([]byte(key)) {
 			require.Len(t, row.getValue(), 4<<10)
 		}
 	}
 	dataBytes := 0
 	for index := range cache.slots {
-		if row := cache.slots[index].Load(); row != nil {
+		if row := cache.slots[index].row.Load(); row != nil {
 			dataBytes += len(row.data)
 		}
 	}
@@ -71,6 +71,9 @@ func TestLookupsSeeEveryFinishedApply(t *testing.T) {
 	}
 	for step := 1; step <= 3000; step++ {
 		versions[step%len(keys)].Store(f.putObject(keys[step%len(keys)]).TransactionId)
+		if step%101 == 0 {
+			require.NoError(t, f.Flush())
+		}
 		if step%1000 == 0 {
 			_, err := f.CreateCheckpoint(checkpointDirectory)
 			require.NoError(t, err)

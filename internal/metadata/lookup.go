@@ -15,15 +15,20 @@ func (s *Store) LookupCached(request *protocol.LookupRequest) *protocol.LookupRe
 	if !row.hasKey(key) || !isKeyComponent(request.Bucket) {
 		return nil
 	}
+	response := answerFromRow(row.getValue(), request)
+	if response != nil {
+		s.metrics.cachedLookups.Inc()
+	}
+	return response
+}
+
+// answerFromRow returns nil unless the object row value alone gives a successful answer.
+func answerFromRow(value []byte, request *protocol.LookupRequest) *protocol.LookupResponse {
 	var object objectRow
-	if object.decode(row.getValue()) != nil || object.kind == objectAbsent || needsUploadRows(&object, request) {
+	if object.decode(value) != nil || object.kind == objectAbsent || needsUploadRows(&object, request) {
 		return nil
 	}
-	response, err := newLookupResponse(&object, request, []uint64{object.size})
-	if err != nil {
-		return nil
-	}
-	s.metrics.cachedLookups.Inc()
+	response, _ := newLookupResponse(&object, request, []uint64{object.size})
 	return response
 }
 
@@ -37,8 +42,11 @@ func (s *Store) Lookup(request *protocol.LookupRequest) (*protocol.LookupRespons
 	}
 	s.metrics.uncachedLookups.Inc()
 	return readStore(s, func(d *database, r *reader) (*protocol.LookupResponse, error) {
-		// Even a cached row is read again here, so that it belongs to the same applied index as the other rows.
 		key := makeObjectKey(request.Bucket, request.Key)
+		if response := d.lookUpInTables(key, request); response != nil {
+			return response, nil
+		}
+		// Even a cached row is read again here, so that it belongs to the same applied index as the other rows.
 		object := r.decodeObject(key, d.rowCache.load(r, d.rowCache.probe(key), key))
 		switch {
 		case needsUploadRows(&object, request):
@@ -51,6 +59,20 @@ func (s *Store) Lookup(request *protocol.LookupRequest) (*protocol.LookupRespons
 			return nil, toError(newKeyNotFound(request.Bucket, request.Key))
 		}
 	})
+}
+
+// lookUpInTables is the fast path for an uncached object that was not written recently. It returns nil for any other.
+func (d *database) lookUpInTables(key rowKey, request *protocol.LookupRequest) *protocol.LookupResponse {
+	probe := d.rowCache.probe(key)
+	if probe.row.hasKey(key) || !probe.isFlushed(d.flushedIndex.Load()) {
+		return nil
+	}
+	r := reader{source: d.pebble, skipsMemtables: true}
+	value := d.rowCache.load(&r, probe, key)
+	if r.close() != nil {
+		return nil
+	}
+	return answerFromRow(value, request)
 }
 
 func needsUploadRows(object *objectRow, request *protocol.LookupRequest) bool {

@@ -115,7 +115,7 @@ func (m *machine) commitBatch(applied consensus.AppliedState) (byteCount int, er
 		return 0, err
 	}
 	for _, row := range m.changedObjects {
-		m.rowCache.store(row)
+		m.rowCache.store(row, applied.Index)
 	}
 	return byteCount, nil
 }

@@ -54,13 +54,18 @@ func (d *database) loadRows(keys []rowKey) {
 	for index, key := range keys {
 		probes[index] = d.rowCache.probe(key)
 	}
-	r := reader{source: d.pebble}
+	flushedIndex := d.flushedIndex.Load()
+	complete, flushed := reader{source: d.pebble}, reader{source: d.pebble, skipsMemtables: true}
 	for index, key := range keys {
-		if key[0] != tableObject {
-			r.get(key)
-		} else if !probes[index].row.hasKey(key) {
-			d.rowCache.load(&r, probes[index], key)
+		switch probe := probes[index]; {
+		case key[0] != tableObject:
+			complete.get(key)
+		case probe.row.hasKey(key):
+		case probe.isFlushed(flushedIndex):
+			d.rowCache.load(&flushed, probe, key)
+		default:
+			d.rowCache.load(&complete, probe, key)
 		}
 	}
-	_ = r.close() // A failed read caches nothing, so Apply repeats it and reports the error.
+	_, _ = complete.close(), flushed.close() // A failed read caches nothing, so Apply repeats it and reports the error.
 }

@@ -9,7 +9,7 @@ import (
 
 const (
 	// cachedRowOverheadBytes is the size of a cachedRow and its slot, plus the allocator's rounding of its data.
-	cachedRowOverheadBytes = 48
+	cachedRowOverheadBytes = 56
 	typicalCachedRowBytes  = 192
 )
 
@@ -54,41 +54,54 @@ func (c *cachedRow) countBytes() int64 {
 // a row that Apply replaces, either its swap fails or Apply's store follows it.
 type rowCache struct {
 	seed          maphash.Seed
-	slots         []atomic.Pointer[cachedRow]
+	slots         []cacheSlot
 	capacityBytes int64
 	usedBytes     atomic.Int64
 }
 
+type cacheSlot struct {
+	row atomic.Pointer[cachedRow]
+	// writtenIndex is the applied index of the last write to any key of this slot. It is stored before row.
+	writtenIndex atomic.Uint64
+}
+
 // cacheProbe is the content of a key's slot at one moment. row may be nil or belong to another key.
 type cacheProbe struct {
-	slot *atomic.Pointer[cachedRow]
+	slot *cacheSlot
 	row  *cachedRow
+}
+
+// isFlushed reports whether the table files alone hold the probed key's current row. A reader that has not read
+// anything yet may then skip the memtables, which have no filters and cost more than all levels together.
+func (p cacheProbe) isFlushed(flushedIndex uint64) bool {
+	return p.slot.writtenIndex.Load() <= flushedIndex
 }
 
 func newRowCache(capacityBytes int64) *rowCache {
 	return &rowCache{
 		seed:          maphash.MakeSeed(),
-		slots:         make([]atomic.Pointer[cachedRow], capacityBytes/typicalCachedRowBytes+1),
+		slots:         make([]cacheSlot, capacityBytes/typicalCachedRowBytes+1),
 		capacityBytes: capacityBytes,
 	}
 }
 
 func (c *rowCache) probe(key []byte) cacheProbe {
 	slot := &c.slots[maphash.Bytes(c.seed, key)%uint64(len(c.slots))]
-	return cacheProbe{slot, slot.Load()}
+	return cacheProbe{slot, slot.row.Load()}
 }
 
 // store records a row that Apply has committed.
-func (c *rowCache) store(row *cachedRow) {
+func (c *rowCache) store(row *cachedRow, appliedIndex uint64) {
 	probe := c.probe(row.getKey())
+	probe.slot.writtenIndex.Store(appliedIndex)
 	row = c.admit(probe, row)
-	c.usedBytes.Add(row.countBytes() - probe.slot.Swap(row).countBytes())
+	c.usedBytes.Add(row.countBytes() - probe.slot.row.Swap(row).countBytes())
 }
 
 // load reads the row of key and caches it. r must not have read anything before probe was taken.
 func (c *rowCache) load(r *reader, probe cacheProbe, key []byte) []byte {
 	loaded := newCachedRow(key, r.get(key))
-	if row := c.admit(probe, loaded); r.err == nil && probe.slot.CompareAndSwap(probe.row, row) {
+	if row := c.admit(probe, loaded); r.err == nil && probe.slot.row.CompareAndSwap(probe.row, row) {
 		c.usedBytes.Add(row.countBytes() - probe.row.countBytes())
 	}
 	return loaded.getValue()
