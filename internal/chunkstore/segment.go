@@ -107,13 +107,15 @@ func (s *Store) removeSegment(target *segment) error {
 	return errors.Join(target.file.Close(), s.fs.Remove(getSegmentPath(s.fs, s.directory, target.segmentID)))
 }
 
-// readExtent returns the bytes of target with one disk read.
+// readExtent returns the bytes of target with one disk read of whole pages.
 func (g *segment) readExtent(target extent) (*buffer.Buffer, error) {
-	content := buffer.Get(int(target.end - target.start))
-	if _, err := g.file.ReadAt(content.Bytes(), target.start); err != nil {
+	offset := roundDownToPage(target.start)
+	content := buffer.Get(int(roundUpToPage(target.end) - offset))
+	if readBytes, err := g.file.ReadAt(content.Bytes(), offset); offset+int64(readBytes) < target.end {
 		content.Release()
 		return nil, protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "segment %d, offset %d: %v", g.segmentID, target.start, err)
 	}
+	content.Trim(int(target.start-offset), int(target.end-offset))
 	return content, nil
 }
 

@@ -22,7 +22,11 @@ func (osFS) OpenSparseFile(name string) (SparseFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{File: file}, nil
+	direct, err := openDirect(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return dualFile{osFile: osFile{File: file}, direct: osFile{File: direct}}, nil
 }
 
 type osFile struct {

@@ -1,6 +1,14 @@
 package disk
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func openDirect(buffered *os.File) (*os.File, error) {
+	return os.OpenFile(buffered.Name(), os.O_RDWR, 0)
+}
 
 // Allocate only extends the file, because APFS is copy-on-write and gains nothing from a reservation.
 func (f osFile) Allocate(offset, length int64) error {

@@ -1,6 +1,24 @@
 package disk
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// openDirect opens buffered again for direct I/O, if the file system supports it.
+func openDirect(buffered *os.File) (*os.File, error) {
+	// Readahead could cache a page while a direct write to it is in progress.
+	if err := unix.Fadvise(int(buffered.Fd()), 0, 0, unix.FADV_RANDOM); err != nil {
+		return nil, err
+	}
+	direct, err := os.OpenFile(buffered.Name(), os.O_RDWR|unix.O_DIRECT, 0)
+	if errors.Is(err, unix.EINVAL) {
+		return os.OpenFile(buffered.Name(), os.O_RDWR, 0)
+	}
+	return direct, err
+}
 
 func (f osFile) Sync() error {
 	return f.invokeSystemCall("fdatasync", unix.Fdatasync)
