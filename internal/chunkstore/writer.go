@@ -16,8 +16,9 @@ const (
 	// The budgets bound the duration of a batch, and so the time that a small record waits behind large ones.
 	smallBudgetBytes = 1 << 20
 	largeBudgetBytes = 2 << 20
-	// maxTailBytes bounds what a restart replays.
-	maxTailBytes = 256 << 20
+	// A checkpoint starts when the tail, which a restart replays, reaches either limit.
+	maxTailBytes   = 256 << 20
+	maxTailRecords = 64 << 10
 
 	// Preallocation doubles each time it is used up, and is released if it lasts for preallocationLifetime.
 	maxPreallocationBytes = 64 << 20
@@ -36,6 +37,7 @@ type writer struct {
 	preallocationBytes int64
 	preallocationTimer *time.Timer
 	tailBytes          int64
+	tailRecordCount    int
 }
 
 func (w *writer) run(ctx context.Context) (err error) {
@@ -87,6 +89,10 @@ func (w *writer) writeNextBatch() error {
 		for _, write := range w.batch.finished {
 			write.finish(write.result)
 		}
+	}
+	if w.tailRecordCount += len(w.batch.finished); w.tailRecordCount >= maxTailRecords || w.tailBytes >= maxTailBytes {
+		w.tailRecordCount, w.tailBytes = 0, 0
+		w.store.longTailSignal.notify()
 	}
 	w.batch.reset()
 	if w.batch.unfinished != nil || w.isSealDue() {
@@ -159,10 +165,7 @@ func (w *writer) writeRun(run pageRun) error {
 		return err
 	}
 	w.store.metrics.writtenBytes.Add(float64(run.end - run.start))
-	if w.tailBytes += run.end - run.start; w.tailBytes >= maxTailBytes {
-		w.tailBytes = 0
-		w.store.longTailSignal.notify()
-	}
+	w.tailBytes += run.end - run.start
 	return nil
 }
 
