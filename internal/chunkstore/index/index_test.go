@@ -1,3 +1,5 @@
+//go:build !pebbleindex
+
 package index
 
 import (
