@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/rpc/rpctest"
@@ -64,12 +65,18 @@ func startCoordinator(t *testing.T) *fakeCoordinator {
 	return c
 }
 
+// handleLocked serves calls in arrival order, so that the last heartbeat is the latest.
 func handleLocked[Request, Response rpc.Message](
 	c *fakeCoordinator, server *rpc.Server, method rpc.Method[Request, Response], handler func(Request) (Response, error),
 ) {
-	method.Handle(server, func(_ context.Context, request Request) (response Response, err error) {
-		c.withState(func(*coordinatorState) { response, err = handler(request) })
-		return response, err
+	method.HandleInline(server, func(_ context.Context, request Request, _ *buffer.Buffer, reply rpc.Reply[Response]) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if response, err := handler(request); err != nil {
+			reply.Fail(err)
+		} else {
+			reply.Send(response, nil)
+		}
 	})
 }
 
