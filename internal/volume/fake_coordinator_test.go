@@ -103,12 +103,22 @@ func (c *fakeCoordinator) setResolution(id protocol.TransactionID, resolution pr
 	c.withState(func(state *coordinatorState) { state.resolutions[id] = resolution })
 }
 
+func (s *coordinatorState) checkCluster(clusterID protocol.ClusterID) error {
+	if clusterID != 0 && clusterID != s.clusterID {
+		return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "this is cluster %x", s.clusterID)
+	}
+	return nil
+}
+
 func (s *coordinatorState) getView(*protocol.ViewRequest) (*protocol.View, error) {
 	return &protocol.View{ClusterId: s.clusterID, Term: 1, LeaderAddress: coordinatorAddress, CoordinatorAddresses: []string{coordinatorAddress}}, nil
 }
 
 func (s *coordinatorState) receiveHeartbeat(heartbeat *protocol.Heartbeat) (*protocol.HeartbeatResponse, error) {
 	s.lastHeartbeat = heartbeat
+	if err := s.checkCluster(heartbeat.ClusterId); err != nil {
+		return nil, err
+	}
 	view, err := s.getView(nil)
 	response := &protocol.HeartbeatResponse{View: view}
 	for _, logged := range s.volumes {
@@ -120,8 +130,8 @@ func (s *coordinatorState) receiveHeartbeat(heartbeat *protocol.Heartbeat) (*pro
 }
 
 func (s *coordinatorState) registerVolume(request *protocol.RegisterVolume) (*protocol.RegisterResponse, error) {
-	if request.ClusterId != 0 && request.ClusterId != s.clusterID {
-		return nil, protocol.Errorf(protocol.Code_WRONG_CLUSTER, "this is cluster %x", s.clusterID)
+	if err := s.checkCluster(request.ClusterId); err != nil {
+		return nil, err
 	}
 	s.lastRegistration = request
 	logged := s.volumes[string(request.DiskId)]

@@ -12,8 +12,8 @@ import (
 
 const (
 	maxQueuedHeartbeatReplies = 16
-	// silenceLogInterval is how long all heartbeats must fail before that is logged.
-	silenceLogInterval = 10 * time.Second
+	// failureLogInterval is how long all heartbeats must fail before that is logged.
+	failureLogInterval = 10 * time.Second
 )
 
 type heartbeatReply struct {
@@ -26,7 +26,7 @@ func (v *volume) sendHeartbeats(ctx context.Context) {
 	ticker := time.NewTicker(protocol.HeartbeatInterval)
 	defer ticker.Stop()
 	replies := make(chan heartbeatReply, maxQueuedHeartbeatReplies)
-	latestView, silenceStartTime := &protocol.View{}, time.Now()
+	latestView, nextLogTime := &protocol.View{}, time.Now().Add(2*protocol.HeartbeatInterval)
 	calls := v.startHeartbeats(nil, latestView, replies)
 	for {
 		select {
@@ -35,11 +35,15 @@ func (v *volume) sendHeartbeats(ctx context.Context) {
 		case <-v.heartbeatRequests:
 			calls = v.startHeartbeats(calls, latestView, replies)
 		case reply := <-replies:
-			if reply.err == nil {
-				silenceStartTime = time.Now()
+			switch {
+			case reply.err == nil:
+				nextLogTime = time.Now().Add(failureLogInterval)
 				latestView = v.observeHeartbeatResponse(reply.response, latestView)
-			} else if time.Since(silenceStartTime) >= silenceLogInterval {
-				silenceStartTime = time.Now()
+			case protocol.GetCode(reply.err) == protocol.Code_WRONG_CLUSTER && v.status.Load().epoch == 0:
+				// A registration turns this into a permanent error, if the leader agrees.
+				trySend(v.loggedStates, nil)
+			case time.Now().After(nextLogTime):
+				nextLogTime = time.Now().Add(failureLogInterval)
 				v.logger.Warn("no coordinator accepts heartbeats", "error", reply.err)
 			}
 		case <-ctx.Done():
@@ -74,9 +78,8 @@ func (v *volume) startHeartbeats(previousCalls []rpc.Call, view *protocol.View, 
 
 // observeHeartbeatResponse returns the newer of latestView and the response's view.
 func (v *volume) observeHeartbeatResponse(response *protocol.HeartbeatResponse, latestView *protocol.View) *protocol.View {
-	// Before registration a foreign cluster is followed too, so that it refuses the volume with a clear error.
 	view, current := response.View, v.status.Load()
-	if view.GetLeaderAddress() == "" || current.epoch != 0 && view.ClusterId != current.ClusterID {
+	if view.GetLeaderAddress() == "" || current.ClusterID != 0 && view.ClusterId != current.ClusterID {
 		return latestView
 	}
 	v.router.ObserveView(view)

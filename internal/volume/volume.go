@@ -108,6 +108,7 @@ func newVolume(config Config, storedIdentity identity) *volume {
 	}
 	v.router = routing.New(v.rpcClient, config.Coordinators)
 	v.status.Store(&status{identity: storedIdentity})
+	v.leaderHeardTime.Store(&time.Time{})
 	v.metrics = newMetrics(config.Registerer, v.getUsage)
 	return v
 }
