@@ -134,3 +134,43 @@ func TestStalledTransferLeavesTheLogBounded(t *testing.T) {
 		c.waitForConvergence()
 	})
 }
+
+func TestLogIsRetainedForTheReceiverOfACheckpoint(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.waitForRoles()
+		receiver, source := followers[0], followers[1]
+		// A large state makes the log worth retaining.
+		node := leader.getNode()
+		require.NoError(t, node.Propose(node.GetStatus().Term, []byte(strings.Repeat("x", logRetentionBytes/2)), nil))
+		c.overflowLog()
+		observeCheckpointReads(source, func(*disktest.FS, string) { c.fabric.Isolate(receiver.name) })
+		c.restartOn(receiver, disktest.New())
+		c.waitUntil("the transfer has begun", func() bool { return hasOutgoingCheckpoint(source) })
+		c.overflowLog()
+		source.fs.SetInjector(nil)
+		c.fabric.Heal()
+		c.waitForConvergence()
+		require.Equal(t, 1, c.getMetric(receiver, "checkpoints_restored_total"))
+	})
+}
+
+func TestUnflushedEntriesAreNotCompacted(t *testing.T) {
+	runWithCluster(t, 1, 0, func(_ *testing.T, c *cluster) {
+		m, flushPermits := c.members[0], make(chan struct{})
+		m.fs.SetInjector(func(operation disktest.Operation) error {
+			if operation.Kind == disktest.Write && strings.HasPrefix(operation.Path, statePath) {
+				<-flushPermits
+			}
+			return nil
+		})
+		// The first flush covers only the first of these.
+		c.overflowLog()
+		c.overflowLog()
+		flushPermits <- struct{}{}
+		time.Sleep(time.Second)
+		crashedDisk := m.fs.Crash(nil)
+		close(flushPermits)
+		c.restartOn(m, crashedDisk)
+		c.waitForConvergence()
+	})
+}

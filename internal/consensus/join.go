@@ -16,6 +16,8 @@ import (
 const (
 	joinRetryDelay  = 50 * time.Millisecond
 	joinLogInterval = 5 * time.Second
+	// witnessStartDelay gives witnesses that restart together with the coordinators time to come up.
+	witnessStartDelay = 2 * time.Second
 )
 
 // retryableError is an obstacle that other members can remove. Any other error while joining stops the node.
@@ -61,6 +63,7 @@ func (f *floor) addReports(received reports) {
 type joiner struct {
 	*Node
 	startTime time.Time
+	wasEmpty  bool
 	// addresses holds every coordinator that the node has heard of.
 	addresses []string
 	limiter   *rate.Limiter
@@ -70,7 +73,7 @@ type joiner struct {
 
 // join returns nil once the node may take part in Raft.
 func (n *Node) join(ctx context.Context) error {
-	j := &joiner{Node: n, startTime: time.Now(), addresses: n.config.Peers, limiter: newCopyLimiter()}
+	j := &joiner{Node: n, startTime: time.Now(), wasEmpty: n.log.GetState().LastIndex == 0, addresses: n.config.Peers, limiter: newCopyLimiter()}
 	if err := j.replayLog(ctx); err != nil {
 		return err
 	}
@@ -181,11 +184,10 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 			return 0, err
 		}
 	}
-	// With every voter's report the witnesses are not needed, but they expose the loss of a majority's disks.
 	if !hasAllVoters || floor.leaderTerm != floor.term {
 		outcome := j.readWitnesses(ctx, active, 0)
-		if !hasAllVoters && !outcome.hasMajority {
-			return 0, newRetryableError("a coordinator and most witnesses are unreachable")
+		if !outcome.hasMajority && (!hasAllVoters || j.mustConsultWitnesses()) {
+			return 0, newRetryableError("most witnesses are unreachable, and so is a coordinator or the leader")
 		}
 		floor.raise(outcome.term, outcome.position)
 	}
@@ -197,6 +199,13 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 		return floor.term, nil
 	}
 	return floor.term + 1, j.fenceTerms(ctx, active, floor.term+1)
+}
+
+// mustConsultWitnesses applies when every voter has reported but none leads. R16 then needs no witness, but only they
+// can show that a majority has lost its disks. A node with a log waits for them only briefly, so that the loss of the
+// witnesses does not keep the cluster from restarting.
+func (j *joiner) mustConsultWitnesses() bool {
+	return j.wasEmpty || time.Since(j.startTime) < witnessStartDelay
 }
 
 func (j *joiner) checkWitnessesCanSubstitute(active configurations, rounds ...reports) error {

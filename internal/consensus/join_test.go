@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/consensus/raftlog"
 	"github.com/zalvora/zalstore/internal/disk/disktest"
 )
 
@@ -214,5 +215,34 @@ func TestWitnessWithALostRegisterCountsAgain(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		c.kill(c.waitForLeader())
 		c.waitForConvergence()
+	})
+}
+
+func TestWipedMemberHasNoVoteLeftInTheFloorsTerm(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.waitForRoles()
+		c.restartOn(followers[0], disktest.New())
+		c.waitForConvergence()
+		log, err := raftlog.Open(followers[0].fs.Crash(nil), "/raft/log", logRetentionBytes)
+		require.NoError(t, err)
+		require.Equal(t, leader.getNode().GetStatus().Term, log.GetState().Term)
+		require.NotZero(t, log.GetState().Vote)
+	})
+}
+
+func TestWitnessesExposeTheLossOfAMajority(t *testing.T) {
+	runWithCluster(t, 3, 3, func(_ *testing.T, c *cluster) {
+		leader, followers := c.waitForRoles()
+		c.kill(followers[1])
+		c.write(5)
+		c.kill(c.members...)
+		c.killProcesses(c.witnesses...)
+		leader.fs, followers[0].fs = disktest.New(), disktest.New()
+		c.start(c.members...)
+		c.requireUnavailable(c.members...)
+		for _, witness := range c.witnesses {
+			c.startWitness(witness)
+		}
+		c.requireUnavailable(c.members...)
 	})
 }

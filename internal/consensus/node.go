@@ -111,7 +111,10 @@ func (n *Node) recoverState() (err error) {
 	if n.applier, err = newApplier(n.config.StateMachine, n.config.OnLeadership); err != nil {
 		return err
 	}
-	if n.log, err = raftlog.Open(n.config.FS, n.getPath("log"), n.config.LogRetentionBytes/segmentsPerRetention); err != nil {
+	n.log, err = raftlog.Open(n.config.FS, n.getPath("log"), n.config.LogRetentionBytes/segmentsPerRetention)
+	if errors.Is(err, raftlog.ErrCorrupt) {
+		return fmt.Errorf("%w; if the other coordinators are healthy, restart this one on an empty data directory", err)
+	} else if err != nil {
 		return err
 	}
 	state, applied := n.log.GetState(), n.applier.getState()
