@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/operator"
 	"github.com/zalvora/zalstore/internal/statuspage"
 )
@@ -25,7 +27,9 @@ leadership first. The status page is at / on --metrics-listen.`,
 	}
 	node := addNodeFlags(command, "127.0.0.1:7100", 64<<20)
 	node.addStorageFlags(command)
-	config := coordinator.Config{DeletionGrace: coordinator.DefaultDeletionGrace, VolumeLostTimeout: coordinator.DefaultVolumeLostTimeout}
+	config := coordinator.Config{
+		CacheBytes: metadata.DefaultCacheBytes, DeletionGrace: coordinator.DefaultDeletionGrace, VolumeLostTimeout: coordinator.DefaultVolumeLostTimeout,
+	}
 	flags := command.Flags()
 	flags.Var((*byteSize)(&config.CacheBytes), "metadata-cache-size", "memory for cached metadata")
 	flags.Var((*positiveDuration)(&config.DeletionGrace), "deletion-grace", "time that a download has to finish after its object is deleted or overwritten")
@@ -38,7 +42,9 @@ leadership first. The status page is at / on --metrics-listen.`,
 		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) error {
 			config.Network, config.Peers, config.Logger = environment.network, environment.coordinators, environment.logger
 			config.Registerer, config.SetReady = environment.monitor.Registry, environment.monitor.SetReady
-			admin := operator.NewClient(environment.network, []string{config.AdvertiseAddress})
+			// The status page finds the leader through this coordinator even if all configured ones get replaced.
+			addresses := slices.Sorted(slices.Values(append([]string{config.AdvertiseAddress}, environment.coordinators...)))
+			admin := operator.NewClient(environment.network, slices.Compact(addresses))
 			defer admin.Close()
 			environment.monitor.HandleProtected("GET /{$}", statuspage.NewHandler(admin.GetReport))
 			return coordinator.Run(ctx, config)

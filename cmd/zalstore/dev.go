@@ -66,7 +66,9 @@ to the nodes' command lines, except those that set addresses, names or paths.`,
 		if config.Executable, err = os.Executable(); err != nil {
 			return err
 		}
-		config.NodeFlags = getInheritedNodeFlags(command)
+		if config.NodeFlags, err = getInheritedNodeFlags(command); err != nil {
+			return usageError{err}
+		}
 		config.OnReady = func(path string, cluster *manifest.Manifest) {
 			printDevInstructions(command.OutOrStdout(), path, cluster)
 		}
@@ -76,9 +78,12 @@ to the nodes' command lines, except those that set addresses, names or paths.`,
 }
 
 // getInheritedNodeFlags returns the flags of each role that dev's own flags or the environment set.
-func getInheritedNodeFlags(dev *cobra.Command) map[manifest.Role]map[string]string {
+func getInheritedNodeFlags(dev *cobra.Command) (map[manifest.Role]map[string]string, error) {
 	nodeFlags := make(map[manifest.Role]map[string]string)
 	for _, command := range []*cobra.Command{newCoordinatorCommand(), newVolumeCommand(), newGatewayCommand()} {
+		if err := applyEnvironment(command.Flags()); err != nil {
+			return nil, err
+		}
 		values := readEnvironment(command.Flags())
 		for _, name := range []string{"log-level", "log-format"} {
 			if flag := dev.Flag(name); flag.Changed {
@@ -87,7 +92,7 @@ func getInheritedNodeFlags(dev *cobra.Command) map[manifest.Role]map[string]stri
 		}
 		nodeFlags[manifest.Role(command.Name())] = values
 	}
-	return nodeFlags
+	return nodeFlags, nil
 }
 
 func printDevInstructions(output io.Writer, path string, cluster *manifest.Manifest) {

@@ -57,12 +57,18 @@ func (f *nodeFlags) getAdvertiseAddress() (string, error) {
 	return parseAddress(address)
 }
 
+// listenForMetrics first checks that --listen is usable, so that a node that cannot start creates no data directory.
 func (f *nodeFlags) listenForMetrics() (net.Listener, error) {
 	_, portText, _ := net.SplitHostPort(f.listenAddress)
 	port, err := strconv.ParseUint(portText, 10, 16)
 	if err != nil || port == 0 {
 		return nil, newUsageError("--listen is %q, expected host:port with a port from 1 to 65535", f.listenAddress)
 	}
+	probe, err := net.Listen("tcp", f.listenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	defer probe.Close()
 	listener, err := net.Listen("tcp", cmp.Or(f.metricsAddress, fmt.Sprintf("127.0.0.1:%d", port+1)))
 	if err != nil {
 		return nil, fmt.Errorf("--metrics-listen: %w", err)

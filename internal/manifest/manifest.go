@@ -3,7 +3,9 @@
 package manifest
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -85,6 +87,9 @@ func Read(path string) (*Manifest, error) {
 	content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err == nil {
 		err = json.Unmarshal(content, &manifest)
+	}
+	if syntaxErr, ok := errors.AsType[*json.SyntaxError](err); ok {
+		err = fmt.Errorf("line %d: %w", 1+bytes.Count(content[:max(0, syntaxErr.Offset-1)], []byte("\n")), err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("parse cluster manifest %s as JSON: %w", path, err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // healthyDuration exceeds the time for which the leader still counts a volume that has just died as live.
@@ -18,11 +19,11 @@ const healthyDuration = 5 * protocol.HeartbeatInterval
 // ProgressFunc receives a one-line description of the work that remains.
 type ProgressFunc = func(message string)
 
-// WaitUntil calls check, at intervals that grow to half a second, until it returns nil. If ctx ends first, the error
-// includes the last complete result of check.
+// WaitUntil calls check, at intervals that grow to half a second, until it returns nil or reports a wrong cluster
+// secret. If ctx ends first, the error includes the last complete result of check.
 func WaitUntil(ctx context.Context, check func() error) error {
 	lastErr := check()
-	for delay := 10 * time.Millisecond; lastErr != nil; delay = min(delay*5/4, 500*time.Millisecond) {
+	for delay := 10 * time.Millisecond; lastErr != nil && !errors.Is(lastErr, rpc.ErrWrongSecret); delay = min(delay*5/4, 500*time.Millisecond) {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
@@ -32,7 +33,7 @@ func WaitUntil(ctx context.Context, check func() error) error {
 			lastErr = err
 		}
 	}
-	return nil
+	return lastErr
 }
 
 // WaitUntilHealthy returns once the cluster has been healthy for healthyDuration without interruption.
