@@ -1,0 +1,109 @@
+# Alert rules for one cluster, grouped by the promise that is at risk. They expect the --metrics-listen address of
+# every node to be scraped by a job named "zalstore".
+groups:
+  - name: zalstore-durability
+    rules:
+      - alert: ZalstoreChunksUnderReplicated
+        expr: max(zalstore_chunks_under_replicated) > 0
+        # 5 minutes until a volume is declared lost, and 30 for its repair.
+        for: 35m
+        labels: {severity: critical}
+        annotations:
+          summary: Chunks have had fewer than 3 available replicas for 35 minutes.
+          action: Restart the volumes that 'zalstore status' lists as down, or raise 'zalstore repair-rate'.
+      - alert: ZalstoreRepairStalled
+        expr: max(zalstore_repair_backlog_replicas) > 0 and sum(rate(zalstore_repair_copies_total[5m])) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Replicas wait for repair and none is being copied.
+          action: Add a volume if no destination has space. 'zalstore fsck' lists chunks without a readable source.
+      - alert: ZalstoreReplicasDamaged
+        expr: max_over_time(zalstore_volume_damaged_replicas[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Replicas on {{ $labels.instance }} have failed verification.
+          action: Repair replaces them. If it recurs, drain the volume and replace its disk.
+      - alert: ZalstoreNodeDown
+        expr: up{job="zalstore"} == 0 or zalstore_node_ready == 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} is down or not ready, so fewer further failures are tolerated.
+          action: Read its log and restart it. A restart on an empty disk is safe.
+
+  - name: zalstore-availability
+    rules:
+      - alert: ZalstoreNoLeader
+        expr: absent(zalstore_raft_is_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator is the leader, so all requests are refused.
+          action: Restart or reconnect the coordinators that 'zalstore status' lists as down.
+      - alert: ZalstoreFrequentElections
+        expr: max(delta(zalstore_raft_term[10m]) and zalstore_raft_term offset 10m > 0) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: There were more than 5 elections in 10 minutes.
+          action: Check the coordinators' network and the latency of their log syncs.
+      - alert: ZalstoreTooFewWritableVolumes
+        expr: max(zalstore_volumes_writable) < 3
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Fewer than 3 volumes are writable, so puts are refused.
+          action: Restart volumes that are down, or add volumes if the others are full.
+      - alert: ZalstoreVolumeAlmostFull
+        expr: zalstore_volume_free_bytes / zalstore_volume_capacity_bytes < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Volume {{ $labels.instance }} has less than 10% free space.
+          action: Add volumes and run 'zalstore rebalance'.
+      - alert: ZalstoreRequestsFailing
+        expr: >-
+          sum(rate(zalstore_gateway_errors_total{code=~"InternalError|ServiceUnavailable|SlowDown"}[5m]))
+          > 0.001 * sum(rate(zalstore_gateway_request_duration_seconds_count[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: More than 0.1% of S3 requests fail with a server error.
+          action: SlowDown means overload. For other codes, read 'zalstore status' and the gateways' logs.
+      - alert: ZalstoreCoordinatorLagging
+        expr: zalstore_raft_applied_index < scalar(max(zalstore_raft_applied_index offset 2m))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Coordinator {{ $labels.instance }} is more than 2 minutes behind the log.
+          action: This is expected while it rebuilds from a checkpoint. Otherwise check its disk and network.
+
+  - name: zalstore-reclamation
+    rules:
+      # Under load some writes are always in progress, so both rules compare the backlog with 30 s of throughput.
+      - alert: ZalstoreWritesStuckInDoubt
+        expr: >-
+          max(min_over_time(zalstore_txns_in_doubt[1m]) and zalstore_raft_is_leader == 1)
+          > 30 * sum(rate(zalstore_coordinator_request_duration_seconds_count{operation="put"}[1m]))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Prepared writes are not being decided.
+          action: Run 'zalstore coordinator transfer-leadership'; a new leader decides them all.
+      - alert: ZalstoreStagedBytesNotReclaimed
+        expr: min_over_time(zalstore_volume_staged_bytes[3m]) > 30 * rate(zalstore_volume_written_bytes_total[3m])
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Volume {{ $labels.instance }} holds staged bytes that are due to be reclaimed within 5 minutes.
+          action: Check that it can reach the coordinators.
+      - alert: ZalstoreDeletionsNotDelivered
+        # The queue normally holds the deletes of the last 10 minutes, each of which is a command.
+        expr: >-
+          max(min_over_time(zalstore_metadata_queued_deletions[2h]))
+          > 3 * sum(increase(zalstore_coordinator_request_duration_seconds_count{operation=~"put|mutation"}[1h]))
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Deleted objects still occupy disk space.
+          action: Restart or remove the volumes that 'zalstore status' lists as down or lost.

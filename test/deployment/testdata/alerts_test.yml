@@ -1,0 +1,69 @@
+# Input of 'promtool test rules'. Series have one sample per 30 s.
+rule_files: [../../../deploy/prometheus/zalstore.rules.yml]
+evaluation_interval: 30s
+tests:
+  - name: a busy, healthy cluster raises no alert
+    interval: 30s
+    input_series:
+      - {series: 'up{job="zalstore"}', values: 1+0x150}
+      - {series: zalstore_node_ready, values: 1+0x150}
+      - {series: zalstore_raft_is_leader, values: 1+0x150}
+      - {series: zalstore_raft_term, values: 2+0x150}
+      - {series: 'zalstore_raft_applied_index{instance="a"}', values: 1000+9000x150}
+      - {series: 'zalstore_raft_applied_index{instance="b"}', values: 0+9000x150}
+      - {series: zalstore_txns_in_doubt, values: 500+0x150}
+      - {series: 'zalstore_coordinator_request_duration_seconds_count{operation="put"}', values: 0+750000x150}
+      - {series: zalstore_metadata_queued_deletions, values: 11000000+0x150}
+      - {series: zalstore_chunks_under_replicated, values: 0+0x150}
+      - {series: zalstore_repair_backlog_replicas, values: 90000-100x150}
+      - {series: zalstore_repair_copies_total, values: 0+100x150}
+      - {series: zalstore_volumes_writable, values: 3+0x150}
+      - {series: zalstore_volume_damaged_replicas, values: 0+0x150}
+      - {series: zalstore_volume_free_bytes, values: 20+0x150}
+      - {series: zalstore_volume_capacity_bytes, values: 100+0x150}
+      - {series: zalstore_volume_staged_bytes, values: 2000000+0x150}
+      - {series: zalstore_volume_written_bytes_total, values: 0+3000000000x150}
+      - {series: 'zalstore_gateway_errors_total{code="NoSuchKey"}', values: 0+100x150}
+      - {series: zalstore_gateway_request_duration_seconds_count, values: 0+1000x150}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 70m, exp_samples: []}
+
+  - name: each fault raises its alert
+    interval: 30s
+    input_series:
+      - {series: zalstore_node_ready, values: 0+0x150}
+      - {series: zalstore_raft_is_leader, values: 1+0x100 0+0x50}
+      - {series: zalstore_raft_term, values: 2+1x150}
+      - {series: 'zalstore_raft_applied_index{instance="a"}', values: 0+9000x150}
+      - {series: 'zalstore_raft_applied_index{instance="b"}', values: 0+0x150}
+      - {series: zalstore_txns_in_doubt, values: 500+0x150}
+      - {series: 'zalstore_coordinator_request_duration_seconds_count{operation="put"}', values: 0+0x150}
+      - {series: zalstore_metadata_queued_deletions, values: 10+0x150}
+      - {series: zalstore_chunks_under_replicated, values: 1+0x150}
+      - {series: zalstore_repair_backlog_replicas, values: 1+0x150}
+      - {series: zalstore_repair_copies_total, values: 7+0x150}
+      - {series: zalstore_volumes_writable, values: 2+0x150}
+      - {series: zalstore_volume_damaged_replicas, values: 0+0x100 1 0+0x50}
+      - {series: zalstore_volume_free_bytes, values: 5+0x150}
+      - {series: zalstore_volume_capacity_bytes, values: 100+0x150}
+      - {series: zalstore_volume_staged_bytes, values: 4096+0x150}
+      - {series: zalstore_volume_written_bytes_total, values: 9000+0x150}
+      - {series: 'zalstore_gateway_errors_total{code="SlowDown"}', values: 0+2x150}
+      - {series: zalstore_gateway_request_duration_seconds_count, values: 0+1000x150}
+    promql_expr_test:
+      - expr: group by (alertname) (max_over_time(ALERTS{alertstate="firing"}[70m]))
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{alertname="ZalstoreChunksUnderReplicated"}', value: 1}
+          - {labels: '{alertname="ZalstoreRepairStalled"}', value: 1}
+          - {labels: '{alertname="ZalstoreReplicasDamaged"}', value: 1}
+          - {labels: '{alertname="ZalstoreNodeDown"}', value: 1}
+          - {labels: '{alertname="ZalstoreNoLeader"}', value: 1}
+          - {labels: '{alertname="ZalstoreFrequentElections"}', value: 1}
+          - {labels: '{alertname="ZalstoreTooFewWritableVolumes"}', value: 1}
+          - {labels: '{alertname="ZalstoreVolumeAlmostFull"}', value: 1}
+          - {labels: '{alertname="ZalstoreRequestsFailing"}', value: 1}
+          - {labels: '{alertname="ZalstoreCoordinatorLagging"}', value: 1}
+          - {labels: '{alertname="ZalstoreWritesStuckInDoubt"}', value: 1}
+          - {labels: '{alertname="ZalstoreStagedBytesNotReclaimed"}', value: 1}
+          - {labels: '{alertname="ZalstoreDeletionsNotDelivered"}', value: 1}
