@@ -27,7 +27,7 @@ import (
 // The timeouts only detect hangs. They are generous enough for a busy machine with 2 cores.
 const (
 	WaitTimeout    = 2 * time.Minute
-	CommandTimeout = 8 * time.Minute
+	CommandTimeout = 3 * time.Minute
 )
 
 const printedLogLines = 40

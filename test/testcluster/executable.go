@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,6 +85,8 @@ type Command struct {
 	// Environment holds additional NAME=value variables.
 	Environment []string
 	Stdin       io.Reader
+	// Timeout defaults to CommandTimeout.
+	Timeout time.Duration
 }
 
 // Result is the outcome of a Command.
@@ -91,13 +95,13 @@ type Result struct {
 	ExitCode       int
 }
 
-// Run runs the command, and fails the test only if it cannot start or exceeds CommandTimeout.
+// Run runs the command, and fails the test only if it cannot start or exceeds its timeout.
 func (c Command) Run(t testing.TB, arguments ...string) Result {
 	t.Helper()
 	if c.Executable == "" {
 		c.Executable = GetExecutable(t)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), CommandTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), cmp.Or(c.Timeout, CommandTimeout))
 	defer cancel()
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, c.Executable, arguments...)

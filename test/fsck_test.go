@@ -1,0 +1,107 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/fsck"
+	"github.com/zalvora/zalstore/test/testcluster"
+)
+
+// corruptPayload inverts one stored byte of payload, which must be among the first 32 MiB that the volume wrote.
+func corruptPayload(t *testing.T, volume *testcluster.Node, payload []byte) {
+	t.Helper()
+	isFound := false
+	require.NoError(t, filepath.WalkDir(volume.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || isFound {
+			return err
+		}
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		require.NoError(t, err)
+		defer file.Close()
+		content, err := io.ReadAll(io.LimitReader(file, 32<<20))
+		if offset := bytes.Index(content, payload[:64]); offset >= 0 {
+			_, err = file.WriteAt([]byte{^payload[0]}, int64(offset))
+			isFound = true
+		}
+		return err
+	}))
+	require.True(t, isFound, "%s does not hold the payload", volume.Name)
+}
+
+func statObject(cluster *testcluster.Cluster, objectPath string) (report fsck.ObjectReport) {
+	cluster.RunJSON(&report, "stat", objectPath)
+	return report
+}
+
+func runFailingFsck(t *testing.T, cluster *testcluster.Cluster, flags ...string) (result fsck.Result) {
+	t.Helper()
+	output := cluster.Run(append([]string{"fsck", "--json"}, flags...)...)
+	requireFailure(t, output, exitFailure, "problem")
+	require.NoError(t, json.Unmarshal([]byte(output.Stdout), &result))
+	return result
+}
+
+func TestFsckFindsNothingUnderLoad(t *testing.T) {
+	// Without a grace period, replicas disappear between the lookup of a key and the check of its volumes.
+	cluster := startCluster(t, testcluster.Options{Environment: []string{"ZALSTORE_DELETION_GRACE=1ms"}})
+	contents := putObjects(t, cluster, 50)
+	load := cluster.StartLoad()
+	for range 10 {
+		var result fsck.Result
+		cluster.RunJSON(&result, "fsck", "--deep")
+		require.Greater(t, result.KeyCount, len(contents))
+		require.Greater(t, result.StoredReplicaCount, 3*len(contents))
+		load.WaitForRequests()
+	}
+	load.StopAndVerify()
+}
+
+func TestFsckFindsAndRepairsCorruptReplica(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
+	contents := putObjects(t, cluster, 10)
+	object := statObject(cluster, "photos/object-3")
+	require.True(t, object.IsHealthy)
+	volume := cluster.FindNode(object.Chunks[0].Replicas[0].VolumeName)
+	corruptPayload(t, volume, contents["object-3"])
+
+	require.Equal(t, []fsck.Problem{
+		{Kind: fsck.ProblemDamaged, Bucket: "photos", Key: "object-3", Volume: volume.Name, Detail: "chunk 0 has 2 of 3 replicas"},
+	}, runFailingFsck(t, cluster, "--deep", "--repair").Problems)
+	testcluster.WaitUntil(t, func() error {
+		if !statObject(cluster, "photos/object-3").IsHealthy {
+			return errors.New("replica is not repaired")
+		}
+		return nil
+	})
+	cluster.MustRun("fsck", "--deep")
+	requireObjects(t, cluster, contents)
+}
+
+func TestStatusStatAndFsckReportDeadVolume(t *testing.T) {
+	cluster := startCluster(t, smallCluster)
+	putObjects(t, cluster, 5)
+	require.Regexp(t, `Health +healthy`, cluster.MustRun("status"))
+	cluster.Volumes[1].Kill()
+	cluster.WaitForMetric("zalstore_chunks_under_replicated", 5, cluster.Coordinators[0])
+
+	require.Regexp(t, `(?s)1 volume is down.*volume-2 [^\n]* down +5 `, cluster.MustRun("status"))
+	require.Regexp(t, `(?s)Healthy +false.*volume-2 [^\n]* unreachable`, cluster.MustRun("stat", "photos/object-0"))
+	kindCounts := make(map[fsck.ProblemKind]int)
+	for _, problem := range runFailingFsck(t, cluster).Problems {
+		require.Equal(t, "volume-2", problem.Volume)
+		kindCounts[problem.Kind]++
+	}
+	require.Equal(t, map[fsck.ProblemKind]int{fsck.ProblemUnreachable: 5, fsck.ProblemUncheckedVolume: 1}, kindCounts)
+}

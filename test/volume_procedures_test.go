@@ -1,0 +1,112 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/test/testcluster"
+)
+
+func listVolumeNames(cluster *testcluster.Cluster, key string) (names []string) {
+	for _, replica := range statObject(cluster, "photos/"+key).Chunks[0].Replicas {
+		names = append(names, replica.VolumeName)
+	}
+	return names
+}
+
+func TestDrainAndRemoveVolumeUnderLoad(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
+	contents := putObjects(t, cluster, 50)
+	load := cluster.StartLoad()
+	requireFailure(t, cluster.Run("volume", "drain", "volume-9"), exitNotFound, "volume-9")
+	requireFailure(t, cluster.Run("volume", "remove", "volume-1", "--yes"), exitFailure, "zalstore volume drain")
+
+	var volume operator.VolumeReport
+	cluster.RunJSON(&volume, "volume", "drain", "volume-1")
+	require.Equal(t, operator.StateDrained, volume.State)
+	requireFailure(t, cluster.Run("volume", "remove", "volume-1"), exitFailure, "nothing was changed")
+	require.Len(t, getReport(cluster).Volumes, 4)
+	cluster.MustRun("volume", "remove", volume.Address, "--yes")
+	cluster.Volumes[0].WipeData()
+	require.NotContains(t, cluster.MustRun("volume", "list"), "volume-1")
+
+	requireFailure(t, cluster.Run("volume", "drain", "volume-2", "--detach"), exitFailure, "3")
+	load.StopAndVerify()
+	requireObjects(t, cluster, contents)
+	cluster.MustRun("fsck", "--deep")
+}
+
+func TestRepairRateLimitsDrainAndSurvivesLeaderChange(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
+	for index := range 12 {
+		cluster.MustRun("put", writeFile(t, fmt.Sprint(index), testcluster.GenerateContent(4<<20)), "photos")
+	}
+	load := cluster.StartLoad()
+	defaultRate := cluster.MustRun("repair-rate")
+	require.Equal(t, "64 KiB/s per volume\n", cluster.MustRun("repair-rate", "64KiB/s"))
+	cluster.MustRun("volume", "drain", "volume-1", "--detach")
+	cluster.MustRun("coordinator", "transfer-leadership")
+	load.WaitForRequests()
+	require.Equal(t, "64 KiB/s per volume\n", cluster.MustRun("repair-rate"))
+	require.Regexp(t, `volume-1 .* draining`, cluster.MustRun("status"))
+
+	require.NotContains(t, cluster.MustRun("volume", "drain", "volume-1", "--cancel"), "drain")
+	require.Equal(t, defaultRate, cluster.MustRun("repair-rate", "default"))
+	require.Contains(t, cluster.MustRun("volume", "drain", "volume-1"), "drained")
+	load.StopAndVerify()
+	cluster.MustRun("fsck", "--deep")
+}
+
+func TestAddVolumeAndRebalanceUnderLoad(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
+	contents := putObjects(t, cluster, 40)
+	oldNames := make(map[string][]string)
+	for key := range contents {
+		oldNames[key] = listVolumeNames(cluster, key)
+	}
+	load := cluster.StartLoad()
+	added := cluster.AddNode(manifest.RoleVolume)
+	added.WaitUntilReady()
+	waitUntilHealthy(cluster)
+
+	requireFailure(t, cluster.Run("rebalance"), exitFailure, "This moves")
+	require.Zero(t, getReport(cluster).Repair.CopiedCount)
+	cluster.MustRun("rebalance", "--yes")
+	load.StopAndVerify()
+
+	movedCount := 0
+	for key := range contents {
+		for _, name := range listVolumeNames(cluster, key) {
+			if !slices.Contains(oldNames[key], name) {
+				require.Equal(t, added.Name, name, "%s moved between old volumes", key)
+				movedCount++
+			}
+		}
+	}
+	require.Positive(t, movedCount)
+	require.Less(t, movedCount, len(contents))
+	requireObjects(t, cluster, contents)
+	cluster.MustRun("fsck", "--deep")
+}
+
+func TestReplaceDiskAndRemoveLostVolumeUnderLoad(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
+	contents := putObjects(t, cluster, 30)
+	load := cluster.StartLoad()
+	cluster.Volumes[0].WipeData()
+	cluster.Volumes[0].Restart()
+	waitUntilHealthy(cluster)
+
+	var removed operator.VolumeReport
+	cluster.RunJSON(&removed, "volume", "remove", "volume-1", "--yes")
+	require.Equal(t, operator.StateLost, removed.State)
+	require.Len(t, getReport(cluster).Volumes, 4)
+	load.StopAndVerify()
+	requireObjects(t, cluster, contents)
+	cluster.MustRun("fsck", "--deep")
+}
