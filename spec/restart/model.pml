@@ -34,7 +34,6 @@ bool is_running;
 /* Entries of the last leader could only be lost by a later one, so it needs to append none. */
 #define HAS_SUCCESSOR(n) \
   (CAMPAIGNS == 0 || campaign_count < CAMPAIGNS || nodes[n].term < last_campaign_term)
-byte last_campaign_term;
 
 #define IS_CAMPAIGN_ALLOWED(n) \
   (campaign_count < CAMPAIGNS && HAS_BIT(CAMPAIGNING_NODES, n) && CAN_CAMPAIGN(n))

@@ -145,9 +145,12 @@ inline replicate_entry(n, peer) {
   copy_entry(peer, n);
   nodes[n].match[peer] = MAX(nodes[n].match[peer], common_index);
 #ifndef CHECK_RECOVERY
-  /* A node that has caught up with the newest leader no longer counts against MAX_STALE. */
+  /*
+   * A node counts against MAX_STALE until it has caught up with the leader of the highest term. A
+   * candidate of a higher term may still rely on a reply that the node has forgotten.
+   */
   if
-  :: common_index == nodes[n].last_index && elected_terms < BIT(nodes[n].term + 1) ->
+  :: common_index == nodes[n].last_index && nodes[n].term >= last_campaign_term ->
     stale_nodes = stale_nodes & ~BIT(peer)
   :: else
   fi

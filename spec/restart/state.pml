@@ -97,6 +97,7 @@ byte campaign_count, restart_count, old_witness_count, empty_witness_count;
 
 /* History variables: only assertions and fault bounds read them. */
 byte stale_nodes;
+byte last_campaign_term;
 byte committed_log[LOG_SIZE + 1];
 byte commit_terms[LOG_SIZE + 1];      /* The term of the first leader that committed each index. */
 int elected_terms;
