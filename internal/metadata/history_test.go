@@ -226,7 +226,8 @@ func listReplicaNames(chunk *protocol.Chunk) (names []replicaName) {
 	return names
 }
 
-// checkReplicas checks that a replica is live exactly while a row names it, and dead exactly once it was removed.
+// checkReplicas checks that a replica is pending exactly while it is in doubt, dead exactly once it was removed, and
+// neither while a row names it.
 func (h *history) checkReplicas() {
 	isNamed, countByVolume := map[replicaName]bool{}, [testVolumeCount + 1]uint64{}
 	for name, replica := range h.replicas {
@@ -239,7 +240,9 @@ func (h *history) checkReplicas() {
 	for name, replica := range h.replicas {
 		resolutions, err := h.Resolve(name.volumeID, []*protocol.OwnedReplica{{TransactionId: name.transactionID, Owner: replica.owner}})
 		require.NoError(h.t, err)
-		require.Equal(h.t, isNamed[name], resolutions[0] == protocol.Resolution_RESOLUTION_LIVE, "replica %v", name)
+		isInDoubt := slices.ContainsFunc(h.model.inDoubt, func(t *modelTransaction) bool { return t.prepare.TransactionId == name.transactionID })
+		require.False(h.t, isNamed[name] && (isInDoubt || replica.isRemoved), "replica %v", name)
+		require.Equal(h.t, isInDoubt, resolutions[0] == protocol.Resolution_RESOLUTION_PENDING, "replica %v", name)
 		require.Equal(h.t, replica.isRemoved, resolutions[0] == protocol.Resolution_RESOLUTION_DEAD, "replica %v", name)
 		if isNamed[name] && replica.isDamaged {
 			damagedCount++

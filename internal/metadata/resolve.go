@@ -33,8 +33,10 @@ func (r *reader) resolveDecided(name replicaName, owner *protocol.Owner) protoco
 	if chunk, hasChunk := r.getChunk(owner); hasChunk && chunk.hasReplica(name) {
 		return protocol.Resolution_RESOLUTION_LIVE
 	}
+	// A queued replica was committed. If it were pending, a volume that missed Publish would count it as staged, and ask
+	// again, for the whole grace period.
 	if r.get(makeReplicaKey(tableQueuedReplica, name)) != nil {
-		return protocol.Resolution_RESOLUTION_PENDING
+		return protocol.Resolution_RESOLUTION_LIVE
 	}
 	return protocol.Resolution_RESOLUTION_DEAD
 }
