@@ -9,7 +9,7 @@ import (
 )
 
 // formatVersion covers the keys and values of every table. It is stored in the state row.
-const formatVersion = 1
+const formatVersion = 2
 
 // The first byte of a key selects its table. Integers in keys are big-endian, so that keys sort numerically.
 const (
