@@ -1,0 +1,85 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/fsck"
+	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const finalReadConcurrency = 16
+
+// ErrUnreadable means that Recorder.ReadAllKeys got no answer for a key.
+var ErrUnreadable = errors.New("key is unreadable")
+
+// ReadAllKeys records a listing of prefix and a get of every key in the history. store should have no cache.
+func (r *Recorder) ReadAllKeys(ctx context.Context, store Store, prefix string) error {
+	requireAnswer := func(operation Operation) error {
+		if !operation.Outcome.IsAnswer() {
+			return fmt.Errorf("%w: %v", ErrUnreadable, operation)
+		}
+		return nil
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(finalReadConcurrency)
+	group.Go(func() error { return requireAnswer(r.List(ctx, store, prefix)) })
+	for _, key := range listKeys(r.GetOperations()) {
+		if groupContext.Err() == nil {
+			group.Go(func() error { return requireAnswer(r.Get(ctx, store, key, Range{})) })
+		}
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// AbortOpenUploads aborts the multipart uploads that faults have interrupted, whose parts would stay for a day.
+func AbortOpenUploads(ctx context.Context, goClient *client.Client, bucket string) error {
+	for {
+		page, err := goClient.ListUploads(ctx, bucket, nil)
+		if err != nil || len(page.Uploads) == 0 {
+			return err
+		}
+		for _, upload := range page.Uploads {
+			if err := goClient.AbortUpload(ctx, upload.Upload); err != nil && !errors.Is(err, client.ErrUploadNotFound) {
+				return err
+			}
+		}
+	}
+}
+
+// CheckEndState returns nil if the cluster is healthy, nothing is in doubt or staged, and the volumes hold 3 intact
+// replicas of every chunk and no others. An idle cluster without open uploads must reach that state once repair has
+// finished and the deletion grace and protocol.LeaseDuration have passed, so callers poll it.
+func CheckEndState(ctx context.Context, admin *operator.Client) error {
+	report, err := admin.GetReport(ctx)
+	switch {
+	case err != nil:
+		return err
+	case !report.IsHealthy:
+		return fmt.Errorf("cluster is unhealthy: %q", report.Problems)
+	case report.InDoubtCount > 0 || report.Usage.StagedBytes > 0:
+		return fmt.Errorf("%d transactions are in doubt and %d bytes are staged", report.InDoubtCount, report.Usage.StagedBytes)
+	}
+	if err := checkReplicas(ctx, admin, false); err != nil {
+		return err
+	}
+	return checkReplicas(ctx, admin, true)
+}
+
+func checkReplicas(ctx context.Context, admin *operator.Client, isDeep bool) error {
+	result, err := fsck.CheckCluster(ctx, admin, fsck.Options{IsDeep: isDeep, OnProgress: func(string) {}})
+	switch {
+	case err != nil:
+		return err
+	case result.ProblemCount > 0:
+		return fmt.Errorf("fsck found %d problems, first %+v", result.ProblemCount, result.Problems[0])
+	case result.StoredReplicaCount != protocol.ReplicaCount*result.ChunkCount:
+		return fmt.Errorf("volumes store %d replicas, expected %d", result.StoredReplicaCount, protocol.ReplicaCount*result.ChunkCount)
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+// Command historycheck runs a recorded workload against a cluster while something else injects faults, and then checks
+// the history and the cluster's end state. The exit code is 0 only if every promise held.
+//
+// The cluster must have no other clients, and its --deletion-grace must be well below -recovery-timeout. SIGINT or
+// SIGTERM ends the workload early and starts the checks.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"time"
+
+	"github.com/zalvora/zalstore/test/history"
+)
+
+var (
+	coordinatorAddresses = flag.String("coordinator-addresses", "", "comma-separated `host:port` list")
+	secretFile           = flag.String("secret-file", "", "`file` that holds the cluster secret")
+	gatewayURLs          = flag.String("gateways", "", "comma-separated `URLs` of S3 gateways to use beside the Go client")
+	duration             = flag.Duration("duration", time.Minute, "duration of the workload")
+	workerCount          = flag.Int("workers", 24, "number of concurrent requests")
+	thinkTime            = flag.Duration("think-time", 5*time.Millisecond, "mean delay between a worker's requests")
+	largeWriteInterval   = flag.Duration("large-write-interval", time.Second, "time between multi-chunk or multipart writes; 0 disables them")
+	recoveryTimeout      = flag.Duration("recovery-timeout", 5*time.Minute, "time after the workload in which the cluster must reach its end state")
+	seed                 = flag.Uint64("seed", 1, "seed of the workload")
+	outputFile           = flag.String("output", "", "`file` to write the history to, as gzipped JSON lines")
+	inputFile            = flag.String("input", "", "check the history in this `file` instead of recording one")
+)
+
+func main() {
+	flag.Parse()
+	if err := checkPromises(context.Background()); err != nil {
+		log.Fatalf("FAIL: %v", err)
+	}
+	log.Print("PASS")
+}
+
+func checkPromises(ctx context.Context) error {
+	if *inputFile != "" {
+		operations, err := readHistory(*inputFile)
+		if err != nil {
+			return err
+		}
+		return checkHistory(operations)
+	}
+	if *coordinatorAddresses == "" || *secretFile == "" || *workerCount <= 0 || *thinkTime <= 0 {
+		return errors.New("-coordinator-addresses and -secret-file are required, and -workers and -think-time must be positive")
+	}
+	target, err := connectToCluster(ctx)
+	if err != nil {
+		return err
+	}
+	recorder := history.NewRecorder()
+	target.runWorkload(ctx, recorder)
+	err = target.checkRecovery(ctx, recorder)
+	if *outputFile != "" {
+		err = errors.Join(err, writeHistory(*outputFile, recorder.GetOperations()))
+	}
+	return errors.Join(err, checkHistory(recorder.GetOperations()))
+}
+
+func checkHistory(operations []history.Operation) error {
+	fmt.Println(history.Summarize(operations))
+	var lastPutTime time.Duration
+	for _, operation := range operations {
+		if operation.Kind != history.KindPut || operation.Outcome != history.OutcomeOK {
+			continue
+		}
+		if gap := operation.ReturnTime - lastPutTime; gap > 500*time.Millisecond {
+			fmt.Printf("no put was acknowledged for %.1f s after %.1f s\n", gap.Seconds(), lastPutTime.Seconds())
+		}
+		lastPutTime = operation.ReturnTime
+	}
+	if lastPutTime == 0 {
+		return errors.New("history has no acknowledged put")
+	}
+	return history.Check(operations)
+}
