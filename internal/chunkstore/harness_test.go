@@ -38,7 +38,7 @@ type testStore struct {
 }
 
 func openStore(t testingT, fs *disktest.FS) *testStore {
-	return openStoreWithOptions(t, Options{FS: fs, Directory: testDirectory, segmentBytes: 1 << 20})
+	return openStoreWithOptions(t, Options{FS: fs, Directory: testDirectory, SegmentBytes: 1 << 20})
 }
 
 func openStoreWithOptions(t testingT, options Options) *testStore {

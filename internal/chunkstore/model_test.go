@@ -31,7 +31,7 @@ func (m *storeModel) openStore(t *rapid.T, fs *disktest.FS) {
 	if m.store != nil {
 		require.NoError(t, m.store.stop())
 	}
-	m.fs, m.store = fs, openStoreWithOptions(t, Options{FS: fs, Directory: testDirectory, segmentBytes: m.segmentBytes})
+	m.fs, m.store = fs, openStoreWithOptions(t, Options{FS: fs, Directory: testDirectory, SegmentBytes: m.segmentBytes})
 	m.store.Remove(slices.Collect(maps.Keys(m.mayReturn)))
 }
 

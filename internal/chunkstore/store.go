@@ -33,11 +33,10 @@ type Options struct {
 	Directory string
 	// CapacityBytes limits the disk space that the store uses. 0 means the capacity of the file system.
 	CapacityBytes int64
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
-
-	// segmentBytes is the size at which a segment is sealed.
-	segmentBytes int64
+	// SegmentBytes is the size at which a segment is sealed. 0 means 1 GiB.
+	SegmentBytes int64
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // Store is safe for concurrent use. Its errors carry a protocol.Code.
@@ -81,7 +80,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 		stopped:        make(chan struct{}),
 		segments:       map[uint32]*segment{},
 	}
-	s.writer = writer{store: s, segmentBytes: cmp.Or(options.segmentBytes, defaultSegmentBytes)}
+	s.writer = writer{store: s, segmentBytes: cmp.Or(options.SegmentBytes, defaultSegmentBytes)}
 	if err := s.recoverFromDisk(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("open chunk store %s: %w", s.directory, err), s.Close())
 	}

@@ -20,7 +20,7 @@ func TestReplicasOfAllSizesSurviveRestartOnRealDisk(t *testing.T) {
 	sizes := []int{1, 4000, 4096, 4097, maxSmallPayloadBytes, maxSmallPayloadBytes + 1, 400_000, largeBudgetBytes, largeBudgetBytes + 1, protocol.MaxChunkBytes}
 	getSize := func(id protocol.TransactionID) int { return sizes[int(id)%len(sizes)] }
 	ids := listIDs(1, 20, 1)
-	options := Options{FS: disk.OS, Directory: t.TempDir(), segmentBytes: 5 << 20}
+	options := Options{FS: disk.OS, Directory: t.TempDir(), SegmentBytes: 5 << 20}
 	store := openStoreWithOptions(t, options)
 	store.stageTogether(ids, getSize)
 	require.NoError(t, store.stop())

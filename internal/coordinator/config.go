@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -30,6 +31,8 @@ type Config struct {
 	Peers []string
 	// CacheBytes is the size of the metadata cache.
 	CacheBytes int64
+	// LogRetentionBytes is that of consensus.Config.
+	LogRetentionBytes int64
 	// DeletionGrace is how long the replicas of a deleted or overwritten version stay readable.
 	DeletionGrace time.Duration
 	// VolumeLostTimeout is how long a volume may be down before its replicas are copied elsewhere.
@@ -38,6 +41,8 @@ type Config struct {
 	Registerer        prometheus.Registerer
 	// SetReady reports whether the coordinator can serve linearizable reads.
 	SetReady func(isReady bool)
+	// InspectStore, if not nil, is called after each change of the metadata and before the next. It is for tests.
+	InspectStore func(*metadata.Store)
 }
 
 func (c Config) withDefaults() Config {

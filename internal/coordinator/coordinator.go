@@ -117,6 +117,7 @@ func (c *coordinator) openNode() (err error) {
 		StateMachine:       c.store,
 		OnLeadership:       c.changeLeadership,
 		GetVolumeClusterID: c.volumeClusterID.Load,
+		LogRetentionBytes:  c.config.LogRetentionBytes,
 		Logger:             c.config.Logger,
 		Registerer:         c.config.Registerer,
 	})
@@ -130,6 +131,9 @@ func (c *coordinator) applyEffects(effects *metadata.Effects) {
 	}
 	if leader := c.leadership.Load(); leader != nil && len(effects.Decided) > 0 {
 		leader.transactions.ApplyDecisions(effects.Decided)
+	}
+	if c.config.InspectStore != nil {
+		c.config.InspectStore(c.store)
 	}
 }
 

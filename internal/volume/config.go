@@ -32,8 +32,10 @@ type Config struct {
 	Weight float64
 	// CapacityBytes limits the disk space that the volume uses. 0 means the capacity of the file system.
 	CapacityBytes int64
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// SegmentBytes is that of chunkstore.Options.
+	SegmentBytes int64
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 	// SetReady is told whether the volume is registered and serves client requests.
 	SetReady func(isReady bool)
 }
