@@ -14,6 +14,8 @@ const (
 	// Each doubling of the size has 1<<stepShift size classes, so at most a fifth of a buffer's capacity is unused.
 	stepShift = 2
 	unpooled  = -1
+	// A released buffer of at least minSharedBytes is available to every processor.
+	minSharedBytes = 1 << 20
 )
 
 var pools [(maxPooledShift-minPooledShift)<<stepShift + 1]sync.Pool
@@ -34,6 +36,9 @@ func Get(size int) *Buffer {
 	}
 	classIndex, capacity := findSizeClass(size)
 	buffer, ok := pools[classIndex].Get().(*Buffer)
+	for ok && buffer == nil {
+		buffer, ok = pools[classIndex].Get().(*Buffer)
+	}
 	if !ok {
 		buffer = &Buffer{storage: make([]byte, capacity), classIndex: classIndex}
 	}
@@ -102,6 +107,11 @@ func (b *Buffer) Release() {
 		panic(fmt.Sprintf("buffer: reference count is %d after Release", referenceCount))
 	case referenceCount == 0 && b.classIndex != unpooled:
 		b.data = nil
+		if cap(b.storage) >= minSharedBytes {
+			// sync.Pool keeps one value per processor that no other processor can take. A nil *Buffer occupies that
+			// slot; otherwise 32 processors strand up to 256 MiB of 8 MiB buffers.
+			pools[b.classIndex].Put((*Buffer)(nil))
+		}
 		pools[b.classIndex].Put(b)
 	}
 }
