@@ -68,7 +68,7 @@ var photoColor = color.RGBA{R: 200, G: 120, B: 40, A: 255}
 
 func encodePhoto(t *testing.T) []byte {
 	photo := image.NewRGBA(image.Rect(0, 0, 640, 480))
-	copy(photo.Pix, fixture.GenerateContent(len(photo.Pix)))
+	copy(photo.Pix, testcluster.GenerateContent(len(photo.Pix)))
 	draw.Draw(photo, image.Rect(320, 240, 640, 480), image.NewUniform(photoColor), image.Point{}, draw.Src)
 	var encoded bytes.Buffer
 	require.NoError(t, jpeg.Encode(&encoded, photo, nil))
@@ -87,7 +87,7 @@ func createAlbum(t *testing.T, videoBytes int) album {
 		"photo.jpg":                {Data: encodePhoto(t)},
 		"2026/été à+b%20c & d.jpg": {Data: encodePhoto(t)},
 		"2026/empty":               {},
-		"video.mp4":                {Data: fixture.GenerateContent(videoBytes)},
+		"video.mp4":                {Data: testcluster.GenerateContent(videoBytes)},
 	}}
 	require.NoError(t, os.CopyFS(created.directory, created.files))
 	for path := range created.files {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/zalvora/zalstore/test/fixture"
+	"github.com/zalvora/zalstore/test/testcluster"
 )
 
 func (s *s3Suite) TestConditionalPutAndDelete() {
@@ -60,7 +60,7 @@ func (s *s3Suite) TestExactlyOneConcurrentConditionalPutWins() {
 
 func (s *s3Suite) TestRetryThroughAnotherGatewayTakesEffectOnce() {
 	for _, size := range []int{0, 1000, 9 << 20} {
-		key, content := fmt.Sprint(size), fixture.GenerateContent(size)
+		key, content := fmt.Sprint(size), testcluster.GenerateContent(size)
 		sendPut := func(via *testGateway) {
 			request := s.newRequest(http.MethodPut, s.getURL(via, key), string(content), headers{"Amz-Sdk-Invocation-Id": "put", "If-None-Match": "*"})
 			s.Equal(computeETag(content), s.requireStatus(200, s.sendRequest(s.signRequest(request)), size).header.Get("ETag"))

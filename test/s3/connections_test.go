@@ -87,7 +87,7 @@ func (s *s3Suite) TestTruncatedBodyChangesNothing() {
 
 func (s *s3Suite) TestIdleTransfersTimeOutAndSlowOnesDoNot() {
 	const idleTimeout = 2 * time.Second
-	video := fixture.GenerateContent(32 << 20)
+	video := testcluster.GenerateContent(32 << 20)
 	s.putObject("video", video)
 	via := s.startGateway(gateway.Config{IdleTimeout: idleTimeout})
 	idleDownload := s.sendHeaders(via, http.MethodGet, "video", 0, nil)
@@ -112,7 +112,7 @@ func (s *s3Suite) TestIdleTransfersTimeOutAndSlowOnesDoNot() {
 // The stalled requests declare many times the gateway's buffer budget.
 func (s *s3Suite) TestStalledTransfersDoNotStarveOthers() {
 	const connectionCount, sentBytes = 2000, 1000
-	video := fixture.GenerateContent(24 << 20)
+	video := testcluster.GenerateContent(24 << 20)
 	s.putObject("video", video)
 	via := s.startGateway(gateway.Config{IdleTimeout: time.Hour})
 	var upload, download rawConnection

@@ -7,12 +7,12 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"github.com/zalvora/zalstore/test/fixture"
+	"github.com/zalvora/zalstore/test/testcluster"
 )
 
 func (s *s3Suite) TestCopyIsIndependentOfItsSource() {
 	for _, size := range []int{0, 1000, 9 << 20} {
-		content := fixture.GenerateContent(size)
+		content := testcluster.GenerateContent(size)
 		crc := s.encodeChecksum("CRC32", content)
 		s.requireStatus(200, s.sendSigned(http.MethodPut, "source", string(content), headers{"X-Amz-Meta-A": "source", "X-Amz-Checksum-Crc32": crc}))
 		output, err := s.sdk.CopyObject(s.ctx, &s3.CopyObjectInput{

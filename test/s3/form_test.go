@@ -10,7 +10,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/zalvora/zalstore/test/fixture"
+	"github.com/zalvora/zalstore/test/testcluster"
 )
 
 func (s *s3Suite) presignForm(sdk *s3.Client, key string, conditions ...any) *s3.PresignedPostRequest {
@@ -46,7 +46,7 @@ func (s *s3Suite) TestFormStoresFile() {
 	form := s.presignForm(s.sdk, "user/${filename}",
 		[]any{"starts-with", "$key", "user/"}, []any{"starts-with", "$Content-Type", "image/"}, headers{"x-amz-meta-album": "1"})
 	for _, size := range []int{0, 400_000, 9 << 20} {
-		content := fixture.GenerateContent(size)
+		content := testcluster.GenerateContent(size)
 		actual := s.requireStatus(204, s.sendForm(form, headers{"content-type": "image/jpeg", "x-amz-meta-album": "1"}, string(content)))
 		s.Equal(computeETag(content), actual.header.Get("ETag"))
 		s.Equal(s.getURL(s.plain, "user/my%20photo.jpg"), actual.header.Get("Location"))

@@ -9,11 +9,12 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/zalvora/zalstore/test/fixture"
+	"github.com/zalvora/zalstore/test/testcluster"
 )
 
 func (s *s3Suite) TestRanges() {
 	const size = 9 << 20
-	content := fixture.GenerateContent(size)
+	content := testcluster.GenerateContent(size)
 	s.putObject("key", content)
 	for header, expected := range map[string]struct{ start, end int }{
 		"bytes=0-0":              {0, 1},

@@ -10,6 +10,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/zalvora/zalstore/test/fixture"
+	"github.com/zalvora/zalstore/test/testcluster"
 )
 
 // minio-go sends signed chunks over HTTP and an unsigned body over HTTPS, each with or without a trailer.
@@ -18,7 +19,7 @@ func (s *s3Suite) TestMinioRoundTrip() {
 		s.newMinioClient(s.plain, false), s.newMinioClient(s.plain, true), s.newMinioClient(s.secure, false), s.newMinioClient(s.secure, true),
 	} {
 		for _, size := range []int{0, 1, 400_000, 17 << 20} {
-			key, content := fmt.Sprint("a b+é/", size), fixture.GenerateContent(size)
+			key, content := fmt.Sprint("a b+é/", size), testcluster.GenerateContent(size)
 			_, err := minioClient.PutObject(s.ctx, s.bucket, key, bytes.NewReader(content), int64(size), minio.PutObjectOptions{})
 			s.NoError(err, key)
 			s.requireContent(key, content)

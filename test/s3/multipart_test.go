@@ -11,7 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/test/fixture"
+	"github.com/zalvora/zalstore/test/testcluster"
 )
 
 type multipartUpload = s3.CreateMultipartUploadOutput
@@ -54,7 +54,7 @@ func getUploadTarget(upload *multipartUpload) string {
 }
 
 func (s *s3Suite) TestMultipartUpload() {
-	first, second := fixture.GenerateContent(9<<20), fixture.GenerateContent(1000)
+	first, second := testcluster.GenerateContent(9<<20), testcluster.GenerateContent(1000)
 	upload := s.createUpload("video", "", "")
 	secondPart := s.uploadPart(upload, 10_000, second)
 	s.uploadPart(upload, 3, []byte("replaced"))
@@ -102,7 +102,7 @@ func (s *s3Suite) TestAbortedUploadIsFinal() {
 func (s *s3Suite) TestRefusedCompletionLeavesUploadOpen() {
 	etag := s.putObject("video", []byte("original"))
 	upload := s.createUpload("video", "", "")
-	content := fixture.GenerateContent(client.MinPartBytes)
+	content := testcluster.GenerateContent(client.MinPartBytes)
 	small, large, empty := s.uploadPart(upload, 1, content[1:]), s.uploadPart(upload, 2, content), s.uploadPart(upload, 3, nil)
 
 	s.requireFailure("400 EntityTooSmall", s.sendCompletion(upload, nil, small, large))
@@ -143,7 +143,7 @@ func (s *s3Suite) TestInvalidPartIsRefused() {
 }
 
 func (s *s3Suite) TestMultipartChecksums() {
-	first, second := fixture.GenerateContent(client.MinPartBytes+1), fixture.GenerateContent(1000)
+	first, second := testcluster.GenerateContent(client.MinPartBytes+1), testcluster.GenerateContent(1000)
 	for _, test := range []struct{ algorithm, requestedType, expectedType string }{
 		{"CRC64NVME", "", "FULL_OBJECT"}, {"CRC32C", "FULL_OBJECT", "FULL_OBJECT"}, {"CRC32", "", "COMPOSITE"}, {"SHA256", "COMPOSITE", "COMPOSITE"},
 	} {
@@ -169,7 +169,7 @@ func (s *s3Suite) TestMultipartChecksums() {
 }
 
 func (s *s3Suite) TestUploadPartCopy() {
-	content := fixture.GenerateContent(9 << 20)
+	content := testcluster.GenerateContent(9 << 20)
 	etag := s.putObject("source", content)
 	upload := s.createUpload("video", types.ChecksumAlgorithmCrc64nvme, "")
 	copyPart := func(number int32, sourceRange *string) (types.CompletedPart, error) {
@@ -199,7 +199,7 @@ func (s *s3Suite) TestListPartsPaginates() {
 	upload := s.createUpload("video", types.ChecksumAlgorithmCrc32, "")
 	var expected, actual []types.CompletedPart
 	for _, number := range []int32{1, 2, 7, 256, 10_000} {
-		expected = append(expected, s.uploadPart(upload, number, fixture.GenerateContent(int(number))))
+		expected = append(expected, s.uploadPart(upload, number, testcluster.GenerateContent(int(number))))
 	}
 	paginator := s3.NewListPartsPaginator(s.sdk, &s3.ListPartsInput{Bucket: &s.bucket, Key: upload.Key, UploadId: upload.UploadId, MaxParts: new(int32(2))})
 	for paginator.HasMorePages() {

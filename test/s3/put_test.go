@@ -15,6 +15,7 @@ import (
 	"github.com/zalvora/zalstore/internal/gateway/checksum"
 	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 	"github.com/zalvora/zalstore/test/fixture"
+	"github.com/zalvora/zalstore/test/testcluster"
 )
 
 // The SDK sends the body's SHA-256 over HTTP, and an aws-chunked body with a trailer over HTTPS.
@@ -22,7 +23,7 @@ func (s *s3Suite) TestSDKRoundTrip() {
 	for _, via := range []*testGateway{s.plain, s.secure} {
 		sdk := s.newSDKClient(via.url)
 		for _, size := range []int{0, 1, 4000, 20 << 10, 400_000, 8 << 20, 17<<20 + 1} {
-			key, content := fmt.Sprint(size), fixture.GenerateContent(size)
+			key, content := fmt.Sprint(size), testcluster.GenerateContent(size)
 			put, err := sdk.PutObject(s.ctx, &s3.PutObjectInput{Bucket: &s.bucket, Key: &key, Body: bytes.NewReader(content)})
 			s.NoError(err)
 			s.Equal(computeETag(content), *put.ETag)
@@ -84,7 +85,7 @@ func (s *s3Suite) TestEveryChecksumAlgorithmIsVerifiedAndStored() {
 func (s *s3Suite) TestWrongDigestChangesNothing() {
 	s.putObject("key", []byte("original"))
 	for _, size := range []int{0, 1000, 9 << 20} {
-		body := string(fixture.GenerateContent(size))
+		body := string(testcluster.GenerateContent(size))
 		s.requireFailure("400 BadDigest", s.sendSigned(http.MethodPut, "key", body, headers{"Content-MD5": s.encodeChecksum("MD5", []byte("a"))}))
 		s.requireFailure("400 BadDigest", s.sendSigned(http.MethodPut, "key", body, headers{"X-Amz-Checksum-Sha1": s.encodeChecksum("SHA1", []byte("a"))}))
 		s.requireFailure("400 XAmzContentSHA256Mismatch", s.sendSigned(http.MethodPut, "key", body, headers{"X-Amz-Content-Sha256": strings.Repeat("0", 64)}))

@@ -2,69 +2,73 @@ package s3_test
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"testing"
+	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
-	"github.com/zalvora/zalstore/test/fixture"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
-// BenchmarkVideo transfers one 512 MiB object through one gateway. Run it with a count, such as -benchtime=3x.
+// BenchmarkVideo transfers a 256 MiB object through one gateway. Run it with a count, such as -benchtime=3x.
 func BenchmarkVideo(b *testing.B) {
 	cluster := testcluster.Start(b, testcluster.Options{Environment: []string{"ZALSTORE_DELETION_GRACE=1s"}})
-	sdk, bucket, key := testcluster.NewS3Client(cluster.Manifest.S3), "videos", "video.mp4"
-	_, err := sdk.CreateBucket(b.Context(), &s3.CreateBucketInput{Bucket: &bucket})
-	require.NoError(b, err)
-	video := fixture.GenerateContent(512 << 20)
-	uploadVideo(b, sdk.Client, bucket, key, video)
+	store, video := newVideoStore(b, cluster), testcluster.GenerateContent(256<<20)
+	size, expectedCRC := int64(len(video)), crc32.ChecksumIEEE(video)
+	require.NoError(b, store.uploadParts(b.Context(), "video", bytes.NewReader(video), size))
+	downloadVideo := func(ctx context.Context, observer io.Writer) error {
+		actual := crc32.NewIEEE()
+		if err := store.downloadTo(ctx, "video", io.MultiWriter(actual, observer)); err != nil || actual.Sum32() == expectedCRC {
+			return err
+		}
+		return fmt.Errorf("the video has the CRC32 %08x, expected %08x", actual.Sum32(), expectedCRC)
+	}
 
-	b.Run("MultipartUpload", func(b *testing.B) {
-		b.SetBytes(int64(len(video)))
+	b.Run("Download", func(b *testing.B) {
+		b.SetBytes(size)
 		for b.Loop() {
-			uploadVideo(b, sdk.Client, bucket, key, video)
+			require.NoError(b, downloadVideo(b.Context(), io.Discard))
 		}
 	})
-	b.Run("Download", func(b *testing.B) {
-		b.SetBytes(int64(len(video)))
-		expected, buffer := crc32.ChecksumIEEE(video), make([]byte, 1<<20)
+	b.Run("MultipartUpload", func(b *testing.B) {
+		b.SetBytes(size)
 		for b.Loop() {
-			output, err := sdk.GetObject(b.Context(), &s3.GetObjectInput{Bucket: &bucket, Key: &key})
-			require.NoError(b, err)
-			actual := crc32.NewIEEE()
-			_, err = io.CopyBuffer(actual, output.Body, buffer)
-			require.NoError(b, err)
-			require.Equal(b, expected, actual.Sum32())
+			require.NoError(b, store.uploadParts(b.Context(), "parts", bytes.NewReader(video), size))
 		}
+	})
+	// Two uploads and two downloads run at 50 MB/s each, beside 1,000 photo requests per second.
+	b.Run("PhotosBesideVideos", func(b *testing.B) {
+		ctx, cancel := context.WithCancel(b.Context())
+		defer cancel()
+		var transfers errgroup.Group
+		for _, key := range []string{"first", "second"} {
+			transfers.Go(repeatAtVideoRate(func(pacer io.Writer) error { return downloadVideo(ctx, pacer) }))
+			transfers.Go(repeatAtVideoRate(func(pacer io.Writer) error {
+				return store.uploadWhole(ctx, key, io.TeeReader(bytes.NewReader(video), pacer), size)
+			}))
+		}
+		for b.Loop() {
+			b.Log(cluster.MustRun("bench", "--rate=1000", "--keys=500", "--duration=5s"))
+		}
+		cancel()
+		require.ErrorIs(b, transfers.Wait(), context.Canceled)
 	})
 }
 
-// uploadVideo uses the part size and the concurrency of the AWS CLI.
-func uploadVideo(b *testing.B, sdk *s3.Client, bucket, key string, video []byte) {
-	const partBytes, concurrency = 8 << 20, 10
-	upload, err := sdk.CreateMultipartUpload(b.Context(), &s3.CreateMultipartUploadInput{Bucket: &bucket, Key: &key})
-	require.NoError(b, err)
-	parts := make([]types.CompletedPart, len(video)/partBytes)
-	var group errgroup.Group
-	group.SetLimit(concurrency)
-	for index := range parts {
-		group.Go(func() error {
-			number, body := int32(index+1), bytes.NewReader(video[index*partBytes:][:partBytes])
-			output, err := sdk.UploadPart(b.Context(), &s3.UploadPartInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId, PartNumber: &number, Body: body})
-			if err == nil {
-				parts[index] = types.CompletedPart{PartNumber: &number, ETag: output.ETag}
-			}
-			return err
-		})
+// repeatAtVideoRate returns a function that runs transfer until it fails. Writes to pacer are limited to 50 MB/s.
+func repeatAtVideoRate(transfer func(pacer io.Writer) error) func() error {
+	limiter := rate.NewLimiter(50e6, 1<<20)
+	pacer := progressObserver(func(byteCount int) { time.Sleep(limiter.ReserveN(time.Now(), byteCount).Delay()) })
+	return func() (err error) {
+		for err == nil {
+			err = transfer(pacer)
+		}
+		return err
 	}
-	require.NoError(b, group.Wait())
-	_, err = sdk.CompleteMultipartUpload(b.Context(), &s3.CompleteMultipartUploadInput{
-		Bucket: &bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
-	})
-	require.NoError(b, err)
 }
