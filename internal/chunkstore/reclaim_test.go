@@ -63,10 +63,13 @@ func TestCrashBeforePunchingLeaksNothing(t *testing.T) {
 		store.Remove(listIDs(1, 40, 2))
 		store.mustSync()
 
-		fs = fs.Crash(nil)
-		openStore(t, fs)
-		time.Sleep(reclaimDeadline)
-		require.InEpsilon(t, 20*400_000, fs.Crash(nil).GetAllocatedBytes(), 0.05)
+		// The second power loss undoes whatever the first reclamation did not sync, such as the removal of a segment.
+		for range 2 {
+			fs = fs.Crash(nil)
+			openStore(t, fs)
+			time.Sleep(reclaimDeadline)
+			require.InEpsilon(t, 20*400_000, fs.GetAllocatedBytes(), 0.05)
+		}
 	})
 }
 
