@@ -156,6 +156,9 @@ func (h *history) createUpload(t *rapid.T) {
 	for range rapid.IntRange(1, 3).Draw(t, "partCount") {
 		h.uploadPart(t, upload)
 	}
+	if rapid.Bool().Draw(t, "completes") {
+		h.completeUpload(t)
+	}
 }
 
 func (h *history) uploadPart(t *rapid.T, upload *modelUpload) {
@@ -171,6 +174,9 @@ func (h *history) uploadPart(t *rapid.T, upload *modelUpload) {
 	h.parts = append(h.parts, part)
 	for index := range 3 - rapid.Uint32Max(3).Draw(t, "omittedChunkCount") {
 		h.commit(h.prepareChunk(t, part, index))
+		if drawRarely(t, "repeatsChunk") {
+			h.commit(h.prepareChunk(t, part, index))
+		}
 	}
 	if !drawRarely(t, "staysUnfinished") {
 		h.finishPart(part)

@@ -106,7 +106,7 @@ type stagedReplica struct {
 func newHistory(t *rapid.T) *history {
 	h := &history{
 		fixture:      newEmptyFixture(t, testLimits),
-		model:        model{objects: map[string][]*modelChunk{}},
+		model:        model{objects: map[string][]*modelChunk{}, sources: map[string]*modelUpload{}},
 		requestCodes: map[string]protocol.Code{},
 		replicas:     map[replicaName]*stagedReplica{},
 		outcomes:     map[uint64]*protocol.Outcome{},

@@ -10,6 +10,8 @@ import (
 type model struct {
 	logTime int64
 	objects map[string][]*modelChunk
+	// sources holds the upload, if any, that wrote each object.
+	sources map[string]*modelUpload
 	// inDoubt is in Prepare order.
 	inDoubt []*modelTransaction
 }
@@ -73,7 +75,7 @@ func (m *model) setObject(key string, chunks []*modelChunk, ifAbsent bool, write
 	if ifAbsent && m.objects[key] != nil {
 		return protocol.Code_PRECONDITION_FAILED
 	}
-	m.objects[key] = chunks
+	m.objects[key], m.sources[key] = chunks, nil
 	m.inDoubt = slices.DeleteFunc(m.inDoubt, func(t *modelTransaction) bool {
 		return t.part == nil && t.source == nil && t.prepare.Write.Owner.Key == key && t.prepare.TransactionId < writerID
 	})
@@ -157,7 +159,7 @@ func (m *model) setIfOpen(upload *modelUpload, flag *bool) protocol.Code {
 
 // completeUpload takes parts in ascending number.
 func (m *model) completeUpload(upload *modelUpload, parts []*modelPart, ifAbsent bool) protocol.Code {
-	if slices.Equal(parts, upload.completion) {
+	if slices.Equal(parts, upload.completion) && (m.sources[upload.reference.Key] == upload || m.logTime < upload.expiry) {
 		return protocol.Code_OK
 	}
 	if !m.isOpen(upload) {
@@ -176,6 +178,7 @@ func (m *model) completeUpload(upload *modelUpload, parts []*modelPart, ifAbsent
 	code := m.setObject(upload.reference.Key, chunks, ifAbsent, afterAllTransactions)
 	if code == protocol.Code_OK {
 		upload.isClosed, upload.completion = true, parts
+		m.sources[upload.reference.Key], upload.expiry = upload, m.logTime+protocol.IdempotencyRetention.Milliseconds()
 	}
 	return code
 }

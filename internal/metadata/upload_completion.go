@@ -15,7 +15,8 @@ func (m *machine) completeUpload(completion *protocol.CompleteUpload) *protocol.
 	}
 	description := upload.Description
 	if !m.isUploadOpen(upload) {
-		if slices.Equal(upload.PartIds, completion.PartIds) {
+		isRetained := upload.Phase == metadatapb.UploadPhase_COMPLETED || m.logTime < upload.ExpiryLogTime
+		if isRetained && slices.Equal(upload.PartIds, completion.PartIds) {
 			return upload.Completion
 		}
 		return newUploadNotFound(description.UploadId)
