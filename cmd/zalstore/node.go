@@ -26,6 +26,7 @@ type nodeFlags struct {
 	listenAddress  string
 	metricsAddress string
 	gcHeadroom     byteSize
+	maxCoreCount   uint16
 
 	// The remaining fields are set by addStorageFlags.
 	dataDirectory    string
@@ -39,6 +40,7 @@ func addNodeFlags(command *cobra.Command, defaultListenAddress string, defaultGC
 	flags.StringVar(&f.metricsAddress, "metrics-listen", "",
 		"`host:port` of /metrics, /healthz, /readyz and /debug/pprof/ (default 127.0.0.1 and the port after --listen)")
 	flags.Var(&f.gcHeadroom, "gc-headroom", "memory to allocate between garbage collections, on top of what GOGC allows")
+	flags.Uint16Var(&f.maxCoreCount, "max-cores", 0, "`number` of cores that run Go code at once, as in GOMAXPROCS (default all)")
 	return f
 }
 
@@ -102,6 +104,7 @@ func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, n
 	if err != nil {
 		return err
 	}
+	runtime.GOMAXPROCS(int(f.maxCoreCount)) // 0 changes nothing.
 	// The collector runs whenever the heap has doubled, which is far too often for a small heap. This allocation
 	// counts as live heap, but it is never touched, so it is neither scanned nor resident.
 	defer runtime.KeepAlive(make([]byte, f.gcHeadroom))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -17,9 +18,10 @@ const (
 	// PortsPerNode counts a node's service port and the metrics port that follows it.
 	PortsPerNode = 2
 
-	maxVolumeCount  = 1000
-	maxGatewayCount = 100
-	maxPort         = 65535
+	maxVolumeCount          = 1000
+	maxGatewayCount         = 100
+	maxUnlimitedVolumeCount = 24
+	maxPort                 = 65535
 )
 
 // Layout determines the nodes of a local cluster and their addresses.
@@ -149,6 +151,10 @@ func (c Config) DescribeNode(role manifest.Role, number, port int, coordinators 
 			node.FailureDomain = fmt.Sprintf("rack-%d", (number-1)%c.FailureDomainCount+1)
 		}
 		node.Argv = append(node.Argv, "--name", name, "--failure-domain", node.FailureDomain)
+	}
+	// With more volumes than cores, the idle threads of the Go scheduler only cost CPU time and memory.
+	if role == manifest.RoleVolume && c.VolumeCount > max(runtime.NumCPU(), maxUnlimitedVolumeCount) && c.NodeFlags[role]["max-cores"] == "" {
+		node.Argv = append(node.Argv, "--max-cores=2")
 	}
 	for _, flag := range slices.Sorted(maps.Keys(c.NodeFlags[role])) {
 		// These flags would give every node the same identity, or attach it to another cluster.
