@@ -92,7 +92,7 @@ func TestListAndRemove(t *testing.T) {
 	require.Equal(t, []string{"a//", "a/", "a/b"}, listKeys(t, cluster, "photos/a/"))
 	require.Contains(t, cluster.MustRun("ls", "photos"), `"a\n\x1b[2J"`)
 
-	requireFailure(t, cluster.Run("rm", "--recursive", "photos/a/"), exitFailure, "deletes the 3 objects")
+	requireFailure(t, cluster.Run("rm", "--recursive", "photos/a/"), exitFailure, "deletes 3 objects")
 	require.Len(t, listKeys(t, cluster, "-r", "photos"), len(keys))
 	cluster.MustRun("rm", "--recursive", "--yes", "photos/a/")
 	require.Equal(t, slices.Delete(keys, 6, 9), listKeys(t, cluster, "-r", "photos"))

@@ -14,8 +14,9 @@ func getVariableName(flagName string) string {
 	return "ZALSTORE_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
-// flagsWithoutVariable are actions, not settings. An exported ZALSTORE_YES would confirm every destructive command.
-var flagsWithoutVariable = []string{"yes", "help", "version"}
+// flagsWithoutVariable are actions, not settings. An exported ZALSTORE_YES would confirm every destructive command,
+// and a ZALSTORE_RECURSIVE meant for ls would widen every rm.
+var flagsWithoutVariable = []string{"yes", "recursive", "help", "version"}
 
 // readEnvironment returns the values of the non-blank variables of flags, by flag name.
 func readEnvironment(flags *pflag.FlagSet) map[string]string {

@@ -32,7 +32,7 @@ func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
 
-func getExitCode(err error) int {
+func getExitCode(err error, isInterrupted bool) int {
 	if _, ok := errors.AsType[usageError](err); ok {
 		return exitUsage
 	}
@@ -41,6 +41,8 @@ func getExitCode(err error) int {
 		return exitFailure
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return exitOutcomeUnknown
+	case isInterrupted:
+		return exitFailure
 	case errors.Is(err, client.ErrNotFound):
 		return exitNotFound
 	case errors.Is(err, client.ErrUnavailable):

@@ -21,7 +21,7 @@ func main() {
 		return
 	}
 	fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
-	exitCode := getExitCode(err)
+	exitCode := getExitCode(err, ctx.Err() != nil)
 	if exitCode == exitUsage {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/client"
@@ -47,8 +48,8 @@ func deletePrefix(ctx context.Context, store *client.Client, prefixPath string, 
 	if err != nil {
 		return err
 	}
-	preview := fmt.Sprintf("This permanently deletes the %d objects (%s) in bucket %s whose keys start with %q.",
-		objectCount, humanize.IBytes(totalBytes), bucket, prefix)
+	preview := fmt.Sprintf("This permanently deletes %s (%s): every key in bucket %s that starts with %q.",
+		english.Plural(objectCount, "object", ""), humanize.IBytes(totalBytes), bucket, prefix)
 	if err := confirmation.confirmPreview(ctx, preview); err != nil {
 		return err
 	}
@@ -58,5 +59,6 @@ func deletePrefix(ctx context.Context, store *client.Client, prefixPath string, 
 	if err != nil {
 		return err
 	}
-	return output.printLine(map[string]any{"bucket": bucket, "prefix": prefix, "deleted_count": deletedCount}, "Deleted %d objects", deletedCount)
+	result := map[string]any{"bucket": bucket, "prefix": prefix, "deleted_count": deletedCount}
+	return output.printLine(result, "Deleted %s", english.Plural(deletedCount, "object", ""))
 }

@@ -74,8 +74,8 @@ func newPageData(samples []sample) pageData {
 		HistorySeconds: int(latest.time.Sub(samples[0].time).Seconds()),
 		Operations: []operationPanel{
 			newOperationPanel("Puts", "put", samples),
-			newOperationPanel("Lookups (gets and heads)", "lookup", samples),
-			newOperationPanel("Deletes and other changes", "mutation", samples),
+			newOperationPanel("Gets and heads", "lookup", samples),
+			newOperationPanel("Deletes and others", "mutation", samples),
 		},
 	}
 	for _, state := range volumeStates {
