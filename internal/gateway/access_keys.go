@@ -3,9 +3,12 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
@@ -91,9 +94,12 @@ func (c *accessKeyCache) getKey(ctx context.Context, id string) (*accessKey, err
 }
 
 // runRefresher refreshes the cache until ctx ends. After each attempt, it reports whether the cache is current.
-func (c *accessKeyCache) runRefresher(ctx context.Context, reportStatus func(isCurrent bool)) {
+func (c *accessKeyCache) runRefresher(ctx context.Context, logger *slog.Logger, reportStatus func(isCurrent bool)) {
+	failureLog := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
-		c.refreshKeys(ctx)
+		if err := c.refreshKeys(ctx); err != nil && ctx.Err() == nil {
+			failureLog.Do(func() { logger.Warn("cannot refresh the access keys", "error", err) })
+		}
 		reportStatus(time.Since(c.latest.Load().startTime) < maxKeyAge)
 		time.Sleep(minKeyRefreshInterval)
 		select {
@@ -104,7 +110,7 @@ func (c *accessKeyCache) runRefresher(ctx context.Context, reportStatus func(isC
 	}
 }
 
-func (c *accessKeyCache) refreshKeys(ctx context.Context) {
+func (c *accessKeyCache) refreshKeys(ctx context.Context) error {
 	refresh := c.next.Swap(&keyRefresh{done: make(chan struct{})})
 	defer close(refresh.done)
 	refresh.startTime = time.Now()
@@ -113,7 +119,7 @@ func (c *accessKeyCache) refreshKeys(ctx context.Context) {
 	storedKeys, err := c.listKeys(ctx)
 	if err != nil {
 		refresh.err = fmt.Errorf("list access keys: %w", err)
-		return
+		return refresh.err
 	}
 	previousKeys := c.latest.Load().keys
 	refresh.keys = make(map[string]*accessKey, len(storedKeys))
@@ -127,4 +133,5 @@ func (c *accessKeyCache) refreshKeys(ctx context.Context) {
 		refresh.keys[stored.ID] = key
 	}
 	c.latest.Store(refresh)
+	return nil
 }

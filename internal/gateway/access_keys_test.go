@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,7 +44,7 @@ func runWithKeyCache(t *testing.T, test func(*testing.T, *keyStore, *accessKeyCa
 		store.keys.Store(&[]client.AccessKey{{ID: "old"}})
 		cache := newAccessKeyCache(store.listKeys)
 		var refresher sync.WaitGroup
-		refresher.Go(func() { cache.runRefresher(t.Context(), store.isReady.Store) })
+		refresher.Go(func() { cache.runRefresher(t.Context(), slog.New(slog.DiscardHandler), store.isReady.Store) })
 		t.Cleanup(refresher.Wait)
 		synctest.Wait()
 		test(t, store, cache)

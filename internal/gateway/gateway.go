@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	refreshCtx, stopRefresh := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopRefresh()
 	background.Go(func() {
-		handler.accessKeys.runRefresher(refreshCtx, func(isCurrent bool) { config.SetReady(isCurrent && ctx.Err() == nil) })
+		handler.accessKeys.runRefresher(refreshCtx, config.Logger, func(isCurrent bool) { config.SetReady(isCurrent && ctx.Err() == nil) })
 	})
 	serveErrors := make(chan error, 1)
 	background.Go(func() { serveErrors <- server.Serve(listener) })
