@@ -74,14 +74,6 @@ func containsETag(list, etag string) bool {
 	return false
 }
 
-// matchesIfRange reports whether validator, an ETag or a date, identifies object's version.
-func matchesIfRange(validator string, object *client.ObjectInfo) bool {
-	if date, ok := parseHTTPDate(validator); ok {
-		return date.Unix() == object.Modified.Unix()
-	}
-	return unquoteETag(validator) == object.ETag
-}
-
 // parseWriteCondition returns the condition that the state machine evaluates when the write commits (R2). A header
 // that it cannot represent is an error, because dropping it would make the write unconditional.
 func parseWriteCondition(header http.Header) (condition client.Condition, err error) {

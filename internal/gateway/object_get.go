@@ -52,7 +52,8 @@ func (s objectSelection) checkObject(object client.ObjectInfo) error {
 	err := s.conditions.evaluate(&object)
 	switch partCount := max(object.PartCount, 1); {
 	case err != nil:
-	case s.ifRange != "" && !matchesIfRange(s.ifRange, &object):
+	case s.ifRange != "" && unquoteETag(s.ifRange) != object.ETag:
+		// A date never matches: two versions can share a second, and the client would join their bytes.
 		err = errIfRangeFailed
 	case s.hasRange && !s.byteRange.isSatisfiable(object.Size):
 		err = s3error.InvalidRange.Errorf("the range selects none of the object's %d bytes", object.Size)

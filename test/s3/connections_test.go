@@ -20,7 +20,7 @@ type rawConnection struct {
 	reader *bufio.Reader
 }
 
-// sendHeaders opens a connection and sends the headers of a signed request.
+// sendHeaders opens a connection and sends the headers of a signed request. A negative contentLength is omitted.
 func (s *s3Suite) sendHeaders(via *testGateway, method, target string, contentLength int, header headers) rawConnection {
 	conn, err := net.Dial("tcp", via.address)
 	s.NoError(err)
@@ -30,7 +30,10 @@ func (s *s3Suite) sendHeaders(via *testGateway, method, target string, contentLe
 
 	request := s.signRequest(s.newRequest(method, s.getURL(via, target), "", header))
 	var head bytes.Buffer
-	fmt.Fprintf(&head, "%s %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n", method, request.URL.RequestURI(), via.address, contentLength)
+	fmt.Fprintf(&head, "%s %s HTTP/1.1\r\nHost: %s\r\n", method, request.URL.RequestURI(), via.address)
+	if contentLength >= 0 {
+		request.Header.Set("Content-Length", fmt.Sprint(contentLength))
+	}
 	s.NoError(request.Header.Write(&head))
 	s.sendBytes(raw, append(head.Bytes(), "\r\n"...))
 	return raw
@@ -72,6 +75,7 @@ func (s *s3Suite) TestExpectContinue() {
 	s.requireFailure("400 EntityTooLarge", s.receiveResponse(s.sendHeaders(s.plain, http.MethodPut, "key", 5<<30+1, expectContinue)))
 	s.requireFailure("400 MaxMessageLengthExceeded", s.receiveResponse(s.sendHeaders(s.plain, http.MethodPost, "?delete", 9<<20, expectContinue)))
 	s.requireFailure("404 NoSuchUpload", s.receiveResponse(s.sendHeaders(s.plain, http.MethodPut, "key?partNumber=1&uploadId=0", 1, expectContinue)))
+	s.requireFailure("400 InvalidArgument", s.receiveResponse(s.sendHeaders(s.plain, http.MethodPut, "key?AWSAccessKeyId=second", 1, expectContinue)))
 }
 
 func (s *s3Suite) TestTruncatedBodyChangesNothing() {
@@ -82,6 +86,7 @@ func (s *s3Suite) TestTruncatedBodyChangesNothing() {
 		s.NoError(conn.CloseWrite())
 		s.requireFailure("400 IncompleteBody", s.receiveResponse(conn), sentBytes)
 	}
+	s.requireFailure("411 MissingContentLength", s.receiveResponse(s.sendHeaders(s.plain, http.MethodPut, "key", -1, nil)))
 	s.requireContent("key", []byte("original"))
 }
 

@@ -79,7 +79,7 @@ func (s *s3Suite) TestConditionalGet() {
 		{200, headers{"If-Match": etag, "If-Unmodified-Since": past}},
 		{200, headers{"If-None-Match": `"other"`, "If-Modified-Since": modified}},
 		{206, headers{"Range": "bytes=1-", "If-Range": etag}},
-		{206, headers{"Range": "bytes=1-", "If-Range": modified}},
+		{200, headers{"Range": "bytes=1-", "If-Range": modified}},
 		{200, headers{"Range": "bytes=1-", "If-Range": `"other"`}},
 		{200, headers{"Range": "bytes=100-", "If-Range": past}},
 	} {
