@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/zalvora/zalstore/client/internal/admission"
 	"github.com/zalvora/zalstore/client/internal/chunkcache"
 	"github.com/zalvora/zalstore/client/internal/chunkio"
 	"github.com/zalvora/zalstore/client/internal/memory"
@@ -22,10 +23,13 @@ type Client struct {
 	reader    *chunkio.Reader
 	cache     *chunkcache.Cache
 	// The budgets are separate, so that a copy cannot deadlock and neither direction can starve the other.
-	uploadBudget      *memory.Budget
-	downloadBudget    *memory.Budget
-	allocator         *splitter.Allocator
-	activeGetCount    atomic.Int64
+	uploadBudget   *memory.Budget
+	downloadBudget *memory.Budget
+	allocator      *splitter.Allocator
+	getLimiter     admission.Limiter
+	writeLimiter   admission.Limiter
+	// writingBytes is the payload of the chunks that have been received and wait for the cluster.
+	writingBytes      atomic.Int64
 	unregisterMetrics func()
 }
 
@@ -42,10 +46,9 @@ func New(config Config) (*Client, error) {
 	rpcClient := rpc.NewClient(network)
 	router := routing.New(rpcClient, config.Coordinators)
 	client := &Client{
-		rpcClient: rpcClient,
-		router:    router,
-		// The last quarter of the budget is left to the bodies that have been admitted and are still arriving.
-		writer:         chunkio.NewWriter(rpcClient, router, bufferBytes/4*3),
+		rpcClient:      rpcClient,
+		router:         router,
+		writer:         chunkio.NewWriter(rpcClient, router),
 		reader:         chunkio.NewReader(rpcClient, router, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))),
 		cache:          chunkcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
 		uploadBudget:   memory.NewBudget(bufferBytes),

@@ -11,6 +11,9 @@ func (c *Client) Delete(ctx context.Context, bucket, key string, options *Delete
 	if err := validateObjectName(bucket, key); err != nil {
 		return err
 	}
+	if err := c.checkWriteAdmission(); err != nil {
+		return exportError(err)
+	}
 	_, err := c.mutate(ctx, identity{"Delete", bucket, key}, &protocol.Mutation{Operation: &protocol.Mutation_DeleteObject{
 		DeleteObject: &protocol.DeleteObject{Bucket: bucket, Key: key, Condition: encodeCondition(getOptions(options).Condition)},
 	}})

@@ -10,9 +10,6 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 )
 
-// maxActiveGets bounds the gets that wait for the cluster. It exceeds what accumulates during an election.
-const maxActiveGets = 1 << 17
-
 // Head returns the current version of key without reading its content.
 func (c *Client) Head(ctx context.Context, bucket, key string) (ObjectInfo, error) {
 	object, err := c.Get(ctx, bucket, key, &GetOptions{OmitContent: true})
@@ -30,14 +27,16 @@ func (c *Client) Get(ctx context.Context, bucket, key string, options *GetOption
 	if err != nil {
 		return nil, err
 	}
-	defer c.activeGetCount.Add(-1)
-	if c.activeGetCount.Add(1) > maxActiveGets {
-		return nil, newErrorf(ErrOverloaded, "%d gets are waiting for the cluster", maxActiveGets)
+	if err := c.getLimiter.CheckAdmission(); err != nil {
+		return nil, exportError(err)
 	}
+	c.getLimiter.RecordStart()
+	defer func() { c.getLimiter.RecordEnd(!errors.Is(err, ErrUnavailable)) }()
 	for {
-		object, err := c.openObject(ctx, request, selection)
-		if !errors.Is(err, errVersionReclaimed) {
-			return object, exportError(err)
+		var object *Object
+		object, err = c.openObject(ctx, request, selection)
+		if err = exportError(err); !errors.Is(err, errVersionReclaimed) {
+			return object, err
 		}
 	}
 }

@@ -113,13 +113,17 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 // writeChunk completes description and commits payload. An outcome other than Code_OK is returned as an error.
 func (c *Client) writeChunk(
 	ctx context.Context, fields identity, description *protocol.ChunkWrite, payload *buffer.Buffer,
-) (*protocol.Outcome, *protocol.Chunk, error) {
+) (outcome *protocol.Outcome, chunk *protocol.Chunk, err error) {
+	c.writingBytes.Add(int64(payload.Len()))
+	defer c.writingBytes.Add(-int64(payload.Len()))
+	c.writeLimiter.RecordStart()
+	defer func() { c.writeLimiter.RecordEnd(outcome != nil) }()
+
 	description.Size, description.Checksum = uint32(payload.Len()), protocol.ComputeChunkChecksum(payload.Bytes())
-	var err error
 	if description.Request, err = c.newRequest(ctx, fields, payload.Len()); err != nil {
 		return nil, nil, err
 	}
-	outcome, chunk, err := c.writer.Write(ctx, description, payload)
+	outcome, chunk, err = c.writer.Write(ctx, description, payload)
 	if err != nil {
 		return nil, nil, err
 	}

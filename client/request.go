@@ -52,15 +52,16 @@ func (c *Client) newRequest(ctx context.Context, fields identity, payloadBytes i
 }
 
 // mutate applies mutation at most once. An outcome other than Code_OK is returned as an error.
-func (c *Client) mutate(ctx context.Context, fields identity, mutation *protocol.Mutation) (*protocol.Outcome, error) {
+func (c *Client) mutate(ctx context.Context, fields identity, mutation *protocol.Mutation) (outcome *protocol.Outcome, err error) {
+	c.writeLimiter.RecordStart()
+	defer func() { c.writeLimiter.RecordEnd(outcome != nil) }()
 	startTime := time.Now()
-	var err error
 	if mutation.Request, err = c.newRequest(ctx, fields, 0); err != nil {
 		return nil, err
 	}
 	var backoff retry.Backoff
 	for {
-		outcome, err := routing.CallLeader(ctx, c.router, protocol.MethodMutate, mutation)
+		outcome, err = routing.CallLeader(ctx, c.router, protocol.MethodMutate, mutation)
 		if err == nil {
 			return outcome, getOutcomeError(outcome)
 		}

@@ -22,7 +22,6 @@ const (
 	immediateRetryCount = 2
 	// A write is not abandoned for lack of time before minTransactionCount transactions, each of which may be slow.
 	minTransactionCount = 8
-	maxActiveWrites     = 1 << 14
 )
 
 // ComputeRequestTimeout returns the time after which a mutation that carries size bytes can no longer apply (R5).
@@ -39,21 +38,18 @@ type Writer struct {
 	retryBudget retry.Budget
 	retryCount  atomic.Uint64
 
-	maxActiveBytes           int64
-	activeBytes, activeCount atomic.Int64
-
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
 
-// NewWriter returns a writer that counts as overloaded while it is writing more than maxActiveBytes.
-func NewWriter(rpcClient *rpc.Client, router *routing.Router, maxActiveBytes int64) *Writer {
+// NewWriter returns a writer, which the caller must close.
+func NewWriter(rpcClient *rpc.Client, router *routing.Router) *Writer {
 	ctx, cancel := context.WithCancel(context.Background())
 	volumes := &volumeSet{rpcClient: rpcClient, router: router, suspicionDuration: writeSuspicionDuration}
 	writer := &Writer{
 		router: router, volumes: volumes, avoided: newAvoidanceList(volumes),
-		keepalives:     keepaliveSet{transactionIDs: map[protocol.TransactionID]struct{}{}},
-		maxActiveBytes: maxActiveBytes, cancel: cancel,
+		keepalives: keepaliveSet{transactionIDs: map[protocol.TransactionID]struct{}{}},
+		cancel:     cancel,
 	}
 	writer.goroutines.Go(func() { writer.keepalives.run(ctx, router) })
 	return writer
@@ -70,25 +66,11 @@ func (w *Writer) CountRetries() uint64 {
 	return w.retryCount.Load()
 }
 
-// CheckAdmission fails with Code_OVERLOADED while the cluster lags too far behind this client's writes. A put calls it
-// first, so that excess load costs neither memory nor hashing.
-func (w *Writer) CheckAdmission() error {
-	if size, count := w.activeBytes.Load(), w.activeCount.Load(); size > w.maxActiveBytes || count >= maxActiveWrites {
-		return protocol.Errorf(protocol.Code_OVERLOADED, "%d writes of %d bytes are waiting for the cluster", count, size)
-	}
-	return nil
-}
-
 // Write commits payload as the chunk that description describes, in as many transactions as that takes. It returns
 // the request's outcome, which may be a refusal, and the chunk as the last transaction named it.
 //
 // An error has Code_OUTCOME_UNKNOWN if any of the transactions may commit.
 func (w *Writer) Write(ctx context.Context, description *protocol.ChunkWrite, payload *buffer.Buffer) (*protocol.Outcome, *protocol.Chunk, error) {
-	w.activeCount.Add(1)
-	defer w.activeCount.Add(-1)
-	w.activeBytes.Add(int64(payload.Len()))
-	defer w.activeBytes.Add(-int64(payload.Len()))
-
 	write := &chunkWrite{writer: w, description: description, payload: payload, startTime: time.Now()}
 	for {
 		placement, err := write.begin(ctx)
