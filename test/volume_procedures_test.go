@@ -65,6 +65,8 @@ func TestRepairRateLimitsDrainAndSurvivesLeaderChange(t *testing.T) {
 func TestAddVolumeAndRebalanceUnderLoad(t *testing.T) {
 	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
 	contents := putObjects(t, cluster, 40)
+	// A put that avoided a slow volume is not on its highest-ranked volumes.
+	cluster.MustRun("rebalance", "--yes")
 	oldNames := make(map[string][]string)
 	for key := range contents {
 		oldNames[key] = listVolumeNames(cluster, key)
