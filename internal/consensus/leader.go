@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -35,6 +36,9 @@ type leaderState struct {
 	tickCount      int
 	// contactTicks holds the tickCount at each member's last message.
 	contactTicks map[uint64]int
+	// probeTriggers holds, until the next tick, the last heartbeat response of each member that is being probed. Raft
+	// answers every such response with a full append message, and every read round causes one.
+	probeTriggers map[uint64]*raftpb.Message
 	// isTransferring holds proposals back, because Raft would drop them.
 	isTransferring bool
 }
@@ -52,7 +56,8 @@ func (l *leaderState) takeProposals(index uint64) []Proposal {
 
 func (r *replica) beginLeadership() {
 	r.leader = &leaderState{
-		termStartIndex: r.state.lastIndex, gate: newCommitGate(r.state.lastIndex, r.node.wakeReplica), contactTicks: map[uint64]int{},
+		termStartIndex: r.state.lastIndex, gate: newCommitGate(r.state.lastIndex, r.node.wakeReplica),
+		contactTicks: map[uint64]int{}, probeTriggers: map[uint64]*raftpb.Message{},
 	}
 	r.node.proposals.reset(r.state.term)
 }
@@ -86,8 +91,20 @@ func (r *replica) isResponsive(address string) bool {
 	return address == r.node.config.Address || ok && r.leader.tickCount-contactTick < leaderSilenceTicks
 }
 
+// isProbing reports whether the leader has yet to find where a member's log ends.
+func (r *replica) isProbing(memberID uint64) (isProbing bool) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbing = isProbing || id == memberID && progress.State == tracker.StateProbe
+	})
+	return isProbing
+}
+
 func (r *replica) tickLeader() {
 	r.leader.tickCount++
+	for _, message := range r.leader.probeTriggers {
+		r.step(message)
+	}
+	clear(r.leader.probeTriggers)
 	r.leader.isTransferring = r.leader.isTransferring && r.raft.BasicStatus().LeadTransferee != raft.None
 	r.publishRoster()
 	r.refreshWitnesses()

@@ -12,6 +12,7 @@ type metrics struct {
 	witnessWrites       prometheus.Counter
 	restoredCheckpoints prometheus.Counter
 	copiedBytes         prometheus.Counter
+	sentBytes           prometheus.Counter
 }
 
 func newMetrics(node *Node) *metrics {
@@ -38,6 +39,7 @@ func newMetrics(node *Node) *metrics {
 		}),
 		witnessWrites:       addCounter("witness_writes_total", "Witness writes that a commit waited for because a member was late."),
 		restoredCheckpoints: addCounter("checkpoints_restored_total", "Checkpoints restored from another member."),
+		sentBytes:           addCounter("sent_bytes_total", "Bytes of Raft messages sent."),
 		copiedBytes:         addCounter("copied_bytes_total", "Bytes of log and checkpoints copied to catch up."),
 	}
 }

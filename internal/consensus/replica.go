@@ -23,7 +23,7 @@ const (
 )
 
 const (
-	maxMessageBytes     = 1 << 20
+	maxMessageBytes     = 256 << 10
 	maxInflightMessages = 1024
 	maxInflightBytes    = 8 << 20
 	maxApplyingBytes    = 4 << 20

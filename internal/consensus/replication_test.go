@@ -205,3 +205,22 @@ func TestLogTimeAdvancesOnlyUnderALeader(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsDoNotMultiplyProbes(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.fabric.Isolate(c.waitForLeader().name)
+		c.write(30)
+		leader := c.waitForLeader()
+		for range 500 {
+			require.NoError(t, c.readWithin(leader, time.Second))
+		}
+		// The former leader now answers 500 heartbeats before it has synced, and so answered, the first probe.
+		for _, m := range c.members {
+			delaySyncs(m.fs, 10*time.Millisecond)
+		}
+		previousBytes := c.getMetric(leader, "sent_bytes_total")
+		c.fabric.Heal()
+		c.waitForConvergence()
+		require.Less(t, c.getMetric(leader, "sent_bytes_total")-previousBytes, 10*30*commandBytes)
+	})
+}

@@ -41,10 +41,14 @@ func (r *replica) receiveMessage(incoming incomingMessage) {
 		return
 	}
 	r.addresses[message.GetFrom()] = incoming.sender
+	kind := message.GetType()
 	if r.leader != nil {
 		r.leader.contactTicks[message.GetFrom()] = r.leader.tickCount
+		if kind == raftpb.MsgHeartbeatResp && message.GetTerm() == r.state.term && r.isProbing(message.GetFrom()) {
+			r.leader.probeTriggers[message.GetFrom()] = message
+			return
+		}
 	}
-	kind := message.GetType()
 	isFromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
 	if isFromLeader && message.GetTerm() >= r.state.term {
 		r.election.observeLeader(message.GetFrom())
@@ -96,6 +100,7 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		return
 	}
 	r.encodingBuffer = encoded
+	r.node.metrics.sentBytes.Add(float64(len(encoded)))
 	config := &r.node.config
 	request := &consensuspb.RaftMessage{ClusterId: r.node.getClusterID(), Sender: config.Address, Message: encoded}
 	if err := consensuspb.MethodRaft.Send(config.Client.GetPeer(r.addresses[message.GetTo()]), request, nil); err != nil {
