@@ -1,0 +1,85 @@
+package faults_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/zalvora/zalstore/test/testcluster"
+)
+
+func TestLeaderOutages(t *testing.T) {
+	s := startScenario(t, scenarioOptions{})
+	for _, fault := range outageFaults {
+		leader, term, _ := s.findLeader()
+		s.logStep("%s of %s", fault.name, leader.Name)
+		heal := fault.inject(s, leader)
+		s.waitForTermAfter(term)
+		s.waitForService()
+		heal()
+	}
+	s.verifyPromises()
+}
+
+func TestIsolatedCoordinatorServesNoStaleRead(t *testing.T) {
+	s := startScenario(t, scenarioOptions{})
+	s.isolateEachCoordinator()
+	s.verifyPromises()
+}
+
+// isolateEachCoordinator separates first the leader and then a follower from the majority. The Go client reaches only
+// the isolated coordinator, while the gateway keeps writing through the others.
+func (s *scenario) isolateEachCoordinator() {
+	for index := range 2 {
+		leader, _, followers := s.findLeader()
+		isolated := []*node{leader, followers[0]}[index]
+		s.logStep("isolating %s", isolated.Name)
+		heal := s.partition([]*node{isolated, goClientNode}, excludeNodes(s.Coordinators, isolated))
+		startTime := s.recorder.GetTime()
+		s.waitForOperations(s.stores[1:], startTime, minServedCount, selectSuccesses(isPayloadPut))
+		s.recorder.List(s.t.Context(), s.stores[0], "")
+		heal()
+		s.waitForService()
+	}
+}
+
+func TestPartialPartitions(t *testing.T) {
+	s := startScenario(t, scenarioOptions{})
+	leader, _, followers := s.findLeader()
+	s.logStep("separating the leader from one follower")
+	heal := s.partition([]*node{leader}, followers[:1])
+	s.waitForService()
+	s.waitForService()
+	heal()
+
+	leader, term, _ := s.findLeader()
+	s.logStep("separating the leader from all volumes")
+	heal = s.partition([]*node{leader}, s.Volumes)
+	s.waitForTermAfter(term)
+	s.waitForService()
+	heal()
+
+	leader, term, followers = s.findLeader()
+	s.logStep("splitting the cluster, with clients that reach both sides")
+	heal = s.partition(append([]*node{leader}, s.Volumes[:2]...), slices.Concat(followers, s.Volumes[2:]))
+	s.waitForTermAfter(term)
+	s.waitForService()
+	heal()
+	s.verifyPromises()
+}
+
+func TestKillTwoOfThreeCoordinatorsAndRestartOne(t *testing.T) {
+	s := startScenario(t, scenarioOptions{})
+	for _, killsLeader := range []bool{true, false} {
+		leader, _, killed := s.findLeader()
+		if killsLeader {
+			killed[1] = leader
+		}
+		s.logStep("killing %s and %s", killed[0].Name, killed[1].Name)
+		testcluster.KillNodes(killed...)
+		s.expectRefusals(isRequest)
+		killed[0].Start()
+		s.waitForService()
+		killed[1].Start()
+	}
+	s.verifyPromises()
+}

@@ -1,0 +1,85 @@
+package inject
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/zalvora/zalstore/internal/disk"
+)
+
+// volatileFile keeps writes in the process's memory until they are synced, so a kill loses them as a power loss would.
+// Writes must lie within the allocated size, and truncations must be page-aligned.
+type volatileFile struct {
+	disk.SparseFile
+	host Host
+
+	mutex sync.Mutex
+	// dirtyPages is indexed by byte offset.
+	dirtyPages map[int64][]byte
+}
+
+func (f *volatileFile) WritePages(offset int64, buffers ...[]byte) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for page := range slices.Chunk(slices.Concat(buffers...), disk.PageBytes) {
+		f.dirtyPages[offset] = page
+		offset += disk.PageBytes
+	}
+	return nil
+}
+
+func (f *volatileFile) ReadAt(destination []byte, offset int64) (int, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	count, err := f.SparseFile.ReadAt(destination, offset)
+	for pageOffset := offset - offset%disk.PageBytes; pageOffset < offset+int64(count); pageOffset += disk.PageBytes {
+		if page := f.dirtyPages[pageOffset]; page != nil {
+			copy(destination[max(0, pageOffset-offset):count], page[max(0, offset-pageOffset):])
+		}
+	}
+	return count, err
+}
+
+func (f *volatileFile) Sync() error {
+	if err := f.host.injectSyncFaults(); err != nil {
+		f.dropPages(0, math.MaxInt64)
+		return err
+	}
+	return errors.Join(f.flushPages(), f.SparseFile.Sync())
+}
+
+func (f *volatileFile) PunchHole(offset, length int64) error {
+	f.dropPages(offset, offset+length)
+	return f.SparseFile.PunchHole(offset, length)
+}
+
+func (f *volatileFile) Truncate(size int64) error {
+	f.dropPages(size, math.MaxInt64)
+	return f.SparseFile.Truncate(size)
+}
+
+func (f *volatileFile) Close() error {
+	return errors.Join(f.flushPages(), f.SparseFile.Close())
+}
+
+// flushPages writes in the random order of a map, so a kill during a sync leaves an arbitrary subset of the pages.
+func (f *volatileFile) flushPages() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for offset, page := range f.dirtyPages {
+		if err := f.SparseFile.WritePages(offset, page); err != nil {
+			return err
+		}
+	}
+	clear(f.dirtyPages)
+	return nil
+}
+
+func (f *volatileFile) dropPages(start, end int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	maps.DeleteFunc(f.dirtyPages, func(offset int64, _ []byte) bool { return start <= offset && offset < end })
+}
