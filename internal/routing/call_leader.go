@@ -88,7 +88,7 @@ func (c *leaderCall) waitForLeader(ctx context.Context) (*leaderState, error) {
 			c.router.RequestViews()
 			return nil, rpc.ErrWrongSecret
 		default:
-			if err := waitWithPolls[struct{}](ctx, c, leader, nil).err; !errors.Is(err, errLeaderReplaced) {
+			if _, err := waitWithPolls[struct{}](ctx, c, leader, nil); !errors.Is(err, errLeaderReplaced) {
 				return nil, err
 			}
 		}
@@ -110,34 +110,41 @@ func runAttempt[Response any](ctx context.Context, call *leaderCall, leader *lea
 	case <-ctx.Done():
 	}
 	defer attempt.Cancel()
-	return waitWithPolls(ctx, call, leader, replies)
+	reply, err := waitWithPolls(ctx, call, leader, replies)
+	if err != nil {
+		// The attempt may have executed, so the result must not wrap the code of another call, such as an unsent poll.
+		reply.err = errors.New(err.Error())
+	}
+	return reply
 }
 
-// waitWithPolls keeps the router polling until a reply arrives, leader is replaced or the call has to give up.
-func waitWithPolls[Response any](ctx context.Context, call *leaderCall, leader *leaderState, replies <-chan leaderReply[Response]) leaderReply[Response] {
+// waitWithPolls keeps the router polling until a reply arrives. It fails if leader is replaced or the call has to give up.
+func waitWithPolls[Response any](
+	ctx context.Context, call *leaderCall, leader *leaderState, replies <-chan leaderReply[Response],
+) (reply leaderReply[Response], err error) {
 	router := call.router
 	router.delayedCallCount.Add(1)
 	defer router.delayedCallCount.Add(-1)
 	router.RequestViews()
 	for call.getRemainingTime() > 0 {
 		select {
-		case reply := <-replies:
-			return reply
+		case reply = <-replies:
+			return reply, nil
 		case <-leader.replaced:
 			// Another call's failure says nothing about a pending attempt, until there is a different leader.
 			successor := router.leader.Load()
 			if replies == nil || successor.term != leader.term {
-				return leaderReply[Response]{err: errLeaderReplaced}
+				return reply, errLeaderReplaced
 			}
 			leader = successor
 		case <-ctx.Done():
-			return leaderReply[Response]{err: context.Cause(ctx)}
+			return reply, context.Cause(ctx)
 		case <-router.closed:
-			return leaderReply[Response]{err: ErrClosed}
+			return reply, ErrClosed
 		case <-time.After(call.getRemainingTime()):
 		}
 	}
-	return leaderReply[Response]{err: router.newNoLeaderError()}
+	return reply, router.newNoLeaderError()
 }
 
 // getRemainingTime returns the time until the call gives up, unless a leader is heard before then.

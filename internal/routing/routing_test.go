@@ -21,6 +21,7 @@ var addresses = []string{"a:1", "b:1", "c:1"}
 // fakeGroup is three coordinators that share one view. Each is on a host that is named after its address.
 type fakeGroup struct {
 	fabric *rpctest.Fabric
+	hosts  map[string]*rpctest.Host
 	router *Router
 	view   atomic.Pointer[protocol.View]
 	// failures holds the errors of the leader's next mutations.
@@ -30,7 +31,7 @@ type fakeGroup struct {
 
 func runWithGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
 	synctest.Test(t, func(t *testing.T) {
-		group := &fakeGroup{fabric: rpctest.NewFabric(), failures: make(chan error, 10)}
+		group := &fakeGroup{fabric: rpctest.NewFabric(), hosts: map[string]*rpctest.Host{}, failures: make(chan error, 10)}
 		group.setLeader(1, "b:1", 0)
 		for _, address := range addresses {
 			group.startCoordinator(t, address)
@@ -66,7 +67,8 @@ func (g *fakeGroup) startCoordinator(t *testing.T, address string) {
 	protocol.MethodLookup.Handle(server, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 		return nil, protocol.Errorf(protocol.Code_KEY_NOT_FOUND, "answered by %s", address)
 	})
-	listener, err := g.fabric.NewHost(address).Listen(address)
+	g.hosts[address] = g.fabric.NewHost(address)
+	listener, err := g.hosts[address].Listen(address)
 	require.NoError(t, err)
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(t.Context(), listener) })
@@ -116,6 +118,23 @@ func TestAbandonedCallReportsWhetherItMayHaveExecuted(t *testing.T) {
 			require.Equal(t, UnavailableTimeout, time.Since(startTime))
 		})
 	}
+}
+
+func TestPendingCallHasAnUnknownOutcomeWhateverEndsIt(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *fakeGroup) {
+		// The polls of "a:1" are never sent, which says nothing about the call that "b:1" has executed.
+		group.fabric.Block(rpctest.AnyHost, "client")
+		group.hosts["a:1"].Crash()
+		_, err := group.mutate(t.Context())
+		require.Equal(t, protocol.Code_OUTCOME_UNKNOWN, protocol.GetCode(err))
+	})
+	runWithGroup(t, func(t *testing.T, group *fakeGroup) {
+		group.fabric.Block("b:1", "client")
+		ctx, cancel := context.WithTimeoutCause(t.Context(), time.Second, protocol.Errorf(protocol.Code_UNAVAILABLE, "another call failed"))
+		defer cancel()
+		_, err := group.mutate(ctx)
+		require.Equal(t, protocol.Code_OUTCOME_UNKNOWN, protocol.GetCode(err))
+	})
 }
 
 func TestOverloadIsReturnedOnlyIfNoAttemptMayHaveExecuted(t *testing.T) {
