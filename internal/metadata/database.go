@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -55,6 +58,12 @@ func newPebbleOptions(options *Options, failure *failureLatch) *pebble.Options {
 		MaxOpenFiles:                16 << 10,
 		EventListener:               &pebble.EventListener{},
 	}
+	if result.MemTableSize == minMemtableBytes {
+		// A store this small compacts serially, so it does not need the scheduler's goroutine, which a failed
+		// pebble.Open leaks.
+		result.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }
+		result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	}
 	result.TargetFileSizes[0] = 8 << 20
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // Deeper levels inherit it.
 	failure.attach(result, options.Logger)
@@ -72,6 +81,21 @@ func openPebble(directory string, options *pebble.Options, failure *failureLatch
 	return db, nil
 }
 
+// removeUnusedLogs removes the empty write-ahead logs that Pebble creates in spite of DisableWAL. pebble.Open would
+// flush after replaying one, and on a full or failing disk it repeats that flush forever instead of returning.
+func removeUnusedLogs(fs vfs.FS, directory string) error {
+	names, err := fs.List(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") {
+			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
+		}
+	}
+	return err
+}
+
 func openDatabase(options *Options, directory string, failure *failureLatch) (*database, error) {
 	d := &database{
 		failure:          failure,
@@ -84,9 +108,16 @@ func openDatabase(options *Options, directory string, failure *failureLatch) (*d
 	pebbleOptions := newPebbleOptions(options, failure)
 	pebbleOptions.EventListener.FlushEnd = func(pebble.FlushInfo) { trySend(d.flushEnded, struct{}{}) }
 	d.throttle.memtableBytes = int(pebbleOptions.MemTableSize)
-	var err error
+	err := removeUnusedLogs(options.FS, directory)
+	if err != nil {
+		return nil, fmt.Errorf("open metadata in %s: %w", directory, err)
+	}
 	if d.pebble, err = openPebble(directory, pebbleOptions, failure); err != nil {
 		return nil, err
+	}
+	// The first flush writes a new manifest. The old one may be readable without being durable.
+	if err := d.flushMemtables(); err != nil {
+		return nil, errors.Join(err, d.pebble.Close())
 	}
 	r := reader{source: d.pebble}
 	d.machine = loadMachine(&r, d.rowCache, options.limits)

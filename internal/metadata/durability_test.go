@@ -213,6 +213,34 @@ func TestFailedSyncStopsStore(t *testing.T) {
 	}
 }
 
+func TestOpenReturnsTheErrorOfAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testLimits)
+		f.restart()
+		expected, image := f.getDigest(), f.fs.Clone()
+		for allowedCount := int32(0); ; allowedCount++ {
+			var writeCount atomic.Int32
+			fs := image.Clone()
+			fs.SetInjector(func(operation disktest.Operation) error {
+				if operation.Kind == disktest.Write && writeCount.Add(1) > allowedCount {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			store, err := Open(Options{FS: fs, Directory: testDirectory, CacheBytes: 1 << 20})
+			if err == nil {
+				require.Positive(t, allowedCount)
+				fs.SetInjector(nil)
+				require.NoError(t, store.Close())
+				return
+			}
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			f.reopenOn(fs.Crash(nil))
+			require.Equal(t, expected, f.getDigest())
+		}
+	})
+}
+
 func TestStalledDiskBlocksApply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, defaultLimits)

@@ -75,5 +75,11 @@ func (p pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 func (p pebbleLogger) Fatalf(format string, arguments ...any) {
-	_ = p.failure.set(fmt.Errorf(format, arguments...))
+	err := fmt.Errorf(format, arguments...)
+	if len(arguments) == 1 {
+		if cause, ok := arguments[0].(error); ok && cause.Error() == err.Error() {
+			err = cause // Keeps the errno of a failed manifest write.
+		}
+	}
+	_ = p.failure.set(err)
 }

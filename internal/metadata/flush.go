@@ -29,6 +29,12 @@ func (d *database) flush() error {
 	if err := d.failure.get(); err != nil || index <= d.flushedIndex.Load() {
 		return err
 	}
+	err := d.flushMemtables()
+	d.raiseFlushedIndex(index)
+	return err
+}
+
+func (d *database) flushMemtables() error {
 	flushed, err := d.pebble.AsyncFlush()
 	if err != nil {
 		return d.failure.set(err)
@@ -37,7 +43,6 @@ func (d *database) flush() error {
 	case <-flushed:
 	case <-d.failure.ctx.Done():
 	}
-	d.raiseFlushedIndex(index)
 	return d.failure.get()
 }
 
