@@ -1,0 +1,177 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/rpc/rpctest"
+	"github.com/zalvora/zalstore/internal/volume"
+)
+
+const (
+	metadataCacheBytes   = 1 << 20
+	minClientBufferBytes = 1 << 20
+)
+
+// cluster is a changing set of nodes on one network.
+type cluster struct {
+	settings
+	*trace
+	fabric    *rpctest.Fabric
+	agreement agreementChecker
+	// processes includes the killed processes whose goroutines have not ended yet.
+	processes sync.WaitGroup
+
+	// mutex guards the following fields.
+	mutex                 sync.Mutex
+	random                generator
+	coordinators, volumes []*node
+	createdCounts         map[string]int
+}
+
+func startCluster(settings settings, trace *trace, random generator) *cluster {
+	c := &cluster{settings: settings, trace: trace, fabric: rpctest.NewFabric(), random: random, createdCounts: map[string]int{}}
+	c.agreement.trace = trace
+	var peers []string
+	for number := range settings.CoordinatorCount {
+		peers = append(peers, formatAddress(formatName("coordinator", number+1)))
+	}
+	for range settings.CoordinatorCount {
+		c.addCoordinator(peers)
+	}
+	for range settings.VolumeCount {
+		c.addVolume()
+	}
+	for _, added := range c.listNodes() {
+		added.endOutage()
+	}
+	return c
+}
+
+func formatName(role string, number int) string {
+	return fmt.Sprintf("%s-%d", role, number)
+}
+
+func formatAddress(name string) string {
+	return name + ":7000"
+}
+
+// newNode requires the mutex.
+func (c *cluster) newNode(role string) *node {
+	c.createdCounts[role]++
+	name := formatName(role, c.createdCounts[role])
+	c.setBaseDelay(name, c.random)
+	return &node{
+		cluster: c, name: name, address: formatAddress(name), logger: c.newLogger(context.Background(), name),
+		disk: diskImage{FS: disktest.New()}, capacityBytes: diskCapacityBytes, outageCount: 1,
+	}
+}
+
+func (c *cluster) setBaseDelay(hostName string, random generator) {
+	c.fabric.SetDelay(hostName, rpctest.AnyHost, drawLogUniform(random, c.MaxNetworkDelay/4, c.MaxNetworkDelay))
+}
+
+// addCoordinator returns a node that is down until endOutage is called.
+func (c *cluster) addCoordinator(peers []string) *node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	added := c.newNode("coordinator")
+	added.runRole = func(ctx context.Context, p *process) error {
+		return coordinator.Run(ctx, coordinator.Config{
+			FS: p.fs, DataDirectory: dataDirectory, Network: p.host, ListenAddress: added.address, Peers: peers,
+			CacheBytes: metadataCacheBytes, LogRetentionBytes: c.LogRetentionBytes,
+			DeletionGrace: c.DeletionGrace, VolumeLostTimeout: c.VolumeLostTimeout, Logger: p.logger, SetReady: p.isReady.Store,
+			InspectStore: func(store *metadata.Store) {
+				p.store.Store(store)
+				// A killed process may still apply entries that are not on the disk of its successor.
+				if added.getProcess() == p {
+					c.agreement.sampleDigest(added.name, store)
+				}
+			},
+		})
+	}
+	c.coordinators = append(c.coordinators, added)
+	return added
+}
+
+// addVolume returns a node that is down until endOutage is called.
+func (c *cluster) addVolume() *node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	added, failureDomain := c.newNode("volume"), ""
+	if c.FailureDomainCount > 0 {
+		failureDomain = formatName("rack", c.createdCounts["volume"]%c.FailureDomainCount)
+	}
+	added.runRole = func(ctx context.Context, p *process) error {
+		defer c.countMetrics(p.registry)
+		return volume.Run(ctx, volume.Config{
+			FS: p.fs, DataDirectory: dataDirectory, Network: p.host, ListenAddress: added.address,
+			Coordinators: c.listCoordinatorAddresses(), Name: added.name, FailureDomain: failureDomain,
+			SegmentBytes: c.SegmentBytes, Logger: p.logger, Registerer: p.registry, SetReady: p.isReady.Store,
+		})
+	}
+	c.volumes = append(c.volumes, added)
+	return added
+}
+
+// destroyNode kills target permanently.
+func (c *cluster) destroyNode(target *node) {
+	target.beginOutage(wipeDisk)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isTarget := func(candidate *node) bool { return candidate == target }
+	c.coordinators, c.volumes = slices.DeleteFunc(c.coordinators, isTarget), slices.DeleteFunc(c.volumes, isTarget)
+}
+
+func (c *cluster) stop() {
+	for _, running := range c.listNodes() {
+		running.beginOutage(wipeDisk)
+	}
+	c.processes.Wait()
+}
+
+func (c *cluster) listCoordinators() []*node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.coordinators)
+}
+
+func (c *cluster) listVolumes() []*node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.volumes)
+}
+
+func (c *cluster) listNodes() []*node {
+	return slices.Concat(c.listCoordinators(), c.listVolumes())
+}
+
+func (c *cluster) listCoordinatorAddresses() (addresses []string) {
+	for _, member := range c.listCoordinators() {
+		addresses = append(addresses, member.address)
+	}
+	return addresses
+}
+
+// newOperator returns an administrative client, which the caller closes.
+func (c *cluster) newOperator() *operator.Client {
+	return operator.NewClient(c.fabric.NewHost("operator"), c.listCoordinatorAddresses())
+}
+
+// newClient completes config, in which the cache is off by default. The caller closes the client.
+func (c *cluster) newClient(config client.Config) *client.Client {
+	config.Coordinators, config.CacheBytes = c.listCoordinatorAddresses(), cmp.Or(config.CacheBytes, -1)
+	created, err := client.New(config)
+	if err != nil {
+		panic(err)
+	}
+	return created
+}

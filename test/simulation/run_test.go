@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/test/history"
+)
+
+// simulation is one execution of a scenario.
+type simulation struct {
+	*cluster
+	logger   *slog.Logger
+	admin    *operator.Client
+	recorder *history.Recorder
+	workload *workload
+}
+
+// runScenario fails t if a check fails, and returns the event counts. The bubble itself fails if a goroutine leaks.
+func runScenario(t *testing.T, scenario scenario) map[string]int {
+	var s *simulation
+	defer func() {
+		if t.Failed() || *printsLogs {
+			t.Logf("scenario: %v\nlog:\n%s\nhistory:", scenario, &s.log)
+			for _, operation := range s.recorder.GetOperations() {
+				fmt.Fprintln(t.Output(), operation)
+			}
+		}
+	}()
+	synctest.Test(t, func(*testing.T) {
+		s = startSimulation(scenario.settings, scenario.random)
+		defer s.stop()
+		defer s.admin.Close()
+		if err := s.runRounds(scenario.rounds, scenario.random); err != nil {
+			s.reportViolation("%w", err)
+		}
+	})
+	operations := s.recorder.GetOperations()
+	if err := errors.Join(errors.Join(s.violations...), history.Check(operations)); err != nil {
+		t.Error(err)
+	}
+	for _, operation := range operations {
+		s.countEvent(fmt.Sprintf("%s: %s", operation.Kind, operation.Outcome), 1)
+	}
+	return s.eventCounts
+}
+
+func startSimulation(settings settings, random generator) *simulation {
+	c, recorder := startCluster(settings, newTrace(), random.fork()), history.NewRecorder()
+	c.setBaseDelay("operator", random)
+	return &simulation{
+		cluster: c, logger: c.newLogger(context.Background(), "simulation"), admin: c.newOperator(),
+		recorder: recorder, workload: newWorkload(c, recorder, random),
+	}
+}
+
+func (s *simulation) runRounds(rounds []round, random generator) error {
+	if !s.HasFaultyFormation {
+		if err := waitUntil(serviceTimeout, func(ctx context.Context) error { return s.admin.CheckWritable(ctx, s.VolumeCount) }); err != nil {
+			return fmt.Errorf("formation: %w", err)
+		}
+	}
+	for index, round := range rounds {
+		if err := errors.Join(s.runRound(round, random), s.checkRecovery()); err != nil {
+			return fmt.Errorf("round %d: %w", index+1, err)
+		}
+	}
+	return s.checkLeaks()
+}
+
+func (s *simulation) runRound(round round, random generator) error {
+	s.logger.Info("round has started")
+	defer s.logger.Info("round has ended")
+	ctx, cancel := context.WithTimeout(context.Background(), round.duration)
+	defer cancel()
+	defer s.workload.wait()
+	var faults sync.WaitGroup
+	defer faults.Wait()
+	bound := newFaultBound(s.cluster)
+	for _, scheduled := range round.faults {
+		faults.Go(func() { s.runFault(scheduled, bound) })
+	}
+	if err := s.createBucket(); err != nil {
+		return fmt.Errorf("create the bucket: %w", err)
+	}
+	s.workload.start(ctx, random)
+	return nil
+}
+
+// createBucket succeeds if the bucket exists.
+func (s *simulation) createBucket() error {
+	checkingClient := s.newCheckingClient()
+	defer checkingClient.Close()
+	return waitUntil(procedureTimeout, func(ctx context.Context) error {
+		if err := checkingClient.CreateBucket(ctx, bucket); !errors.Is(err, client.ErrBucketExists) {
+			return err
+		}
+		return nil
+	})
+}
+
+// newCheckingClient returns a client without a cache, at which no fault is aimed.
+func (s *simulation) newCheckingClient() *client.Client {
+	return s.newClient(client.Config{Dialer: s.fabric.NewHost("operator")})
+}

@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// minCoverageSeedCount is the number of seeds from which a run must include every fault and every required event.
+const minCoverageSeedCount = 100
+
+var (
+	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
+	seedCount  = flag.Uint64("seed-count", minCoverageSeedCount, "number of seeds of TestRandomFaults")
+	printsLogs = flag.Bool("print-logs", false, "print the scenario and the log of passing seeds too")
+)
+
+// requiredEvents are log messages, counter metrics and request outcomes that show that a mechanism has run.
+var requiredEvents = []string{
+	"audit finished",
+	"changed the witnesses",
+	"client crashed",
+	"compared digests",
+	"copying a checkpoint",
+	"crashing before a disk operation",
+	"declaring volume lost",
+	"exited after a disk error",
+	"finished: drain and remove a volume",
+	"finished: remove a coordinator",
+	"finished: transfer leadership",
+	"moved replicas",
+	"polled the votes of in-doubt transactions",
+	"replica is damaged",
+	"zalstore_volume_compacted_bytes_total",
+	"abort: ok", "abort: refused", "complete: ok", "complete: refused", "complete: unknown",
+	"put: ok", "put: precondition-failed", "put: refused", "put: unknown",
+}
+
+func TestRandomFaults(t *testing.T) {
+	var mutex sync.Mutex
+	totals, finishedCount := map[string]int{}, 0
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			eventCounts := runScenario(t, generateScenario(seed))
+			mutex.Lock()
+			defer mutex.Unlock()
+			finishedCount++
+			for name, count := range eventCounts {
+				totals[name] += count
+			}
+		})
+	}
+	t.Cleanup(func() {
+		for _, name := range slices.Sorted(maps.Keys(totals)) {
+			t.Logf("event count: %d %s", totals[name], name)
+		}
+		if finishedCount >= minCoverageSeedCount {
+			assertCoverage(t, totals)
+		}
+	})
+}
+
+func assertCoverage(t *testing.T, eventCounts map[string]int) {
+	names := slices.Clone(requiredEvents)
+	for _, kind := range faultKinds {
+		names = append(names, formatFaultEvent(kind.name))
+	}
+	for _, name := range names {
+		assert.Positive(t, eventCounts[name], "no seed caused the event %q", name)
+	}
+}
