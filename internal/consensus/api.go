@@ -27,6 +27,8 @@ var (
 	ErrCommandTooLarge = errors.New("command is too large")
 	// ErrUnavailable is wrapped by the error of a read that this member cannot serve now. Another member may.
 	ErrUnavailable = errors.New("coordinator cannot serve linearizable reads")
+	// ErrChangeRefused is wrapped by the error of a change of members or leader that the group's state does not allow.
+	ErrChangeRefused = errors.New("change was refused")
 	// ErrInvalidCheckpoint is wrapped by an error of RestoreCheckpoint that left the old state usable.
 	ErrInvalidCheckpoint = errors.New("checkpoint is invalid")
 )

@@ -3,7 +3,6 @@ package consensus
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -179,7 +178,7 @@ func (n *Node) TransferLeadership(ctx context.Context, address string) error {
 			return false, nil
 		}
 		if address != "" && leader != address {
-			return false, fmt.Errorf("%s was elected instead of %s", leader, address)
+			return false, fmt.Errorf("%w: %s was elected instead of %s", ErrChangeRefused, leader, address)
 		}
 		return true, nil
 	})
@@ -196,12 +195,12 @@ func (r *replica) startTransfer(address string) error {
 	case address == "":
 		var ok bool
 		if address, ok = r.selectSuccessor(); !ok {
-			return errors.New("no other coordinator can take over")
+			return fmt.Errorf("%w: no other coordinator can take over", ErrChangeRefused)
 		}
 	case !slices.Contains(r.configurations.getApplied().Voters, address):
-		return fmt.Errorf("%s is not a voting coordinator", address)
+		return fmt.Errorf("%w: %s is not a voting coordinator", ErrChangeRefused, address)
 	case !r.isResponsive(address):
-		return fmt.Errorf("coordinator %s does not respond", address)
+		return fmt.Errorf("%w: coordinator %s does not respond", ErrChangeRefused, address)
 	}
 	r.leader.isTransferring = true
 	r.raft.TransferLeader(getMemberID(address))

@@ -18,7 +18,7 @@ const maxMemberCount = 7
 // promotion does not depend on the call: any leader promotes a learner that has caught up. It is idempotent.
 func (n *Node) AddMember(ctx context.Context, address string) error {
 	if address == "" {
-		return errors.New("coordinator address is empty")
+		return fmt.Errorf("%w: coordinator address is empty", ErrChangeRefused)
 	}
 	isMember := func(configuration *consensuspb.Configuration) bool {
 		return slices.Contains(configurations{configuration}.listMembers(), address)
@@ -35,7 +35,7 @@ func (n *Node) AddMember(ctx context.Context, address string) error {
 		err = n.callLeader(ctx, func(r *replica) error {
 			applied := r.configurations.getApplied()
 			if !isMember(applied) {
-				return fmt.Errorf("coordinator %s was removed before it had caught up", address)
+				return fmt.Errorf("%w: coordinator %s was removed before it had caught up", ErrChangeRefused, address)
 			}
 			isVoter = slices.Contains(applied.Voters, address)
 			return nil
@@ -96,10 +96,10 @@ func (r *replica) canChangeConfiguration() bool {
 
 func (r *replica) checkConfiguration(next *consensuspb.Configuration) error {
 	if len(next.Voters)+len(next.Learners) > maxMemberCount {
-		return fmt.Errorf("a cluster has at most %d coordinators", maxMemberCount)
+		return fmt.Errorf("%w: a cluster has at most %d coordinators", ErrChangeRefused, maxMemberCount)
 	}
 	if !holdsForMajority(next.Voters, r.isResponsive) {
-		return fmt.Errorf("only %d of the coordinators %q respond, which is no majority", countFunc(next.Voters, r.isResponsive), next.Voters)
+		return fmt.Errorf("%w: only %d of the coordinators %q respond, which is no majority", ErrChangeRefused, countFunc(next.Voters, r.isResponsive), next.Voters)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/clustertest"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -72,5 +73,14 @@ func TestInvalidAdministrativeRequestsAreRefused(t *testing.T) {
 		require.Equal(t, protocol.Code_INVALID_ARGUMENT, protocol.GetCode(err))
 		_, err = tryCallLeader(c, protocol.MethodAddCoordinator, &protocol.CoordinatorRequest{Address: "no-port"})
 		require.Equal(t, protocol.Code_INVALID_ARGUMENT, protocol.GetCode(err))
+		_, err = tryCallLeader(c, protocol.MethodTransferLeadership, &protocol.CoordinatorRequest{Address: "unknown:1"})
+		require.Equal(t, protocol.Code_PRECONDITION_FAILED, protocol.GetCode(err))
+
+		leader := c.getLeader()
+		followers := slices.DeleteFunc(slices.Clone(c.Coordinators), func(node *clustertest.Node) bool { return node == leader })
+		followers[0].Kill()
+		time.Sleep(5 * time.Second)
+		_, err = tryCallLeader(c, protocol.MethodRemoveCoordinator, &protocol.CoordinatorRequest{Address: followers[1].Address})
+		require.Equal(t, protocol.Code_PRECONDITION_FAILED, protocol.GetCode(err))
 	})
 }

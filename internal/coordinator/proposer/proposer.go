@@ -117,6 +117,8 @@ func ConvertError(node Node, err error) error {
 		return protocol.Errorf(protocol.Code_OVERLOADED, "%v", err)
 	case errors.Is(err, consensus.ErrUnavailable):
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "%v", err)
+	case errors.Is(err, consensus.ErrChangeRefused):
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "%v", err)
 	case errors.Is(err, consensus.ErrCommandTooLarge):
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "%v", err)
 	default:
