@@ -106,15 +106,15 @@ func (c *cluster) addCoordinator(peers []string) *node {
 func (c *cluster) addVolume() *node {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	added, failureDomain := c.newNode("volume"), ""
+	added := c.newNode("volume")
 	if c.FailureDomainCount > 0 {
-		failureDomain = formatName("rack", c.createdCounts["volume"]%c.FailureDomainCount)
+		added.failureDomain = formatName("rack", c.createdCounts["volume"]%c.FailureDomainCount)
 	}
 	added.runRole = func(ctx context.Context, p *process) error {
 		defer c.countMetrics(p.registry)
 		return volume.Run(ctx, volume.Config{
 			FS: p.fs, DataDirectory: dataDirectory, Network: p.host, ListenAddress: added.address,
-			Coordinators: c.listCoordinatorAddresses(), Name: added.name, FailureDomain: failureDomain,
+			Coordinators: c.listCoordinatorAddresses(), Name: added.name, FailureDomain: added.failureDomain,
 			SegmentBytes: c.SegmentBytes, Logger: p.logger, Registerer: p.registry, SetReady: p.isReady.Store,
 		})
 	}

@@ -30,6 +30,7 @@ const (
 type node struct {
 	cluster       *cluster
 	name, address string
+	failureDomain string
 	logger        *slog.Logger
 	runRole       func(context.Context, *process) error
 	// diskFault, if not nil, sees each disk operation of the running process.
