@@ -16,6 +16,7 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/periodic"
+	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -37,13 +38,14 @@ const (
 )
 
 type coordinator struct {
-	config    Config
-	client    *rpc.Client
-	server    *rpc.Server
-	store     *metadata.Store
-	node      *consensus.Node
-	liveness  *liveness.Tracker
-	durations *prometheus.HistogramVec
+	config        Config
+	client        *rpc.Client
+	server        *rpc.Server
+	store         *metadata.Store
+	node          *consensus.Node
+	liveness      *liveness.Tracker
+	repairCounter *repair.Counter
+	durations     *prometheus.HistogramVec
 	// lookups has its own workers, so that a long listing never delays a get.
 	lookups, queries *readPool
 
@@ -85,6 +87,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return fmt.Errorf("open consensus: %w", err)
 	}
 	c.lookups, c.queries = newReadPool(c.node, lookupPoolLimits), newReadPool(c.node, queryPoolLimits)
+	c.repairCounter = &repair.Counter{Store: c.store, Liveness: c.liveness, Logger: config.Logger}
 	c.registerMetrics()
 	c.registerMemberMethods()
 	c.registerLeaderMethods()
@@ -146,6 +149,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	storage.Go(func() error { return c.store.WaitForFailure(componentContext) })
 	c.goroutines.Go(func() { c.server.Serve(componentContext, listener) })
 	c.goroutines.Go(func() { c.liveness.Run(componentContext) })
+	c.goroutines.Go(func() { c.repairCounter.Run(componentContext) })
 	c.goroutines.Go(func() { c.lookups.run(componentContext) })
 	c.goroutines.Go(func() { c.queries.run(componentContext) })
 	c.goroutines.Go(func() {

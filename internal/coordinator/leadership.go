@@ -76,6 +76,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		ClusterID:         leader.clusterID,
 		Store:             c.store,
 		Liveness:          c.liveness,
+		Counter:           c.repairCounter,
 		Proposer:          leader.proposer,
 		Transactions:      leader.transactions,
 		Client:            c.client,

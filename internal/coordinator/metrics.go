@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	model "github.com/prometheus/client_model/go"
 
-	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -43,7 +42,7 @@ func (c *coordinator) registerMetrics() {
 		func() uint64 { return uint64(c.liveness.GetSnapshot().ServingCount) })
 	addGauge("zalstore_volumes_writable", "Live volumes that accept new replicas.",
 		func() uint64 { return uint64(c.liveness.GetSnapshot().WritableCount) })
-	addGauge("zalstore_chunks_under_replicated", "Chunks with fewer than 3 intact replicas on live volumes, once per missing replica.",
+	addGauge("zalstore_chunks_under_replicated", "Chunks with fewer than 3 intact replicas on live volumes.",
 		func() uint64 { return c.getRepairStatus().UnderReplicatedCount })
 	addGauge("zalstore_repair_backlog_replicas", "Replicas that are damaged or on a lost or draining volume.",
 		func() uint64 { return c.getRepairStatus().BacklogCount })
@@ -62,7 +61,7 @@ func (c *coordinator) getRepairStatus() *protocol.RepairStatus {
 	if leader := c.leadership.Load(); leader != nil {
 		return leader.repair.GetStatus()
 	}
-	return repair.GetBacklog(c.store, c.liveness.GetSnapshot())
+	return c.repairCounter.GetBacklog()
 }
 
 func (c *coordinator) getActivity(context.Context, *protocol.Empty) (*protocol.Activity, error) {

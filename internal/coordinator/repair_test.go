@@ -119,3 +119,37 @@ func TestFlapsCauseNoLogEntry(t *testing.T) {
 		require.Equal(t, expectedIndex, c.waitUntilRepaired().AppliedIndex)
 	})
 }
+
+func TestUnderReplicatedChunkCountsOnce(t *testing.T) {
+	runWithCluster(t, 7, func(t *testing.T, c *testCluster) {
+		c.putPhotos(100)
+		c.killVolumes(c.Volumes[:3]...)
+		volumes, expected := c.getStatus().Volumes, uint64(0)
+		var intactKeys []string
+		for _, key := range c.keys {
+			if slices.ContainsFunc(c.listReplicas(key), func(replica *protocol.Replica) bool { return !volumes[replica.VolumeId-1].IsLive }) {
+				expected++
+			} else {
+				intactKeys = append(intactKeys, key)
+			}
+		}
+		isExact := func(status *protocol.ClusterStatus) bool { return status.Repair.UnderReplicatedCount == expected }
+		c.waitForStatus(5*time.Second, isExact)
+
+		// Stalled disks keep the damage from being repaired.
+		for _, node := range c.Volumes {
+			defer node.FS.(*disktest.FS).Stall()()
+		}
+		for _, key := range c.keys[:50] {
+			for _, replica := range c.listReplicas(key)[:2] {
+				owned := &protocol.OwnedReplica{TransactionId: replica.TransactionId, Owner: &protocol.Owner{Bucket: testBucket, Key: key}}
+				callLeader(c, protocol.MethodReportDamage, &protocol.MarkDamaged{VolumeId: replica.VolumeId, Replicas: []*protocol.OwnedReplica{owned}})
+			}
+			if slices.Contains(intactKeys, key) {
+				expected++
+			}
+		}
+		require.Less(t, expected, uint64(len(c.keys)))
+		require.EqualValues(t, 100, c.waitForStatus(5*time.Second, isExact).Repair.DamagedCount)
+	})
+}

@@ -43,6 +43,13 @@ func (m *machine) clearDamage(name replicaName, counters *volumeCounters) {
 	}
 }
 
+// IsDamaged reports whether ListDamaged includes replica.
+func (s *Store) IsDamaged(replica *protocol.Replica) (bool, error) {
+	return readStore(s, func(_ *database, r *reader) (bool, error) {
+		return r.get(makeReplicaKey(tableDamaged, replicaName{replica.VolumeId, replica.TransactionId})) != nil, nil
+	})
+}
+
 // ListDamaged returns the first limit damaged replicas after startAfter, by volume ID and then transaction ID.
 // startAfter is nil for the first page.
 func (s *Store) ListDamaged(startAfter *protocol.Replica, limit int) ([]DamagedReplica, error) {

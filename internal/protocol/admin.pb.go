@@ -314,7 +314,7 @@ func (x *VolumeStatus) GetReplicaCount() uint64 {
 
 type RepairStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Chunks with fewer than 3 intact replicas on live volumes. A chunk counts once for each replica that it lacks.
+	// Chunks with fewer than 3 intact replicas on live volumes.
 	UnderReplicatedCount uint64 `protobuf:"varint,1,opt,name=under_replicated_count,json=underReplicatedCount,proto3" json:"under_replicated_count,omitempty"`
 	// Replicas that must be copied: those on lost or draining volumes, and damaged ones.
 	BacklogCount uint64 `protobuf:"varint,2,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`

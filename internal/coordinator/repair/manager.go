@@ -40,6 +40,7 @@ type Config struct {
 	ClusterID         protocol.ClusterID
 	Store             *metadata.Store
 	Liveness          *liveness.Tracker
+	Counter           *Counter
 	Proposer          *proposer.Proposer
 	Transactions      *txn.Manager
 	Client            *rpc.Client

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -71,7 +72,7 @@ func (m *mover) moveChunk(ctx context.Context, owner *protocol.Owner, chunk *pro
 			return nil
 		}
 		copyError := m.copyReplica(ctx, owner, chunk, moves[0])
-		current, err := m.readChunk(owner)
+		current, err := readChunk(m.config.Store, owner)
 		if err != nil || current == nil {
 			return err
 		}
@@ -84,8 +85,8 @@ func (m *mover) moveChunk(ctx context.Context, owner *protocol.Owner, chunk *pro
 }
 
 // readChunk returns nil if owner has been deleted.
-func (m *mover) readChunk(owner *protocol.Owner) (*protocol.Chunk, error) {
-	chunk, err := m.config.Store.GetChunk(owner)
+func readChunk(store *metadata.Store, owner *protocol.Owner) (*protocol.Chunk, error) {
+	chunk, err := store.GetChunk(owner)
 	if protocol.GetCode(err) == protocol.Code_KEY_NOT_FOUND {
 		return nil, nil
 	}

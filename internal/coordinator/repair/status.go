@@ -1,14 +1,10 @@
 package repair
 
-import (
-	"github.com/zalvora/zalstore/internal/coordinator/liveness"
-	"github.com/zalvora/zalstore/internal/metadata"
-	"github.com/zalvora/zalstore/internal/protocol"
-)
+import "github.com/zalvora/zalstore/internal/protocol"
 
 // GetStatus returns the backlog and this term's progress.
 func (m *Manager) GetStatus() *protocol.RepairStatus {
-	status := GetBacklog(m.config.Store, m.config.Liveness.GetSnapshot())
+	status := m.config.Counter.GetBacklog()
 	status.CopiedCount, status.CopiedBytes = m.copiedCount.Load(), m.copiedBytes.Load()
 	status.FailedCopyCount = m.failedCopyCount.Load()
 	if status.IsRebalancing {
@@ -17,30 +13,20 @@ func (m *Manager) GetStatus() *protocol.RepairStatus {
 	return status
 }
 
-// GetBacklog returns the part of the status that any coordinator knows. It reads the state machine's per-volume
-// counters and scans nothing.
-func GetBacklog(store *metadata.Store, volumes *liveness.Snapshot) *protocol.RepairStatus {
-	settings, damagedCount := store.GetRepairSettings(), store.CountDamaged()
+// GetBacklog returns the part of the status that any coordinator knows. It scans nothing.
+func (c *Counter) GetBacklog() *protocol.RepairStatus {
+	settings, damagedCount := c.Store.GetRepairSettings(), c.Store.CountDamaged()
 	status := &protocol.RepairStatus{
-		UnderReplicatedCount: damagedCount,
+		UnderReplicatedCount: c.countUnderReplicated(),
 		BacklogCount:         damagedCount,
 		DamagedCount:         damagedCount,
 		VolumeBytesPerSecond: getVolumeBytesPerSecond(settings),
 		IsRebalancing:        settings.IsRebalancing,
 	}
-	var totalReplicaCount uint64
-	for _, volume := range volumes.Volumes {
-		replicaCount := store.GetReplicaCount(volume.VolumeId)
-		totalReplicaCount += replicaCount
-		if !volume.IsServing {
-			status.UnderReplicatedCount += replicaCount
-		}
+	for _, volume := range c.Liveness.GetSnapshot().Volumes {
 		if volume.State != protocol.VolumeState_VOLUME_ACTIVE {
-			status.BacklogCount += replicaCount
+			status.BacklogCount += c.Store.GetReplicaCount(volume.VolumeId)
 		}
 	}
-	// The counters are not read atomically, so round up: the result must not be 0 while a replica is missing.
-	chunkCount := (totalReplicaCount + protocol.ReplicaCount - 1) / protocol.ReplicaCount
-	status.UnderReplicatedCount = min(status.UnderReplicatedCount, chunkCount)
 	return status
 }

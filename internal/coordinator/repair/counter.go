@@ -1,0 +1,133 @@
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/periodic"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// recountInterval is also how long the same volumes must be unreadable before a scan starts.
+const recountInterval = 500 * time.Millisecond
+
+// Counter counts under-replicated chunks, on any coordinator. The state machine counts missing replicas, which is the
+// same number until a chunk lacks several. A background scan measures that overlap.
+type Counter struct {
+	Store    *metadata.Store
+	Liveness *liveness.Tracker
+	Logger   *slog.Logger
+
+	lastScan atomic.Pointer[overlapScan]
+}
+
+// deficit is what the state machine's counters say about missing replicas.
+type deficit struct {
+	// unreadableIDs holds the volumes that have replicas and do not serve them.
+	unreadableIDs map[protocol.VolumeID]bool
+	// replicaCount adds up those replicas and the damaged ones. minChunkCount is a lower bound of the affected chunks.
+	replicaCount, minChunkCount uint64
+	totalChunkCount             uint64
+}
+
+type overlapScan struct {
+	deficit
+	// overlapCount is the amount by which replicaCount exceeded the number of affected chunks.
+	overlapCount uint64
+}
+
+// countChunks rounds up, because the counters are not read atomically and a missing replica must never count as 0.
+func countChunks(replicaCount uint64) uint64 {
+	return (replicaCount + protocol.ReplicaCount - 1) / protocol.ReplicaCount
+}
+
+func (c *Counter) getDeficit() deficit {
+	damagedCount := c.Store.CountDamaged()
+	result := deficit{unreadableIDs: map[protocol.VolumeID]bool{}, replicaCount: damagedCount, minChunkCount: countChunks(damagedCount)}
+	var totalReplicaCount uint64
+	for _, volume := range c.Liveness.GetSnapshot().Volumes {
+		count := c.Store.GetReplicaCount(volume.VolumeId)
+		if totalReplicaCount += count; count > 0 && !volume.IsServing {
+			result.unreadableIDs[volume.VolumeId] = true
+			result.replicaCount, result.minChunkCount = result.replicaCount+count, max(result.minChunkCount, count)
+		}
+	}
+	result.totalChunkCount = countChunks(totalReplicaCount)
+	return result
+}
+
+// countUnderReplicated scans nothing. It is 0 exactly if no replica is missing, and exact once a scan has seen the
+// current state.
+func (c *Counter) countUnderReplicated() uint64 {
+	current := c.getDeficit()
+	count := current.replicaCount
+	if scan := c.lastScan.Load(); scan != nil && maps.Equal(scan.unreadableIDs, current.unreadableIDs) {
+		count -= min(scan.overlapCount, count-current.minChunkCount)
+	}
+	return min(count, current.totalChunkCount)
+}
+
+// Run repeats the scan after each change of the deficit until ctx is done, for about 5% of the time at most.
+func (c *Counter) Run(ctx context.Context) {
+	var previous deficit
+	var nextScanTime time.Time
+	periodic.Run(ctx, recountInterval, func() {
+		current, startTime := c.getDeficit(), time.Now()
+		isStable := maps.Equal(previous.unreadableIDs, current.unreadableIDs)
+		if previous = current; !isStable || startTime.Before(nextScanTime) || c.isScanned(current) {
+			return
+		}
+		if overlapCount, err := c.measureOverlap(ctx, current); err == nil {
+			c.lastScan.Store(&overlapScan{deficit: current, overlapCount: overlapCount})
+		} else if ctx.Err() == nil {
+			c.Logger.Warn("under-replicated chunks were not counted", "error", err)
+		}
+		nextScanTime = time.Now().Add(stuckIdleRatio * time.Since(startTime))
+	})
+}
+
+func (c *Counter) isScanned(current deficit) bool {
+	scan := c.lastScan.Load()
+	return scan != nil && scan.replicaCount == current.replicaCount && maps.Equal(scan.unreadableIDs, current.unreadableIDs)
+}
+
+func (c *Counter) measureOverlap(ctx context.Context, current deficit) (uint64, error) {
+	isUnreadable := func(id protocol.VolumeID) bool { return current.unreadableIDs[id] }
+	var overlapCount atomic.Uint64
+	err := visitDamaged(ctx, c.Store, func(damaged metadata.DamagedReplica, chunk *protocol.Chunk) error {
+		isCounted, err := c.isCountedWithout(chunk, damaged.Replica, isUnreadable)
+		if isCounted {
+			overlapCount.Add(1)
+		}
+		return err
+	})
+	if err == nil && len(current.unreadableIDs) > 1 {
+		err = c.Store.ScanChunks(ctx, scanParallelism, isUnreadable, func(_ *protocol.Owner, chunk *protocol.Chunk) error {
+			missing := slices.DeleteFunc(chunk.Replicas, func(replica *protocol.Replica) bool { return !isUnreadable(replica.VolumeId) })
+			overlapCount.Add(uint64(len(missing) - 1))
+			return nil
+		})
+	}
+	return overlapCount.Load(), err
+}
+
+// isCountedWithout reports whether chunk has an unreadable replica, or a damaged one on a lower volume ID than damaged.
+func (c *Counter) isCountedWithout(chunk *protocol.Chunk, damaged *protocol.Replica, isUnreadable func(protocol.VolumeID) bool) (bool, error) {
+	for _, replica := range chunk.Replicas {
+		if isUnreadable(replica.VolumeId) {
+			return true, nil
+		}
+		if replica.VolumeId < damaged.VolumeId {
+			if isDamaged, err := c.Store.IsDamaged(replica); isDamaged || err != nil {
+				return isDamaged, err
+			}
+		}
+	}
+	return false, nil
+}
