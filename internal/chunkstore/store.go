@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"sync"
 
@@ -104,9 +103,6 @@ func (s *Store) Run(ctx context.Context) error {
 // Close releases the store's files. Run must have returned, if it was called.
 func (s *Store) Close() error {
 	err := s.space.close()
-	if closer, ok := any(s.index).(io.Closer); ok && s.index != nil {
-		err = errors.Join(err, closer.Close())
-	}
 	for _, opened := range s.segments {
 		err = errors.Join(err, opened.file.Close())
 	}

@@ -84,9 +84,3 @@ func decodeEntry(encoded []byte) Entry {
 		State:       State(binary.LittleEndian.Uint16(encoded[22:])),
 	}
 }
-
-// Total sums the replicas in one state.
-type Total struct {
-	ReplicaCount int64
-	PayloadBytes int64
-}

@@ -1,5 +1,3 @@
-//go:build !pebbleindex
-
 // Package index maps the replicas of a volume to their records. It lives in memory and is saved incrementally.
 //
 // Each checkpoint file holds the changes since the previous one, and a snapshot of the next range of transaction IDs.

@@ -1,5 +1,3 @@
-//go:build !pebbleindex
-
 package index
 
 import (

@@ -1,5 +1,3 @@
-//go:build !pebbleindex
-
 package index
 
 import (
@@ -11,6 +9,12 @@ import (
 
 // leafEntries is the size of each half of a leaf that splits.
 const leafEntries = 512
+
+// Total sums the replicas in one state.
+type Total struct {
+	ReplicaCount int64
+	PayloadBytes int64
+}
 
 // table is a sorted map of two levels. Transaction IDs arrive in nearly ascending order, which would leave the nodes of
 // an ordinary B-tree half empty; here each leaf is allocated to fit its entries.
