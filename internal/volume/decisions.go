@@ -12,14 +12,11 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// This file holds every path that removes a replica. Each needs an explicit word from the volume's own cluster (R3, R7).
+// This file holds every path that removes a replica. Each needs an explicit decision of the volume's own cluster (R3, R7).
 
 const (
-	resolveInterval = 2 * time.Second
-	// Replicas in the deletion queue stay pending for minutes, so each pending one delays the next round.
-	resolveDelayPerPendingReplica = time.Millisecond
-	maxResolveInterval            = 20 * time.Second
-	resolveBatchReplicas          = 1024
+	resolveInterval      = 2 * time.Second
+	resolveBatchReplicas = 1024
 )
 
 func (v *volume) handleApplyDecisions(_ context.Context, request *protocol.DecisionsRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
@@ -47,31 +44,28 @@ func (v *volume) handleDeleteReplicas(ctx context.Context, request *protocol.Del
 func (v *volume) runResolver(ctx context.Context) {
 	// IDs rise with time, so the replicas up to the last one that was staged a round ago are overdue.
 	var lastOverdueID protocol.TransactionID = math.MaxUint64
-	for interval := resolveInterval; sleep(ctx, interval); {
+	for sleep(ctx, resolveInterval) {
 		if !v.canCallCoordinators() {
 			continue
 		}
-		pendingCount, err := v.resolveStagedReplicas(ctx, lastOverdueID)
-		if err != nil && ctx.Err() == nil {
+		if err := v.resolveStagedReplicas(ctx, lastOverdueID); err != nil && ctx.Err() == nil {
 			v.logger.Warn("resolving staged replicas failed", "error", err)
 		}
 		lastOverdueID = 0
 		for entry := range v.store.Load().IterateStagedReplicas() {
 			lastOverdueID = entry.TransactionID
 		}
-		interval = min(resolveInterval+time.Duration(pendingCount)*resolveDelayPerPendingReplica, maxResolveInterval)
 	}
 }
 
-func (v *volume) resolveStagedReplicas(ctx context.Context, lastID protocol.TransactionID) (pendingCount int, err error) {
+func (v *volume) resolveStagedReplicas(ctx context.Context, lastID protocol.TransactionID) error {
 	var ids []protocol.TransactionID
 	resolveBatch := func() error {
 		replicas, err := v.readOwners(ctx, ids)
-		if err != nil {
-			return err
+		if err == nil {
+			_, err = v.resolveReplicas(ctx, replicas)
 		}
-		resolved, err := v.resolveReplicas(ctx, replicas)
-		ids, pendingCount = ids[:0], pendingCount+len(resolved[protocol.Resolution_RESOLUTION_PENDING])
+		ids = ids[:0]
 		return err
 	}
 	for entry := range v.store.Load().IterateStagedReplicas() {
@@ -80,12 +74,11 @@ func (v *volume) resolveStagedReplicas(ctx context.Context, lastID protocol.Tran
 		}
 		if ids = append(ids, entry.TransactionID); len(ids) == resolveBatchReplicas {
 			if err := resolveBatch(); err != nil {
-				return pendingCount, err
+				return err
 			}
 		}
 	}
-	err = resolveBatch()
-	return pendingCount, err
+	return resolveBatch()
 }
 
 // resolveReplicas publishes the live replicas and removes the dead ones. It returns their IDs by resolution.
