@@ -26,7 +26,7 @@ func TestSlowReaderDoesNotCacheReplacedRow(t *testing.T) {
 	version := f.putObject("a").TransactionId
 	d.rowCache.load(&r, probe, key)
 	require.NoError(t, r.close())
-	require.Equal(t, version, f.LookupCached(&protocol.LookupRequest{Bucket: testBucket, Key: "a"}).Object.Version)
+	require.Equal(t, version, f.lookUpInCache(&protocol.LookupRequest{Bucket: testBucket, Key: "a"}).Object.Version)
 }
 
 func TestRowCacheStaysWithinCapacity(t *testing.T) {

@@ -7,9 +7,8 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// LookupCached is Lookup for a caller that must not wait for the disk. It returns nil unless the row cache alone gives
-// a successful answer.
-func (s *Store) LookupCached(request *protocol.LookupRequest) *protocol.LookupResponse {
+// lookUpInCache returns nil unless the row cache alone gives a successful answer.
+func (s *Store) lookUpInCache(request *protocol.LookupRequest) *protocol.LookupResponse {
 	key := appendObjectKey(make(rowKey, 0, stackBufferBytes), request.Bucket, request.Key)
 	row := s.current.Load().rowCache.probe(key).row
 	if !row.hasKey(key) || !isKeyComponent(request.Bucket) {
@@ -34,7 +33,7 @@ func answerFromRow(value []byte, request *protocol.LookupRequest) *protocol.Look
 
 // Lookup returns the current version of a key and the chunks of the requested range.
 func (s *Store) Lookup(request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-	if response := s.LookupCached(request); response != nil {
+	if response := s.lookUpInCache(request); response != nil {
 		return response, nil
 	}
 	if !isKeyComponent(request.Bucket) {
