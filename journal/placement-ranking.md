@@ -1,0 +1,18 @@
+# Ranking volumes
+
+## Problem
+
+The leader ranks every volume for every put, by weight, and must take the best three in distinct failure domains. A naive
+hash and sort of 300 volumes costs about 66 µs, which is 3 cores at 50,000 puts/s.
+
+## Decision
+
+One pass keeps the best volume of each of the three best domains. Volume IDs are hashed in advance, and a lower bound skips
+the logarithm and the eligibility callback for most volumes. Further passes run only with fewer than three domains.
+
+`BenchmarkSelect` gives 0.4 µs for 6 volumes, 2.0 to 2.1 µs for 300 and 3.7 to 4.1 µs for 1,000, in three runs on a loaded
+machine. An integer-only path for equal weights was not built: it would save at most 2 µs per put for a second
+implementation of the ranking.
+
+Distinct domains take priority over weights. With exactly three domains, each holds a third of the replicas whatever its
+total weight.
