@@ -15,6 +15,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc/rpctest"
 	"github.com/zalvora/zalstore/test/history"
 )
 
@@ -23,6 +24,10 @@ const reclamationTimeout = 4 * time.Minute
 
 // checkLeaks deletes everything, after which the cluster must hold nothing.
 func (s *simulation) checkLeaks() error {
+	// Most of the simulated time passes here, and each delayed heartbeat would cost a timer.
+	for _, member := range s.listNodes() {
+		s.fabric.SetDelay(member.name, rpctest.AnyHost, 0)
+	}
 	checkingClient := s.newCheckingClient()
 	defer checkingClient.Close()
 	if err := waitUntil(serviceTimeout, func(ctx context.Context) error { return emptyBucket(ctx, checkingClient) }); err != nil {
