@@ -81,6 +81,10 @@ func (n *Node) handleFetchEntries(
 	response := &consensuspb.FetchEntriesResponse{Last: getLastPosition(slice.State), CommitIndex: max(slice.State.Commit, appliedIndex)}
 	switch {
 	case errors.Is(err, raftlog.ErrCorrupt):
+		// No checkpoint covers unapplied entries, and a starting member would wait for them as long as this one reports them.
+		if _, err := n.log.ReadEntries(max(previous.GetIndex(), n.applier.getState().index)+1, copyBatchBytes); errors.Is(err, raftlog.ErrCorrupt) {
+			return nil, nil, n.reportFailure(err)
+		}
 		n.config.Logger.Error("offering a checkpoint in place of damaged log entries", "error", err)
 		fallthrough
 	case errors.Is(err, raftlog.ErrCompacted):
