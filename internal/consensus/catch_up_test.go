@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/consensus/raftlog"
 	"github.com/zalvora/zalstore/internal/disk/disktest"
 )
 
@@ -115,6 +116,27 @@ func TestDamagedSourceIsPassedOver(t *testing.T) {
 		require.True(t, hasOutgoingCheckpoint(followers[1]))
 		require.False(t, hasOutgoingCheckpoint(leader))
 		require.Zero(t, c.getMetric(followers[0], "checkpoints_restored_total"))
+	})
+}
+
+func TestDamagedUncommittedEntryStopsItsOnlyHolder(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.waitForRoles()
+		c.write(1)
+		c.kill(followers...)
+		require.Error(t, c.startWrite(leader)(time.Second))
+		names, err := leader.fs.List("/raft/log")
+		require.NoError(t, err)
+		lastSegmentPath := "/raft/log/" + names[len(names)-1]
+		info, err := leader.fs.Stat(lastSegmentPath)
+		require.NoError(t, err)
+		require.NoError(t, leader.fs.FlipBit(lastSegmentPath, info.Size()-commandBytes/2))
+
+		c.start(followers...)
+		time.Sleep(5 * time.Second)
+
+		require.ErrorIs(t, leader.shutDown(), raftlog.ErrCorrupt)
+		c.write(1)
 	})
 }
 
