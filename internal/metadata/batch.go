@@ -44,14 +44,9 @@ func (b *batch) appendRecord(buffer []byte, value record) []byte {
 	return buffer
 }
 
+// delete does not use SingleDelete, because Pebble panics on a read error while a compaction elides one.
 func (b *batch) delete(key []byte) {
 	b.finishWrite(b.writes.Delete(key, nil))
-}
-
-// deleteWrittenOnce deletes a key that is set exactly once in the store's life. The row and its tombstone cancel out as
-// soon as they meet, so a short-lived row never reaches a table file.
-func (b *batch) deleteWrittenOnce(key []byte) {
-	b.finishWrite(b.writes.SingleDelete(key, nil))
 }
 
 // deletePrefix is for rare events: every range tombstone slows all iterators until its memtable is flushed.

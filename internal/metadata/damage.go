@@ -38,7 +38,7 @@ func (m *machine) clearDamage(name replicaName, counters *volumeCounters) {
 		return
 	}
 	if key := makeReplicaKey(tableDamaged, name); m.batch.get(key) != nil {
-		m.batch.deleteWrittenOnce(key)
+		m.batch.delete(key)
 		counters.damagedCount--
 	}
 }

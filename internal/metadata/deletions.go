@@ -65,8 +65,8 @@ func (m *machine) finishDeletions(done *protocol.DeletionsDone) *protocol.Outcom
 	for kind, run := range cursor.runs {
 		queue := &m.changeCounters(done.VolumeId).queues[kind]
 		for ; queue.head < run.getEnd(); queue.head++ {
-			m.batch.deleteWrittenOnce(makeQueueKey(done.VolumeId, queueKind(kind), queue.head))
-			m.batch.deleteWrittenOnce(makeReplicaKey(tableQueuedReplica, replicaName{done.VolumeId, run.ids[queue.head-run.start]}))
+			m.batch.delete(makeQueueKey(done.VolumeId, queueKind(kind), queue.head))
+			m.batch.delete(makeReplicaKey(tableQueuedReplica, replicaName{done.VolumeId, run.ids[queue.head-run.start]}))
 		}
 	}
 	return &protocol.Outcome{}

@@ -52,7 +52,7 @@ func (m *machine) popDueTask() *metadatapb.Task {
 	if len(key) == 0 || parseTaskLogTime(key) > m.logTime || !m.batch.getRecord(key, task) {
 		return nil
 	}
-	m.batch.deleteWrittenOnce(key)
+	m.batch.delete(key)
 	m.state.FirstTaskKey, _ = m.batch.findFirstRow(key, makePrefixEnd(newKey(tableTask)))
 	return task
 }

@@ -91,7 +91,7 @@ func (m *machine) abortUpload(abort *protocol.AbortUpload) *protocol.Outcome {
 
 func (m *machine) unlistUpload(upload *metadatapb.Upload) {
 	if description := upload.Description; description.IsMultipart {
-		m.batch.deleteWrittenOnce(makeUploadListingKey(upload.BucketId, description.Key, description.UploadId))
+		m.batch.delete(makeUploadListingKey(upload.BucketId, description.Key, description.UploadId))
 	}
 }
 
