@@ -54,7 +54,7 @@ func newLookupRequest(bucket, key string, options GetOptions) (*protocol.LookupR
 		}
 	}
 	return &protocol.LookupRequest{
-		Bucket: bucket, Key: key, OmitChunks: options.OmitContent,
+		Bucket: bucket, Key: key, OmitChunks: options.OmitContent, IncludeParts: options.IncludeParts,
 		Offset: options.Offset, Length: uint64(options.Length), PartNumber: uint32(options.PartNumber),
 	}, nil
 }
@@ -72,7 +72,7 @@ func (c *Client) openObject(ctx context.Context, request *protocol.LookupRequest
 	}
 	object := &Object{
 		ObjectInfo: decodeObject(request.Key, response.Object),
-		Offset:     int64(response.RangeOffset), Length: int64(response.RangeLength),
+		Offset:     int64(response.RangeOffset), Length: int64(response.RangeLength), Parts: convertSlice(response.Parts, decodePart),
 	}
 	if options.Check != nil {
 		if err := options.Check(object.ObjectInfo); err != nil {

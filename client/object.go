@@ -9,6 +9,8 @@ type Object struct {
 	ObjectInfo
 	// Offset and Length are the selected range.
 	Offset, Length int64
+	// Parts holds all parts of a multipart object, in order, if GetOptions.IncludeParts is set.
+	Parts []Part
 
 	// download is nil if there is nothing to read.
 	download *download

@@ -84,6 +84,8 @@ type GetOptions struct {
 	PartNumber int
 	// OmitContent resolves the range without reading it. The returned Object is then at its end.
 	OmitContent bool
+	// IncludeParts sets Object.Parts.
+	IncludeParts bool
 	// Check, if not nil, sees the current version before the range is validated and content is read. Its error ends
 	// the get and is returned wrapped. It runs again if the get has to switch to a newer version.
 	Check func(ObjectInfo) error

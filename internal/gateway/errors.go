@@ -85,7 +85,7 @@ func (h *handler) reportError(r *request, err error) {
 	}
 	h.metrics.errors.WithLabelValues(r.operation.name, codeLabel).Inc()
 
-	if r.hasSentStatus {
+	if r.hasSentStatus && !r.awaitsDocument {
 		// Only a broken connection can now tell the client that the content is incomplete (R10).
 		panic(http.ErrAbortHandler)
 	}

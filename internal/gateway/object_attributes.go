@@ -3,6 +3,7 @@ package gateway
 import (
 	"strings"
 
+	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 )
 
@@ -15,11 +16,45 @@ type objectAttributes struct {
 }
 
 type objectParts struct {
-	PartsCount int
+	PartsCount           int
+	PartNumberMarker     int
+	NextPartNumberMarker int
+	MaxParts             int
+	IsTruncated          bool
+	Parts                []objectPart `xml:"Part"`
+}
+
+type objectPart struct {
+	PartNumber int
+	Size       int64
+	Checksum   *xmlElement
+}
+
+// selectObjectParts returns the page of parts that the request's headers ask for.
+func (r *request) selectObjectParts(parts []client.Part) (_ *objectParts, err error) {
+	page := &objectParts{PartsCount: len(parts)}
+	if page.PartNumberMarker, err = parseCount("x-amz-part-number-marker", r.Header.Get, 0); err != nil {
+		return nil, err
+	}
+	if page.MaxParts, err = parseCount("x-amz-max-parts", r.Header.Get, client.MaxListEntries); err != nil {
+		return nil, err
+	}
+	page.MaxParts = min(page.MaxParts, client.MaxListEntries)
+	for _, part := range parts {
+		if part.Number <= page.PartNumberMarker {
+			continue
+		}
+		if page.IsTruncated = len(page.Parts) == page.MaxParts; page.IsTruncated {
+			break
+		}
+		page.NextPartNumberMarker = part.Number
+		page.Parts = append(page.Parts, objectPart{PartNumber: part.Number, Size: part.Size, Checksum: newChecksumElements(part.Checksum, 0).Value})
+	}
+	return page, nil
 }
 
 func (h *handler) getObjectAttributes(r *request) error {
-	object, err := h.openObject(r, objectSelection{conditions: parseReadConditions(r.Header, ""), omitsContent: true})
+	object, err := h.openObject(r, objectSelection{conditions: parseReadConditions(r.Header, ""), omitsContent: true, includesParts: true})
 	if err != nil {
 		return r.handleOpenError(err)
 	}
@@ -35,7 +70,9 @@ func (h *handler) getObjectAttributes(r *request) error {
 			}
 		case "ObjectParts":
 			if object.PartCount > 0 {
-				attributes.ObjectParts = &objectParts{PartsCount: object.PartCount}
+				if attributes.ObjectParts, err = r.selectObjectParts(object.Parts); err != nil {
+					return err
+				}
 			}
 		case "StorageClass":
 			attributes.StorageClass = standardStorageClass

@@ -88,7 +88,9 @@ func (h *handler) copyObject(r *request) error {
 	default:
 		return s3error.InvalidArgument.Errorf("x-amz-metadata-directive is %q, expected COPY or REPLACE", directive)
 	}
-	object, err := h.client.Copy(r.ctx, r.bucket, r.key, source, options)
+	object, err := runWithKeepalives(r, keepaliveInterval, func() (client.ObjectInfo, error) {
+		return h.client.Copy(r.ctx, r.bucket, r.key, source, options)
+	})
 	if err != nil {
 		return err
 	}
@@ -107,7 +109,9 @@ func (h *handler) copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	part, err := h.client.CopyPart(r.ctx, r.getUpload(), number, source, contentDigests.newPutOptions())
+	part, err := runWithKeepalives(r, keepaliveInterval, func() (client.Part, error) {
+		return h.client.CopyPart(r.ctx, r.getUpload(), number, source, contentDigests.newPutOptions())
+	})
 	if err != nil {
 		return err
 	}

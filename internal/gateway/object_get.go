@@ -23,12 +23,13 @@ var errIfRangeFailed = errors.New("If-Range does not match the object")
 
 // objectSelection is what a GetObject or HeadObject request asks for.
 type objectSelection struct {
-	conditions   readConditions
-	hasRange     bool
-	byteRange    byteRange
-	ifRange      string
-	partNumber   int
-	omitsContent bool
+	conditions    readConditions
+	hasRange      bool
+	byteRange     byteRange
+	ifRange       string
+	partNumber    int
+	omitsContent  bool
+	includesParts bool
 }
 
 func (r *request) parseObjectSelection() (selection objectSelection, err error) {
@@ -105,7 +106,7 @@ func (h *handler) getObject(r *request) error {
 func (h *handler) openObject(r *request, selection objectSelection) (*client.Object, error) {
 	options := client.GetOptions{
 		Offset: selection.byteRange.offset, Length: selection.byteRange.length, PartNumber: selection.partNumber,
-		OmitContent: selection.omitsContent,
+		OmitContent: selection.omitsContent, IncludeParts: selection.includesParts,
 	}
 	if selection != (objectSelection{}) {
 		options.Check = selection.checkObject

@@ -33,6 +33,8 @@ type request struct {
 
 	writer        http.ResponseWriter
 	hasSentStatus bool
+	// awaitsDocument means that sendKeepalives has begun the response, and the root element is still to come.
+	awaitsDocument bool
 	// headerValues is the storage of the first response header values, which saves an allocation for each.
 	headerValues     [8]string
 	headerValueCount int
@@ -87,7 +89,12 @@ func (r *request) getObjectURL() string {
 
 // parseIntParameter returns a non-negative query parameter, or defaultValue if it is absent or empty.
 func (r *request) parseIntParameter(name string, defaultValue int) (int, error) {
-	text := r.query.Get(name)
+	return parseCount(name, r.query.Get, defaultValue)
+}
+
+// parseCount is parseIntParameter for any source of named values.
+func parseCount(name string, getValue func(name string) string, defaultValue int) (int, error) {
+	text := getValue(name)
 	if text == "" {
 		return defaultValue, nil
 	}

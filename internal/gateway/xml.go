@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	s3Namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+	xmlContentType = "application/xml"
+	s3Namespace    = "http://s3.amazonaws.com/doc/2006-03-01/"
 	// maxListDocumentBytes admits 1,000 fully escaped keys, or 10,000 parts with checksums.
 	maxListDocumentBytes          = 8 << 20
 	maxConfigurationDocumentBytes = 64 << 10
@@ -88,9 +89,14 @@ func (r *request) sendXML(status int, rootName xml.Name, document any) error {
 	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: rootName}); err != nil {
 		return fmt.Errorf("encode %s: %w", rootName.Local, err)
 	}
-	r.setHeader("Content-Type", "application/xml")
-	r.setHeader("Content-Length", strconv.Itoa(body.Len()))
-	r.sendStatus(status)
+	if r.awaitsDocument {
+		r.awaitsDocument = false
+		body.Next(len(xml.Header))
+	} else {
+		r.setHeader("Content-Type", xmlContentType)
+		r.setHeader("Content-Length", strconv.Itoa(body.Len()))
+		r.sendStatus(status)
+	}
 	_, err := body.WriteTo(r.writer)
 	return err
 }

@@ -75,7 +75,7 @@ func (d *database) lookUpInTables(key rowKey, request *protocol.LookupRequest) *
 }
 
 func needsUploadRows(object *objectRow, request *protocol.LookupRequest) bool {
-	return object.kind == objectUploaded && (!request.OmitChunks || request.PartNumber != 0)
+	return object.kind == objectUploaded && (!request.OmitChunks || request.PartNumber != 0 || request.IncludeParts)
 }
 
 // newLookupResponse returns the whole answer, except for the chunks of an upload.
@@ -127,6 +127,11 @@ func (r *reader) lookUpUploadedObject(object *objectRow, request *protocol.Looku
 	response, err := newLookupResponse(object, request, upload.PartSizes)
 	if err == nil && !request.OmitChunks && response.RangeLength > 0 {
 		r.addUploadChunks(response, upload)
+	}
+	if err == nil && request.IncludeParts && object.partCount > 0 {
+		for part := range r.scanParts(object.uploadID, 1, protocol.MaxPartCount) {
+			response.Parts = append(response.Parts, part.Description)
+		}
 	}
 	return response, err
 }

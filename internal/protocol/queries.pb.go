@@ -33,6 +33,7 @@ type LookupRequest struct {
 	Length uint64 `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
 	// If not 0, selects this part (counted from 1) instead of offset and length.
 	PartNumber    uint32 `protobuf:"varint,6,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	IncludeParts  bool   `protobuf:"varint,7,opt,name=include_parts,json=includeParts,proto3" json:"include_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +110,13 @@ func (x *LookupRequest) GetPartNumber() uint32 {
 	return 0
 }
 
+func (x *LookupRequest) GetIncludeParts() bool {
+	if x != nil {
+		return x.IncludeParts
+	}
+	return false
+}
+
 type LookupResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -118,8 +126,10 @@ type LookupResponse struct {
 	// Consecutive chunks that cover the range, and the object offset at which the first one starts.
 	Chunks           []*Chunk `protobuf:"bytes,4,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	FirstChunkOffset uint64   `protobuf:"varint,5,opt,name=first_chunk_offset,json=firstChunkOffset,proto3" json:"first_chunk_offset,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The parts of a multipart object, if the request has include_parts.
+	Parts         []*Part `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
@@ -185,6 +195,13 @@ func (x *LookupResponse) GetFirstChunkOffset() uint64 {
 		return x.FirstChunkOffset
 	}
 	return 0
+}
+
+func (x *LookupResponse) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
 }
 
 // Query is any other linearizable read of the metadata.
@@ -750,7 +767,7 @@ var File_internal_protocol_queries_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/protocol/queries.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xab\x01\n" +
+	"\x1finternal/protocol/queries.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xd0\x01\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1f\n" +
@@ -759,13 +776,15 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x05 \x01(\x04R\x06length\x12\x1f\n" +
 	"\vpart_number\x18\x06 \x01(\rR\n" +
-	"partNumber\"\xdd\x01\n" +
+	"partNumber\x12#\n" +
+	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\"\x86\x02\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\x06object\x18\x01 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12!\n" +
 	"\frange_offset\x18\x02 \x01(\x04R\vrangeOffset\x12!\n" +
 	"\frange_length\x18\x03 \x01(\x04R\vrangeLength\x12*\n" +
 	"\x06chunks\x18\x04 \x03(\v2\x12.zalstore.v1.ChunkR\x06chunks\x12,\n" +
-	"\x12first_chunk_offset\x18\x05 \x01(\x04R\x10firstChunkOffset\"\x8c\x03\n" +
+	"\x12first_chunk_offset\x18\x05 \x01(\x04R\x10firstChunkOffset\x12'\n" +
+	"\x05parts\x18\x06 \x03(\v2\x11.zalstore.v1.PartR\x05parts\"\x8c\x03\n" +
 	"\x05Query\x127\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\v2\x16.zalstore.v1.GetBucketH\x00R\tgetBucket\x12=\n" +
@@ -831,33 +850,34 @@ var file_internal_protocol_queries_proto_goTypes = []any{
 	(*ListAccessKeys)(nil),  // 9: zalstore.v1.ListAccessKeys
 	(*Object)(nil),          // 10: zalstore.v1.Object
 	(*Chunk)(nil),           // 11: zalstore.v1.Chunk
-	(*Bucket)(nil),          // 12: zalstore.v1.Bucket
-	(*Upload)(nil),          // 13: zalstore.v1.Upload
-	(*Part)(nil),            // 14: zalstore.v1.Part
+	(*Part)(nil),            // 12: zalstore.v1.Part
+	(*Bucket)(nil),          // 13: zalstore.v1.Bucket
+	(*Upload)(nil),          // 14: zalstore.v1.Upload
 	(*AccessKey)(nil),       // 15: zalstore.v1.AccessKey
 	(*UploadReference)(nil), // 16: zalstore.v1.UploadReference
 }
 var file_internal_protocol_queries_proto_depIdxs = []int32{
 	10, // 0: zalstore.v1.LookupResponse.object:type_name -> zalstore.v1.Object
 	11, // 1: zalstore.v1.LookupResponse.chunks:type_name -> zalstore.v1.Chunk
-	4,  // 2: zalstore.v1.Query.get_bucket:type_name -> zalstore.v1.GetBucket
-	5,  // 3: zalstore.v1.Query.list_buckets:type_name -> zalstore.v1.ListBuckets
-	6,  // 4: zalstore.v1.Query.list_objects:type_name -> zalstore.v1.ListObjects
-	7,  // 5: zalstore.v1.Query.list_uploads:type_name -> zalstore.v1.ListUploads
-	8,  // 6: zalstore.v1.Query.list_parts:type_name -> zalstore.v1.ListParts
-	9,  // 7: zalstore.v1.Query.list_access_keys:type_name -> zalstore.v1.ListAccessKeys
-	12, // 8: zalstore.v1.QueryResult.buckets:type_name -> zalstore.v1.Bucket
-	10, // 9: zalstore.v1.QueryResult.objects:type_name -> zalstore.v1.Object
-	13, // 10: zalstore.v1.QueryResult.uploads:type_name -> zalstore.v1.Upload
-	14, // 11: zalstore.v1.QueryResult.parts:type_name -> zalstore.v1.Part
-	15, // 12: zalstore.v1.QueryResult.access_keys:type_name -> zalstore.v1.AccessKey
-	6,  // 13: zalstore.v1.ListUploads.range:type_name -> zalstore.v1.ListObjects
-	16, // 14: zalstore.v1.ListParts.upload:type_name -> zalstore.v1.UploadReference
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 2: zalstore.v1.LookupResponse.parts:type_name -> zalstore.v1.Part
+	4,  // 3: zalstore.v1.Query.get_bucket:type_name -> zalstore.v1.GetBucket
+	5,  // 4: zalstore.v1.Query.list_buckets:type_name -> zalstore.v1.ListBuckets
+	6,  // 5: zalstore.v1.Query.list_objects:type_name -> zalstore.v1.ListObjects
+	7,  // 6: zalstore.v1.Query.list_uploads:type_name -> zalstore.v1.ListUploads
+	8,  // 7: zalstore.v1.Query.list_parts:type_name -> zalstore.v1.ListParts
+	9,  // 8: zalstore.v1.Query.list_access_keys:type_name -> zalstore.v1.ListAccessKeys
+	13, // 9: zalstore.v1.QueryResult.buckets:type_name -> zalstore.v1.Bucket
+	10, // 10: zalstore.v1.QueryResult.objects:type_name -> zalstore.v1.Object
+	14, // 11: zalstore.v1.QueryResult.uploads:type_name -> zalstore.v1.Upload
+	12, // 12: zalstore.v1.QueryResult.parts:type_name -> zalstore.v1.Part
+	15, // 13: zalstore.v1.QueryResult.access_keys:type_name -> zalstore.v1.AccessKey
+	6,  // 14: zalstore.v1.ListUploads.range:type_name -> zalstore.v1.ListObjects
+	16, // 15: zalstore.v1.ListParts.upload:type_name -> zalstore.v1.UploadReference
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_queries_proto_init() }

@@ -30,6 +30,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.Offset = m.Offset
 	r.Length = m.Length
 	r.PartNumber = m.PartNumber
+	r.IncludeParts = m.IncludeParts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -56,6 +57,13 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Chunks = tmpContainer
+	}
+	if rhs := m.Parts; rhs != nil {
+		tmpContainer := make([]*Part, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Parts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -330,6 +338,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.PartNumber != that.PartNumber {
 		return false
 	}
+	if this.IncludeParts != that.IncludeParts {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -374,6 +385,23 @@ func (this *LookupResponse) EqualVT(that *LookupResponse) bool {
 	}
 	if this.FirstChunkOffset != that.FirstChunkOffset {
 		return false
+	}
+	if len(this.Parts) != len(that.Parts) {
+		return false
+	}
+	for i, vx := range this.Parts {
+		vy := that.Parts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Part{}
+			}
+			if q == nil {
+				q = &Part{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -836,6 +864,16 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludeParts {
+		i--
+		if m.IncludeParts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.PartNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartNumber))
 		i--
@@ -907,6 +945,18 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Parts) > 0 {
+		for iNdEx := len(m.Parts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Parts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.FirstChunkOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstChunkOffset))
@@ -1525,6 +1575,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.PartNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartNumber))
 	}
+	if m.IncludeParts {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1553,6 +1606,12 @@ func (m *LookupResponse) SizeVT() (n int) {
 	}
 	if m.FirstChunkOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstChunkOffset))
+	}
+	if len(m.Parts) > 0 {
+		for _, e := range m.Parts {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1965,6 +2024,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeParts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeParts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2143,6 +2222,40 @@ func (m *LookupResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Parts = append(m.Parts, &Part{})
+			if err := m.Parts[len(m.Parts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

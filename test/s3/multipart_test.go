@@ -67,12 +67,39 @@ func (s *s3Suite) TestMultipartUpload() {
 	partMD5s := slices.Concat(s.computeChecksum("MD5", first), s.computeChecksum("MD5", second))
 	s.Equal(fmt.Sprintf(`"%x-2"`, s.computeChecksum("MD5", partMD5s)), *output.ETag)
 	s.requireContent("video", slices.Concat(first, second))
-	s.EqualValues(2, *s.getAttributes("video").ObjectParts.TotalPartsCount)
+	objectParts := s.getAttributes("video").ObjectParts
+	s.EqualValues(2, *objectParts.TotalPartsCount)
+	s.Len(objectParts.Parts, 2)
+	s.EqualValues(len(second), *objectParts.Parts[1].Size)
 
 	part := s.requireStatus(206, s.sendSigned(http.MethodGet, "video?partNumber=2", "", headers{"If-Match": *output.ETag}))
 	s.Equal(string(second), part.body)
 	s.Equal("2", part.header.Get("X-Amz-Mp-Parts-Count"))
 	s.Equal("video/mp4", part.header.Get("Content-Type"))
+}
+
+func (s *s3Suite) TestObjectAttributesPageThroughCompletedParts() {
+	upload := s.createUpload("video", types.ChecksumAlgorithmCrc32, "")
+	first := s.uploadPart(upload, 1, make([]byte, 5<<20))
+	s.uploadPart(upload, 2, []byte("replaced"))
+	second := s.uploadPart(upload, 2, []byte("end"))
+	s.uploadPart(upload, 3, []byte("omitted"))
+	s.requireStatus(200, s.sendCompletion(upload, nil, first, second))
+
+	input := &s3.GetObjectAttributesInput{
+		Bucket: &s.bucket, Key: new("video"), ObjectAttributes: []types.ObjectAttributes{types.ObjectAttributesObjectParts}, MaxParts: new(int32(1)),
+	}
+	for index, content := range [][]byte{make([]byte, 5<<20), []byte("end")} {
+		output, err := s.sdk.GetObjectAttributes(s.ctx, input)
+		s.NoError(err)
+		page := output.ObjectParts
+		s.Len(page.Parts, 1)
+		s.Equal(index == 0, *page.IsTruncated)
+		s.EqualValues(index+1, *page.Parts[0].PartNumber)
+		s.EqualValues(len(content), *page.Parts[0].Size)
+		s.Equal(s.encodeChecksum("CRC32", content), *page.Parts[0].ChecksumCRC32)
+		input.PartNumberMarker = page.NextPartNumberMarker
+	}
 }
 
 func (s *s3Suite) TestCompletedUploadIsFinal() {
