@@ -14,7 +14,11 @@ import (
 // newCoordinatorTimeout is how long a coordinator that is being added may take to start listening.
 const newCoordinatorTimeout = 5 * time.Second
 
-// AddCoordinator adds the running coordinator at address as a learner, and returns once it has caught up and votes.
+// volumeContactTimeout is how long the volumes may take to find a coordinator that was added.
+const volumeContactTimeout = 30 * time.Second
+
+// AddCoordinator adds the running coordinator at address as a learner, and returns once it has caught up, votes and
+// hears the volumes.
 func (c *Client) AddCoordinator(ctx context.Context, address string, onProgress ProgressFunc) error {
 	// A mistyped address would otherwise stay in the group as a learner.
 	probeContext, cancel := context.WithTimeoutCause(ctx, newCoordinatorTimeout, fmt.Errorf("no coordinator is running at %s", address))
@@ -33,8 +37,35 @@ func (c *Client) AddCoordinator(ctx context.Context, address string, onProgress 
 		}
 		return "adding " + address + " as a learner"
 	})()
-	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodAddCoordinator, &protocol.CoordinatorRequest{Address: address})
-	return err
+	if _, err := routing.CallLeader(ctx, c.Router, protocol.MethodAddCoordinator, &protocol.CoordinatorRequest{Address: address}); err != nil {
+		return err
+	}
+	// Volumes learn of a member from the others, so removing those too early would strand them.
+	ctx, cancel = context.WithTimeoutCause(ctx, volumeContactTimeout, fmt.Errorf("%s was added, but is not ready to lead", address))
+	defer cancel()
+	return WaitUntil(ctx, func() error { return c.checkVolumesReach(ctx, address) })
+}
+
+// checkVolumesReach returns nil if the coordinator at address hears every volume that the leader hears.
+func (c *Client) checkVolumesReach(ctx context.Context, address string) error {
+	status, err := c.GetLeaderStatus(ctx)
+	if err != nil {
+		return err
+	}
+	view, err := protocol.MethodGetView.Call(ctx, c.RPC.GetPeer(address), &protocol.ViewRequest{})
+	if err != nil {
+		return err
+	}
+	isHeard := map[protocol.VolumeID]bool{}
+	for _, route := range view.Volumes {
+		isHeard[route.VolumeId] = route.IsLive
+	}
+	for _, volume := range status.Volumes {
+		if volume.IsLive && !isHeard[volume.Volume.VolumeId] {
+			return fmt.Errorf("it receives no heartbeats from volume %s", volume.Volume.Name)
+		}
+	}
+	return nil
 }
 
 // PlanRemoval returns the number of voting coordinators that remain if address is removed after addedCount others have
