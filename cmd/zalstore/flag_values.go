@@ -2,7 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"strconv"
 	"strings"
 	"time"
 
@@ -46,3 +48,26 @@ func (d *positiveDuration) Set(text string) error {
 func (d *positiveDuration) String() string { return time.Duration(*d).String() }
 
 func (*positiveDuration) Type() string { return "duration" }
+
+// clusterID is a flag value in the form that 'zalstore status' prints.
+type clusterID uint64
+
+func (id *clusterID) Set(text string) error {
+	const digitCount = 16
+	text = strings.TrimSpace(text)
+	value, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || value == 0 || len(text) != digitCount {
+		return errors.New("expected a cluster ID of 16 hexadecimal digits")
+	}
+	*id = clusterID(value)
+	return nil
+}
+
+func (id *clusterID) String() string {
+	if *id == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", uint64(*id))
+}
+
+func (*clusterID) Type() string { return "id" }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -29,7 +30,16 @@ false findings.`,
 	options := fsck.Options{OnProgress: progress.showMessage}
 	command.Flags().BoolVar(&options.IsDeep, "deep", false, "read every replica and verify its checksums")
 	command.Flags().BoolVar(&options.RequestsRepair, "repair", false, "queue the damaged replicas for repair")
+	lostKeysPath := command.Flags().String("lost-keys", "", "new `file` that receives a line of JSON for each key whose content is lost")
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+		if *lostKeysPath != "" {
+			file, err := os.OpenFile(*lostKeysPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+			if err != nil {
+				return fmt.Errorf("--lost-keys: %w", err)
+			}
+			defer file.Close()
+			options.LostKeys = file
+		}
 		result, err := fsck.CheckCluster(ctx, admin, options)
 		if err != nil {
 			return err

@@ -32,6 +32,7 @@ is ZALSTORE_DATA_DIR. A flag overrides its variable.
 	addCommandGroup(root, "Credentials:", newKeyCommand(), newPasswordCommand())
 	addCommandGroup(root, "Operations:", newStatusCommand(), newStatCommand(), newFsckCommand(), newRebalanceCommand(),
 		newRepairRateCommand(), newBenchCommand(), newVersionCommand())
+	addCommandGroup(root, "Recovery:", newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newRetainedCommand(), newDumpCommand())
 	return root
 }
 

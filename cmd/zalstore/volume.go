@@ -31,6 +31,7 @@ at once, and of existing ones after 'zalstore rebalance'.`,
 		"`name` of the rack or machine; an object's replicas are in distinct domains (default the advertised host)")
 	flags.Float64Var(&config.Weight, "weight", 1, "relative share of new replicas; make it proportional to the capacity")
 	flags.Var((*byteSize)(&config.CapacityBytes), "capacity", "disk space to use at most (default the whole file system)")
+	flags.Var((*clusterID)(&config.MoveToClusterID), "move-to-cluster", "`ID` that 'zalstore restore' or 'recover' printed; moves the volume there with all its replicas")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if math.IsNaN(config.Weight) || math.IsInf(config.Weight, 0) || config.Weight <= 0 {
 			return newUsageError("--weight is %v, expected a positive number", config.Weight)

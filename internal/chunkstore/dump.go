@@ -2,8 +2,9 @@ package chunkstore
 
 import (
 	"bufio"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,8 +13,19 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// Dump writes one line for each record in the segments of directory, including dead records that are not yet freed. It
-// only reads, so the store may be running.
+type dumpedRecord struct {
+	SegmentID   uint32          `json:"segment"`
+	Offset      uint32          `json:"offset"`
+	Sequence    uint64          `json:"sequence"`
+	Transaction string          `json:"transaction"`
+	Size        int             `json:"size"`
+	Checksum    uint32          `json:"checksum"`
+	IsIntact    bool            `json:"intact"`
+	Owner       *protocol.Owner `json:"owner"`
+}
+
+// Dump writes one line of JSON for each record in the segments of directory, including dead records that are not yet
+// freed. It only reads, so the store may be running.
 func Dump(fs vfs.FS, directory string, output io.Writer) error {
 	storeMarker, err := readMarker(fs, directory)
 	if err != nil {
@@ -45,9 +57,21 @@ func dumpSegment(fs vfs.FS, directory string, codec footerCodec, output *bufio.W
 	}
 	return scanRecords(file, codec, extent{start: 0, end: info.Size()}, func(entry index.Entry, f *footer, isIntact bool) {
 		description, err := f.describe()
-		owner := description.Owner
-		fmt.Fprintf(output, "segment=%d offset=%d sequence=%d transaction=%s size=%d checksum=%08x intact=%t bucket=%q key=%q upload=%d part=%d chunk=%d\n",
-			entry.SegmentID, entry.Offset, f.sequence, protocol.FormatTransactionID(f.transactionID), f.payloadBytes, description.Checksum,
-			isIntact && err == nil, owner.Bucket, owner.Key, owner.UploadId, owner.PartId, owner.ChunkIndex)
+		_ = json.NewEncoder(output).Encode(dumpedRecord{ // Flush reports a write error.
+			SegmentID: entry.SegmentID, Offset: entry.Offset, Sequence: f.sequence, Transaction: protocol.FormatTransactionID(f.transactionID),
+			Size: f.payloadBytes, Checksum: description.Checksum, IsIntact: isIntact && err == nil, Owner: description.Owner,
+		})
+	})
+}
+
+// DumpIndex writes the header and the entries of each checkpoint file of the index, as one JSON object per line.
+func DumpIndex(fs vfs.FS, directory string, output io.Writer) error {
+	return index.Dump(fs, fs.PathJoin(directory, indexDirectoryName), output, func(metadata []byte) (any, error) {
+		var state logState
+		_, err := binary.Decode(metadata, binary.LittleEndian, &state)
+		return map[string]any{
+			"epoch": state.Epoch, "sequence": state.Sequence, "unaudited_loss_count": state.UnauditedLossCount,
+			"scrub_cursor": protocol.FormatTransactionID(state.ScrubCursor), "tail_segment": state.TailSegmentID, "tail_offset": state.TailOffset,
+		}, err
 	})
 }

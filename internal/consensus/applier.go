@@ -54,16 +54,27 @@ func (a *applier) getState() appliedGroup {
 }
 
 func (a *applier) loadState() error {
-	stored := a.stateMachine.GetAppliedState()
+	state, err := decodeAppliedState(a.stateMachine.GetAppliedState())
+	if err == nil {
+		a.state.Store(state)
+	}
+	return err
+}
+
+func decodeAppliedState(stored AppliedState) (*appliedGroup, error) {
 	var group consensuspb.GroupState
 	if err := group.UnmarshalVT(stored.Group); err != nil {
-		return fmt.Errorf("decode group state at index %d: %w", stored.Index, err)
+		return nil, fmt.Errorf("decode group state at index %d: %w", stored.Index, err)
 	}
 	if stored.Index > 0 && group.Version != groupStateVersion {
-		return fmt.Errorf("group state has format version %d, this release reads %d", group.Version, groupStateVersion)
+		return nil, fmt.Errorf("group state has format version %d, this release reads %d", group.Version, groupStateVersion)
 	}
-	a.state.Store(&appliedGroup{index: stored.Index, term: stored.Term, logTime: group.LogTime, configuration: group.Configuration})
-	return nil
+	return &appliedGroup{index: stored.Index, term: stored.Term, logTime: group.LogTime, configuration: group.Configuration}, nil
+}
+
+func (g appliedGroup) encode() (AppliedState, error) {
+	group, err := (&consensuspb.GroupState{Version: groupStateVersion, Configuration: g.configuration, LogTime: g.logTime}).MarshalVT()
+	return AppliedState{Index: g.index, Term: g.term, Group: group}, err
 }
 
 // applyEntries applies the committed entries that follow the applied index, and returns one result per command.
@@ -86,11 +97,11 @@ func (a *applier) applyEntries(logEntries []*raftpb.Entry) ([]any, error) {
 		}
 		state.index, state.term, state.logTime = entries[i].Index, entries[i].Term, entries[i].LogTime
 	}
-	group, err := (&consensuspb.GroupState{Version: groupStateVersion, Configuration: state.configuration, LogTime: state.logTime}).MarshalVT()
+	applied, err := state.encode()
 	if err != nil {
 		return nil, err
 	}
-	results, err := a.stateMachine.Apply(entries, AppliedState{Index: state.index, Term: state.term, Group: group})
+	results, err := a.stateMachine.Apply(entries, applied)
 	if err != nil {
 		return nil, fmt.Errorf("apply entries up to index %d: %w", state.index, err)
 	}

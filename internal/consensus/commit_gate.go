@@ -130,6 +130,8 @@ func (r *replica) recordIndex(index uint64) {
 		gate.isWriting = false
 		r.raiseTerm(outcome.term)
 		switch {
+		case r.node.isSuperseded.Load():
+			return errSuperseded
 		case r.leader != leader || index <= gate.safeIndex:
 		case outcome.isAccepted(term):
 			gate.safeIndex, gate.witnessedIndex = index, index

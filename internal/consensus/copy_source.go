@@ -21,6 +21,8 @@ const (
 	outgoingDirectoryName = "checkpoint-out"
 	// checkpointIdleTimeout is how long an unused checkpoint is kept, and so how long a transfer can be interrupted.
 	checkpointIdleTimeout = time.Minute
+	// A backup does not replace a checkpoint that was used within checkpointBusyDuration.
+	checkpointBusyDuration = 5 * time.Second
 )
 
 // checkpointLease tracks the one checkpoint that the node offers, and the log that its receiver will need.
@@ -43,6 +45,12 @@ func (l *checkpointLease) getCheckpoint() (checkpoint *consensuspb.Checkpoint, r
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.checkpoint, l.retainedIndex, time.Since(l.lastUseTime) > checkpointIdleTimeout
+}
+
+func (l *checkpointLease) isBusy() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.checkpoint != nil && time.Since(l.lastUseTime) < checkpointBusyDuration
 }
 
 // renew extends the lease for a receiver that holds the log up to copiedIndex. It returns nil for an unknown ID.
@@ -107,8 +115,11 @@ func (n *Node) handleOpenCheckpoint(ctx context.Context, request *consensuspb.Op
 	defer cancel()
 	var checkpoint *consensuspb.Checkpoint
 	err := n.storeLock.run(ctx, func() (err error) {
+		if request.IsBackup && n.checkpoints.isBusy() {
+			return errors.New("another backup or a coordinator is copying a checkpoint")
+		}
 		checkpoint, _, _ = n.checkpoints.getCheckpoint()
-		if index := checkpoint.GetApplied().GetIndex(); index <= request.AppliedIndex || index+1 < n.log.GetState().FirstIndex {
+		if index := checkpoint.GetApplied().GetIndex(); request.IsBackup || index <= request.AppliedIndex || index+1 < n.log.GetState().FirstIndex {
 			checkpoint, err = n.createCheckpoint()
 		}
 		n.checkpoints.setCheckpoint(checkpoint)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -24,18 +26,27 @@ func (n *Node) getClusterID() uint64 {
 	return n.cluster.Load().Id
 }
 
+// ReadIdentity returns the identity in a node's directory.
+func ReadIdentity(fs vfs.FS, directory string) (*consensuspb.Identity, error) {
+	path := fs.PathJoin(directory, identityFileName)
+	content, err := disk.ReadStateFile(fs, path, identityVersion)
+	if err != nil {
+		return nil, err
+	}
+	identity := &consensuspb.Identity{}
+	if err := identity.UnmarshalVT(content); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", path, err)
+	}
+	return identity, nil
+}
+
 func (n *Node) loadIdentity() error {
-	path := n.getPath(identityFileName)
-	content, err := disk.ReadStateFile(n.config.FS, path, identityVersion)
+	identity, err := ReadIdentity(n.config.FS, n.config.Directory)
 	if errors.Is(err, os.ErrNotExist) {
 		n.cluster.Store(&consensuspb.Cluster{InitialMembers: n.config.Peers})
 		return nil
 	} else if err != nil {
 		return err
-	}
-	var identity consensuspb.Identity
-	if err := identity.UnmarshalVT(content); err != nil {
-		return fmt.Errorf("decode %s: %w", path, err)
 	}
 	if identity.Address != n.config.Address {
 		return fmt.Errorf("%s belongs to the coordinator at %s, but this coordinator's address is %s", n.config.Directory, identity.Address, n.config.Address)

@@ -93,6 +93,9 @@ func (n *Node) join(ctx context.Context) error {
 }
 
 func (j *joiner) attemptJoin(ctx context.Context) error {
+	if j.isSuperseded.Load() {
+		return errSuperseded
+	}
 	firstReports, err := j.findCluster(ctx)
 	if err != nil {
 		return err
@@ -186,6 +189,9 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 	}
 	if !hasAllVoters || floor.leaderTerm != floor.term {
 		outcome := j.readWitnesses(ctx, active, 0)
+		if j.isSuperseded.Load() {
+			return 0, errSuperseded
+		}
 		if !outcome.hasMajority && (!hasAllVoters || j.mustConsultWitnesses()) {
 			return 0, newRetryableError("most witnesses are unreachable, and so is a coordinator or the leader")
 		}

@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	logDirectoryName = "log"
+
 	defaultLogRetentionBytes = 512 << 20
 	// These sizes are fractions of Config.LogRetentionBytes: a segment, the entries that stay in memory, and the
 	// entries that a restart replays.
@@ -40,6 +42,8 @@ type Node struct {
 	cluster    atomic.Pointer[consensuspb.Cluster]
 	roster     atomic.Pointer[roster]
 	lastSender atomic.Pointer[string]
+	// isSuperseded is set once the witnesses have shown that a restored cluster replaces this one.
+	isSuperseded atomic.Bool
 	// raftState is nil while no replica is running.
 	raftState atomic.Pointer[raftState]
 
@@ -111,7 +115,7 @@ func (n *Node) recoverState() (err error) {
 	if n.applier, err = newApplier(n.config.StateMachine, n.config.OnLeadership); err != nil {
 		return err
 	}
-	n.log, err = raftlog.Open(n.config.FS, n.getPath("log"), n.config.LogRetentionBytes/segmentsPerRetention)
+	n.log, err = raftlog.Open(n.config.FS, n.getPath(logDirectoryName), n.config.LogRetentionBytes/segmentsPerRetention)
 	if errors.Is(err, raftlog.ErrCorrupt) {
 		return fmt.Errorf("%w; if the other coordinators are healthy, restart this one on an empty data directory", err)
 	} else if err != nil {

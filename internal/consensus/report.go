@@ -18,7 +18,7 @@ func (n *Node) handleReport(ctx context.Context, request *consensuspb.ReportRequ
 	n.noteSender(request.ClusterId, request.Sender)
 	cluster := n.cluster.Load()
 	if cluster.Id != 0 && request.ClusterId == cluster.Id {
-		if err := n.raiseOwnTerm(ctx, request.MinTerm); err != nil {
+		if err := n.RaiseTerm(ctx, request.MinTerm); err != nil {
 			return nil, err
 		}
 	}
@@ -45,8 +45,8 @@ func withMinTerm(state raftlog.HardState, term uint64) raftlog.HardState {
 	return state
 }
 
-// raiseOwnTerm returns once the node's durable term is at least term, whether or not a replica is running.
-func (n *Node) raiseOwnTerm(ctx context.Context, term uint64) error {
+// RaiseTerm returns once the node's durable term is at least term, whether or not a replica is running.
+func (n *Node) RaiseTerm(ctx context.Context, term uint64) error {
 	if n.log.GetState().Term >= term {
 		return nil
 	}
@@ -95,5 +95,5 @@ func (n *Node) raiseMemberTerms(ctx context.Context, addresses []string, term ui
 		return hasQuorum(func(address string) bool { return address == n.config.Address || received[address].GetTerm() >= term })
 	}
 	received := n.requestReports(ctx, addresses, term, syncTimeout, isEnough)
-	return received, isEnough(received) && n.raiseOwnTerm(ctx, term) == nil
+	return received, isEnough(received) && n.RaiseTerm(ctx, term) == nil
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	registerRenewalTicks = 5 * ticksPerSecond
 )
 
+var errSuperseded = newRetryableError("this cluster has been superseded: most of its witnesses belong to a restored cluster")
+
 type (
 	witnessCallback = func(*consensuspb.WitnessRegister, *buffer.Buffer, error)
 	witnessReplies  = map[*consensuspb.Witness]*consensuspb.WitnessRegister
@@ -29,6 +32,7 @@ type (
 type witnessOutcome struct {
 	// hasMajority means that a majority of each configuration's witnesses replied.
 	hasMajority bool
+	replyCount  int
 	// term and position are the highest ones in any reply.
 	term     uint64
 	position *consensuspb.Position
@@ -71,7 +75,16 @@ func (n *Node) updateWitnesses(
 		request := &consensuspb.WitnessRegister{RegisterId: witness.RegisterId, Term: term, Position: position}
 		return consensuspb.MethodUpdateWitness.Start(n.config.Client.GetPeer(witness.Address), request, nil, callback)
 	}
-	return summarizeWitnesses(active, gatherResponses(ctx, timeout, witnesses, start, isEnough))
+	replies := gatherResponses(ctx, timeout, witnesses, start, isEnough)
+	outcome := summarizeWitnesses(active, replies)
+	outcome.replyCount = len(replies)
+	if holdsForMajority(active.getApplied().Witnesses, func(witness *consensuspb.Witness) bool {
+		clusterID := replies[witness].GetClusterId()
+		return clusterID != 0 && clusterID != n.getClusterID()
+	}) {
+		n.isSuperseded.Store(true)
+	}
+	return outcome
 }
 
 // writeWitnesses sends term and position to all witnesses and waits for a majority.
@@ -106,21 +119,24 @@ func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*con
 	if !n.GetStatus().IsLeader {
 		return nil, ErrNotLeader
 	}
+	// Enrolling would undo the fence of a successor, which this read detects.
+	n.readWitnesses(ctx, configurations{n.getAppliedConfiguration()}, 0)
+	if n.isSuperseded.Load() {
+		return nil, errSuperseded
+	}
 	registerIDs := map[Witness]uint64{}
 	for _, current := range n.getAppliedConfiguration().Witnesses {
 		registerIDs[Witness{VolumeID: current.VolumeId, Address: current.Address}] = current.RegisterId
 	}
-	request := &consensuspb.EnrollWitnessRequest{ClusterId: n.getClusterID()}
-	start := func(witness Witness, callback witnessCallback) rpc.Call {
-		return consensuspb.MethodEnrollWitness.Start(n.config.Client.GetPeer(witness.Address), request, nil, callback)
+	var addresses []string
+	for _, witness := range witnesses {
+		addresses = mergeAddresses(addresses, []string{witness.Address})
 	}
-	for witness, register := range gatherResponses(ctx, syncTimeout, witnesses, start, nil) {
-		registerIDs[witness] = register.RegisterId
-	}
+	registers := enrollRegisters(ctx, n.config.Client, n.getClusterID(), addresses)
 	var enrolled []*consensuspb.Witness
 	for _, witness := range witnesses {
-		registerID, ok := registerIDs[witness]
-		if !ok {
+		registerID := cmp.Or(registers[witness.Address].GetRegisterId(), registerIDs[witness])
+		if registerID == 0 {
 			return nil, fmt.Errorf("witness %s is unreachable", witness.Address)
 		}
 		if slices.ContainsFunc(enrolled, func(other *consensuspb.Witness) bool { return other.RegisterId == registerID }) {
@@ -129,6 +145,15 @@ func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*con
 		enrolled = append(enrolled, &consensuspb.Witness{VolumeId: witness.VolumeID, Address: witness.Address, RegisterId: registerID})
 	}
 	return enrolled, nil
+}
+
+// enrollRegisters returns the registers, by address, that now belong to clusterID.
+func enrollRegisters(ctx context.Context, client *rpc.Client, clusterID uint64, addresses []string) map[string]*consensuspb.WitnessRegister {
+	request := &consensuspb.EnrollWitnessRequest{ClusterId: clusterID}
+	start := func(address string, callback witnessCallback) rpc.Call {
+		return consensuspb.MethodEnrollWitness.Start(client.GetPeer(address), request, nil, callback)
+	}
+	return gatherResponses(ctx, syncTimeout, addresses, start, nil)
 }
 
 // renewWitnessRegisters logs a new register for each witness that has lost its own, so that it counts again.

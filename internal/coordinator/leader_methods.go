@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/buffer"
@@ -92,6 +94,30 @@ func (l *leadership) serveRegistration(request *protocol.RegisterVolume, reply r
 			return
 		}
 	}
+	if !request.IsMoving {
+		l.logRegistration(request, reply)
+		return
+	}
+	l.goroutines.Go(func() {
+		if err := l.prepareMove(request); err != nil {
+			reply.Fail(protocol.WithCode(protocol.Code_UNAVAILABLE, err))
+			return
+		}
+		l.logRegistration(request, reply)
+	})
+}
+
+// prepareMove returns nil once a volume from another cluster may register in this term: no transaction ID on its disk
+// can be issued again, and it is no longer a witness of that cluster. Both calls have their own timeouts.
+func (l *leadership) prepareMove(request *protocol.RegisterVolume) error {
+	if lastTerm, _ := protocol.SplitTransactionID(request.LastTransactionId); lastTerm >= l.proposer.GetTerm() {
+		return errors.Join(fmt.Errorf("the volume has replicas of term %d, so a later term must begin", lastTerm),
+			l.node.RaiseTerm(context.Background(), lastTerm+1))
+	}
+	return l.node.ClaimWitness(context.Background(), request.Address)
+}
+
+func (l *leadership) logRegistration(request *protocol.RegisterVolume, reply rpc.Reply[*protocol.RegisterResponse]) {
 	command := &protocol.Command{Operation: &protocol.Command_RegisterVolume{RegisterVolume: request}}
 	l.proposer.Submit(command, func(outcome *protocol.Outcome, err error) {
 		response := &protocol.RegisterResponse{ClusterId: l.clusterID, Volume: outcome.GetVolume()}

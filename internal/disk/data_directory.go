@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -37,14 +38,28 @@ func LockDataDirectory(fs vfs.FS, directory, role string) (io.Closer, error) {
 	return lock, nil
 }
 
-func claimRole(fs vfs.FS, directory, role string) error {
-	path := fs.PathJoin(directory, roleFileName)
-	storedRole, err := ReadStateFile(fs, path, directoryFormatVersion)
-	if errors.Is(err, os.ErrNotExist) {
-		return WriteStateFile(fs, path, directoryFormatVersion, []byte(role))
+// ReadRole returns the role to which a data directory belongs.
+func ReadRole(fs vfs.FS, directory string) (string, error) {
+	role, err := ReadStateFile(fs, fs.PathJoin(directory, roleFileName), directoryFormatVersion)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		err = fmt.Errorf("%s is not a data directory: %w", directory, err)
 	}
-	if err == nil && string(storedRole) != role {
+	return string(role), err
+}
+
+// CheckRole returns nil if directory is an existing data directory of role.
+func CheckRole(fs vfs.FS, directory, role string) error {
+	storedRole, err := ReadRole(fs, directory)
+	if err == nil && storedRole != role {
 		return fmt.Errorf("data directory %s belongs to a %s, not to a %s", directory, storedRole, role)
+	}
+	return err
+}
+
+func claimRole(fs vfs.FS, directory, role string) error {
+	err := CheckRole(fs, directory, role)
+	if errors.Is(err, os.ErrNotExist) {
+		return WriteStateFile(fs, fs.PathJoin(directory, roleFileName), directoryFormatVersion, []byte(role))
 	}
 	return err
 }

@@ -5,6 +5,8 @@ package fsck
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"io"
 	"slices"
 	"sync"
 
@@ -26,6 +28,9 @@ type Options struct {
 	IsDeep bool
 	// RequestsRepair reports damaged replicas to the leader, which replaces them.
 	RequestsRepair bool
+	// LostKeys, if not nil, receives a line of JSON for each key that Result.LostKeyCount counts. Each line is one
+	// Write, and writes may be concurrent.
+	LostKeys io.Writer
 	// OnProgress is not called concurrently.
 	OnProgress operator.ProgressFunc
 }
@@ -106,10 +111,23 @@ func (c *checker) checkKeys(ctx context.Context, bucket string, keys []string) e
 			result.addObject(report)
 		}
 	})
-	if !c.options.RequestsRepair {
-		return nil
+	if err := c.writeLostKeys(reports); err != nil || !c.options.RequestsRepair {
+		return err
 	}
 	return c.requestRepair(ctx, reports)
+}
+
+func (c *checker) writeLostKeys(reports []*ObjectReport) error {
+	for _, report := range reports {
+		if c.options.LostKeys == nil || !report.isLost() {
+			continue
+		}
+		line := map[string]any{"bucket": report.Bucket, "key": report.Key, "etag": report.ETag, "size": report.Size}
+		if err := json.NewEncoder(c.options.LostKeys).Encode(line); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *checker) requestRepair(ctx context.Context, reports []*ObjectReport) error {

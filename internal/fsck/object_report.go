@@ -66,6 +66,13 @@ func (c ChunkReport) countIntactVolumes() int {
 	return len(volumeIDs)
 }
 
+// isLost reports whether all volumes of some chunk have answered that they lack an intact replica.
+func (r *ObjectReport) isLost() bool {
+	return slices.ContainsFunc(r.Chunks, func(chunk ChunkReport) bool {
+		return !slices.ContainsFunc(chunk.Replicas, func(replica *ReplicaReport) bool { return replica.Health != HealthDamaged })
+	})
+}
+
 func (r *ObjectReport) listReplicas() []*ReplicaReport {
 	var replicas []*ReplicaReport
 	for _, chunk := range r.Chunks {

@@ -33,32 +33,65 @@ func (c *checker) scanVolume(ctx context.Context, volume *volumeHandle) error {
 }
 
 func (c *checker) findOrphans(ctx context.Context, volume *volumeHandle) error {
-	var deadReplicas []*protocol.OwnedReplica
-	request := &protocol.ListReplicasRequest{ClusterId: volume.clusterID, VolumeId: volume.ID, Limit: maxBatchReplicas}
-	for {
-		page, err := callVolume(ctx, volume, protocol.MethodListReplicas, request)
-		if err != nil {
-			return err
-		}
-		if len(page.Replicas) == 0 || len(deadReplicas) >= maxDeadReplicas {
-			if err := c.reportOrphans(ctx, volume, deadReplicas); err != nil || len(page.Replicas) == 0 {
-				return err
+	var suspects []*protocol.OwnedReplica
+	err := volume.scanDeadReplicas(ctx, c.admin, func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) (err error) {
+		retainedCount := 0
+		for _, replica := range deadReplicas {
+			if replica.TransactionId <= page.LastRetainedTransactionId {
+				retainedCount++
+			} else {
+				suspects = append(suspects, replica)
 			}
-			deadReplicas = nil
 		}
-		response, err := callCoordinator(ctx, c.admin, protocol.MethodResolve,
-			&protocol.ResolveRequest{ClusterId: volume.clusterID, VolumeId: volume.ID, Replicas: page.Replicas})
+		c.updateResult(func(result *Result) {
+			result.StoredReplicaCount += len(page.Replicas)
+			result.RetainedReplicaCount += retainedCount
+		})
+		if len(suspects) >= maxDeadReplicas {
+			suspects, err = nil, c.reportOrphans(ctx, volume, suspects)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.reportOrphans(ctx, volume, suspects)
+}
+
+// scanDeadReplicas calls visit with each page of the volume's replicas, and those of the page that resolve as dead.
+func (v *volumeHandle) scanDeadReplicas(
+	ctx context.Context, admin *operator.Client, visit func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) error,
+) error {
+	request := &protocol.ListReplicasRequest{ClusterId: v.clusterID, VolumeId: v.ID, Limit: maxBatchReplicas}
+	for {
+		page, err := callVolume(ctx, v, protocol.MethodListReplicas, request)
+		if err != nil || len(page.Replicas) == 0 {
+			return err
+		}
+		response, err := callCoordinator(ctx, admin, protocol.MethodResolve,
+			&protocol.ResolveRequest{ClusterId: v.clusterID, VolumeId: v.ID, Replicas: page.Replicas})
 		if err != nil {
 			return err
 		}
+		var deadReplicas []*protocol.OwnedReplica
 		for index, resolution := range response.Resolutions {
 			if resolution == protocol.Resolution_RESOLUTION_DEAD {
 				deadReplicas = append(deadReplicas, page.Replicas[index])
 			}
 		}
-		c.updateResult(func(result *Result) { result.StoredReplicaCount += len(page.Replicas) })
+		if err := visit(page, deadReplicas); err != nil {
+			return err
+		}
 		request.StartAfterTransactionId = page.Replicas[len(page.Replicas)-1].TransactionId
 	}
+}
+
+func listTransactionIDs(replicas []*protocol.OwnedReplica) []protocol.TransactionID {
+	ids := make([]protocol.TransactionID, len(replicas))
+	for index, replica := range replicas {
+		ids[index] = replica.TransactionId
+	}
+	return ids
 }
 
 // reportOrphans reports those of deadReplicas that the volume still holds after discardTimeout. "Dead" is final (R6),
@@ -89,11 +122,7 @@ func (c *checker) reportOrphans(ctx context.Context, volume *volumeHandle, deadR
 func (v *volumeHandle) selectPresent(ctx context.Context, replicas []*protocol.OwnedReplica) ([]*protocol.OwnedReplica, error) {
 	var present []*protocol.OwnedReplica
 	for batch := range slices.Chunk(replicas, maxBatchReplicas) {
-		transactionIDs := make([]protocol.TransactionID, len(batch))
-		for index, replica := range batch {
-			transactionIDs[index] = replica.TransactionId
-		}
-		isMissing, err := v.findDamaged(ctx, transactionIDs, false)
+		isMissing, err := v.findDamaged(ctx, listTransactionIDs(batch), false)
 		if err != nil {
 			return nil, err
 		}

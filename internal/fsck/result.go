@@ -42,6 +42,10 @@ type Result struct {
 	ObjectBytes uint64 `json:"object_bytes"`
 	// StoredReplicaCount is the number of replicas that the search for orphans found on the volumes.
 	StoredReplicaCount int `json:"stored_replica_count"`
+	// RetainedReplicaCount is the number of those that no key refers to, but that are kept since a restore.
+	RetainedReplicaCount int `json:"retained_replica_count"`
+	// LostKeyCount is the number of keys with a chunk that is missing or corrupt on all of its volumes.
+	LostKeyCount int `json:"lost_key_count"`
 	// UnreadableChunkCount is the number of chunks of which no replica is both reachable and intact.
 	UnreadableChunkCount int `json:"unreadable_chunk_count"`
 	ProblemCount         int `json:"problem_count"`
@@ -59,6 +63,9 @@ func (r *Result) addObject(report *ObjectReport) {
 	r.KeyCount++
 	r.ChunkCount += len(report.Chunks)
 	r.ObjectBytes += report.Size
+	if report.isLost() {
+		r.LostKeyCount++
+	}
 	for index, chunk := range report.Chunks {
 		intactCount, earlierCount := chunk.countIntactVolumes(), r.ProblemCount
 		if intactCount >= protocol.ReplicaCount {
@@ -101,6 +108,12 @@ func (r *Result) WriteText(table io.Writer) {
 	}
 	if r.UnreadableChunkCount > 0 {
 		fmt.Fprintf(table, "Chunks without a readable replica: %d\n", r.UnreadableChunkCount)
+	}
+	if r.LostKeyCount > 0 {
+		fmt.Fprintf(table, "Keys whose content is lost: %d (--lost-keys lists them)\n", r.LostKeyCount)
+	}
+	if r.RetainedReplicaCount > 0 {
+		fmt.Fprintf(table, "Replicas retained since a restore: %d ('zalstore retained list' lists them)\n", r.RetainedReplicaCount)
 	}
 	fmt.Fprintln(table, r.formatSummary())
 }

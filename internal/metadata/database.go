@@ -147,6 +147,12 @@ func (d *database) close() error {
 	return d.pebble.Close()
 }
 
+func newInspectionOptions(fs vfs.FS, directory string) *Options {
+	options := &Options{FS: fs, Directory: directory, CacheBytes: 16 << 20}
+	options.setDefaults()
+	return options
+}
+
 // inspectDirectory calls inspect on a Pebble directory that is not open, without changing its contents.
 func inspectDirectory(options *Options, directory string, inspect func(*reader)) error {
 	failure := newFailureLatch()

@@ -36,14 +36,18 @@ func (d dumpedMessage) MarshalJSON() ([]byte, error) {
 // Dump writes the flushed rows of the store in directory, which must not be open, as one JSON object per line. It omits
 // the secrets of access keys.
 func Dump(fs vfs.FS, directory string, output io.Writer) error {
-	options := &Options{FS: fs, Directory: directory, CacheBytes: 16 << 20}
-	options.setDefaults()
+	options := newInspectionOptions(fs, directory)
 	number, _, err := findDatabases(options)
 	if err != nil {
 		return err
 	}
+	return DumpCheckpoint(fs, options.getDatabasePath(number), output)
+}
+
+// DumpCheckpoint is Dump for the directory of a checkpoint.
+func DumpCheckpoint(fs vfs.FS, directory string, output io.Writer) error {
 	encoder := json.NewEncoder(output)
-	return inspectDirectory(options, options.getDatabasePath(number), func(r *reader) {
+	return inspectDirectory(newInspectionOptions(fs, directory), directory, func(r *reader) {
 		r.describeRows(func(row dumpedRow) { r.recordError(encoder.Encode(row)) })
 	})
 }

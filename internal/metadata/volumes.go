@@ -87,7 +87,7 @@ func (m *machine) registerVolume(registration *protocol.RegisterVolume) *protoco
 		description.FailureDomain, description.Weight = registration.FailureDomain, registration.Weight
 		// The disk's epoch is the higher one if the metadata was restored from a backup.
 		description.Epoch = max(description.Epoch+1, registration.StoredEpoch+1)
-		description.NeedsAudit = description.NeedsAudit || isOldDisk || registration.RequestsAudit
+		description.NeedsAudit = description.NeedsAudit || isOldDisk || registration.RequestsAudit || registration.IsMoving
 		if description.State == protocol.VolumeState_VOLUME_LOST {
 			description.State = protocol.VolumeState_VOLUME_ACTIVE
 		}
@@ -100,7 +100,7 @@ func (m *machine) findOrAddVolume(registration *protocol.RegisterVolume) (*volum
 	if index >= 0 {
 		return m.getVolumeInEpoch(m.volumes[index].description.VolumeId, 0)
 	}
-	if registration.StoredEpoch != 0 {
+	if registration.StoredEpoch != 0 && !registration.IsMoving {
 		// Under a new volume ID, every replica on the disk would resolve as dead (R7).
 		return nil, newRefusal(protocol.Code_VOLUME_NOT_FOUND, "disk %x has epoch %d, but has never registered in this cluster",
 			registration.DiskId, registration.StoredEpoch)

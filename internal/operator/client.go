@@ -31,6 +31,11 @@ func NewClient(network rpc.Network, coordinators []string) *Client {
 	return &Client{RPC: rpcClient, Router: routing.New(rpcClient, coordinators), coordinators: coordinators}
 }
 
+// GetConfiguredCoordinators returns the argument of NewClient.
+func (c *Client) GetConfiguredCoordinators() []string {
+	return c.coordinators
+}
+
 // Close ends all calls and closes the connections.
 func (c *Client) Close() {
 	c.Router.Close()

@@ -73,6 +73,8 @@ type VolumeReport struct {
 	Weight        float64           `json:"weight"`
 	State         State             `json:"state"`
 	IsWitness     bool              `json:"witness"`
+	// IsRetaining means that the volume frees none of the replicas that it held before a restore.
+	IsRetaining bool `json:"retaining"`
 	Usage
 }
 
@@ -180,7 +182,7 @@ func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 	volume := status.Volume
 	return VolumeReport{
 		ID: volume.VolumeId, Name: volume.Name, Address: volume.Address, FailureDomain: volume.FailureDomain, Weight: volume.Weight,
-		State: getVolumeState(status), IsWitness: status.IsWitness,
+		State: getVolumeState(status), IsWitness: status.IsWitness, IsRetaining: status.IsRetaining,
 		Usage: Usage{
 			CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, LiveBytes: status.LiveBytes,
 			StagedBytes: status.StagedBytes, ReplicaCount: status.ReplicaCount,

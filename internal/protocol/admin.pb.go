@@ -214,7 +214,9 @@ type VolumeStatus struct {
 	LiveBytes     uint64 `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	StagedBytes   uint64 `protobuf:"varint,8,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	// The number of replicas that the metadata names on the volume. A drain is complete when it is 0.
-	ReplicaCount  uint64 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ReplicaCount uint64 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// As in Heartbeat.
+	IsRetaining   bool `protobuf:"varint,10,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +312,13 @@ func (x *VolumeStatus) GetReplicaCount() uint64 {
 		return x.ReplicaCount
 	}
 	return 0
+}
+
+func (x *VolumeStatus) GetIsRetaining() bool {
+	if x != nil {
+		return x.IsRetaining
+	}
+	return false
 }
 
 type RepairStatus struct {
@@ -932,7 +941,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
 	"is_learner\x18\x03 \x01(\bR\tisLearner\x12\x1f\n" +
 	"\vlag_entries\x18\x04 \x01(\x04R\n" +
-	"lagEntries\"\xc1\x02\n" +
+	"lagEntries\"\xe4\x02\n" +
 	"\fVolumeStatus\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12\x1f\n" +
@@ -946,7 +955,9 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x04R\tliveBytes\x12!\n" +
 	"\fstaged_bytes\x18\b \x01(\x04R\vstagedBytes\x12#\n" +
-	"\rreplica_count\x18\t \x01(\x04R\freplicaCount\"\x9a\x03\n" +
+	"\rreplica_count\x18\t \x01(\x04R\freplicaCount\x12!\n" +
+	"\fis_retaining\x18\n" +
+	" \x01(\bR\visRetaining\"\x9a\x03\n" +
 	"\fRepairStatus\x124\n" +
 	"\x16under_replicated_count\x18\x01 \x01(\x04R\x14underReplicatedCount\x12#\n" +
 	"\rbacklog_count\x18\x02 \x01(\x04R\fbacklogCount\x12#\n" +

@@ -92,6 +92,7 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.LiveBytes = m.LiveBytes
 	r.StagedBytes = m.StagedBytes
 	r.ReplicaCount = m.ReplicaCount
+	r.IsRetaining = m.IsRetaining
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -441,6 +442,9 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 		return false
 	}
 	if this.ReplicaCount != that.ReplicaCount {
+		return false
+	}
+	if this.IsRetaining != that.IsRetaining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -936,6 +940,16 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRetaining {
+		i--
+		if m.IsRetaining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
@@ -1634,6 +1648,9 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	}
 	if m.ReplicaCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
+	}
+	if m.IsRetaining {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2471,6 +2488,26 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetaining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetaining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -537,8 +537,12 @@ type RegisterVolume struct {
 	LogPosition uint64 `protobuf:"varint,8,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
 	// Recovery found damage, so replicas may be missing.
 	RequestsAudit bool `protobuf:"varint,9,opt,name=requests_audit,json=requestsAudit,proto3" json:"requests_audit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The disk comes from another cluster. It retains its replicas (R7), so it may get a new volume ID.
+	IsMoving bool `protobuf:"varint,10,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
+	// The highest transaction ID on a disk that is moving.
+	LastTransactionId uint64 `protobuf:"fixed64,11,opt,name=last_transaction_id,json=lastTransactionId,proto3" json:"last_transaction_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RegisterVolume) Reset() {
@@ -632,6 +636,20 @@ func (x *RegisterVolume) GetRequestsAudit() bool {
 		return x.RequestsAudit
 	}
 	return false
+}
+
+func (x *RegisterVolume) GetIsMoving() bool {
+	if x != nil {
+		return x.IsMoving
+	}
+	return false
+}
+
+func (x *RegisterVolume) GetLastTransactionId() uint64 {
+	if x != nil {
+		return x.LastTransactionId
+	}
+	return 0
 }
 
 type SetVolumeState struct {
@@ -931,7 +949,7 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x05votes\x18\x02 \x03(\v2\x11.zalstore.v1.VoteR\x05votes\x12.\n" +
 	"\arequest\x18\x03 \x01(\v2\x14.zalstore.v1.RequestR\arequest\".\n" +
 	"\x05Abort\x12%\n" +
-	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\"\xa2\x02\n" +
+	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\"\xef\x02\n" +
 	"\x0eRegisterVolume\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -942,7 +960,10 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x06weight\x18\x06 \x01(\x01R\x06weight\x12!\n" +
 	"\fstored_epoch\x18\a \x01(\x04R\vstoredEpoch\x12!\n" +
 	"\flog_position\x18\b \x01(\x04R\vlogPosition\x12%\n" +
-	"\x0erequests_audit\x18\t \x01(\bR\rrequestsAudit\"\x84\x01\n" +
+	"\x0erequests_audit\x18\t \x01(\bR\rrequestsAudit\x12\x1b\n" +
+	"\tis_moving\x18\n" +
+	" \x01(\bR\bisMoving\x12.\n" +
+	"\x13last_transaction_id\x18\v \x01(\x06R\x11lastTransactionId\"\x84\x01\n" +
 	"\x0eSetVolumeState\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.zalstore.v1.VolumeStateR\x05state\x12%\n" +

@@ -247,6 +247,8 @@ func (m *RegisterVolume) CloneVT() *RegisterVolume {
 	r.StoredEpoch = m.StoredEpoch
 	r.LogPosition = m.LogPosition
 	r.RequestsAudit = m.RequestsAudit
+	r.IsMoving = m.IsMoving
+	r.LastTransactionId = m.LastTransactionId
 	if rhs := m.DiskId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -839,6 +841,12 @@ func (this *RegisterVolume) EqualVT(that *RegisterVolume) bool {
 		return false
 	}
 	if this.RequestsAudit != that.RequestsAudit {
+		return false
+	}
+	if this.IsMoving != that.IsMoving {
+		return false
+	}
+	if this.LastTransactionId != that.LastTransactionId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1528,6 +1536,22 @@ func (m *RegisterVolume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastTransactionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastTransactionId))
+		i--
+		dAtA[i] = 0x59
+	}
+	if m.IsMoving {
+		i--
+		if m.IsMoving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RequestsAudit {
 		i--
 		if m.RequestsAudit {
@@ -2093,6 +2117,12 @@ func (m *RegisterVolume) SizeVT() (n int) {
 	}
 	if m.RequestsAudit {
 		n += 2
+	}
+	if m.IsMoving {
+		n += 2
+	}
+	if m.LastTransactionId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3578,6 +3608,36 @@ func (m *RegisterVolume) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequestsAudit = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMoving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMoving = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTransactionId", wireType)
+			}
+			m.LastTransactionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastTransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

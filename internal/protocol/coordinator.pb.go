@@ -539,6 +539,8 @@ type Heartbeat struct {
 	LiveBytes     uint64 `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	StagedBytes   uint64 `protobuf:"varint,8,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	ReplicaCount  uint64 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// The volume frees none of the replicas that it brought from another cluster.
+	IsRetaining   bool `protobuf:"varint,10,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *Heartbeat) GetReplicaCount() uint64 {
 		return x.ReplicaCount
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetIsRetaining() bool {
+	if x != nil {
+		return x.IsRetaining
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -840,7 +849,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
-	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xab\x02\n" +
+	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xce\x02\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -854,7 +863,9 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x04R\tliveBytes\x12!\n" +
 	"\fstaged_bytes\x18\b \x01(\x04R\vstagedBytes\x12#\n" +
-	"\rreplica_count\x18\t \x01(\x04R\freplicaCount\"g\n" +
+	"\rreplica_count\x18\t \x01(\x04R\freplicaCount\x12!\n" +
+	"\fis_retaining\x18\n" +
+	" \x01(\bR\visRetaining\"g\n" +
 	"\x11HeartbeatResponse\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.zalstore.v1.ViewR\x04view\x12+\n" +
 	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\x83\x01\n" +

@@ -206,6 +206,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.LiveBytes = m.LiveBytes
 	r.StagedBytes = m.StagedBytes
 	r.ReplicaCount = m.ReplicaCount
+	r.IsRetaining = m.IsRetaining
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -547,6 +548,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.ReplicaCount != that.ReplicaCount {
+		return false
+	}
+	if this.IsRetaining != that.IsRetaining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1104,6 +1108,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRetaining {
+		i--
+		if m.IsRetaining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
 		i--
@@ -1516,6 +1530,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.ReplicaCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
+	}
+	if m.IsRetaining {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2701,6 +2718,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetaining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetaining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,7 +1,11 @@
 // Package protocol defines the messages, methods, identifiers and limits that nodes and clients share.
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
 
 // The identifier types are aliases, so that generated message fields need no conversion.
 type (
@@ -39,4 +43,15 @@ func SplitTransactionID(id TransactionID) (term, sequence uint64) {
 func FormatTransactionID(id TransactionID) string {
 	term, sequence := SplitTransactionID(id)
 	return fmt.Sprintf("%d.%d", term, sequence)
+}
+
+// ParseTransactionID is the inverse of FormatTransactionID.
+func ParseTransactionID(text string) (TransactionID, error) {
+	termText, sequenceText, _ := strings.Cut(strings.TrimSpace(text), ".")
+	term, termErr := strconv.ParseUint(termText, 10, 64-sequenceBits)
+	sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, sequenceBits)
+	if termErr != nil || sequenceErr != nil {
+		return 0, fmt.Errorf("transaction is %q, expected TERM.SEQUENCE such as 2.1057", text)
+	}
+	return NewTransactionID(term, sequence), nil
 }

@@ -38,4 +38,5 @@ var (
 	MethodCopy           = rpc.NewMethod[CopyRequest, Vote](37, "Copy", rpc.Control)
 	MethodCheckReplicas  = rpc.NewMethod[CheckReplicasRequest, CheckReplicasResponse](38, "CheckReplicas", rpc.Control)
 	MethodListReplicas   = rpc.NewMethod[ListReplicasRequest, ListReplicasResponse](39, "ListReplicas", rpc.Control)
+	MethodEndRetention   = rpc.NewMethod[EndRetentionRequest, Empty](40, "EndRetention", rpc.Control)
 )

@@ -764,7 +764,11 @@ func (x *ListReplicasRequest) GetLimit() uint32 {
 type ListReplicasResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty after the last page.
-	Replicas      []*OwnedReplica `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []*OwnedReplica `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The volume frees no replica up to this ID. 0 means that it retains none.
+	LastRetainedTransactionId uint64 `protobuf:"fixed64,2,opt,name=last_retained_transaction_id,json=lastRetainedTransactionId,proto3" json:"last_retained_transaction_id,omitempty"`
+	// The sizes of the listed replicas that are retained, by transaction ID.
+	RetainedSizes map[uint64]uint32 `protobuf:"bytes,3,rep,name=retained_sizes,json=retainedSizes,proto3" json:"retained_sizes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +808,73 @@ func (x *ListReplicasResponse) GetReplicas() []*OwnedReplica {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *ListReplicasResponse) GetLastRetainedTransactionId() uint64 {
+	if x != nil {
+		return x.LastRetainedTransactionId
+	}
+	return 0
+}
+
+func (x *ListReplicasResponse) GetRetainedSizes() map[uint64]uint32 {
+	if x != nil {
+		return x.RetainedSizes
+	}
+	return nil
+}
+
+// EndRetentionRequest lets a volume free the dead replicas that it brought from another cluster.
+type EndRetentionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId      uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndRetentionRequest) Reset() {
+	*x = EndRetentionRequest{}
+	mi := &file_internal_protocol_volume_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndRetentionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndRetentionRequest) ProtoMessage() {}
+
+func (x *EndRetentionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_volume_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndRetentionRequest.ProtoReflect.Descriptor instead.
+func (*EndRetentionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *EndRetentionRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *EndRetentionRequest) GetVolumeId() uint32 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
 }
 
 var File_internal_protocol_volume_proto protoreflect.FileDescriptor
@@ -873,9 +944,18 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12;\n" +
 	"\x1astart_after_transaction_id\x18\x03 \x01(\x06R\x17startAfterTransactionId\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"M\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xad\x02\n" +
 	"\x14ListReplicasResponse\x125\n" +
-	"\breplicas\x18\x01 \x03(\v2\x19.zalstore.v1.OwnedReplicaR\breplicasB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\breplicas\x18\x01 \x03(\v2\x19.zalstore.v1.OwnedReplicaR\breplicas\x12?\n" +
+	"\x1clast_retained_transaction_id\x18\x02 \x01(\x06R\x19lastRetainedTransactionId\x12[\n" +
+	"\x0eretained_sizes\x18\x03 \x03(\v24.zalstore.v1.ListReplicasResponse.RetainedSizesEntryR\rretainedSizes\x1a@\n" +
+	"\x12RetainedSizesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"Q\n" +
+	"\x13EndRetentionRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tvolume_id\x18\x02 \x01(\rR\bvolumeIdB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_volume_proto_rawDescOnce sync.Once
@@ -889,7 +969,7 @@ func file_internal_protocol_volume_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_volume_proto_rawDescData
 }
 
-var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_volume_proto_goTypes = []any{
 	(*StageRequest)(nil),          // 0: zalstore.v1.StageRequest
 	(*ReadRequest)(nil),           // 1: zalstore.v1.ReadRequest
@@ -904,25 +984,28 @@ var file_internal_protocol_volume_proto_goTypes = []any{
 	(*CheckReplicasResponse)(nil), // 10: zalstore.v1.CheckReplicasResponse
 	(*ListReplicasRequest)(nil),   // 11: zalstore.v1.ListReplicasRequest
 	(*ListReplicasResponse)(nil),  // 12: zalstore.v1.ListReplicasResponse
-	nil,                           // 13: zalstore.v1.PollVotesResponse.VotesEntry
-	(*Owner)(nil),                 // 14: zalstore.v1.Owner
-	(*Replica)(nil),               // 15: zalstore.v1.Replica
-	(*OwnedReplica)(nil),          // 16: zalstore.v1.OwnedReplica
-	(*Vote)(nil),                  // 17: zalstore.v1.Vote
+	(*EndRetentionRequest)(nil),   // 13: zalstore.v1.EndRetentionRequest
+	nil,                           // 14: zalstore.v1.PollVotesResponse.VotesEntry
+	nil,                           // 15: zalstore.v1.ListReplicasResponse.RetainedSizesEntry
+	(*Owner)(nil),                 // 16: zalstore.v1.Owner
+	(*Replica)(nil),               // 17: zalstore.v1.Replica
+	(*OwnedReplica)(nil),          // 18: zalstore.v1.OwnedReplica
+	(*Vote)(nil),                  // 19: zalstore.v1.Vote
 }
 var file_internal_protocol_volume_proto_depIdxs = []int32{
-	14, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
-	13, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
-	15, // 2: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
+	16, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
+	14, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
+	17, // 2: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
 	0,  // 3: zalstore.v1.CopyRequest.stage:type_name -> zalstore.v1.StageRequest
 	7,  // 4: zalstore.v1.CopyRequest.sources:type_name -> zalstore.v1.CopySource
-	16, // 5: zalstore.v1.ListReplicasResponse.replicas:type_name -> zalstore.v1.OwnedReplica
-	17, // 6: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	18, // 5: zalstore.v1.ListReplicasResponse.replicas:type_name -> zalstore.v1.OwnedReplica
+	15, // 6: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
+	19, // 7: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_volume_proto_init() }
@@ -937,7 +1020,7 @@ func file_internal_protocol_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_volume_proto_rawDesc), len(file_internal_protocol_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -32,6 +33,8 @@ type Config struct {
 	Weight float64
 	// CapacityBytes limits the disk space that the volume uses. 0 means the capacity of the file system.
 	CapacityBytes int64
+	// MoveToClusterID, if not 0, moves a volume of another cluster to this one. See retention.go.
+	MoveToClusterID protocol.ClusterID
 	// SegmentBytes is that of chunkstore.Options.
 	SegmentBytes int64
 	Logger       *slog.Logger

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/buffer"
@@ -27,7 +28,7 @@ func (v *volume) handleApplyDecisions(_ context.Context, request *protocol.Decis
 		return
 	}
 	store.Publish(request.PublishTransactionIds)
-	store.Remove(request.DiscardTransactionIds)
+	v.removeReplicas(request.DiscardTransactionIds)
 	reply.Send(&protocol.Empty{}, nil)
 }
 
@@ -36,7 +37,7 @@ func (v *volume) handleDeleteReplicas(ctx context.Context, request *protocol.Del
 	if err != nil {
 		return nil, err
 	}
-	store.Remove(request.TransactionIds)
+	v.removeReplicas(request.TransactionIds)
 	return &protocol.Empty{}, store.Sync(ctx)
 }
 
@@ -103,8 +104,17 @@ func (v *volume) resolveReplicas(ctx context.Context, replicas []*protocol.Owned
 	for position, resolution := range response.Resolutions {
 		resolved[resolution] = append(resolved[resolution], replicas[position].TransactionId)
 	}
-	store := v.store.Load()
-	store.Publish(resolved[protocol.Resolution_RESOLUTION_LIVE])
-	store.Remove(resolved[protocol.Resolution_RESOLUTION_DEAD])
+	v.store.Load().Publish(resolved[protocol.Resolution_RESOLUTION_LIVE])
+	v.removeReplicas(resolved[protocol.Resolution_RESOLUTION_DEAD])
 	return resolved, nil
+}
+
+// removeReplicas spares the retained replicas. It publishes them instead, so that they are not resolved over and over.
+func (v *volume) removeReplicas(ids []protocol.TransactionID) {
+	store := v.store.Load()
+	if lastID := v.lastRetainedID.Load(); lastID != 0 {
+		store.Publish(ids)
+		ids = slices.DeleteFunc(slices.Clone(ids), func(id protocol.TransactionID) bool { return id <= lastID })
+	}
+	store.Remove(ids)
 }

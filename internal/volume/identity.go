@@ -21,7 +21,7 @@ const (
 // identity is stored in a state file, with its fields in this order and little-endian.
 type identity struct {
 	DiskID [16]byte
-	// ClusterID and VolumeID are 0 until the first registration, and never change after it.
+	// ClusterID and VolumeID are 0 until the first registration, and afterwards change only by a move.
 	ClusterID protocol.ClusterID
 	VolumeID  protocol.VolumeID
 }
@@ -33,7 +33,7 @@ func loadIdentity(fs vfs.FS, directory string) (identity, error) {
 		return stored, err
 	}
 	// Under a new volume ID, all existing replicas would resolve as dead (R7).
-	if _, statErr := fs.Stat(fs.PathJoin(directory, storeDirectoryName)); !errors.Is(statErr, os.ErrNotExist) {
+	if _, statErr := fs.Stat(fs.PathJoin(directory, StoreDirectoryName)); !errors.Is(statErr, os.ErrNotExist) {
 		return identity{}, fmt.Errorf("data directory %s has a chunk store but no identity; restore that file or empty the directory: %w", directory, err)
 	}
 	_, _ = rand.Read(stored.DiskID[:]) // It never fails.
@@ -54,4 +54,26 @@ func writeIdentity(fs vfs.FS, directory string, stored identity) error {
 		return err
 	}
 	return disk.WriteStateFile(fs, fs.PathJoin(directory, identityFileName), identityFormatVersion, content)
+}
+
+// State describes the state files of a volume.
+type State struct {
+	ClusterID string            `json:"cluster_id"`
+	VolumeID  protocol.VolumeID `json:"volume_id"`
+	DiskID    string            `json:"disk_id"`
+	// LastRetainedTransaction is "0.0" if the volume retains nothing.
+	LastRetainedTransaction string `json:"last_retained_transaction"`
+}
+
+// ReadState reads the state files in dataDirectory.
+func ReadState(fs vfs.FS, dataDirectory string) (State, error) {
+	stored, err := readIdentity(fs, dataDirectory)
+	if err != nil {
+		return State{}, err
+	}
+	lastRetainedID, err := readRetention(fs, dataDirectory)
+	return State{
+		ClusterID: fmt.Sprintf("%016x", stored.ClusterID), VolumeID: stored.VolumeID, DiskID: fmt.Sprintf("%x", stored.DiskID),
+		LastRetainedTransaction: protocol.FormatTransactionID(lastRetainedID),
+	}, err
 }

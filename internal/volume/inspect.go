@@ -68,11 +68,14 @@ func (v *volume) handleCheckReplicas(ctx context.Context, request *protocol.Chec
 func (v *volume) handleListReplicas(ctx context.Context, request *protocol.ListReplicasRequest) (*protocol.ListReplicasResponse, error) {
 	store, err := v.admitRequest(request, accessMaintain)
 	limit := int(min(cmp.Or(request.Limit, maxListedReplicas), maxListedReplicas))
-	response := &protocol.ListReplicasResponse{}
+	response := &protocol.ListReplicasResponse{LastRetainedTransactionId: v.lastRetainedID.Load(), RetainedSizes: map[protocol.TransactionID]uint32{}}
 	// An empty page ends the listing, so a page whose replicas were all omitted is skipped.
 	for lastID := request.StartAfterTransactionId; err == nil && len(response.Replicas) == 0 && lastID != math.MaxUint64; {
 		var ids []protocol.TransactionID
 		for entry := range store.IterateReplicas(lastID + 1) {
+			if entry.TransactionID <= response.LastRetainedTransactionId {
+				response.RetainedSizes[entry.TransactionID] = entry.PayloadBytes
+			}
 			if ids = append(ids, entry.TransactionID); len(ids) == limit {
 				break
 			}

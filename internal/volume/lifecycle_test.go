@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/disk/disktest"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/volume"
@@ -108,9 +109,12 @@ func TestUnusableDataDirectoryIsRefused(t *testing.T) {
 		coordinator.withState(func(state *coordinatorState) { state.clusterID++ })
 		require.ErrorContains(t, coordinator.startVolume(1, v.fs).stop(), "/data belongs to another cluster")
 		require.EqualValues(t, testClusterID, coordinator.getLastHeartbeat().ClusterId, "an unregistered volume names its cluster (R16)")
+		state, err := volume.ReadState(v.fs, dataDirectory)
+		require.NoError(t, err)
+		require.Equal(t, "00000000000000c1", state.ClusterID)
 		var dump strings.Builder
-		require.NoError(t, volume.Dump(v.fs, dataDirectory, &dump))
-		require.Regexp(t, `^cluster=00000000000000c1 volume=1 .*\n.* intact=true bucket="photos" key="key-1"`, dump.String())
+		require.NoError(t, chunkstore.Dump(v.fs, dataDirectory+"/"+volume.StoreDirectoryName, &dump))
+		require.Contains(t, dump.String(), `"intact":true,"owner":{"bucket":"photos","key":"key-1"`)
 	})
 }
 

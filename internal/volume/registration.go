@@ -58,6 +58,10 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 	v.setStatus(next)
 	store := v.store.Load()
 	position := store.GetPosition()
+	var lastID protocol.TransactionID
+	if next.isMoving() {
+		lastID = v.findLastTransactionID()
+	}
 
 	callContext, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
 	defer cancel()
@@ -65,16 +69,23 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 		ClusterId: next.ClusterID, DiskId: next.DiskID[:], Address: v.config.AdvertiseAddress,
 		Name: v.config.Name, FailureDomain: v.config.FailureDomain, Weight: v.config.Weight,
 		StoredEpoch: position.Epoch, LogPosition: position.Sequence, RequestsAudit: position.UnauditedLossCount > 0,
+		IsMoving: next.isMoving(), LastTransactionId: lastID,
 	})
 	switch protocol.GetCode(err) {
 	case protocol.Code_OK:
 	case protocol.Code_WRONG_CLUSTER:
-		return false, fmt.Errorf("data directory %s belongs to another cluster: %w", v.config.DataDirectory, err)
+		return false, fmt.Errorf("data directory %s belongs to another cluster (after a restore, set --move-to-cluster to the new ID): %w", v.config.DataDirectory, err)
 	case protocol.Code_INVALID_ARGUMENT, protocol.Code_VOLUME_NOT_FOUND, protocol.Code_WRONG_VOLUME:
 		return false, fmt.Errorf("cluster refused the volume in %s: %w", v.config.DataDirectory, err)
 	default:
 		v.logger.Warn("registration failed", "error", err)
 		return false, nil
+	}
+	// Retention is durable before the identity changes, and so before the new cluster can free anything.
+	if next.isMoving() {
+		if err := v.setRetention(lastID); err != nil {
+			return false, err
+		}
 	}
 	assigned := identity{DiskID: next.DiskID, ClusterID: response.ClusterId, VolumeID: response.Volume.GetVolumeId()}
 	if err := v.adoptIdentity(next.identity, assigned); err != nil {
@@ -89,7 +100,7 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 
 func (v *volume) adoptIdentity(stored, assigned identity) error {
 	switch {
-	case stored.ClusterID == 0:
+	case stored.VolumeID == 0:
 		return writeIdentity(v.config.FS, v.config.DataDirectory, assigned)
 	case stored != assigned:
 		return fmt.Errorf("data directory %s belongs to volume %d of cluster %016x, but was registered as volume %d of cluster %016x",

@@ -4,13 +4,10 @@ package volume
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -23,7 +20,8 @@ import (
 )
 
 const (
-	storeDirectoryName = "chunks"
+	// StoreDirectoryName is the subdirectory of the data directory that holds the chunk store.
+	StoreDirectoryName = "chunks"
 	// drainDuration is how long a stopping volume serves the transactions that the leader has already placed on it.
 	drainDuration = 300 * time.Millisecond
 )
@@ -40,6 +38,9 @@ type volume struct {
 	store      atomic.Pointer[chunkstore.Store]
 	status     atomic.Pointer[status]
 	isStopping atomic.Bool
+	// lastRetainedID is the content of the retention file.
+	lastRetainedID    atomic.Uint64
+	isEndingRetention atomic.Bool
 
 	// leaderHeardTime is when a coordinator last named a leader.
 	leaderHeardTime   atomic.Pointer[time.Time]
@@ -74,7 +75,14 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	v := newVolume(config, storedIdentity)
+	lastRetainedID, err := readRetention(config.FS, config.DataDirectory)
+	if err != nil {
+		return err
+	}
+
+	v := newVolume(config, storedIdentity.withMove(config.MoveToClusterID))
+	v.lastRetainedID.Store(lastRetainedID)
+	register.CheckEnrollment = v.checkEnrollment
 	server := rpc.NewServer(v.logger)
 	register.Serve(server)
 	v.addHandlers(server)
@@ -122,13 +130,14 @@ func (v *volume) addHandlers(server *rpc.Server) {
 	protocol.MethodCopy.Handle(server, v.handleCopy)
 	protocol.MethodCheckReplicas.Handle(server, v.handleCheckReplicas)
 	protocol.MethodListReplicas.Handle(server, v.handleListReplicas)
+	protocol.MethodEndRetention.Handle(server, v.handleEndRetention)
 }
 
 // runStore recovers the chunk store, and then runs it and the services that need it.
 func (v *volume) runStore(ctx context.Context) error {
 	startTime := time.Now()
 	store, err := chunkstore.Open(ctx, chunkstore.Options{
-		FS: v.config.FS, Directory: v.config.FS.PathJoin(v.config.DataDirectory, storeDirectoryName),
+		FS: v.config.FS, Directory: v.config.FS.PathJoin(v.config.DataDirectory, StoreDirectoryName),
 		CapacityBytes: v.config.CapacityBytes, SegmentBytes: v.config.SegmentBytes, Logger: v.logger, Registerer: v.config.Registerer,
 	})
 	if errors.Is(err, context.Canceled) {
@@ -175,18 +184,6 @@ func (v *volume) getUsage() chunkstore.Usage {
 		return store.GetUsage()
 	}
 	return chunkstore.Usage{}
-}
-
-// Dump writes the identity of the volume in dataDirectory and one line for each record in its segments.
-func Dump(fs vfs.FS, dataDirectory string, output io.Writer) error {
-	stored, err := readIdentity(fs, dataDirectory)
-	if err != nil {
-		return err
-	}
-	if _, err := fmt.Fprintf(output, "cluster=%016x volume=%d disk=%x\n", stored.ClusterID, stored.VolumeID, stored.DiskID); err != nil {
-		return err
-	}
-	return chunkstore.Dump(fs, fs.PathJoin(dataDirectory, storeDirectoryName), output)
 }
 
 // startService runs a service that cannot fail.

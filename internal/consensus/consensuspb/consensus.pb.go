@@ -759,7 +759,9 @@ type OpenCheckpointRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The checkpoint must be beyond the sender's applied index.
-	AppliedIndex  uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// Requests a new checkpoint instead. The call fails while the present one is being copied.
+	IsBackup      bool `protobuf:"varint,3,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +808,13 @@ func (x *OpenCheckpointRequest) GetAppliedIndex() uint64 {
 		return x.AppliedIndex
 	}
 	return 0
+}
+
+func (x *OpenCheckpointRequest) GetIsBackup() bool {
+	if x != nil {
+		return x.IsBackup
+	}
+	return false
 }
 
 type CheckpointFile struct {
@@ -1072,10 +1081,12 @@ func (x *EnrollWitnessRequest) GetClusterId() uint64 {
 
 // WitnessRegister is the state of a witness (R17), and also the request to advance it.
 type WitnessRegister struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegisterId    uint64                 `protobuf:"fixed64,1,opt,name=register_id,json=registerId,proto3" json:"register_id,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Position      *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RegisterId uint64                 `protobuf:"fixed64,1,opt,name=register_id,json=registerId,proto3" json:"register_id,omitempty"`
+	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Position   *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// In a reply, the cluster that enrolled the register.
+	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1140,13 @@ func (x *WitnessRegister) GetPosition() *Position {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *WitnessRegister) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 var File_internal_consensus_consensuspb_consensus_proto protoreflect.FileDescriptor
@@ -1187,11 +1205,12 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x14FetchEntriesResponse\x12!\n" +
 	"\fis_compacted\x18\x01 \x01(\bR\visCompacted\x123\n" +
 	"\x04last\x18\x02 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\x04last\x12!\n" +
-	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"[\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"x\n" +
 	"\x15OpenCheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
-	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\"8\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x1b\n" +
+	"\tis_backup\x18\x03 \x01(\bR\bisBackup\"8\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\"\x94\x01\n" +
@@ -1209,12 +1228,14 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\"5\n" +
 	"\x14EnrollWitnessRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x83\x01\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xa2\x01\n" +
 	"\x0fWitnessRegister\x12\x1f\n" +
 	"\vregister_id\x18\x01 \x01(\x06R\n" +
 	"registerId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12;\n" +
-	"\bposition\x18\x03 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\bpositionB<Z:github.com/zalvora/zalstore/internal/consensus/consensuspbb\x06proto3"
+	"\bposition\x18\x03 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\bposition\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterIdB<Z:github.com/zalvora/zalstore/internal/consensus/consensuspbb\x06proto3"
 
 var (
 	file_internal_consensus_consensuspb_consensus_proto_rawDescOnce sync.Once

@@ -30,6 +30,7 @@ type register struct {
 
 func (r register) toMessage() *consensuspb.WitnessRegister {
 	return &consensuspb.WitnessRegister{
+		ClusterId:  r.clusterID,
 		RegisterId: r.registerID,
 		Term:       r.term,
 		Position:   &consensuspb.Position{Term: r.positionTerm, Index: r.positionIndex},

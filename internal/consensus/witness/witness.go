@@ -28,6 +28,9 @@ type request struct {
 
 // Witness is one copy of the register.
 type Witness struct {
+	// CheckEnrollment, if set before Serve, can refuse to hand the register to a cluster. It must not block.
+	CheckEnrollment func(clusterID uint64) error
+
 	fs        vfs.FS
 	directory string
 	requests  chan request
@@ -76,6 +79,12 @@ func (w *Witness) loadState() error {
 func (w *Witness) Serve(server *rpc.Server) {
 	consensuspb.MethodEnrollWitness.HandleInline(server,
 		func(_ context.Context, message *consensuspb.EnrollWitnessRequest, _ *buffer.Buffer, reply registerReply) {
+			if w.CheckEnrollment != nil {
+				if err := w.CheckEnrollment(message.ClusterId); err != nil {
+					reply.Fail(err)
+					return
+				}
+			}
 			w.enqueueRequest(request{mutate: func(state *register) { state.enroll(message.ClusterId) }, reply: reply})
 		})
 	consensuspb.MethodUpdateWitness.HandleInline(server,

@@ -48,6 +48,7 @@ func (s *Service) getVolumeStatus(volume *liveness.Volume, witnesses []consensus
 		CapacityBytes: heartbeat.GetCapacityBytes(),
 		FreeBytes:     heartbeat.GetFreeBytes(),
 		LiveBytes:     heartbeat.GetLiveBytes(),
+		IsRetaining:   heartbeat.GetIsRetaining(),
 		StagedBytes:   heartbeat.GetStagedBytes(),
 		ReplicaCount:  s.Store.GetReplicaCount(volume.VolumeId),
 	}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/backup"
+	"github.com/zalvora/zalstore/internal/operator"
+)
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Copy the metadata of a running cluster into a file",
+		Long: `Copy the metadata, from a follower if there is one, into a new FILE, and verify it.
+The backup has every write that was acknowledged before the command started.
+
+It holds the secrets of the access keys, and no object content.`,
+		Example: `  zalstore backup metadata-$(date +%F-%H%M).zbak`,
+		Args:    expectArguments(1, 1),
+	}
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+		if arguments[0] == "-" {
+			return newUsageError("FILE cannot be standard output, because a backup is read back for verification")
+		}
+		summary, err := backup.Create(ctx, admin, arguments[0], progress.showMessage)
+		if err != nil {
+			return err
+		}
+		return printBackupSummary(output, arguments[0], summary)
+	})
+	command.AddCommand(&cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check a backup's checksum and read every row in it; needs no cluster",
+		Args:  expectArguments(1, 1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			summary, err := backup.VerifyFile(command.Context(), arguments[0], progress.showMessage)
+			if err != nil {
+				return err
+			}
+			return printBackupSummary(output, arguments[0], summary)
+		},
+	})
+	return command
+}
+
+func printBackupSummary(output *printer, path string, summary *backup.Summary) error {
+	return output.printLine(summary, "%s (%s) is verified: %d objects of cluster %s as of %s, log index %d", path,
+		humanize.IBytes(uint64(summary.Size)), summary.ObjectCount, summary.ClusterID, formatTime(summary.Created), summary.AppliedIndex)
+}

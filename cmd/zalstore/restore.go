@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/recovery"
+)
+
+const recoveryHelp = `
+
+Run it once, on one coordinator's machine, as the user that runs the coordinator and
+while the volumes are running. The new cluster has the coordinators of the manifest
+and a new cluster ID. The command previews what may be lost, and erases nothing.`
+
+const recoveryInstructions = `Created cluster %s in %s. Next:
+  1. Start this coordinator, and the others on empty data directories.
+  2. Restart every volume with ZALSTORE_MOVE_TO_CLUSTER=%[1]s, then the gateways.
+  3. Run 'zalstore fsck --lost-keys FILE' and 'zalstore retained list'.`
+
+func newRestoreCommand() *cobra.Command {
+	return newRecoveryCommand(recovery.RestoreBackup, &cobra.Command{
+		Use:     "restore FILE",
+		Short:   "Rebuild the coordinators from a backup, after all were lost",
+		Long:    "Create a coordinator's data directory from a backup. If any coordinator's data has\nsurvived, 'zalstore recover' loses less." + recoveryHelp,
+		Example: `  zalstore restore metadata.zbak --data-dir /var/lib/zalstore/coordinator-1 --advertise meta-1:7100`,
+	})
+}
+
+func newRecoverCommand() *cobra.Command {
+	return newRecoveryCommand(recovery.RecoverCoordinator, &cobra.Command{
+		Use:   "recover OLD_DATA_DIR",
+		Short: "Rebuild the coordinators from a survivor, after a majority was lost for good",
+		Long:  "Create a coordinator's data directory from that of a stopped survivor, which is kept." + recoveryHelp,
+		Example: `  cd /var/lib/zalstore && mv coordinator-1 coordinator-1.old
+  zalstore recover coordinator-1.old --data-dir coordinator-1 --advertise meta-1:7100`,
+	})
+}
+
+func newRecoveryCommand(run func(context.Context, recovery.Config, string) (*recovery.Plan, error), command *cobra.Command) *cobra.Command {
+	cluster, output, confirmation := addClusterFlags(command), addJSONFlag(command), addYesFlag(command)
+	config := recovery.Config{FS: disk.OS, OnProgress: progress.showMessage}
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "new data `directory` of this coordinator (required)")
+	flags.StringVar(&config.Address, "advertise", "", "`host:port` of this coordinator, as in the manifest (required)")
+	flags.BoolVar(&config.SkipsFence, "skip-fence", false, "do not fence the old coordinators; for a drill, or if most witnesses are lost too")
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+	cobra.CheckErr(command.MarkFlagRequired("advertise"))
+
+	command.Args = expectArguments(1, 1)
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) (err error) {
+		if config.Address, err = parseAddress(config.Address); err != nil {
+			return err
+		}
+		config.Coordinators, config.Client = admin.GetConfiguredCoordinators(), admin.RPC
+		config.ConfirmPlan = func(plan *recovery.Plan) error { return confirmation.confirmPreview(ctx, plan.FormatPreview()) }
+		plan, err := run(ctx, config, arguments[0])
+		if err != nil {
+			return err
+		}
+		return output.printLine(plan, recoveryInstructions, plan.ClusterID, config.DataDirectory)
+	})
+	return command
+}

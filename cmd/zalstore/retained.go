@@ -1,0 +1,89 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/fsck"
+	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func newRetainedCommand() *cobra.Command {
+	command := newParentCommand("retained", "List, read or release the replicas that volumes keep after a restore")
+	cluster := addClusterFlags(command)
+	command.AddCommand(newRetainedListCommand(cluster), newRetainedGetCommand(cluster), newRetainedReleaseCommand(cluster))
+	return command
+}
+
+func newRetainedListCommand(cluster *clusterFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "List the replicas from before the restore that no key refers to",
+		Long: `List the replicas from before the restore that no key refers to. The columns are
+volume ID, transaction, bytes, position and object. The position is "whole", or
+UPLOAD/PART/CHUNK for a piece of a larger object.`,
+		Args: cobra.NoArgs,
+	}
+	output := addJSONFlag(command)
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+		summary, err := fsck.ListRetained(ctx, admin, progress.showMessage, func(replica fsck.RetainedReplica) error {
+			return output.printLine(replica, "%d\t%s\t%d\t%s\t%s", replica.VolumeID, replica.Transaction, replica.Size,
+				cmp.Or(replica.Position, "whole"), quoteIfUnprintable(replica.Bucket+"/"+replica.Key))
+		})
+		if err == nil {
+			progress.finish()
+			fmt.Fprintln(os.Stderr, summary)
+		}
+		return err
+	})
+	return command
+}
+
+func newRetainedGetCommand(cluster *clusterFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "get VOLUME TRANSACTION",
+		Short:   "Write the verified content of a listed replica to standard output",
+		Example: `  zalstore retained get 4 2.1057 >cat.jpg && zalstore put cat.jpg photos/cat.jpg`,
+		Args:    expectArguments(2, 2),
+	}
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+		transactionID, err := protocol.ParseTransactionID(arguments[1])
+		if err != nil {
+			return usageError{err}
+		}
+		volume, err := admin.FindVolume(ctx, arguments[0], false)
+		if err != nil {
+			return err
+		}
+		return fsck.CopyReplica(ctx, admin, volume.ID, transactionID, command.OutOrStdout())
+	})
+	return command
+}
+
+func newRetainedReleaseCommand(cluster *clusterFlags) *cobra.Command {
+	command := &cobra.Command{Use: "release", Short: "Erase the listed replicas for good", Args: cobra.NoArgs}
+	output, confirmation := addJSONFlag(command), addYesFlag(command)
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+		summary, err := fsck.ListRetained(ctx, admin, progress.showMessage, func(fsck.RetainedReplica) error { return nil })
+		if err != nil {
+			return err
+		}
+		if len(summary.VolumeIDs) == 0 {
+			return output.printLine(summary, "No live volume retains replicas.")
+		}
+		preview := fmt.Sprintf("This erases %s.\nThey include the only copies of the objects that were written after the backup.", summary)
+		if err := confirmation.confirmPreview(ctx, preview); err != nil {
+			return err
+		}
+		if err := fsck.ReleaseRetained(ctx, admin, summary, progress.showMessage); err != nil {
+			return err
+		}
+		return output.printLine(summary, "Erased %s.", summary)
+	})
+	return command
+}

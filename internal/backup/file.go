@@ -1,0 +1,146 @@
+// Package backup copies the metadata of a running cluster into one file, and reads such files.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// A backup file has this layout, with little-endian integers:
+//
+//	"ZBAK" | format version uint32 | header bytes uint32 | Header as JSON | content of each of Header.Files |
+//	SHA-256 of all preceding bytes
+const (
+	magic         = "ZBAK"
+	formatVersion = 1
+	prefixBytes   = 12
+	// maxHeaderBytes admits about a million files.
+	maxHeaderBytes = 64 << 20
+)
+
+// Header describes a backup.
+type Header struct {
+	ClusterID    protocol.ClusterID `json:"cluster_id,string"`
+	Coordinators []string           `json:"coordinators"`
+	// The backup has every write that was acknowledged before Created.
+	Created      time.Time `json:"created"`
+	AppliedIndex uint64    `json:"applied_index"`
+	// Files make up a checkpoint of the metadata store.
+	Files []FileInfo `json:"files"`
+}
+
+// FileInfo describes one file of a checkpoint.
+type FileInfo struct {
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+}
+
+func (h *Header) getContentBytes() (totalBytes int64) {
+	for _, file := range h.Files {
+		totalBytes += file.Size
+	}
+	return totalBytes
+}
+
+// encodeFile writes a backup, whose files writeContent supplies, to output.
+func encodeFile(output io.Writer, header *Header, writeContent func(io.Writer) error) error {
+	encodedHeader, err := json.Marshal(header)
+	if err != nil {
+		return err
+	}
+	prefix := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32([]byte(magic), formatVersion), uint32(len(encodedHeader)))
+	hasher := sha256.New()
+	hashed := io.MultiWriter(output, hasher)
+	if _, err := hashed.Write(append(prefix, encodedHeader...)); err != nil {
+		return err
+	}
+	if err := writeContent(hashed); err != nil {
+		return err
+	}
+	_, err = output.Write(hasher.Sum(nil))
+	return err
+}
+
+// File is an open backup whose checksum has been verified.
+type File struct {
+	Header
+	file                *os.File
+	size, contentOffset int64
+	onProgress          func(message string)
+}
+
+// Open reads the whole backup at path and verifies its checksum. The methods of the result also report to onProgress.
+func Open(ctx context.Context, path string, onProgress func(message string)) (*File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{file: file, onProgress: onProgress}
+	if err = f.readHeader(); err == nil {
+		err = f.verifyChecksum(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("read backup %s: %w", path, err), file.Close())
+	}
+	return f, nil
+}
+
+// Close releases the file.
+func (f *File) Close() error {
+	return f.file.Close()
+}
+
+func (f *File) readHeader() error {
+	prefix, err := io.ReadAll(io.LimitReader(f.file, prefixBytes))
+	if err != nil {
+		return err
+	}
+	if len(prefix) < prefixBytes || !bytes.HasPrefix(prefix, []byte(magic)) {
+		return fmt.Errorf("it starts with %q, so it is not an uncompressed Zalstore backup", prefix)
+	}
+	if version := binary.LittleEndian.Uint32(prefix[4:]); version != formatVersion {
+		return fmt.Errorf("format version is %d, this release reads %d", version, formatVersion)
+	}
+	headerBytes := int64(binary.LittleEndian.Uint32(prefix[8:]))
+	if err := json.NewDecoder(io.LimitReader(f.file, min(headerBytes, maxHeaderBytes))).Decode(&f.Header); err != nil {
+		return fmt.Errorf("header is damaged: %w", err)
+	}
+	for _, file := range f.Files {
+		if file.Size < 0 || !filepath.IsLocal(file.Name) || filepath.Base(file.Name) != file.Name {
+			return fmt.Errorf("header is damaged: it lists file %q with %d bytes", file.Name, file.Size)
+		}
+	}
+	if f.size, err = f.file.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
+	f.contentOffset = prefixBytes + headerBytes
+	if expected := f.contentOffset + f.getContentBytes() + sha256.Size; f.size != expected {
+		return fmt.Errorf("it is truncated or damaged: it has %d bytes, expected %d", f.size, expected)
+	}
+	return nil
+}
+
+func (f *File) verifyChecksum(ctx context.Context) error {
+	hasher, expected := sha256.New(), make([]byte, sha256.Size)
+	if _, err := io.Copy(hasher, io.NewSectionReader(f.newProgressReader(ctx, "verifying the checksum"), 0, f.size-sha256.Size)); err != nil {
+		return err
+	}
+	if _, err := f.file.ReadAt(expected, f.size-sha256.Size); err != nil {
+		return err
+	}
+	if actual := hasher.Sum(nil); !bytes.Equal(actual, expected) {
+		return fmt.Errorf("it is damaged: SHA-256 is %x, expected %x", actual, expected)
+	}
+	return nil
+}

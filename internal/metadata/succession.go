@@ -1,0 +1,48 @@
+package metadata
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// successorIDGap exceeds the number of uploads and parts that a cluster begins between two backups, so that an upload
+// ID from the lost interval names no upload of the restored cluster.
+const successorIDGap = 1 << 36
+
+// VerifyCheckpoint reads every row of the checkpoint in directory, which checks the block checksums, and returns the
+// number of objects.
+func VerifyCheckpoint(fs vfs.FS, directory string) (objectCount uint64, err error) {
+	err = inspectDirectory(newInspectionOptions(fs, directory), directory, func(r *reader) {
+		if r.getState().AppliedIndex == 0 {
+			r.recordError(errors.New("it has no applied state"))
+		}
+		for key := range r.scanRange(nil, nil) {
+			if key[0] == tableObject {
+				objectCount++
+			}
+		}
+	})
+	return objectCount, err
+}
+
+// BeginSuccessor durably applies the first entry of a restored cluster to a store that no coordinator is running. The
+// entry aborts the in-doubt transactions, whose real outcome is lost.
+func (s *Store) BeginSuccessor(entry consensus.Entry, state consensus.AppliedState) error {
+	for _, prepare := range s.ListInDoubt() {
+		abort := &protocol.Command{Operation: &protocol.Command_Abort{Abort: &protocol.Abort{TransactionId: prepare.TransactionId}}}
+		encoded, err := abort.MarshalVT()
+		if err != nil {
+			return err
+		}
+		entry.Commands = append(entry.Commands, encoded)
+	}
+	s.current.Load().machine.state.LastId += successorIDGap
+	if _, err := s.Apply([]consensus.Entry{entry}, state); err != nil {
+		return err
+	}
+	return s.Flush()
+}

@@ -1,0 +1,78 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+)
+
+// Plan describes a recovery and what it may lose. Its JSON form is the output of 'zalstore restore --json' and
+// 'zalstore recover --json'.
+type Plan struct {
+	ClusterID    string   `json:"cluster_id"`
+	OldClusterID string   `json:"old_cluster_id"`
+	Coordinators []string `json:"coordinators"`
+	// BackupTime is zero unless the metadata comes from a backup.
+	BackupTime time.Time `json:"backup_time,omitzero"`
+	// AppliedIndex is where the metadata ends, and LastKnownIndex where the old log is known to have reached.
+	AppliedIndex   uint64 `json:"applied_index"`
+	LastKnownIndex uint64 `json:"last_known_index"`
+	// MayLoseWrites is false only if the witnesses confirm that the metadata has every write that they recorded.
+	MayLoseWrites bool `json:"may_lose_writes"`
+	InDoubtCount  int  `json:"in_doubt_count"`
+	IsFenced      bool `json:"fenced"`
+
+	predecessor consensus.PredecessorStatus
+}
+
+func newPlan(config Config, source *origin, clusterID uint64, predecessor consensus.PredecessorStatus) *Plan {
+	return &Plan{
+		ClusterID: fmt.Sprintf("%016x", clusterID), OldClusterID: fmt.Sprintf("%016x", source.cluster.Id), Coordinators: config.Coordinators,
+		BackupTime: source.backupTime, AppliedIndex: source.store.GetAppliedState().Index, LastKnownIndex: predecessor.LastIndex,
+		MayLoseWrites: !slices.Contains(predecessor.Voters, source.address) || predecessor.IsAhead || !predecessor.IsWitnessed,
+		InDoubtCount:  source.store.CountInDoubt(), IsFenced: !config.SkipsFence, predecessor: predecessor,
+	}
+}
+
+// FormatPreview explains the plan to the operator who must confirm it.
+func (p *Plan) FormatPreview() string {
+	lines := []string{
+		fmt.Sprintf("This replaces cluster %s with a new cluster of the coordinators %s.", p.OldClusterID, strings.Join(p.Coordinators, ", ")),
+		p.describeLoss(),
+	}
+	if p.MayLoseWrites {
+		lines = append(lines, "Later changes are undone: new keys are absent, revoked access keys work again, and keys that were",
+			"deleted or overwritten have their earlier version, which is unreadable if its bytes were freed.")
+	}
+	if members := p.predecessor.RunningMembers; len(members) > 0 && p.predecessor.IsAhead {
+		lines = append(lines, "'zalstore recover' may lose less on one of these running coordinators: "+strings.Join(members, ", "))
+	}
+	if p.InDoubtCount > 0 {
+		lines = append(lines, fmt.Sprintf("Writes that were in doubt and do not take effect: %d.", p.InDoubtCount))
+	}
+	lines = append(lines, "No replica is erased: the volumes keep all that they hold until 'zalstore retained release'.")
+	if p.IsFenced {
+		lines = append(lines, "The old coordinators are fenced: they will refuse to serve if they return.")
+	} else {
+		lines = append(lines, "The old coordinators are NOT fenced: if they return, they serve the old cluster.")
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (p *Plan) describeLoss() string {
+	subject := fmt.Sprintf("The coordinator's log ends at index %d", p.AppliedIndex)
+	if !p.BackupTime.IsZero() {
+		subject = fmt.Sprintf("The backup of %s ends at log index %d", p.BackupTime.Format(time.RFC3339), p.AppliedIndex)
+	}
+	switch {
+	case !p.MayLoseWrites:
+		return subject + ", and the witnesses know of no later one.\nNo acknowledged write is lost, unless the directory is an old copy."
+	case p.LastKnownIndex > p.AppliedIndex:
+		return fmt.Sprintf("%s, but the cluster reached at least index %d.", subject, p.LastKnownIndex)
+	default:
+		return subject + "; how far the cluster got is unknown."
+	}
+}

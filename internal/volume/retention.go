@@ -1,0 +1,84 @@
+package volume
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Restored metadata calls every replica dead that was written after the backup. A volume that moves to a restored
+// cluster therefore retains all replicas that it holds at that moment, until an operator ends the retention (R7).
+//
+// The retention file is a state file that holds the last retained transaction ID as a little-endian uint64.
+const (
+	retentionFileName      = "retention"
+	retentionFormatVersion = 1
+)
+
+// withMove returns the identity under which the volume asks to join clusterID. It is never stored, so the disk stays
+// in its cluster until the other one has accepted it.
+func (i identity) withMove(clusterID protocol.ClusterID) identity {
+	if clusterID == 0 || i.ClusterID == 0 || i.ClusterID == clusterID {
+		return i
+	}
+	return identity{DiskID: i.DiskID, ClusterID: clusterID}
+}
+
+func (i identity) isMoving() bool {
+	return i.ClusterID != 0 && i.VolumeID == 0
+}
+
+// readRetention returns 0 if the volume retains nothing.
+func readRetention(fs vfs.FS, directory string) (lastID protocol.TransactionID, err error) {
+	content, err := disk.ReadStateFile(fs, fs.PathJoin(directory, retentionFileName), retentionFormatVersion)
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	}
+	if err == nil {
+		_, err = binary.Decode(content, binary.LittleEndian, &lastID)
+	}
+	return lastID, err
+}
+
+func (v *volume) setRetention(lastID protocol.TransactionID) error {
+	fs, content := v.config.FS, binary.LittleEndian.AppendUint64(nil, lastID)
+	if err := disk.WriteStateFile(fs, fs.PathJoin(v.config.DataDirectory, retentionFileName), retentionFormatVersion, content); err != nil {
+		return err
+	}
+	v.lastRetainedID.Store(lastID)
+	v.logger.Info("retention changed", "last_retained_transaction", protocol.FormatTransactionID(lastID))
+	return nil
+}
+
+func (v *volume) findLastTransactionID() protocol.TransactionID {
+	lastID := v.lastRetainedID.Load()
+	for entry := range v.store.Load().IterateReplicas(lastID) {
+		lastID = entry.TransactionID
+	}
+	return lastID
+}
+
+func (v *volume) handleEndRetention(_ context.Context, request *protocol.EndRetentionRequest) (*protocol.Empty, error) {
+	if _, err := v.admitRequest(request, accessMaintain); err != nil {
+		return nil, err
+	}
+	if v.isEndingRetention.Swap(true) {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "another request is writing the retention file")
+	}
+	defer v.isEndingRetention.Store(false)
+	return &protocol.Empty{}, v.setRetention(0)
+}
+
+// checkEnrollment keeps a restore, or a superseded leader, from taking the witness register of a working cluster.
+func (v *volume) checkEnrollment(clusterID protocol.ClusterID) error {
+	if ownID := v.status.Load().ClusterID; clusterID != ownID && v.canCallCoordinators() {
+		return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the volume belongs to cluster %016x, which has a leader", ownID)
+	}
+	return nil
+}
