@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/buffer"
@@ -32,7 +31,6 @@ func CallWithAffinity[Request, Response rpc.Message](
 	deadline := time.Now().Add(UnavailableTimeout)
 	for timeout := UnavailableTimeout; ctx.Err() == nil; timeout = time.Until(deadline).Round(time.Millisecond) {
 		members, isOverloaded := router.members.Load(), false
-		affinity = uint64(max(0, slices.Index(members.addresses, router.leader.Load().address)))
 		call := retry.HedgedCall[Response]{
 			Targets: members.healths, Affinity: affinity, Timeout: timeout,
 			Start: func(index int, callback func(Response, *buffer.Buffer, error)) rpc.Call {
