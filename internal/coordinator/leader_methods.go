@@ -63,7 +63,8 @@ func handleAdmin[Request, Response rpc.Message](
 }
 
 func (l *leadership) serveBegin(request *protocol.BeginRequest, reply rpc.Reply[*protocol.BeginResponse]) {
-	l.transactions.Begin(request, func(response *protocol.BeginResponse, err error) { sendReply(reply, response, err) })
+	response, err := l.transactions.Begin(request)
+	sendReply(reply, response, err)
 }
 
 func (l *leadership) serveCommit(commit *protocol.Commit, reply rpc.Reply[*protocol.Outcome]) {

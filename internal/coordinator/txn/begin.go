@@ -16,24 +16,19 @@ const (
 	maxBytesInFlight = 256 << 20
 )
 
-// Begin places a client's write and proposes its Prepare. callback is called once the Prepare has been applied.
-func (m *Manager) Begin(request *protocol.BeginRequest, callback func(*protocol.BeginResponse, error)) {
+// Begin places a client's write and proposes its Prepare. It does not wait for the log, so the client stages while the
+// Prepare replicates (R6).
+func (m *Manager) Begin(request *protocol.BeginRequest) (*protocol.BeginResponse, error) {
 	volumes := m.config.GetVolumes()
 	txn := &transaction{
 		prepare:      &protocol.Prepare{Write: request.Write},
 		beginTime:    time.Now(),
 		stallTimeout: computeStallTimeout(request.RetryCount),
 	}
-	err := m.prepareWrite(txn, volumes, request.AvoidedVolumeIds, func(outcome *protocol.Outcome, err error) {
-		if err := proposer.RequireSuccess(outcome, err); err != nil {
-			callback(nil, err)
-			return
-		}
-		callback(m.newBeginResponse(txn.prepare, volumes), nil)
-	})
-	if err != nil {
-		callback(nil, err)
+	if err := m.prepareWrite(txn, volumes, request.AvoidedVolumeIds); err != nil {
+		return nil, err
 	}
+	return m.newBeginResponse(txn.prepare, volumes), nil
 }
 
 func (m *Manager) newBeginResponse(prepare *protocol.Prepare, volumes *liveness.Snapshot) *protocol.BeginResponse {
@@ -45,9 +40,7 @@ func (m *Manager) newBeginResponse(prepare *protocol.Prepare, volumes *liveness.
 }
 
 // prepareWrite selects the volumes of txn and proposes its Prepare.
-func (m *Manager) prepareWrite(
-	txn *transaction, volumes *liveness.Snapshot, avoidedIDs []protocol.VolumeID, onPrepared proposer.Callback,
-) error {
+func (m *Manager) prepareWrite(txn *transaction, volumes *liveness.Snapshot, avoidedIDs []protocol.VolumeID) error {
 	write := txn.prepare.Write
 	if write.GetOwner() == nil || write.Size == 0 || write.Size > protocol.MaxChunkBytes {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
@@ -65,7 +58,7 @@ func (m *Manager) prepareWrite(
 	if err := m.admitWrite(txn.prepare); err != nil {
 		return err
 	}
-	return m.proposePrepare(txn, onPrepared)
+	return m.proposePrepare(txn, ignoreOutcome)
 }
 
 // replaceSaturatedVolumes moves prepare off the volumes that cannot admit it, unless it would then span fewer failure

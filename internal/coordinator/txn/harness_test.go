@@ -158,7 +158,7 @@ func newWrite(key string, size uint32) *protocol.ChunkWrite {
 }
 
 func (h *harness) tryBegin(request *protocol.BeginRequest) (response *protocol.BeginResponse, err error) {
-	h.Begin(request, func(actual *protocol.BeginResponse, actualError error) { response, err = actual, actualError })
+	response, err = h.Begin(request)
 	h.applyProposed()
 	return response, err
 }
