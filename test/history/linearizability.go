@@ -17,28 +17,6 @@ const (
 	reportedNeighborCount = 12
 )
 
-// keyModel specifies one key. Its state is the current ETag, or "" while the key is absent.
-var keyModel = porcupine.Model{
-	Init: func() any { return "" },
-	Step: func(state, input, _ any) (bool, any) { return applyOperation(state.(string), input.(*Operation)) },
-}
-
-func applyOperation(etag string, operation *Operation) (isLegal bool, nextETag string) {
-	if !operation.Kind.IsWrite() {
-		return operation.ETag == etag, etag
-	}
-	expected := OutcomeOK
-	switch condition := operation.Condition; {
-	case condition.IfMatch != "" && etag == "":
-		expected = OutcomeNotFound
-	case condition.IfMatch != "" && condition.IfMatch != etag, condition.IfAbsent && etag != "":
-		expected = OutcomePreconditionFailed
-	default:
-		etag = operation.ETag
-	}
-	return operation.Outcome == expected || operation.Outcome == OutcomeUnknown, etag
-}
-
 func checkLinearizability(operations []Operation) (violations []error) {
 	keys := listKeys(operations)
 	histories := partitionByKey(operations, keys)
@@ -102,18 +80,19 @@ func checkKey(key string, operations []*Operation) error {
 			intervals[index].Return = math.MaxInt64
 		}
 	}
-	switch porcupine.CheckOperationsTimeout(keyModel, intervals, keyCheckTimeout) {
+	model := newKeyModel(operations)
+	switch porcupine.CheckOperationsTimeout(model, intervals, keyCheckTimeout) {
 	case porcupine.Ok:
 		return nil
 	case porcupine.Unknown:
 		return fmt.Errorf("%w: key %q has %d operations", ErrUndecided, key, len(operations))
 	default:
-		return fmt.Errorf("%w: key %q, near the end of the longest linearization:%s", ErrNotLinearizable, key, describeViolation(intervals))
+		return fmt.Errorf("%w: key %q, near the end of the longest linearization:%s", ErrNotLinearizable, key, describeViolation(model, intervals))
 	}
 }
 
-func describeViolation(intervals []porcupine.Operation) string {
-	_, info := porcupine.CheckOperationsVerbose(keyModel, intervals, keyCheckTimeout)
+func describeViolation(model porcupine.Model, intervals []porcupine.Operation) string {
+	_, info := porcupine.CheckOperationsVerbose(model, intervals, keyCheckTimeout)
 	legalCount := 0
 	for _, linearization := range info.PartialLinearizations()[0] {
 		legalCount = max(legalCount, len(linearization))

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	hotKeyCount = 3
-	// The time to check a key grows exponentially with its unknown outcomes. The hot keys are therefore replaced
-	// after hotKeyUseLimit uses, and an unknown outcome counts as unknownOutcomeUses.
+	// The time to check a key grows exponentially with its concurrent operations and unknown outcomes. The hot keys
+	// are therefore replaced after hotKeyUseLimit uses, and an unknown outcome counts as unknownOutcomeUses.
+	workersPerHotKey   = 5
 	hotKeyUseLimit     = 600
 	unknownOutcomeUses = 60
 
@@ -175,7 +175,8 @@ func (w worker) drawDuration(limit time.Duration) time.Duration {
 }
 
 func (w worker) drawHotKey() string {
-	return fmt.Sprintf("%shot/%d/%d", w.Prefix, w.hotKeyUseCount.Add(1)/hotKeyUseLimit, w.random.IntN(hotKeyCount))
+	generation, keyCount := w.hotKeyUseCount.Add(1)/hotKeyUseLimit, 1+w.workerCount.Load()/workersPerHotKey
+	return fmt.Sprintf("%shot/%d/%d", w.Prefix, generation, w.random.Uint64N(keyCount))
 }
 
 func (w worker) allocateColdKey() string {

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway"
 	"github.com/zalvora/zalstore/internal/manifest"
@@ -68,7 +70,9 @@ func (c *cluster) addGateways(ctx context.Context) error {
 	}
 	for url := range strings.SplitSeq(*gatewayURLs, ",") {
 		access := manifest.S3{Endpoints: []string{url}, Region: gateway.DefaultRegion, AccessKeyID: key.ID, SecretAccessKey: key.Secret}
-		c.stores = append(c.stores, history.NewS3Store(testcluster.NewS3Client(access).Client, c.bucket))
+		options := testcluster.NewS3Client(access).Options()
+		options.UsePathStyle = true
+		c.stores = append(c.stores, history.NewS3Store(s3.New(options), c.bucket))
 	}
 	return nil
 }

@@ -64,18 +64,41 @@ func checkPromises(ctx context.Context) error {
 
 func checkHistory(operations []history.Operation) error {
 	fmt.Println(history.Summarize(operations))
+	printOutages(operations)
+	return errors.Join(checkEachStoreWasServed(operations), history.Check(operations))
+}
+
+func isAcknowledgedPut(operation history.Operation) bool {
+	return operation.Kind == history.KindPut && operation.Outcome == history.OutcomeOK
+}
+
+func printOutages(operations []history.Operation) {
+	const minOutage = 500 * time.Millisecond
 	var lastPutTime time.Duration
 	for _, operation := range operations {
-		if operation.Kind != history.KindPut || operation.Outcome != history.OutcomeOK {
+		if !isAcknowledgedPut(operation) {
 			continue
 		}
-		if gap := operation.ReturnTime - lastPutTime; gap > 500*time.Millisecond {
+		if gap := operation.ReturnTime - lastPutTime; gap >= minOutage {
 			fmt.Printf("no put was acknowledged for %.1f s after %.1f s\n", gap.Seconds(), lastPutTime.Seconds())
 		}
 		lastPutTime = operation.ReturnTime
 	}
-	if lastPutTime == 0 {
-		return errors.New("history has no acknowledged put")
+}
+
+// checkEachStoreWasServed rejects a history that is valid only because requests failed.
+func checkEachStoreWasServed(operations []history.Operation) error {
+	if len(operations) == 0 {
+		return errors.New("history is empty")
 	}
-	return history.Check(operations)
+	wasServed := make(map[string]bool)
+	for _, operation := range operations {
+		wasServed[operation.Store] = wasServed[operation.Store] || isAcknowledgedPut(operation)
+	}
+	for store := range wasServed {
+		if !wasServed[store] {
+			return fmt.Errorf("no put through store %q was acknowledged", store)
+		}
+	}
+	return nil
 }
