@@ -21,45 +21,62 @@ func applyOperation(etag string, operation *Operation) (isLegal bool, nextETag s
 
 type keyState struct {
 	etag string
-	// readCount is the number of reads of a unique version that have been linearized.
-	readCount int
+	// observerCount is the number of observers of the version that have been linearized.
+	observerCount int
 }
 
 // newKeyModel returns applyOperation as a model for one key's operations, which are sorted by call time.
 //
-// The model prunes the search without changing its result. A version with a single write never returns, so all of its
-// reads precede the next change. They can also be taken in order of call time: a read that was called earlier but
-// linearized later can move to the point of the other.
+// The model prunes the search without changing its result. A version with a single write never returns, so all
+// operations that observe it precede any other change. Its reads can also be taken in order of call time: a read that
+// was called earlier but linearized later can move to the point of the other.
 func newKeyModel(operations []*Operation) porcupine.Model {
-	reads := groupReadsOfUniqueVersions(operations)
+	observers := groupObservers(operations)
 	return porcupine.Model{
 		Init: func() any { return keyState{} },
 		Step: func(current, input, _ any) (bool, any) {
 			state, operation := current.(keyState), input.(*Operation)
 			isLegal, nextETag := applyOperation(state.etag, operation)
-			switch pendingReads := reads[state.etag][state.readCount:]; {
-			case nextETag != state.etag:
-				return isLegal && len(pendingReads) == 0, keyState{etag: nextETag}
-			case !operation.Kind.IsWrite() && len(pendingReads) > 0:
-				return operation == pendingReads[0], keyState{etag: state.etag, readCount: state.readCount + 1}
-			default:
-				return isLegal, state
+			if pending := observers[state.etag][state.observerCount:]; len(pending) > 0 && (nextETag != state.etag || getObservedETag(operation) != "") {
+				isLegal = isLegal && operation == pending[0]
+				state.observerCount++
 			}
+			if nextETag != state.etag {
+				state = keyState{etag: nextETag}
+			}
+			return isLegal, state
 		},
 	}
 }
 
-func groupReadsOfUniqueVersions(operations []*Operation) map[string][]*Operation {
-	writeCounts, reads := make(map[string]int), make(map[string][]*Operation)
+// getObservedETag returns the version that must be current when operation takes effect, or "".
+func getObservedETag(operation *Operation) string {
+	switch {
+	case !operation.Kind.IsWrite():
+		return operation.ETag
+	case operation.Outcome == OutcomeOK:
+		return operation.Condition.IfMatch
+	default:
+		return ""
+	}
+}
+
+// groupObservers returns the reads of each version with a single write, followed by the writes that matched it.
+func groupObservers(operations []*Operation) map[string][]*Operation {
+	var reads, writes []*Operation
+	writeCounts, observers := make(map[string]int), make(map[string][]*Operation)
 	for _, operation := range operations {
 		if operation.Kind.IsWrite() {
+			writes = append(writes, operation)
 			writeCounts[operation.ETag]++
+		} else {
+			reads = append(reads, operation)
 		}
 	}
-	for _, operation := range operations {
-		if !operation.Kind.IsWrite() && operation.ETag != "" && writeCounts[operation.ETag] == 1 {
-			reads[operation.ETag] = append(reads[operation.ETag], operation)
+	for _, operation := range append(reads, writes...) {
+		if etag := getObservedETag(operation); etag != "" && writeCounts[etag] == 1 {
+			observers[etag] = append(observers[etag], operation)
 		}
 	}
-	return reads
+	return observers
 }

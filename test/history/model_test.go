@@ -21,7 +21,7 @@ func TestPruningKeepsVerdict(t *testing.T) {
 		for callTime := range int64(operationCount) {
 			operation := &Operation{Kind: []Kind{KindPut, KindGet}[random.IntN(2)], ETag: etags[random.IntN(len(etags))], Outcome: OutcomeOK}
 			if operation.Kind == KindPut && random.IntN(4) == 0 {
-				operation.Condition.IfMatch, operation.Outcome = etags[random.IntN(len(etags))], OutcomeUnknown
+				operation.Condition.IfMatch, operation.Outcome = etags[random.IntN(len(etags))], []Outcome{OutcomeOK, OutcomeUnknown}[random.IntN(2)]
 			}
 			operations = append(operations, operation)
 			intervals = append(intervals, porcupine.Operation{Input: operation, Call: callTime, Return: callTime + random.Int64N(operationCount)})
