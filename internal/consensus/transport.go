@@ -40,7 +40,10 @@ func (r *replica) receiveMessage(incoming incomingMessage) {
 	if message.GetTo() != r.id {
 		return
 	}
-	r.addresses[message.GetFrom()] = incoming.sender
+	// A read request that a follower has forwarded names its origin, not its sender.
+	if id := message.GetFrom(); r.addresses[id] == "" && id == getMemberID(incoming.sender) {
+		r.addresses[id] = incoming.sender
+	}
 	kind := message.GetType()
 	if r.leader != nil {
 		r.leader.contactTicks[message.GetFrom()] = r.leader.tickCount
