@@ -41,6 +41,11 @@ func TestGrowAndShrinkCoordinatorGroupUnderLoad(t *testing.T) {
 	for _, expectedCount := range []int{4, 5} {
 		added := cluster.AddNode(manifest.RoleCoordinator)
 		require.Len(t, changeGroup(cluster, "add", added.Address).Coordinators, expectedCount)
+
+		// This makes 4 addresses, with which no new cluster could form.
+		added.Argv = append(added.Argv, "--coordinator-addresses", added.Address)
+		added.Stop()
+		added.Restart()
 	}
 	waitUntilHealthy(cluster)
 

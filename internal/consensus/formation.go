@@ -135,6 +135,10 @@ func (j *joiner) checkFormation(received reports) error {
 	if volumeClusterID != 0 {
 		return newRetryableError("every coordinator is empty, but a volume belongs to cluster %016x, so no new cluster is formed", volumeClusterID)
 	}
+	// An existing cluster can have any size, so this is checked only now.
+	if count := len(j.config.Peers); !slices.Contains([]int{1, 3, 5}, count) {
+		return fmt.Errorf("a cluster starts with 1, 3 or 5 coordinators, but peers has %d addresses", count)
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -28,6 +29,14 @@ func TestNoClusterFormsWhileAVolumeNamesOne(t *testing.T) {
 		c.volumeClusterID.Store(7)
 		c.requireUnavailable(c.members...)
 		require.Zero(t, c.members[0].getNode().GetStatus().ClusterID)
+	})
+}
+
+func TestNoClusterFormsWithAnEvenMemberCount(t *testing.T) {
+	runWithStoppedCluster(t, 2, func(t *testing.T, c *cluster) {
+		c.start(c.members...)
+		time.Sleep(5 * time.Second)
+		require.ErrorContains(t, errors.Join(c.members[0].shutDown(), c.members[1].shutDown()), "1, 3 or 5 coordinators")
 	})
 }
 
@@ -81,7 +90,6 @@ func TestOpenRefusesAnInvalidConfig(t *testing.T) {
 		for expected, peers := range map[string][]string{
 			"must not be empty":                nil,
 			"duplicate address":                {"a", "a", "b"},
-			"1, 3 or 5 coordinators":           {"a", "b"},
 			"belongs to the coordinator at c1": {"a"},
 		} {
 			_, err := consensus.Open(consensus.Config{FS: c.members[0].fs.Clone(), Directory: "/raft", Address: "a", Peers: peers})

@@ -93,8 +93,6 @@ func normalizeConfig(config Config) (Config, error) {
 		return Config{}, fmt.Errorf("coordinator address %q and peers %q must not be empty", config.Address, config.Peers)
 	case len(peers) != len(config.Peers):
 		return Config{}, fmt.Errorf("peers %q contain a duplicate address", config.Peers)
-	case slices.Contains(peers, config.Address) && !slices.Contains([]int{1, 3, 5}, len(peers)):
-		return Config{}, fmt.Errorf("a cluster starts with 1, 3 or 5 coordinators, but peers has %d addresses", len(peers))
 	}
 	config.Peers = peers
 	config.LogRetentionBytes = cmp.Or(config.LogRetentionBytes, defaultLogRetentionBytes)
