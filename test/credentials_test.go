@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -96,4 +97,18 @@ func TestMonitoringEndpoints(t *testing.T) {
 	cluster.WaitForMetric("zalstore_node_ready", 0, cluster.Gateways[0])
 	requireStatus(http.StatusServiceUnavailable, cluster.Gateways[0], "/readyz", "")
 	requireStatus(http.StatusOK, cluster.Gateways[0], "/healthz", "")
+}
+
+func TestReplaceClusterSecret(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{VolumeCount: 3})
+	contents := putObjects(t, cluster, 5)
+	oldSecretFile, directory := writeFile(t, "old.secret", readFile(t, cluster.Manifest.SecretFile)), t.TempDir()
+	cluster.MustRun("init", "--dir", directory, "--coordinator-addresses", strings.Join(cluster.Manifest.Coordinators, ","))
+
+	cluster.StopDev()
+	require.NoError(t, os.Rename(directory+"/cluster.secret", cluster.Manifest.SecretFile))
+	cluster.StartDev()
+
+	requireObjects(t, cluster, contents)
+	requireFailure(t, cluster.Run("status", "--secret-file", oldSecretFile), exitFailure, "secret")
 }

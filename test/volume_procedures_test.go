@@ -112,3 +112,38 @@ func TestReplaceDiskAndRemoveLostVolumeUnderLoad(t *testing.T) {
 	requireObjects(t, cluster, contents)
 	cluster.MustRun("fsck", "--deep")
 }
+
+func TestMoveAndReconfigureVolumeUnderLoad(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
+	contents := putObjects(t, cluster, 20)
+	load := cluster.StartLoad()
+
+	moved, address := cluster.Volumes[0], fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t, 1))
+	moved.Stop()
+	moved.Argv = append(moved.Argv, "--listen", address, "--weight", "3", "--failure-domain", "rack-9")
+	moved.Start()
+	waitUntilHealthy(cluster)
+	require.Regexp(t, `volume-1 .* `+address+` +rack-9 +writable`, cluster.MustRun("volume", "list"))
+	require.Len(t, getReport(cluster).Volumes, 4)
+	require.Zero(t, getReport(cluster).Repair.CopiedCount)
+	cluster.MustRun("rebalance", "--yes")
+
+	load.StopAndVerify()
+	requireObjects(t, cluster, contents)
+	cluster.MustRun("fsck", "--deep")
+}
+
+func TestDrainAndRemoveDeadVolumeUnderLoad(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
+	contents := putObjects(t, cluster, 20)
+	load := cluster.StartLoad()
+
+	cluster.Volumes[0].WipeData()
+	cluster.MustRun("volume", "drain", "volume-1")
+	cluster.MustRun("volume", "remove", "volume-1", "--yes")
+	waitUntilHealthy(cluster)
+
+	load.StopAndVerify()
+	requireObjects(t, cluster, contents)
+	cluster.MustRun("fsck", "--deep")
+}

@@ -23,8 +23,8 @@ It holds the secrets of the access keys, and no object content.`,
 	}
 	cluster, output := addClusterFlags(command), addJSONFlag(command)
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
-		if arguments[0] == "-" {
-			return newUsageError("FILE cannot be standard output, because a backup is read back for verification")
+		if arguments[0] == "" || arguments[0] == "-" {
+			return newUsageError("FILE is %q, expected a file name; a backup is read back for verification", arguments[0])
 		}
 		summary, err := backup.Create(ctx, admin, arguments[0], progress.showMessage)
 		if err != nil {

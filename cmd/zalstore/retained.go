@@ -76,7 +76,7 @@ func newRetainedReleaseCommand(cluster *clusterFlags) *cobra.Command {
 		if len(summary.VolumeIDs) == 0 {
 			return output.printLine(summary, "No live volume retains replicas.")
 		}
-		preview := fmt.Sprintf("This erases %s.\nThey include the only copies of the objects that were written after the backup.", summary)
+		preview := fmt.Sprintf("This erases %s.\nThey include the only copies of the objects that were written or moved after the backup.", summary)
 		if err := confirmation.confirmPreview(ctx, preview); err != nil {
 			return err
 		}

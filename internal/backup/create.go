@@ -37,7 +37,7 @@ func Create(ctx context.Context, admin *operator.Client, path string, onProgress
 	}
 	temporary, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+disk.TemporarySuffix)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
 	}
 	defer os.Remove(temporary.Name())
 	defer temporary.Close()

@@ -258,7 +258,7 @@ func (r *Report) findProblems() []string {
 		}
 	}
 	if count := int(r.Repair.UnderReplicatedCount); count > 0 {
-		problems = append(problems, english.Plural(count, "replica is", "replicas are")+" unavailable or damaged")
+		problems = append(problems, english.Plural(count, "chunk has", "chunks have")+" an unavailable or damaged replica")
 	}
 	return problems
 }

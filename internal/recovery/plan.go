@@ -55,9 +55,9 @@ func (p *Plan) FormatPreview() string {
 	}
 	lines = append(lines, "No replica is erased: the volumes keep all that they hold until 'zalstore retained release'.")
 	if p.IsFenced {
-		lines = append(lines, "The old coordinators are fenced: they will refuse to serve if they return.")
+		lines = append(lines, "The old coordinators will be fenced, so they refuse to serve if they return.")
 	} else {
-		lines = append(lines, "The old coordinators are NOT fenced: if they return, they serve the old cluster.")
+		lines = append(lines, "The old coordinators will NOT be fenced: if they return, they serve the old cluster.")
 	}
 	return strings.Join(lines, "\n")
 }

@@ -52,6 +52,7 @@ func (v *volume) setRetention(lastID protocol.TransactionID) error {
 		return err
 	}
 	v.lastRetainedID.Store(lastID)
+	v.announceStatus()
 	v.logger.Info("retention changed", "last_retained_transaction", protocol.FormatTransactionID(lastID))
 	return nil
 }

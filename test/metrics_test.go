@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -12,7 +13,7 @@ import (
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
-func TestAlertRulesUseExportedMetrics(t *testing.T) {
+func TestAlertRulesAndManualMatchExportedMetrics(t *testing.T) {
 	cluster := startCluster(t, smallCluster)
 	// The gateway exports its error counter only after an error.
 	_, err := testcluster.NewS3Client(cluster.Manifest.S3).GetBytes(t.Context(), "photos", "missing")
@@ -20,11 +21,22 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	cluster.WaitForMetric("zalstore_gateway_active_requests", 0, cluster.Gateways...)
 
 	var exportedNames []string
+	expectedRows := map[string]bool{}
 	for _, node := range cluster.GetNodes() {
 		families, err := node.ScrapeMetrics()
 		require.NoError(t, err)
 		exportedNames = slices.AppendSeq(exportedNames, maps.Keys(families))
+		for name, family := range families {
+			if strings.HasPrefix(name, "zalstore_") {
+				expectedRows[fmt.Sprintf("| `%s` | %s |", name, family.GetHelp())] = true
+			}
+		}
 	}
+	actualRows := regexp.MustCompile("(?m)^\\| `zalstore_.*$").FindAllString(string(readFile(t, "../docs/configuration.md")), -1)
+	if rows := slices.Sorted(maps.Keys(expectedRows)); !slices.Equal(rows, actualRows) {
+		t.Errorf("docs/configuration.md must have these rows:\n%s", strings.Join(rows, "\n"))
+	}
+
 	usedNames := regexp.MustCompile(`zalstore_\w+`).FindAllString(string(readFile(t, "../deploy/prometheus/zalstore.rules.yml")), -1)
 	require.NotEmpty(t, usedNames)
 	for _, name := range usedNames {
