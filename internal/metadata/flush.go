@@ -1,6 +1,9 @@
 package metadata
 
-import "context"
+import (
+	"context"
+	"sync/atomic"
+)
 
 // maxUnflushedMemtables bounds the writes that wait for a flush, in units of the memtable size. It must be at least 2,
 // because only later writes make Pebble flush a memtable.
@@ -12,6 +15,8 @@ type writeThrottle struct {
 	bytesSinceMark int
 	// marks holds the applied index at each of the last multiples of memtableBytes, oldest first.
 	marks [maxUnflushedMemtables]uint64
+	// stallCount may be read by any goroutine.
+	stallCount atomic.Uint64
 }
 
 // GetFlushedIndex returns an applied index that survives a crash (R15).
@@ -83,6 +88,7 @@ func (d *database) throttleWrites(byteCount int, appliedIndex uint64) error {
 	copy(t.marks[:], t.marks[1:])
 	t.marks[len(t.marks)-1], t.bytesSinceMark = appliedIndex, 0
 	for d.flushedIndex.Load() < requiredIndex {
+		t.stallCount.Add(1)
 		select {
 		case <-d.flushedIndexRose:
 		case <-d.failure.ctx.Done():

@@ -24,10 +24,15 @@ func newMetrics(s *Store) *metrics {
 	addGauge("queued_deletions", "Replicas that wait in deletion queues.", s.CountQueuedDeletions)
 	addGauge("disk_bytes", "Size of the metadata on disk.",
 		func() uint64 { return s.getPebbleMetrics().DiskSpaceUsage() })
+	addGauge("live_bytes", "Size of the current table files, without those that compactions are writing or have replaced.",
+		func() uint64 { return s.getPebbleMetrics().Table.Local.LiveSize })
 	addGauge("compaction_debt_bytes", "Estimated bytes that compactions have yet to rewrite.",
 		func() uint64 { return s.getPebbleMetrics().Compact.EstimatedDebt })
 	addGauge("read_amplification", "Sorted runs that a read may consult.",
 		func() uint64 { return uint64(s.getPebbleMetrics().ReadAmp()) })
+	factory.NewCounterFunc(
+		prometheus.CounterOpts{Name: metricPrefix + "write_stalls_total", Help: "Times that applying commands waited for a flush."},
+		func() float64 { return float64(s.current.Load().throttle.stallCount.Load()) })
 	return &metrics{
 		commands:        addCounter("commands_total", "Commands applied."),
 		applySeconds:    addCounter("apply_seconds_total", "Time spent applying commands."),

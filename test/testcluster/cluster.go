@@ -140,7 +140,7 @@ func (c *Cluster) getRoleNodes(role manifest.Role) *[]*Node {
 }
 
 func (c *Cluster) registerNode(description manifest.Node) *Node {
-	node, nodes := &Node{Node: description, t: c.t}, c.getRoleNodes(description.Role)
+	node, nodes := NewNode(c.t, description), c.getRoleNodes(description.Role)
 	*nodes = append(*nodes, node)
 	return node
 }

@@ -29,6 +29,11 @@ type Node struct {
 	isPaused bool
 }
 
+// NewNode returns a node that is not running and belongs to no Cluster. The caller kills it.
+func NewNode(t testing.TB, description manifest.Node) *Node {
+	return &Node{Node: description, t: t}
+}
+
 func (n *Node) attachProcess(pid int) {
 	n.t.Helper()
 	// On Linux the result holds a pidfd, so a signal cannot reach a later process with the same ID.

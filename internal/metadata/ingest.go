@@ -1,0 +1,99 @@
+//go:build scale
+
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const compactionPollInterval = 200 * time.Millisecond
+
+// ObjectRun yields puts in ascending key order, each with its modification time in Unix milliseconds.
+type ObjectRun = iter.Seq2[*protocol.Prepare, int64]
+
+// IngestObjects adds the rows and counts that committing the puts of runs would add, as one table file per run, and
+// waits for the resulting compactions. The keys must be new, in bucketName, and the runs' key ranges must not overlap.
+//
+// It bypasses the log and is not crash-atomic, so only the scale tests have it.
+func (s *Store) IngestObjects(bucketName string, runs []ObjectRun) error {
+	d := s.current.Load()
+	options := newPebbleOptions(&s.options, s.failure)
+	options.EnsureDefaults()
+	writerOptions := options.MakeWriterOptions(len(options.Levels)-1, d.pebble.TableFormat())
+	paths, replicaCounts := make([]string, len(runs)), make([][]uint64, len(runs))
+	var writers errgroup.Group
+	writers.SetLimit(runtime.GOMAXPROCS(0))
+	for index, run := range runs {
+		paths[index] = s.options.FS.PathJoin(s.options.Directory, fmt.Sprintf("ingest-%d.sst", index))
+		replicaCounts[index] = make([]uint64, len(d.machine.volumes))
+		writers.Go(func() error {
+			return writeObjectTable(s.options.FS, paths[index], writerOptions, run, replicaCounts[index])
+		})
+	}
+	if err := writers.Wait(); err != nil {
+		return err
+	}
+	if err := d.pebble.Ingest(context.Background(), paths); err != nil {
+		return err
+	}
+	if err := d.addIngestedCounts(bucketName, replicaCounts); err != nil {
+		return err
+	}
+	for isCompacting := true; isCompacting; isCompacting = d.pebble.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(compactionPollInterval)
+	}
+	return s.failure.get()
+}
+
+// writeObjectTable adds the replicas of run to replicaCounts, which is indexed by volume ID minus 1.
+func writeObjectTable(fs vfs.FS, path string, options sstable.WriterOptions, run ObjectRun, replicaCounts []uint64) (err error) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	var key, value []byte
+	for prepare, modifiedUnixMillis := range run {
+		write, object := prepare.Write, objectRow{kind: objectInline, chunk: newChunkRow(prepare)}
+		object.setAttributes(modifiedUnixMillis, write.Digests, write.Headers)
+		key, value = appendObjectKey(key[:0], write.Owner.Bucket, write.Owner.Key), object.appendTo(value[:0])
+		if err := writer.Set(key, value); err != nil {
+			return err
+		}
+		for _, id := range prepare.VolumeIds {
+			replicaCounts[id-1]++
+		}
+	}
+	return nil
+}
+
+func (d *database) addIngestedCounts(bucketName string, replicaCountsByRun [][]uint64) error {
+	m := d.machine
+	m.beginBatch(newBatch(d.pebble))
+	var totalCount uint64
+	for _, replicaCounts := range replicaCountsByRun {
+		for index, count := range replicaCounts {
+			m.changeCounters(protocol.VolumeID(index + 1)).replicaCount += count
+			totalCount += count
+		}
+	}
+	b := m.buckets[bucketName]
+	m.setObjectCount(b, b.objectCount+totalCount/protocol.ReplicaCount)
+	if _, err := m.commitBatch(toAppliedState(m.state)); err != nil {
+		return err
+	}
+	return d.flushMemtables()
+}

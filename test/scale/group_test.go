@@ -1,0 +1,174 @@
+//go:build scale
+
+package scale
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/devcluster"
+	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
+	"github.com/zalvora/zalstore/test/testcluster"
+)
+
+// group is a set of coordinator processes with limited memory, and their stub volumes.
+type group struct {
+	t            *testing.T
+	network      rpc.Network
+	admin        *operator.Client
+	addresses    []string
+	coordinators []*testcluster.Node
+	// volumes is indexed by volume ID minus 1.
+	volumes []*stubVolume
+	library library
+	// photoCount is the number of stored photos. It excludes those of a load that is still running.
+	photoCount uint64
+}
+
+func startGroup(t *testing.T, coordinatorCount int) *group {
+	config := devcluster.Config{Directory: t.TempDir(), Executable: testcluster.GetExecutable(t)}
+	secret := rpc.GenerateSecret()
+	require.NoError(t, os.WriteFile(filepath.Join(config.Directory, manifest.SecretFileName), []byte(secret.Encode()), 0o600))
+	network, err := rpc.NewTLSNetwork(secret)
+	require.NoError(t, err)
+	g := &group{t: t, network: network}
+	var ports []int
+	for range coordinatorCount {
+		port := testcluster.ReservePorts(t, devcluster.PortsPerNode)
+		ports, g.addresses = append(ports, port), append(g.addresses, fmt.Sprint("127.0.0.1:", port))
+	}
+	for index, port := range ports {
+		g.addCoordinator(config.DescribeNode(manifest.RoleCoordinator, index+1, port, g.addresses))
+	}
+	g.admin = operator.NewClient(network, g.addresses)
+	t.Cleanup(g.admin.Close)
+	g.restartCold()
+	for index := range volumeCount {
+		g.volumes = append(g.volumes, g.startStubVolume(index))
+	}
+	g.createBucket()
+	return g
+}
+
+func (g *group) addCoordinator(description manifest.Node) {
+	require.NoError(g.t, os.MkdirAll(filepath.Dir(description.LogFile), 0o700))
+	node := testcluster.NewNode(g.t, description)
+	node.Argv = limitMemory(g.t, *cgroupDirectory, *memoryMebibytes*mebibyte, node.Argv)
+	g.t.Cleanup(func() {
+		if node.Kill(); g.t.Failed() {
+			testcluster.PrintLog(g.t, node.LogFile)
+		}
+	})
+	g.coordinators = append(g.coordinators, node)
+}
+
+func (g *group) createBucket() {
+	request, err := g.newRequest()
+	require.NoError(g.t, err)
+	outcome, err := routing.CallLeader(g.t.Context(), g.admin.Router, protocol.MethodMutate, &protocol.Mutation{
+		Request: request, Operation: &protocol.Mutation_CreateBucket{CreateBucket: &protocol.CreateBucket{Bucket: bucketName}},
+	})
+	require.NoError(g.t, err)
+	require.Equal(g.t, protocol.Code_OK, outcome.Code)
+}
+
+// restartCold kills all coordinators, evicts their files from the page cache, and returns the time from their start
+// until all serve linearizable reads.
+func (g *group) restartCold() time.Duration {
+	testcluster.KillNodes(g.coordinators...)
+	for _, node := range g.coordinators {
+		require.NoError(g.t, os.MkdirAll(node.DataDirectory, 0o700))
+		evictPageCache(g.t, node.DataDirectory)
+	}
+	startTime := time.Now()
+	for _, node := range g.coordinators {
+		node.Start()
+	}
+	for _, node := range g.coordinators {
+		node.WaitUntilReady()
+	}
+	return time.Since(startTime)
+}
+
+func (g *group) waitForVolumes() {
+	for _, node := range g.coordinators {
+		testcluster.WaitUntil(g.t, func() error {
+			if count := readMetric(g.t, node, "zalstore_volumes_writable"); count != volumeCount {
+				return fmt.Errorf("%s has %v writable volumes", node.Name, count)
+			}
+			return nil
+		})
+	}
+}
+
+// growTo stops the coordinators, ingests the same photos into each store until it has photoCount, and starts them. The
+// bucket and the volumes must have been flushed. Layers of falling size leave keys in every level, as commits would.
+func (g *group) growTo(photoCount uint64) {
+	require.Greater(g.t, photoCount, g.photoCount, "the previous step has committed more photos than this one has")
+	testcluster.KillNodes(g.coordinators...)
+	var layers [][]metadata.ObjectRun
+	missingCount := photoCount - g.photoCount
+	for _, count := range []uint64{missingCount - missingCount/10, missingCount/10 - missingCount/100, missingCount / 100} {
+		layers = append(layers, g.library.addIngestedRange(photoRange{g.photoCount, count}))
+		g.photoCount += count
+	}
+	var stores errgroup.Group
+	addedCounts := make([]uint64, len(g.coordinators))
+	for index, node := range g.coordinators {
+		stores.Go(func() (err error) {
+			addedCounts[index], err = ingestLayers(node, layers, g.volumes[0].id)
+			return err
+		})
+	}
+	require.NoError(g.t, stores.Wait())
+	g.volumes[0].committedCount.Add(addedCounts[0])
+	g.restartCold()
+}
+
+// ingestLayers returns the number of replicas that it has added to volumeID.
+func ingestLayers(node *testcluster.Node, layers [][]metadata.ObjectRun, volumeID protocol.VolumeID) (_ uint64, err error) {
+	store, err := metadata.Open(metadata.Options{Directory: filepath.Join(node.DataDirectory, coordinator.MetadataDirectoryName)})
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	previousCount := store.GetReplicaCount(volumeID)
+	for _, runs := range layers {
+		if err := store.IngestObjects(bucketName, runs); err != nil {
+			return 0, err
+		}
+	}
+	return store.GetReplicaCount(volumeID) - previousCount, nil
+}
+
+// auditVolume returns the time that the leader takes to find all replicas of one volume, with the scan that repair uses.
+func (g *group) auditVolume() time.Duration {
+	v, startTime := g.volumes[0], time.Now()
+	v.auditedCount.Store(0)
+	v.isWritable.Store(false)
+	defer v.isWritable.Store(true)
+	v.registration.RequestsAudit = true
+	g.registerVolume(v)
+	testcluster.WaitUntil(g.t, func() error {
+		status, err := routing.CallLeader(g.t.Context(), g.admin.Router, protocol.MethodGetStatus, &protocol.Empty{})
+		if err == nil && status.Volumes[0].Volume.NeedsAudit {
+			return errors.New("audit is still running")
+		}
+		return err
+	})
+	require.Equal(g.t, v.committedCount.Load(), v.auditedCount.Load(), "replicas that the scan found")
+	return time.Since(startTime)
+}

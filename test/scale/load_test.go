@@ -1,0 +1,196 @@
+//go:build scale
+
+package scale
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/test/testcluster"
+)
+
+const (
+	workersPerOperation   = 2048
+	requestDeadlineMillis = 30_000
+	// unlimitedRate makes each worker start an operation as soon as its previous one has ended.
+	unlimitedRate = math.MaxInt
+)
+
+// latencies is a histogram in microseconds.
+type latencies struct {
+	*hdrhistogram.Histogram
+}
+
+func newLatencies() latencies {
+	return latencies{hdrhistogram.New(1, time.Hour.Microseconds(), 2)}
+}
+
+func (l latencies) getPercentileMillis(percentile float64) float64 {
+	return float64(l.ValueAtPercentile(percentile)) / 1000
+}
+
+// interval holds the operations that ended during some time.
+type interval struct {
+	startTime        time.Time
+	duration         time.Duration
+	commits, lookups latencies
+}
+
+func newInterval() interval {
+	return interval{startTime: time.Now(), commits: newLatencies(), lookups: newLatencies()}
+}
+
+func (i interval) getCommitRate() float64 {
+	return math.Round(float64(i.commits.TotalCount()) / i.duration.Seconds())
+}
+
+// metadataLoad commits new photos and looks up stored ones. A latency counts from the operation's scheduled start.
+type metadataLoad struct {
+	group      *group
+	ctx        context.Context
+	cancel     context.CancelFunc
+	workers    *errgroup.Group
+	nextNumber atomic.Uint64
+	// lastNumber is a photo whose commit has just been acknowledged.
+	lastNumber atomic.Uint64
+
+	mutex   sync.Mutex
+	current interval
+}
+
+func (g *group) startLoad(commitRate, lookupRate int) *metadataLoad {
+	g.waitForVolumes()
+	l := &metadataLoad{group: g, current: newInterval()}
+	l.ctx, l.cancel = context.WithCancel(g.t.Context())
+	l.workers, l.ctx = errgroup.WithContext(l.ctx)
+	l.nextNumber.Store(g.photoCount)
+	l.startWorkers(commitRate, &l.current.commits, l.commitNextPhoto)
+	if lookupRate > 0 {
+		l.startWorkers(lookupRate, &l.current.lookups, l.lookUpPhoto)
+	}
+	return l
+}
+
+func (l *metadataLoad) startWorkers(rate int, recorded *latencies, operate func() error) {
+	var startedCount atomic.Int64
+	startTime := time.Now()
+	for range workersPerOperation {
+		l.workers.Go(func() error {
+			for l.ctx.Err() == nil {
+				dueTime := time.Now()
+				if rate != unlimitedRate {
+					dueTime = startTime.Add(time.Duration(startedCount.Add(1)) * time.Second / time.Duration(rate))
+					time.Sleep(time.Until(dueTime))
+				}
+				if err := operate(); err != nil {
+					return err
+				}
+				l.mutex.Lock()
+				_ = recorded.RecordValue(time.Since(dueTime).Microseconds()) // It fails only above an hour.
+				l.mutex.Unlock()
+			}
+			return nil
+		})
+	}
+}
+
+// takeInterval waits for delay, and returns the operations that have ended since its previous call.
+func (l *metadataLoad) takeInterval(delay time.Duration) interval {
+	time.Sleep(delay)
+	require.NoError(l.group.t, context.Cause(l.ctx))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	taken := l.current
+	taken.duration, l.current = time.Since(taken.startTime), newInterval()
+	return taken
+}
+
+// stop completes the operations in progress, so the stored photos have consecutive numbers.
+func (l *metadataLoad) stop() {
+	l.cancel()
+	require.NoError(l.group.t, l.workers.Wait())
+	l.group.photoCount = l.nextNumber.Load()
+}
+
+func (g *group) newRequest() (*protocol.Request, error) {
+	logTime, err := g.admin.Router.GetLogTime(g.t.Context())
+	return &protocol.Request{
+		Id: testcluster.GenerateContent(protocol.RequestIDBytes), DeadlineLogTime: logTime + requestDeadlineMillis, HasIdempotencyToken: true,
+	}, err
+}
+
+func (l *metadataLoad) commitNextPhoto() (err error) {
+	number := l.nextNumber.Add(1) - 1
+	write := l.group.library.describePhoto(number).Write
+	if write.Request, err = l.group.newRequest(); err != nil {
+		return err
+	}
+	// A registration aborts the transactions that have a vote from the volume's previous epoch.
+	for isCommitted := false; !isCommitted; {
+		if isCommitted, err = l.group.runTransaction(write); err != nil {
+			return fmt.Errorf("commit photo %d: %w", number, err)
+		}
+	}
+	l.lastNumber.Store(number)
+	return nil
+}
+
+func (g *group) runTransaction(write *protocol.ChunkWrite) (isCommitted bool, err error) {
+	ctx := context.Background()
+	begun, err := routing.CallLeader(ctx, g.admin.Router, protocol.MethodBegin, &protocol.BeginRequest{Write: write})
+	if err != nil {
+		return false, err
+	}
+	commit := &protocol.Commit{TransactionId: begun.TransactionId, Request: write.Request}
+	_, sequence := protocol.SplitTransactionID(begun.TransactionId)
+	for _, route := range begun.Volumes {
+		commit.Votes = append(commit.Votes, &protocol.Vote{
+			VolumeId: route.VolumeId, Epoch: g.volumes[route.VolumeId-1].epoch.Load(), LogPosition: sequence, Checksum: write.Checksum,
+		})
+	}
+	outcome, err := routing.CallLeader(ctx, g.admin.Router, protocol.MethodCommit, commit)
+	if err != nil || outcome.Code == protocol.Code_ABORTED {
+		return false, err
+	} else if outcome.Code != protocol.Code_OK {
+		return false, fmt.Errorf("outcome is %v", outcome)
+	}
+	for _, route := range begun.Volumes {
+		g.volumes[route.VolumeId-1].committedCount.Add(1)
+	}
+	return true, nil
+}
+
+// selectPhoto returns any earlier photo half of the time, which defeats the caches. The rest is split between a Zipf
+// distribution with exponent 1 and the newest photo.
+func (l *metadataLoad) selectPhoto() uint64 {
+	switch choice := rand.IntN(10); {
+	case choice < 5:
+		return rand.Uint64N(l.group.photoCount)
+	case choice < 9:
+		return uint64(math.Pow(float64(l.group.photoCount), rand.Float64())) - 1
+	default:
+		return l.lastNumber.Load()
+	}
+}
+
+func (l *metadataLoad) lookUpPhoto() error {
+	number := l.selectPhoto()
+	expected := l.group.library.describePhoto(number)
+	request := &protocol.LookupRequest{Bucket: bucketName, Key: expected.Write.Owner.Key}
+	actual, err := routing.CallWithAffinity(context.Background(), l.group.admin.Router, protocol.MethodLookup, request, number)
+	if err != nil {
+		return fmt.Errorf("look up photo %d: %w", number, err)
+	}
+	return expected.verifyLookup(actual)
+}

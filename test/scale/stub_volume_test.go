@@ -1,0 +1,94 @@
+//go:build scale
+
+package scale
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/witness"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
+	"github.com/zalvora/zalstore/test/testcluster"
+)
+
+const stubCapacityBytes = 16 << 40
+
+// stubVolume is a volume as the coordinators see it: it registers, sends heartbeats, receives decisions and is a
+// witness. It stores no replicas, and the load generator casts its votes.
+type stubVolume struct {
+	id           protocol.VolumeID
+	registration *protocol.RegisterVolume
+	epoch        atomic.Uint64
+	// committedCount and auditedCount are the replicas that the volume has been given, and that audits have asked for.
+	committedCount, auditedCount atomic.Uint64
+	isWritable                   atomic.Bool
+}
+
+func (g *group) startStubVolume(index int) *stubVolume {
+	t, ctx := g.t, g.t.Context()
+	listener, err := g.network.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	v := &stubVolume{registration: &protocol.RegisterVolume{
+		DiskId: testcluster.GenerateContent(16), Address: listener.Addr().String(), Weight: 1,
+		Name: fmt.Sprint("volume-", index+1), FailureDomain: fmt.Sprint("rack-", index%failureDomainCount+1),
+	}}
+	server := rpc.NewServer(slog.New(slog.DiscardHandler))
+	v.addHandlers(server)
+	register, err := witness.Open(vfs.Default, t.TempDir())
+	require.NoError(t, err)
+	register.Serve(server)
+	var services sync.WaitGroup
+	t.Cleanup(services.Wait)
+	services.Go(func() { assert.NoError(t, register.Run(ctx)) })
+	services.Go(func() { server.Serve(ctx, listener) })
+
+	response := g.registerVolume(v)
+	v.id = response.Volume.VolumeId
+	v.isWritable.Store(true)
+	services.Go(func() { v.sendHeartbeats(ctx, g, response.ClusterId) })
+	return v
+}
+
+func (g *group) registerVolume(v *stubVolume) *protocol.RegisterResponse {
+	response, err := routing.CallLeader(g.t.Context(), g.admin.Router, protocol.MethodRegister, v.registration)
+	require.NoError(g.t, err)
+	v.epoch.Store(response.Volume.Epoch)
+	return response
+}
+
+func (v *stubVolume) addHandlers(server *rpc.Server) {
+	protocol.MethodApplyDecisions.HandleInline(server,
+		func(_ context.Context, _ *protocol.DecisionsRequest, _ *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
+			reply.Send(&protocol.Empty{}, nil)
+		})
+	protocol.MethodCheckReplicas.Handle(server,
+		func(_ context.Context, request *protocol.CheckReplicasRequest) (*protocol.CheckReplicasResponse, error) {
+			v.auditedCount.Add(uint64(len(request.TransactionIds)))
+			return &protocol.CheckReplicasResponse{Epoch: v.epoch.Load()}, nil
+		})
+}
+
+func (v *stubVolume) sendHeartbeats(ctx context.Context, g *group, clusterID protocol.ClusterID) {
+	client := rpc.NewClient(g.network)
+	defer client.Close()
+	for ; ctx.Err() == nil; time.Sleep(protocol.HeartbeatInterval) {
+		heartbeat := &protocol.Heartbeat{
+			ClusterId: clusterID, VolumeId: v.id, Epoch: v.epoch.Load(), IsWritable: v.isWritable.Load(),
+			CapacityBytes: stubCapacityBytes, FreeBytes: stubCapacityBytes,
+		}
+		for _, address := range g.addresses {
+			protocol.MethodHeartbeat.Start(client.GetPeer(address), heartbeat, nil, func(*protocol.HeartbeatResponse, *buffer.Buffer, error) {})
+		}
+	}
+}
