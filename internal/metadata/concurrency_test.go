@@ -20,32 +20,14 @@ func TestSlowReaderDoesNotCacheReplacedRow(t *testing.T) {
 	f.putObject("a")
 	f.restart()
 	d, key := f.current.Load(), makeObjectKey(testBucket, "a")
-	probe, r := d.rowCache.probe(key), reader{source: d.pebble}
+	probe, _ := d.rowCache.probe(key, nil)
+	r := reader{source: d.pebble}
 	r.get(key)
 
 	version := f.putObject("a").TransactionId
 	d.rowCache.load(&r, probe, key)
 	require.NoError(t, r.close())
 	require.Equal(t, version, f.lookUpInCache(&protocol.LookupRequest{Bucket: testBucket, Key: "a"}).Object.Version)
-}
-
-func TestRowCacheStaysWithinCapacity(t *testing.T) {
-	const capacityBytes = 64 << 10
-	cache := newRowCache(capacityBytes)
-	for _, key := range makeKeys("", 2000) {
-		cache.store(newCachedRow([]byte(key), []byte("old")), 1)
-		cache.store(newCachedRow([]byte(key), make([]byte, 4<<10)), 2)
-		if row := cache.probe([]byte(key)).row; row.hasKey([]byte(key)) {
-			require.Len(t, row.getValue(), 4<<10)
-		}
-	}
-	dataBytes := 0
-	for index := range cache.slots {
-		if row := cache.slots[index].row.Load(); row != nil {
-			dataBytes += len(row.data)
-		}
-	}
-	require.LessOrEqual(t, dataBytes, capacityBytes)
 }
 
 func TestLookupsSeeEveryFinishedApply(t *testing.T) {

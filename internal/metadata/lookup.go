@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
@@ -10,11 +11,11 @@ import (
 // lookUpInCache returns nil unless the row cache alone gives a successful answer.
 func (s *Store) lookUpInCache(request *protocol.LookupRequest) *protocol.LookupResponse {
 	key := appendObjectKey(make(rowKey, 0, stackBufferBytes), request.Bucket, request.Key)
-	row := s.current.Load().rowCache.probe(key).row
-	if !row.hasKey(key) || !isKeyComponent(request.Bucket) {
+	_, value := s.current.Load().rowCache.probe(key, make([]byte, 0, stackBufferBytes))
+	if value == nil || !isKeyComponent(request.Bucket) {
 		return nil
 	}
-	response := answerFromRow(row.getValue(), request)
+	response := answerFromRow(value, request)
 	if response != nil {
 		s.metrics.cachedLookups.Inc()
 	}
@@ -46,7 +47,8 @@ func (s *Store) Lookup(request *protocol.LookupRequest) (*protocol.LookupRespons
 			return response, nil
 		}
 		// Even a cached row is read again here, so that it belongs to the same applied index as the other rows.
-		object := r.decodeObject(key, d.rowCache.load(r, d.rowCache.probe(key), key))
+		probe, _ := d.rowCache.probe(key, nil)
+		object := r.decodeObject(key, bytes.Clone(d.rowCache.load(r, probe, key)))
 		switch {
 		case needsUploadRows(&object, request):
 			return r.lookUpUploadedObject(&object, request)
@@ -62,16 +64,16 @@ func (s *Store) Lookup(request *protocol.LookupRequest) (*protocol.LookupRespons
 
 // lookUpInTables is the fast path for an uncached object that was not written recently. It returns nil for any other.
 func (d *database) lookUpInTables(key rowKey, request *protocol.LookupRequest) *protocol.LookupResponse {
-	probe := d.rowCache.probe(key)
-	if probe.row.hasKey(key) || !probe.isFlushed(d.flushedIndex.Load()) {
+	probe, _ := d.rowCache.probe(key, nil)
+	if probe.isHit || !probe.isFlushed(d.flushedIndex.Load()) {
 		return nil
 	}
 	r := reader{source: d.pebble, skipsMemtables: true}
-	value := d.rowCache.load(&r, probe, key)
+	response := answerFromRow(d.rowCache.load(&r, probe, key), request)
 	if r.close() != nil {
 		return nil
 	}
-	return answerFromRow(value, request)
+	return response
 }
 
 func needsUploadRows(object *objectRow, request *protocol.LookupRequest) bool {

@@ -39,7 +39,7 @@ type machine struct {
 	// The current batch.
 	batch          *batch
 	effects        *Effects
-	changedObjects map[objectName]*cachedRow
+	changedObjects map[objectName]changedRow
 	changedBuckets map[string]*bucket
 	changedVolumes []*volume
 	counterBuffer  []byte
@@ -89,7 +89,7 @@ func toAppliedState(state *metadatapb.State) consensus.AppliedState {
 }
 
 func (m *machine) beginBatch(b *batch) {
-	m.batch, m.effects, m.changedObjects = b, &Effects{}, map[objectName]*cachedRow{}
+	m.batch, m.effects, m.changedObjects = b, &Effects{}, map[objectName]changedRow{}
 	clear(m.changedBuckets)
 	m.changedVolumes = m.changedVolumes[:0]
 }
@@ -115,7 +115,7 @@ func (m *machine) commitBatch(applied consensus.AppliedState) (byteCount int, er
 		return 0, err
 	}
 	for _, row := range m.changedObjects {
-		m.rowCache.store(row, applied.Index)
+		m.rowCache.store(row.key, row.value, applied.Index)
 	}
 	return byteCount, nil
 }

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -17,30 +18,41 @@ type objectName struct {
 	bucket, key string
 }
 
+// changedRow is an object row that the current batch has written, or deleted if value is nil.
+type changedRow struct {
+	key, value []byte
+}
+
 // getObject returns the current row of name. Its slices are valid until the next read.
 func (m *machine) getObject(name objectName) objectRow {
-	row := m.changedObjects[name]
-	if row == nil {
-		key := appendObjectKey(make(rowKey, 0, stackBufferBytes), name.bucket, name.key)
-		if row = m.rowCache.probe(key).row; !row.hasKey(key) {
-			return m.batch.decodeObject(key, m.batch.get(makeObjectKey(name.bucket, name.key)))
-		}
+	if row, isChanged := m.changedObjects[name]; isChanged {
+		return m.batch.decodeObject(row.key, row.value)
 	}
-	return m.batch.decodeObject(row.getKey(), row.getValue())
+	key := appendObjectKey(make(rowKey, 0, stackBufferBytes), name.bucket, name.key)
+	probe, value := m.rowCache.probe(key, nil)
+	if !probe.isHit {
+		value = m.batch.get(makeObjectKey(name.bucket, name.key))
+	}
+	return m.batch.decodeObject(key, value)
 }
 
 // setObject writes or deletes the row of name. Only the batch's last version of a row reaches Pebble.
 func (m *machine) setObject(name objectName, object *objectRow) {
 	key := appendObjectKey(make(rowKey, 0, stackBufferBytes), name.bucket, name.key)
-	m.changedObjects[name] = newCachedRow(key, object.appendTo(make([]byte, 0, stackBufferBytes)))
+	encoded := bytes.Clone(object.appendTo(key))
+	row := changedRow{key: encoded[:len(key)]}
+	if object.kind != objectAbsent {
+		row.value = encoded[len(key):]
+	}
+	m.changedObjects[name] = row
 }
 
 func (m *machine) writeObjects() {
 	for _, row := range m.changedObjects {
-		if value := row.getValue(); value != nil {
-			m.batch.set(row.getKey(), value)
+		if row.value != nil {
+			m.batch.set(row.key, row.value)
 		} else {
-			m.batch.delete(row.getKey())
+			m.batch.delete(row.key)
 		}
 	}
 }

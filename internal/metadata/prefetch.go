@@ -52,7 +52,7 @@ func (d *database) runPrefetches(ctx context.Context) {
 func (d *database) loadRows(keys []rowKey) {
 	var probes [prefetchGroupSize]cacheProbe
 	for index, key := range keys {
-		probes[index] = d.rowCache.probe(key)
+		probes[index], _ = d.rowCache.probe(key, nil)
 	}
 	flushedIndex := d.flushedIndex.Load()
 	complete, flushed := reader{source: d.pebble}, reader{source: d.pebble, skipsMemtables: true}
@@ -60,7 +60,7 @@ func (d *database) loadRows(keys []rowKey) {
 		switch probe := probes[index]; {
 		case key[0] != tableObject:
 			complete.get(key)
-		case probe.row.hasKey(key):
+		case probe.isHit:
 		case probe.isFlushed(flushedIndex):
 			d.rowCache.load(&flushed, probe, key)
 		default:

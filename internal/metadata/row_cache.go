@@ -3,114 +3,140 @@ package metadata
 import (
 	"bytes"
 	"hash/maphash"
-	"slices"
-	"sync/atomic"
+	"math"
+	"math/bits"
+	"sync"
 )
 
 const (
-	// cachedRowOverheadBytes is the size of a cachedRow and its slot, plus the allocator's rounding of its data.
-	cachedRowOverheadBytes = 56
-	typicalCachedRowBytes  = 192
+	cacheSlotBytes = 24
+	// cacheBytesPerSlot is the size of a slot and a typical row.
+	cacheBytesPerSlot = 192
+	cacheShardBytes   = 1 << 20
 )
 
-// cachedRow is an immutable object row, or the fact that there is none.
-type cachedRow struct {
-	// data holds the key, followed by the value.
-	data      []byte
-	keyLength int
-}
-
-func newCachedRow(key, value []byte) *cachedRow {
-	return &cachedRow{data: slices.Concat(key, value), keyLength: len(key)}
-}
-
-func (c *cachedRow) getKey() []byte {
-	return c.data[:c.keyLength]
-}
-
-// getValue returns nil for an absent row.
-func (c *cachedRow) getValue() []byte {
-	if len(c.data) == c.keyLength {
-		return nil
-	}
-	return c.data[c.keyLength:]
-}
-
-func (c *cachedRow) hasKey(key []byte) bool {
-	return c != nil && bytes.Equal(c.getKey(), key)
-}
-
-func (c *cachedRow) countBytes() int64 {
-	if c == nil {
-		return 0
-	}
-	return int64(len(c.data)) + cachedRowOverheadBytes
-}
-
-// rowCache is a lock-free, direct-mapped cache of object rows.
+// rowCache is a direct-mapped cache of object rows, and of the fact that a key has none. It holds no pointer per row, so
+// its size does not affect the cost of a garbage collection.
 //
-// Two rules keep it coherent. After committing a batch, Apply stores a new pointer in the slot of every row that it
-// wrote. A reader loads the slot before it opens its iterator, and fills it by compare-and-swap. So if the reader saw
-// a row that Apply replaces, either its swap fails or Apply's store follows it.
+// Two rules keep it coherent. After committing a batch, Apply stores every row that it wrote, and raises the
+// writtenIndex of its slot. A reader probes the slot before it opens its iterator, and fills it only if writtenIndex is
+// unchanged. So if the reader saw a row that Apply replaces, either its fill is refused or Apply's store follows it.
 type rowCache struct {
-	seed          maphash.Seed
-	slots         []cacheSlot
-	capacityBytes int64
-	usedBytes     atomic.Int64
+	seed   maphash.Seed
+	shards []cacheShard
+}
+
+// cacheShard appends keys and values to a ring buffer, where they overwrite the oldest ones.
+type cacheShard struct {
+	mutex sync.Mutex
+	slots []cacheSlot
+	// ring is allocated for the first row. A position in it counts from its first lap, so it is never reused.
+	ring         []byte
+	nextPosition uint64
 }
 
 type cacheSlot struct {
-	row atomic.Pointer[cachedRow]
-	// writtenIndex is the applied index of the last write to any key of this slot. It is stored before row.
-	writtenIndex atomic.Uint64
+	// writtenIndex is the applied index of the last write to any key of this slot.
+	writtenIndex uint64
+	position     uint64
+	// keyTag is part of the key's hash. It spares most misses a read of the ring.
+	keyTag uint32
+	// keyBytes is 0 in an empty slot, and valueBytes for an absent row.
+	keyBytes, valueBytes uint16
 }
 
-// cacheProbe is the content of a key's slot at one moment. row may be nil or belong to another key.
+// cacheLocation is the slot of a key.
+type cacheLocation struct {
+	shard  *cacheShard
+	slot   *cacheSlot
+	keyTag uint32
+}
+
+// cacheProbe is the state of a key's slot at one moment.
 type cacheProbe struct {
-	slot *cacheSlot
-	row  *cachedRow
+	cacheLocation
+	writtenIndex uint64
+	isHit        bool
 }
 
-// isFlushed reports whether the table files alone hold the probed key's current row. A reader that has not read
-// anything yet may then skip the memtables, which have no filters and cost more than all levels together.
+// isFlushed reports whether the table files alone hold the probed key's row. A reader that has not read anything yet
+// may then skip the memtables, which have no filters and cost more than all levels together.
 func (p cacheProbe) isFlushed(flushedIndex uint64) bool {
-	return p.slot.writtenIndex.Load() <= flushedIndex
+	return p.writtenIndex <= flushedIndex
 }
 
 func newRowCache(capacityBytes int64) *rowCache {
-	return &rowCache{
-		seed:          maphash.MakeSeed(),
-		slots:         make([]cacheSlot, capacityBytes/typicalCachedRowBytes+1),
-		capacityBytes: capacityBytes,
+	c := &rowCache{seed: maphash.MakeSeed(), shards: make([]cacheShard, max(capacityBytes/cacheShardBytes, 1))}
+	for index := range c.shards {
+		c.shards[index].slots = make([]cacheSlot, max(capacityBytes/int64(len(c.shards))/cacheBytesPerSlot, 1))
 	}
+	return c
 }
 
-func (c *rowCache) probe(key []byte) cacheProbe {
-	slot := &c.slots[maphash.Bytes(c.seed, key)%uint64(len(c.slots))]
-	return cacheProbe{slot, slot.row.Load()}
+func (c *rowCache) locate(key []byte) cacheLocation {
+	hash := maphash.Bytes(c.seed, key)
+	shardIndex, remainder := bits.Mul64(hash, uint64(len(c.shards)))
+	shard := &c.shards[shardIndex]
+	slotIndex, _ := bits.Mul64(remainder, uint64(len(shard.slots)))
+	return cacheLocation{shard, &shard.slots[slotIndex], uint32(hash)}
+}
+
+// probe returns the state of key's slot, and its cached value appended to buffer. The value is nil after a miss and for
+// an absent row.
+func (c *rowCache) probe(key, buffer []byte) (probe cacheProbe, value []byte) {
+	probe.cacheLocation = c.locate(key)
+	shard, slot := probe.shard, probe.slot
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	probe.writtenIndex = slot.writtenIndex
+	ringBytes := uint64(len(shard.ring))
+	if slot.keyTag != probe.keyTag || int(slot.keyBytes) != len(key) || shard.nextPosition-slot.position > ringBytes {
+		return probe, nil
+	}
+	row := shard.ring[slot.position%ringBytes:][:len(key)+int(slot.valueBytes)]
+	if probe.isHit = bytes.HasPrefix(row, key); probe.isHit && slot.valueBytes > 0 {
+		return probe, append(buffer, row[len(key):]...)
+	}
+	return probe, nil
 }
 
 // store records a row that Apply has committed.
-func (c *rowCache) store(row *cachedRow, appliedIndex uint64) {
-	probe := c.probe(row.getKey())
-	probe.slot.writtenIndex.Store(appliedIndex)
-	row = c.admit(probe, row)
-	c.usedBytes.Add(row.countBytes() - probe.slot.row.Swap(row).countBytes())
+func (c *rowCache) store(key, value []byte, appliedIndex uint64) {
+	location := c.locate(key)
+	location.shard.mutex.Lock()
+	defer location.shard.mutex.Unlock()
+	location.slot.writtenIndex = appliedIndex
+	location.setRow(key, value)
 }
 
-// load reads the row of key and caches it. r must not have read anything before probe was taken.
+// load reads the row of key and caches it. r must not have read anything before probe was taken. The value is valid
+// until r's next read.
 func (c *rowCache) load(r *reader, probe cacheProbe, key []byte) []byte {
-	loaded := newCachedRow(key, r.get(key))
-	if row := c.admit(probe, loaded); r.err == nil && probe.slot.row.CompareAndSwap(probe.row, row) {
-		c.usedBytes.Add(row.countBytes() - probe.row.countBytes())
+	value := r.get(key)
+	probe.shard.mutex.Lock()
+	defer probe.shard.mutex.Unlock()
+	if r.err == nil && probe.slot.writtenIndex == probe.writtenIndex {
+		probe.setRow(key, value)
 	}
-	return loaded.getValue()
+	return value
 }
 
-// admit returns row if it fits in place of probe.row, and otherwise a new entry that matches no key.
-func (c *rowCache) admit(probe cacheProbe, row *cachedRow) *cachedRow {
-	if c.usedBytes.Load()+row.countBytes()-probe.row.countBytes() > c.capacityBytes {
-		return &cachedRow{}
+// setRow requires the shard's mutex. A row that is too large leaves the slot empty.
+func (l cacheLocation) setRow(key, value []byte) {
+	shard, slot := l.shard, l.slot
+	if shard.ring == nil {
+		shard.ring = make([]byte, len(shard.slots)*(cacheBytesPerSlot-cacheSlotBytes))
 	}
-	return row
+	rowBytes, ringBytes := uint64(len(key)+len(value)), uint64(len(shard.ring))
+	if rowBytes > min(ringBytes, math.MaxUint16) {
+		slot.keyBytes = 0
+		return
+	}
+	if remainingBytes := ringBytes - shard.nextPosition%ringBytes; remainingBytes < rowBytes {
+		shard.nextPosition += remainingBytes
+	}
+	row := shard.ring[shard.nextPosition%ringBytes:]
+	copy(row[copy(row, key):], value)
+	slot.position, slot.keyTag, slot.keyBytes, slot.valueBytes = shard.nextPosition, l.keyTag, uint16(len(key)), uint16(len(value))
+	shard.nextPosition += rowBytes
 }
