@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -78,6 +79,18 @@ func (f *nodeFlags) listenForMetrics() (net.Listener, error) {
 	return listener, nil
 }
 
+// configureCollector returns an allocation that adds gcHeadroom to the heap target, because a percentage alone collects
+// a small heap far too often. It counts as live heap, but it is never touched, so it is neither scanned nor resident.
+func (f *nodeFlags) configureCollector() []byte {
+	// A coordinator's heap is mostly caches of a fixed size, which Go's default of 100 would double.
+	const coordinatorGCPercent = 25
+	if f.role == manifest.RoleCoordinator && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(coordinatorGCPercent)
+		return make([]byte, f.gcHeadroom*100/coordinatorGCPercent)
+	}
+	return make([]byte, f.gcHeadroom)
+}
+
 // nodeEnvironment holds the dependencies that runNode constructs for a role.
 type nodeEnvironment struct {
 	clusterAccess
@@ -105,9 +118,7 @@ func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, n
 		return err
 	}
 	runtime.GOMAXPROCS(int(f.maxCoreCount)) // 0 changes nothing.
-	// The collector runs whenever the heap has doubled, which is far too often for a small heap. This allocation
-	// counts as live heap, but it is never touched, so it is neither scanned nor resident.
-	defer runtime.KeepAlive(make([]byte, f.gcHeadroom))
+	defer runtime.KeepAlive(f.configureCollector())
 
 	logger.Info("node starting", "role", f.role, "version", getVersion(), "pid", os.Getpid(),
 		"listen", f.listenAddress, "metrics_listen", listener.Addr().String())
