@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/devcluster"
@@ -114,44 +113,33 @@ func (g *group) waitForVolumes() {
 	}
 }
 
-// growTo stops the coordinators, ingests the same photos into each store until it has photoCount, and starts them. The
-// bucket and the volumes must have been flushed. Layers of falling size leave keys in every level, as commits would.
+// growTo stops the coordinators, ingests photos into one store until it has photoCount, copies that store to the other
+// coordinators and starts them all. The bucket and the volumes must have been flushed.
 func (g *group) growTo(photoCount uint64) {
 	require.Greater(g.t, photoCount, g.photoCount, "the previous step has committed more photos than this one has")
 	testcluster.KillNodes(g.coordinators...)
-	var layers [][]metadata.ObjectRun
-	missingCount := photoCount - g.photoCount
-	for _, count := range []uint64{missingCount - missingCount/10, missingCount/10 - missingCount/100, missingCount / 100} {
-		layers = append(layers, g.library.addIngestedRange(photoRange{g.photoCount, count}))
-		g.photoCount += count
+	source := filepath.Join(g.coordinators[0].DataDirectory, coordinator.MetadataDirectoryName)
+	g.ingestPhotos(source, photoCount-g.photoCount)
+	for _, node := range g.coordinators[1:] {
+		destination := filepath.Join(node.DataDirectory, coordinator.MetadataDirectoryName)
+		require.NoError(g.t, os.RemoveAll(destination))
+		require.NoError(g.t, os.CopyFS(destination, os.DirFS(source)))
 	}
-	var stores errgroup.Group
-	addedCounts := make([]uint64, len(g.coordinators))
-	for index, node := range g.coordinators {
-		stores.Go(func() (err error) {
-			addedCounts[index], err = ingestLayers(node, layers, g.volumes[0].id)
-			return err
-		})
-	}
-	require.NoError(g.t, stores.Wait())
-	g.volumes[0].committedCount.Add(addedCounts[0])
 	g.restartCold()
 }
 
-// ingestLayers returns the number of replicas that it has added to volumeID.
-func ingestLayers(node *testcluster.Node, layers [][]metadata.ObjectRun, volumeID protocol.VolumeID) (_ uint64, err error) {
-	store, err := metadata.Open(metadata.Options{Directory: filepath.Join(node.DataDirectory, coordinator.MetadataDirectoryName)})
-	if err != nil {
-		return 0, err
+// ingestPhotos adds layers of falling size, which leaves keys in the upper levels too, as commits would.
+func (g *group) ingestPhotos(directory string, totalCount uint64) {
+	store, err := metadata.Open(metadata.Options{Directory: directory})
+	require.NoError(g.t, err)
+	defer func() { require.NoError(g.t, store.Close()) }()
+	audited := g.volumes[0]
+	previousCount := store.GetReplicaCount(audited.id)
+	for _, count := range []uint64{totalCount - totalCount/10, totalCount/10 - totalCount/100, totalCount / 100} {
+		require.NoError(g.t, store.IngestObjects(bucketName, g.library.addIngestedRange(photoRange{g.photoCount, count})))
+		g.photoCount += count
 	}
-	defer func() { err = errors.Join(err, store.Close()) }()
-	previousCount := store.GetReplicaCount(volumeID)
-	for _, runs := range layers {
-		if err := store.IngestObjects(bucketName, runs); err != nil {
-			return 0, err
-		}
-	}
-	return store.GetReplicaCount(volumeID) - previousCount, nil
+	audited.committedCount.Add(store.GetReplicaCount(audited.id) - previousCount)
 }
 
 // auditVolume returns the time that the leader takes to find all replicas of one volume, with the scan that repair uses.
