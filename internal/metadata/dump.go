@@ -168,14 +168,17 @@ func (r *reader) describeQueueRow(key, value []byte) dumpedRow {
 }
 
 func (r *reader) describeOutcomeRow(key, value []byte) dumpedRow {
-	generationID, section, suffix := parseFirstUint32(key), key[1+4], key[1+4+1:]
-	if section == sectionFilter {
-		return dumpedRow{"outcome_filter", dumpedFields{"generation_id": generationID, "page_index": binary.BigEndian.Uint32(suffix)}, nil}
+	generationID, section, position := parseFirstUint32(key), key[1+4], parseLastUint32(key)
+	switch pageKey := (dumpedFields{"generation_id": generationID, "page_index": position}); section {
+	case sectionFilter:
+		return dumpedRow{"outcome_filter", pageKey, nil}
+	case sectionIndex:
+		return dumpedRow{"outcome_index", pageKey, nil}
 	}
-	outcome, expiryLogTime := r.decodeOutcome(key, value)
+	requestID, outcome, expiryLogTime := r.decodeOutcome(key, value)
 	return dumpedRow{
 		"outcome",
-		dumpedFields{"generation_id": generationID, "request_id": hex.EncodeToString(suffix)},
-		dumpedFields{"outcome": dumpedMessage{outcome}, "expiry_log_time": expiryLogTime},
+		dumpedFields{"generation_id": generationID, "position": position},
+		dumpedFields{"request_id": hex.EncodeToString(requestID), "outcome": dumpedMessage{outcome}, "expiry_log_time": expiryLogTime},
 	}
 }

@@ -68,7 +68,7 @@ func TestUnknownVersionsAreRefused(t *testing.T) {
 	require.NoError(t, f.Flush())
 	require.NoError(t, f.Close())
 	_, err = Open(f.getOptions())
-	require.ErrorContains(t, err, "metadata has format version 3, but this program supports only version 2")
+	require.ErrorContains(t, err, "metadata has format version 4, but this program supports only version 3")
 }
 
 func TestTruncatedObjectRowIsAnError(t *testing.T) {

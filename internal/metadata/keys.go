@@ -9,7 +9,7 @@ import (
 )
 
 // formatVersion covers the keys and values of every table. It is stored in the state row.
-const formatVersion = 2
+const formatVersion = 3
 
 // The first byte of a key selects its table. Integers in keys are big-endian, so that keys sort numerically.
 const (
@@ -39,7 +39,8 @@ const (
 	// (volume ID, queueKind, position) -> transaction ID, uvarint log time
 	tableDeletionQueue = 'q'
 	// (generation ID, sectionFilter, page index) -> page of an outcomeFilter
-	// (generation ID, sectionOutcomes, request ID) -> uvarint expiry log time, protocol.Outcome
+	// (generation ID, sectionOutcomes, position) -> request ID, uvarint expiry log time, protocol.Outcome
+	// (generation ID, sectionIndex, page index) -> page of an outcomeIndex
 	tableOutcome = 'r'
 	// (log time, task ID) -> metadatapb.Task
 	tableTask = 't'
@@ -54,6 +55,7 @@ const (
 const (
 	sectionFilter   = 0
 	sectionOutcomes = 1
+	sectionIndex    = 2
 )
 
 // rowKey is a key or a key prefix. Like append, its methods may reuse the receiver's storage.
@@ -77,6 +79,11 @@ func parseFirstUint32(key []byte) uint32 {
 // parseFirstUint64 returns the integer that follows the table byte of key.
 func parseFirstUint64(key []byte) uint64 {
 	return binary.BigEndian.Uint64(key[1:])
+}
+
+// parseLastUint32 returns the integer that ends key.
+func parseLastUint32(key []byte) uint32 {
+	return binary.BigEndian.Uint32(key[len(key)-4:])
 }
 
 // parseLastUint64 returns the integer that ends key.
@@ -152,12 +159,8 @@ func makeQueueKey(volumeID protocol.VolumeID, kind queueKind, position uint64) r
 	return newKey(tableDeletionQueue).addUint32(volumeID).addByte(byte(kind)).addUint64(position)
 }
 
-func makeOutcomeKey(generationID uint32, requestID []byte) rowKey {
-	return append(newKey(tableOutcome).addUint32(generationID).addByte(sectionOutcomes), requestID...)
-}
-
-func makeFilterPrefix(generationID uint32) rowKey {
-	return newKey(tableOutcome).addUint32(generationID).addByte(sectionFilter)
+func makeSectionPrefix(generationID uint32, section byte) rowKey {
+	return newKey(tableOutcome).addUint32(generationID).addByte(section)
 }
 
 // An object key may contain NUL. Escaping it keeps the upload listing sorted by object key first.
