@@ -25,6 +25,7 @@ var (
 	thinkTime            = flag.Duration("think-time", 5*time.Millisecond, "mean delay between a worker's requests")
 	largeWriteInterval   = flag.Duration("large-write-interval", time.Second, "time between multi-chunk or multipart writes; 0 disables them")
 	recoveryTimeout      = flag.Duration("recovery-timeout", 5*time.Minute, "time after the workload in which the cluster must reach its end state")
+	maxOutage            = flag.Duration("max-outage", 20*time.Second, "longest time without an acknowledged put; set it above the longest fault")
 	seed                 = flag.Uint64("seed", 1, "seed of the workload")
 	outputFile           = flag.String("output", "", "`file` to write the history to, as gzipped JSON lines")
 	inputFile            = flag.String("input", "", "check the history in this `file` instead of recording one")
@@ -64,26 +65,34 @@ func checkPromises(ctx context.Context) error {
 
 func checkHistory(operations []history.Operation) error {
 	fmt.Println(history.Summarize(operations))
-	printOutages(operations)
-	return errors.Join(checkEachStoreWasServed(operations), history.Check(operations))
+	return errors.Join(checkOutages(operations), checkEachStoreWasServed(operations), history.Check(operations))
 }
 
 func isAcknowledgedPut(operation history.Operation) bool {
 	return operation.Kind == history.KindPut && operation.Outcome == history.OutcomeOK
 }
 
-func printOutages(operations []history.Operation) {
-	const minOutage = 500 * time.Millisecond
-	var lastPutTime time.Duration
+// checkOutages prints the periods in which puts returned but none was acknowledged, and bounds the longest.
+func checkOutages(operations []history.Operation) error {
+	const minPrintedOutage = 500 * time.Millisecond
+	var lastAcknowledgmentTime, longestOutage time.Duration
 	for _, operation := range operations {
-		if !isAcknowledgedPut(operation) {
+		if operation.Kind != history.KindPut {
 			continue
 		}
-		if gap := operation.ReturnTime - lastPutTime; gap >= minOutage {
-			fmt.Printf("no put was acknowledged for %.1f s after %.1f s\n", gap.Seconds(), lastPutTime.Seconds())
+		outage := operation.ReturnTime - lastAcknowledgmentTime
+		longestOutage = max(longestOutage, outage)
+		if isAcknowledgedPut(operation) {
+			if outage >= minPrintedOutage {
+				fmt.Printf("no put was acknowledged for %.1f s after %.1f s\n", outage.Seconds(), lastAcknowledgmentTime.Seconds())
+			}
+			lastAcknowledgmentTime = operation.ReturnTime
 		}
-		lastPutTime = operation.ReturnTime
 	}
+	if longestOutage > *maxOutage {
+		return fmt.Errorf("no put was acknowledged for %v, but -max-outage is %v", longestOutage, *maxOutage)
+	}
+	return nil
 }
 
 // checkEachStoreWasServed rejects a history that is valid only because requests failed.
