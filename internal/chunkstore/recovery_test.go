@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -305,4 +306,32 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	require.NoError(t, disk.WriteStateFile(fs, fs.PathJoin(testDirectory, markerFileName), formatVersion+1, make([]byte, markerBytes)))
 	_, err := Open(t.Context(), Options{FS: fs, Directory: testDirectory})
 	require.ErrorContains(t, err, "format version is 2")
+}
+
+func TestRestartDoesNotScanCheckpointedSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const checkpointedCount = 200
+		fs := disktest.New()
+		store := openStore(t, fs)
+		store.stageTogether(listIDs(1, checkpointedCount, 1), withSize(100_000))
+		store.mustSync()
+		store.mustStage(checkpointedCount+1, 10)
+		firstTailPath, _ := store.locateByte(checkpointedCount, 0)
+		oldestPath, _ := store.locateByte(1, 0)
+		require.Less(t, oldestPath, firstTailPath)
+
+		var readCount atomic.Int64
+		fs = fs.Crash(nil)
+		fs.SetInjector(func(operation disktest.Operation) error {
+			if operation.Kind == disktest.Read && strings.HasSuffix(operation.Path, segmentSuffix) && operation.Path < firstTailPath {
+				readCount.Add(1)
+			}
+			return nil
+		})
+		recovered := openStore(t, fs)
+		recovered.requireReplica(checkpointedCount+1, 10)
+		require.LessOrEqual(t, readCount.Swap(0), int64(recentSegmentCount), "reads of segments before the tail")
+		recovered.requireReplica(1, 100_000)
+		require.Positive(t, readCount.Load())
+	})
 }

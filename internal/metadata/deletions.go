@@ -87,26 +87,36 @@ func (s *Store) ListDueDeletions(
 	volumeID protocol.VolumeID, nowLogTime int64, grace time.Duration, limit int,
 ) (ids []protocol.TransactionID, cursor []byte, err error) {
 	queues, limit := s.getCounters(volumeID).queues, min(limit, MaxReplicasPerCommand)
-	due, err := readStore(s, func(_ *database, r *reader) (deletionCursor, error) {
-		due := deletionCursor{volumeID: volumeID}
-		for index, queue := range queues {
-			if queue.head == queue.tail {
-				continue
-			}
-			kind, run := queueKind(index), &due.runs[index]
-			for key, value := range r.scanRange(makeQueueKey(volumeID, kind, queue.head), makeQueueKey(volumeID, kind, queue.tail)) {
-				id, queuedLogTime := r.decodeQueueEntry(key, value)
-				if len(ids) >= limit || kind == queueAfterGrace && queuedLogTime+grace.Milliseconds() > nowLogTime {
-					break
-				}
-				run.add(parseLastUint64(key), id)
-				ids = append(ids, id)
-			}
-		}
-		return due, nil
+	due := deletionCursor{volumeID: volumeID}
+	due.runs, err = readStore(s, func(_ *database, r *reader) ([queueKindCount]queueRun, error) {
+		return r.scanDeletionQueues(volumeID, queues, nowLogTime-grace.Milliseconds(), limit), nil
 	})
+	for _, run := range due.runs {
+		ids = append(ids, run.ids...)
+	}
 	if err != nil || len(ids) == 0 {
 		return nil, nil, err
 	}
 	return ids, due.encode(), nil
+}
+
+// scanDeletionQueues returns up to limit entries. Those of queueAfterGrace were queued by maxQueuedLogTime.
+func (r *reader) scanDeletionQueues(
+	volumeID protocol.VolumeID, queues [queueKindCount]queueBounds, maxQueuedLogTime int64, limit int,
+) (runs [queueKindCount]queueRun) {
+	for index, queue := range queues {
+		if queue.head == queue.tail {
+			continue
+		}
+		kind := queueKind(index)
+		for key, value := range r.scanRange(makeQueueKey(volumeID, kind, queue.head), makeQueueKey(volumeID, kind, queue.tail)) {
+			id, queuedLogTime := r.decodeQueueEntry(key, value)
+			if limit <= 0 || kind == queueAfterGrace && queuedLogTime > maxQueuedLogTime {
+				break
+			}
+			runs[kind].add(parseLastUint64(key), id)
+			limit--
+		}
+	}
+	return runs
 }

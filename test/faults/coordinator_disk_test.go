@@ -104,11 +104,11 @@ func TestTwoOfFiveCoordinatorsAndTwoWitnessesDestroyed(t *testing.T) {
 		return nil
 	})
 	otherVolumes := excludeNodes(s.Volumes, witnesses...)
-	destroyed := append(excludeNodes(s.putKeyAndFindVolumes(), otherVolumes...)[:2], leader, followers[0])
-	destroyNodes(destroyed)
+	destroyed := excludeNodes(s.putKeyAndFindVolumes(), otherVolumes...)[:2]
+	destroyNodes(append([]*node{leader, followers[0]}, destroyed...))
 	s.waitForService()
 	require.NoError(t, s.readAllKeys())
 
 	startNodes(leader, followers[0])
-	s.verifyPromises(destroyed[:2]...)
+	s.verifyPromises(destroyed...)
 }

@@ -16,11 +16,16 @@ import (
 )
 
 // putKeyAndFindVolumes writes a key that the workload does not use, and returns the volumes of its replicas.
-func (s *scenario) putKeyAndFindVolumes() (volumes []*node) {
+func (s *scenario) putKeyAndFindVolumes() []*node {
 	s.t.Helper()
 	put := s.recorder.Put(s.t.Context(), s.directStore, history.Write{Key: "located"}, history.Content{Size: 400_000})
 	require.Equal(s.t, history.OutcomeOK, put.Outcome, put.Error)
-	object, err := fsck.InspectObject(s.t.Context(), s.admin, bucket, put.Key)
+	return s.findVolumes(bucket, put.Key)
+}
+
+func (s *scenario) findVolumes(bucket, key string) (volumes []*node) {
+	s.t.Helper()
+	object, err := fsck.InspectObject(s.t.Context(), s.admin, bucket, key)
 	require.NoError(s.t, err)
 	for _, replica := range object.Chunks[0].Replicas {
 		volumes = append(volumes, s.FindNode(replica.Address))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/operator"
 )
 
@@ -69,8 +70,16 @@ func (s *scenario) separateClientsFromThirdVolume() {
 
 func TestLostVolumeReturnsWithDeletedKeys(t *testing.T) {
 	s := startScenario(t, scenarioOptions{environment: []string{shortLostTimeout}})
-	volume := s.putKeyAndFindVolumes()[0]
+	ctx, store := t.Context(), s.directClient
+	require.NoError(t, store.CreateBucket(ctx, "recreated"))
+	_, err := store.Put(ctx, "recreated", "key", strings.NewReader("content"), nil)
+	require.NoError(t, err)
+	volume := s.findVolumes("recreated", "key")[0]
 	volume.Kill()
+	require.NoError(t, store.Delete(ctx, "recreated", "key", nil))
+	require.NoError(t, store.DeleteBucket(ctx, "recreated"))
+	require.NoError(t, store.CreateBucket(ctx, "recreated"))
+
 	s.waitForVolumeState(volume, operator.StateLost)
 	// The deletes race with the repair copies (R13).
 	s.deleteAllKeys()
@@ -78,4 +87,10 @@ func TestLostVolumeReturnsWithDeletedKeys(t *testing.T) {
 	leader.Kill()
 	startNodes(leader, volume)
 	s.verifyPromises()
+
+	_, err = store.Head(ctx, "recreated", "key")
+	require.ErrorIs(t, err, client.ErrKeyNotFound)
+	page, err := store.List(ctx, "recreated", nil)
+	require.NoError(t, err)
+	require.Empty(t, page.Objects)
 }

@@ -1,0 +1,33 @@
+package metadata
+
+import (
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+)
+
+func TestDeletionQueueScanSkipsDeliveredEntries(t *testing.T) {
+	const deliveredCount = 500
+	f := newFixture(t, defaultLimits)
+	f.cacheBytes = DefaultCacheBytes // A large memtable keeps the tombstones.
+	f.restart()
+	volumeID := f.putObject("key").VolumeIds[0]
+	for range deliveredCount {
+		f.putObject("key")
+	}
+	ids, cursor, err := f.ListDueDeletions(volumeID, math.MaxInt64, 0, deliveredCount)
+	require.NoError(t, err)
+	require.Len(t, ids, deliveredCount)
+	f.mustSucceed(f.apply(newDeletionsDone(volumeID, cursor)))
+	f.putObject("key")
+
+	queues := f.getCounters(volumeID).queues
+	stepCount, err := readStore(f.Store, func(_ *database, r *reader) (int, error) {
+		require.Len(t, r.scanDeletionQueues(volumeID, queues, math.MaxInt64, deliveredCount)[queueAfterGrace].ids, 1)
+		return r.iterator.Stats().ForwardStepCount[pebble.InternalIterCall], nil
+	})
+	require.NoError(t, err)
+	require.Less(t, stepCount, 10)
+}
