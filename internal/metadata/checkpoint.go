@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,14 +66,15 @@ func prepareDirectory(options *Options) (uint64, error) {
 }
 
 // CreateCheckpoint creates directory with a durable copy of the state, made of hard links where possible. It returns
-// the applied state that it reads from the copy (R15), which includes everything applied before the call.
+// the applied state that it reads from the copy (R15), which includes everything applied before the call. Any
+// error but a full disk fails the store, because the copy shares its files.
 func (s *Store) CreateCheckpoint(directory string) (consensus.AppliedState, error) {
 	var applied consensus.AppliedState
 	err := s.useDatabase(func(d *database) error {
 		if err := d.flush(); err != nil {
 			return err
 		}
-		if err := d.pebble.Checkpoint(directory); err != nil {
+		if err := cmp.Or(d.pebble.Checkpoint(directory), s.failure.get()); err != nil {
 			return err
 		}
 		if err := inspectDirectory(&s.options, directory, func(r *reader) { applied = toAppliedState(r.getState()) }); err != nil {
@@ -81,10 +83,13 @@ func (s *Store) CreateCheckpoint(directory string) (consensus.AppliedState, erro
 		// Opening the copy has added Pebble's lock file.
 		return s.options.FS.Remove(s.options.FS.PathJoin(directory, "LOCK"))
 	})
-	if err != nil {
-		return consensus.AppliedState{}, fmt.Errorf("create checkpoint %s: %w", directory, err)
+	if err == nil {
+		return applied, nil
 	}
-	return applied, nil
+	if err = fmt.Errorf("create checkpoint %s: %w", directory, err); !disk.IsFull(err) {
+		err = s.failure.set(err)
+	}
+	return consensus.AppliedState{}, err
 }
 
 // RestoreCheckpoint replaces the state with the checkpoint in directory, which it consumes. A crash leaves the old

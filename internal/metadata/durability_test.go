@@ -213,6 +213,30 @@ func TestFailedSyncStopsStore(t *testing.T) {
 	}
 }
 
+func TestFailedSyncOfACheckpointStopsStore(t *testing.T) {
+	for failingSync := int32(1); ; failingSync++ {
+		f := newFixture(t, testLimits)
+		require.NoError(t, f.Flush())
+		var syncCount atomic.Int32
+		f.fs.SetInjector(func(operation disktest.Operation) error {
+			if operation.Kind == disktest.Sync && syncCount.Add(1) == failingSync {
+				return syscall.EIO
+			}
+			return nil
+		})
+
+		_, err := f.CreateCheckpoint(checkpointDirectory)
+
+		if f.fs.SetInjector(nil); syncCount.Load() < failingSync {
+			require.NoError(t, err)
+			return
+		}
+		require.ErrorIs(t, err, syscall.EIO)
+		require.ErrorIs(t, f.failure.get(), syscall.EIO)
+		_ = f.Close()
+	}
+}
+
 func TestOpenReturnsTheErrorOfAFullDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testLimits)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
@@ -59,6 +60,37 @@ func (l *failureLatch) attach(options *pebble.Options, logger *slog.Logger) {
 		}
 		return l.get()
 	}))
+	options.FS = latchingFS{options.FS, l}
+}
+
+// latchingFS passes the error of a directory sync to the latch and not to Pebble, which would panic.
+type latchingFS struct {
+	vfs.FS
+	failure *failureLatch
+}
+
+func (fs latchingFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return latchingDirectory{directory, fs.failure}, nil
+}
+
+func (fs latchingFS) Unwrap() vfs.FS {
+	return fs.FS
+}
+
+type latchingDirectory struct {
+	vfs.File
+	failure *failureLatch
+}
+
+func (d latchingDirectory) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		_ = d.failure.set(err)
+	}
+	return nil
 }
 
 type pebbleLogger struct {
