@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -137,6 +138,25 @@ func TestDamagedUncommittedEntryStopsItsOnlyHolder(t *testing.T) {
 
 		require.ErrorIs(t, leader.shutDown(), raftlog.ErrCorrupt)
 		c.write(1)
+	})
+}
+
+func TestFailedCheckpointLeavesNoFiles(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		_, followers := c.waitForRoles()
+		c.overflowLog()
+		var hasFailed atomic.Bool
+		followers[1].fs.SetInjector(func(operation disktest.Operation) error {
+			if operation.Kind == disktest.Write && strings.Contains(operation.Path, "checkpoint-out") {
+				hasFailed.Store(true)
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		c.restartOn(followers[0], disktest.New())
+		c.waitForConvergence()
+		require.True(t, hasFailed.Load())
+		require.False(t, hasOutgoingCheckpoint(followers[1]))
 	})
 }
 

@@ -78,7 +78,7 @@ func (n *Node) handleFetchEntries(
 		return nil, nil, err
 	}
 	previous := request.Previous
-	n.checkpoints.renew(request.CheckpointId, previous.GetIndex())
+	copiedCheckpoint := n.checkpoints.renew(request.CheckpointId, previous.GetIndex())
 	// The stored commit index trails the applied index. The latter says nothing about a log that lacks the applied
 	// entry, so that is checked before the log is read.
 	var appliedIndex uint64
@@ -89,8 +89,8 @@ func (n *Node) handleFetchEntries(
 	response := &consensuspb.FetchEntriesResponse{Last: getLastPosition(slice.State), CommitIndex: max(slice.State.Commit, appliedIndex)}
 	switch {
 	case errors.Is(err, raftlog.ErrCorrupt):
-		// No checkpoint covers unapplied entries, and a starting member would wait for them as long as this one reports them.
-		if _, err := n.log.ReadEntries(max(previous.GetIndex(), n.applier.getState().index)+1, copyBatchBytes); errors.Is(err, raftlog.ErrCorrupt) {
+		// A starting member waits for these entries as long as this one reports them.
+		if !n.canReplaceDamagedEntries(previous.GetIndex(), copiedCheckpoint) {
 			return nil, nil, n.reportFailure(err)
 		}
 		n.config.Logger.Error("offering a checkpoint in place of damaged log entries", "error", err)
@@ -107,6 +107,13 @@ func (n *Node) handleFetchEntries(
 	return response, buffer.Wrap(encoded), err
 }
 
+// canReplaceDamagedEntries reports whether a checkpoint can take a receiver at previousIndex past the damage in the
+// log. It cannot if the damaged entries are unapplied, or if the receiver has discarded copiedCheckpoint as invalid.
+func (n *Node) canReplaceDamagedEntries(previousIndex uint64, copiedCheckpoint *consensuspb.Checkpoint) bool {
+	_, err := n.log.ReadEntries(max(previousIndex, n.applier.getState().index)+1, copyBatchBytes)
+	return !errors.Is(err, raftlog.ErrCorrupt) && previousIndex >= copiedCheckpoint.GetApplied().GetIndex()
+}
+
 func (n *Node) handleOpenCheckpoint(ctx context.Context, request *consensuspb.OpenCheckpointRequest) (*consensuspb.Checkpoint, error) {
 	if err := n.checkClusterID(request.ClusterId); err != nil {
 		return nil, err
@@ -120,10 +127,12 @@ func (n *Node) handleOpenCheckpoint(ctx context.Context, request *consensuspb.Op
 		}
 		checkpoint, _, _ = n.checkpoints.getCheckpoint()
 		if index := checkpoint.GetApplied().GetIndex(); request.IsBackup || index <= request.AppliedIndex || index+1 < n.log.GetState().FirstIndex {
-			checkpoint, err = n.createCheckpoint()
+			if checkpoint, err = n.createCheckpoint(); err != nil {
+				return errors.Join(err, n.reportFailure(n.removeCheckpoint()))
+			}
 		}
 		n.checkpoints.setCheckpoint(checkpoint)
-		return err
+		return nil
 	})
 	return checkpoint, err
 }
