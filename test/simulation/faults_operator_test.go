@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -86,6 +87,10 @@ func (f *fault) retireVolume() {
 		}
 		// The drain fails if an earlier removal with an unknown outcome has taken effect.
 		drainErr := f.admin.SetDraining(ctx, volume.ID, true)
+		if protocol.GetCode(drainErr) == protocol.Code_INVALID_ARGUMENT {
+			// Too few volumes are active, perhaps because drainTemporarily could not cancel its drain.
+			return errors.Join(drainErr, f.cancelDrains(ctx))
+		}
 		target.isRetiring.Store(true)
 		if err := f.admin.RemoveVolume(ctx, volume.ID); err != nil {
 			return errors.Join(drainErr, err)
