@@ -104,7 +104,7 @@ func (r *replica) tickLeader() {
 		r.step(message)
 	}
 	clear(r.leader.probeTriggers)
-	r.leader.isTransferring = r.leader.isTransferring && r.raft.BasicStatus().LeadTransferee != raft.None
+	r.continueTransfer()
 	r.publishRoster()
 	r.refreshWitnesses()
 	r.renewWitnessRegisters()
@@ -124,7 +124,7 @@ func (r *replica) resignIfStalled() {
 		return
 	}
 	r.node.config.Logger.Warn("resigning because the disk has stalled", "successor", successor)
-	r.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.id), To: new(getMemberID(successor)), Term: new(r.state.term)})
+	r.requestCampaign(getMemberID(successor))
 	r.raiseTerm(r.state.term + 1)
 }
 
@@ -205,4 +205,18 @@ func (r *replica) startTransfer(address string) error {
 	r.leader.isTransferring = true
 	r.raft.TransferLeader(getMemberID(address))
 	return nil
+}
+
+// continueTransfer repeats the request to campaign. etcd/raft sends it only once, and a member ignores it while it has
+// a configuration change to apply.
+func (r *replica) continueTransfer() {
+	transferee := r.raft.BasicStatus().LeadTransferee
+	r.leader.isTransferring = r.leader.isTransferring && transferee != raft.None
+	if r.leader.isTransferring && r.leader.gate.releasedIndexes[transferee] == r.state.lastIndex {
+		r.requestCampaign(transferee)
+	}
+}
+
+func (r *replica) requestCampaign(memberID uint64) {
+	r.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.id), To: &memberID, Term: new(r.state.term)})
 }

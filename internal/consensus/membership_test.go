@@ -41,6 +41,14 @@ func TestTransferLeadership(t *testing.T) {
 	})
 }
 
+func TestTransferLeadershipSurvivesLostMessage(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.waitForRoles()
+		time.AfterFunc(networkDelay/2, func() { c.fabric.ResetConnections(followers[0].name) })
+		require.NoError(t, leader.getNode().TransferLeadership(t.Context(), followers[0].name))
+	})
+}
+
 func TestLearnerIsPromotedOnlyOnceItHasCaughtUp(t *testing.T) {
 	runWithCluster(t, 1, 3, func(t *testing.T, c *cluster) {
 		c.overflowLog()
