@@ -36,6 +36,7 @@ func (c *coordinator) registerMetrics() {
 	}
 	addGauge("zalstore_txns_in_doubt", "Prepared transactions without a decision.",
 		func() uint64 { return uint64(c.store.CountInDoubt()) })
+	addGauge("zalstore_txns_inherited", "In-doubt transactions that a leader of an earlier term prepared.", c.countInheritedTransactions)
 	addGauge("zalstore_volumes_registered", "Volumes that have registered and have not been removed.",
 		func() uint64 { return uint64(len(c.liveness.GetSnapshot().Volumes)) })
 	addGauge("zalstore_volumes_live", "Volumes that send heartbeats to this coordinator and serve reads.",
@@ -54,6 +55,16 @@ func (c *coordinator) registerMetrics() {
 		func() uint64 { return c.getRepairStatus().CopiedBytes })
 	addCounter("zalstore_repair_failed_copies_total", "Copies that failed or were aborted in the current leader term.",
 		func() uint64 { return c.getRepairStatus().FailedCopyCount })
+}
+
+func (c *coordinator) countInheritedTransactions() (count uint64) {
+	firstID := protocol.NewTransactionID(c.node.GetStatus().Term, 0)
+	for _, prepare := range c.store.ListInDoubt() {
+		if prepare.TransactionId < firstID {
+			count++
+		}
+	}
+	return count
 }
 
 // getRepairStatus reports the backlog on a follower too, so that it never reads 0 during a change of leader.

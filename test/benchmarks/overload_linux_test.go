@@ -1,0 +1,137 @@
+package benchmarks_test
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/bench"
+	"github.com/zalvora/zalstore/test/testcluster"
+)
+
+const (
+	peakConnectionCount  = 256
+	largeConnectionCount = 2048
+	closedLoopDuration   = 3 * time.Second
+	overloadFactor       = 2
+	recoveryFactor       = 0.5
+	recoveryDuration     = 3 * time.Second
+)
+
+var (
+	serverCoreCount  = flag.Int("server-cores", 4, "number of cores of the cluster in BenchmarkOverload; the generator gets the others")
+	overloadDuration = flag.Duration("overload-duration", 8*time.Second, "duration of the excess load in BenchmarkOverload")
+)
+
+func runForOverloadSizes(b *testing.B, run func(*scenario)) {
+	b.Run("4KB", func(b *testing.B) { run(startPinnedScenario(b, 4000)) })
+	b.Run("400KB", func(b *testing.B) { run(startPinnedScenario(b, 400_000)) })
+}
+
+func BenchmarkOverload(b *testing.B) {
+	runForOverloadSizes(b, func(s *scenario) {
+		peak := s.measureClosedLoop("peak", peakConnectionCount)
+		overload := s.measurePhase("overload", bench.Load{Rate: overloadFactor * peak.Rate, Concurrency: *connectionCount, Duration: *overloadDuration})
+		recovery := s.measurePhase("recovery", bench.Load{Rate: recoveryFactor * peak.Rate, Concurrency: *connectionCount, Duration: recoveryDuration})
+		s.b.ReportMetric(peak.Rate, "peak-ops/s")
+		s.reportOverload(peak, overload)
+		s.b.ReportMetric(1000*(overload.Seconds-overloadDuration.Seconds()), "drained-ms")
+		s.b.ReportMetric(countSecondsUntilLimitsHold(recovery.Timeline), "recovered-s")
+		s.b.ReportMetric(s.getMaxResidentBytes()/(1<<20), "max-process-MiB")
+		s.verifyKeys()
+	})
+}
+
+// BenchmarkClosedLoop requires that clients that wait for their answers are not refused, however long the queue.
+func BenchmarkClosedLoop(b *testing.B) {
+	runForOverloadSizes(b, func(s *scenario) {
+		s.b.ReportMetric(s.measureClosedLoop("load", largeConnectionCount).Rate, "ops/s")
+	})
+}
+
+func (s *scenario) measureClosedLoop(phase string, connectionCount int) *bench.Report {
+	s.b.Helper()
+	report := s.measurePhase(phase, bench.Load{Concurrency: connectionCount, Warmup: warmupDuration, Duration: closedLoopDuration})
+	s.requireNoErrors(report)
+	return report
+}
+
+func (s *scenario) measurePhase(phase string, load bench.Load) *bench.Report {
+	s.b.Helper()
+	for _, server := range s.GetNodes() {
+		load.Processes = append(load.Processes, bench.Process{Role: string(server.Role), PID: server.PID})
+	}
+	report, err := s.generator.Measure(s.b.Context(), load)
+	require.NoError(s.b, err)
+	require.Zero(s.b, report.WrongCount, "wrong answers: %v", report.ErrorMessages)
+	s.saveReport(report, phase)
+	return report
+}
+
+func (s *scenario) reportOverload(peak, overload *bench.Report) {
+	s.b.ReportMetric(100*overload.Rate/peak.Rate, "goodput-%")
+	for operation, statistics := range overload.Total {
+		peakRate := float64(peak.Total[operation].Count) / peak.Seconds
+		s.b.ReportMetric(100*float64(statistics.Count)/overload.Seconds/peakRate, string(operation)+"-goodput-%")
+		s.b.ReportMetric(statistics.P50Millis, string(operation)+"-p50-ms")
+		s.b.ReportMetric(statistics.P99Millis, string(operation)+"-p99-ms")
+	}
+	otherErrorCount := overload.ErrorCount
+	for message, count := range overload.ErrorMessages {
+		if strings.HasSuffix(message, "503 SlowDown") {
+			otherErrorCount -= count
+		}
+	}
+	s.b.ReportMetric(float64(otherErrorCount), "errors-not-SlowDown")
+	s.reportMillis(s.failures.getMaxDuration(), "max-refusal")
+}
+
+// getMaxResidentBytes returns the highest resident memory that any node has had.
+func (s *scenario) getMaxResidentBytes() (maxBytes float64) {
+	for _, server := range s.GetNodes() {
+		maxBytes = max(maxBytes, float64(readProcessStatus(s.b, server.PID).VmHWM))
+	}
+	return maxBytes
+}
+
+func readProcessStatus(b *testing.B, pid int) procfs.ProcStatus {
+	b.Helper()
+	process, err := procfs.NewProc(pid)
+	require.NoError(b, err)
+	status, err := process.NewStatus()
+	require.NoError(b, err)
+	return status
+}
+
+// startPinnedScenario gives the cluster and the generator separate cores. On shared cores, generating twice the load
+// would itself lower the cluster's capacity.
+func startPinnedScenario(b *testing.B, meanBytes int) *scenario {
+	b.Helper()
+	cores := readProcessStatus(b, os.Getpid()).CpusAllowedList
+	require.Greater(b, len(cores), *serverCoreCount, "-server-cores must leave a core to the generator")
+	testcluster.GetExecutable(b) // The build uses all cores.
+	b.Cleanup(func() { setOwnCores(b, cores) })
+	setOwnCores(b, cores[:*serverCoreCount]) // The nodes inherit them.
+	s := startScenario(b, scenarioOptions{meanBytes: meanBytes})
+	setOwnCores(b, cores[*serverCoreCount:])
+	return s
+}
+
+func setOwnCores(b *testing.B, cores []uint64) {
+	b.Helper()
+	names := make([]string, len(cores))
+	for index, core := range cores {
+		names[index] = strconv.FormatUint(core, 10)
+	}
+	output, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(names, ","), strconv.Itoa(os.Getpid())).CombinedOutput()
+	require.NoError(b, err, "%s", output)
+	runtime.SetDefaultGOMAXPROCS()
+}

@@ -1,0 +1,141 @@
+package benchmarks_test
+
+import (
+	"cmp"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/bench"
+	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/test/testcluster"
+)
+
+const (
+	bucket   = "photos"
+	probeKey = "probe"
+	// The initial keys hold preloadBytes, up to maxPreloadKeyCount objects.
+	preloadBytes       = 200e6
+	maxPreloadKeyCount = 10_000
+	pollInterval       = 10 * time.Millisecond
+)
+
+type node = testcluster.Node
+
+// outageFaults make a node unavailable and leave its disk intact.
+var outageFaults = []outageFault{
+	{name: "killed", inject: (*node).Kill, heal: (*node).Start},
+	{name: "paused", inject: (*node).Pause, heal: (*node).Resume},
+}
+
+type outageFault struct {
+	name         string
+	inject, heal func(*node)
+}
+
+// scenarioOptions lists the differences from a default cluster under the photo workload that the flags describe.
+type scenarioOptions struct {
+	coordinatorCount int
+	// idleGatewayCount gateways, the last ones, receive no load.
+	idleGatewayCount int
+	// disablesCache makes every get read a volume.
+	disablesCache  bool
+	meanBytes      int
+	adjustWorkload func(*bench.Workload)
+}
+
+// scenario is a cluster that holds the initial keys of a load generator.
+type scenario struct {
+	*testcluster.Cluster
+	b         *testing.B
+	admin     *operator.Client
+	s3        testcluster.S3Client
+	generator *bench.Generator
+	failures  *failureTimer
+}
+
+func startScenario(b *testing.B, options scenarioOptions) *scenario {
+	b.Helper()
+	b.ReportMetric(0, "ns/op") // 0 omits the metric.
+	clusterOptions := testcluster.Options{CoordinatorCount: options.coordinatorCount, GatewayCount: *gatewayCount + options.idleGatewayCount}
+	if options.disablesCache {
+		clusterOptions.Environment = []string{"ZALSTORE_CACHE_SIZE=0"}
+	}
+	cluster := testcluster.Start(b, clusterOptions)
+	s := &scenario{Cluster: cluster, b: b, admin: cluster.NewOperator(), s3: testcluster.NewS3Client(cluster.Manifest.S3), failures: &failureTimer{}}
+
+	size := cmp.Or(options.meanBytes, *meanBytes)
+	workload := bench.Workload{MeanBytes: size, SizeSigma: 1, PutPercent: 12, KeyCount: min(preloadBytes/max(size, 1), maxPreloadKeyCount)}
+	if options.adjustWorkload != nil {
+		options.adjustWorkload(&workload)
+	}
+	stores := make([]bench.Store, *gatewayCount)
+	for index := range stores {
+		stores[index] = timedStore{Store: s.openStore(index), ctx: b.Context(), failures: s.failures}
+	}
+	var err error
+	s.generator, err = bench.NewGenerator(workload, stores)
+	require.NoError(b, err)
+	require.NoError(b, s.generator.Preload(b.Context()))
+	return s
+}
+
+func (s *scenario) openStore(gatewayIndex int) bench.Store {
+	s.b.Helper()
+	access := s.Manifest.S3
+	store, err := bench.NewS3Store(bench.S3Config{
+		Endpoint: access.Endpoints[gatewayIndex], Region: access.Region, Bucket: bucket,
+		AccessKeyID: access.AccessKeyID, SecretAccessKey: access.SecretAccessKey,
+	})
+	require.NoError(s.b, err)
+	s.b.Cleanup(func() { store.Close() })
+	return store
+}
+
+// waitForService returns once a put and a get of probeKey have succeeded through the first gateway.
+func (s *scenario) waitForService() {
+	s.b.Helper()
+	expected := testcluster.GenerateContent(*meanBytes)
+	s.waitUntil("a put succeeds", func() bool { return s.s3.PutBytes(s.b.Context(), bucket, probeKey, expected) == nil })
+	s.waitUntil("a get succeeds", func() bool {
+		actual, err := s.s3.GetBytes(s.b.Context(), bucket, probeKey)
+		if err == nil {
+			require.Equal(s.b, expected, actual)
+		}
+		return err == nil
+	})
+}
+
+// waitUntil polls at a fixed interval, because the backoff of testcluster.WaitUntil would inflate a measured time.
+func (s *scenario) waitUntil(description string, isMet func() bool) {
+	s.b.Helper()
+	ctx, cancel := context.WithTimeout(s.b.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	for !isMet() {
+		require.NoError(s.b, ctx.Err(), "waiting until %s", description)
+		time.Sleep(pollInterval)
+	}
+}
+
+func (s *scenario) readMetric(source *node, name string) float64 {
+	s.b.Helper()
+	value, err := source.ReadMetric(name)
+	require.NoError(s.b, err)
+	return value
+}
+
+func (s *scenario) findLeader() (leader *node, followers []*node) {
+	leader = s.WaitForLeader()
+	for _, coordinator := range s.Coordinators {
+		if coordinator != leader {
+			followers = append(followers, coordinator)
+		}
+	}
+	return leader, followers
+}
+
+func (s *scenario) reportMillis(duration time.Duration, name string) {
+	s.b.ReportMetric(float64(duration.Milliseconds()), name+"-ms")
+}
