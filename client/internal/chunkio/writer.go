@@ -34,6 +34,7 @@ type Writer struct {
 	router      *routing.Router
 	volumes     *volumeSet
 	avoided     *avoidanceList
+	window      *window
 	keepalives  keepaliveSet
 	retryBudget retry.Budget
 	retryCount  atomic.Uint64
@@ -47,7 +48,7 @@ func NewWriter(rpcClient *rpc.Client, router *routing.Router) *Writer {
 	ctx, cancel := context.WithCancel(context.Background())
 	volumes := &volumeSet{rpcClient: rpcClient, router: router, suspicionDuration: writeSuspicionDuration}
 	writer := &Writer{
-		router: router, volumes: volumes, avoided: newAvoidanceList(volumes),
+		router: router, volumes: volumes, avoided: newAvoidanceList(volumes), window: newWindow(),
 		keepalives: keepaliveSet{transactionIDs: map[protocol.TransactionID]struct{}{}},
 		cancel:     cancel,
 	}
@@ -70,7 +71,19 @@ func (w *Writer) CountRetries() uint64 {
 // the request's outcome, which may be a refusal, and the chunk as the last transaction named it.
 //
 // An error has Code_OUTCOME_UNKNOWN if any of the transactions may commit.
-func (w *Writer) Write(ctx context.Context, description *protocol.ChunkWrite, payload *buffer.Buffer) (*protocol.Outcome, *protocol.Chunk, error) {
+func (w *Writer) Write(
+	ctx context.Context, description *protocol.ChunkWrite, payload *buffer.Buffer,
+) (outcome *protocol.Outcome, chunk *protocol.Chunk, err error) {
+	err = w.window.runWrite(ctx, payload.Len(), func() (err error) {
+		outcome, chunk, err = w.runTransactions(ctx, description, payload)
+		return err
+	})
+	return outcome, chunk, err
+}
+
+func (w *Writer) runTransactions(
+	ctx context.Context, description *protocol.ChunkWrite, payload *buffer.Buffer,
+) (*protocol.Outcome, *protocol.Chunk, error) {
 	write := &chunkWrite{writer: w, description: description, payload: payload, startTime: time.Now()}
 	for {
 		placement, err := write.begin(ctx)
