@@ -2,10 +2,10 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"io"
 
+	"github.com/zalvora/zalstore/client/internal/admission"
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -28,7 +28,7 @@ func (c *Client) openBody(reader io.Reader, options PutOptions) (*putBody, error
 	if options.Size > MaxPartBytes {
 		return nil, newErrorf(ErrTooLarge, "size %d exceeds the limit of %d bytes for one put or part", options.Size, MaxPartBytes)
 	}
-	if err := c.checkWriteAdmission(); err != nil {
+	if err := c.checkAdmission(admission.Write); err != nil {
 		return nil, err
 	}
 	if reader == nil {
@@ -37,17 +37,6 @@ func (c *Client) openBody(reader io.Reader, options PutOptions) (*putBody, error
 	return &putBody{
 		splitter: c.allocator.NewSplitter(reader, options.Size, options.Tee), expectedMD5: options.ExpectedMD5, verify: options.Verify,
 	}, nil
-}
-
-// checkWriteAdmission runs before a body is read, so that excess load costs neither memory nor hashing.
-func (c *Client) checkWriteAdmission() error {
-	// The last quarter of the budget is left to the bodies that have been admitted and are still arriving.
-	if maxBytes := c.uploadBudget.GetCapacity() / 4 * 3; c.writingBytes.Load() > maxBytes {
-		return protocol.Errorf(protocol.Code_OVERLOADED, "more than %d bytes of writes are waiting for the cluster", maxBytes)
-	}
-	// Writes cost more than gets, so they must not fill the capacity that refused gets free. The converse does not
-	// hold: writes that wait for missing volumes must not fail gets.
-	return cmp.Or(c.getLimiter.CheckAdmission(), c.writeLimiter.CheckAdmission())
 }
 
 func (b *putBody) close() {

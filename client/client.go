@@ -26,8 +26,7 @@ type Client struct {
 	uploadBudget   *memory.Budget
 	downloadBudget *memory.Budget
 	allocator      *splitter.Allocator
-	getLimiter     admission.Limiter
-	writeLimiter   admission.Limiter
+	limiter        admission.Limiter
 	// writingBytes is the payload of the chunks that have been received and wait for the cluster.
 	writingBytes      atomic.Int64
 	unregisterMetrics func()

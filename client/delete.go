@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/zalvora/zalstore/client/internal/admission"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -11,7 +12,7 @@ func (c *Client) Delete(ctx context.Context, bucket, key string, options *Delete
 	if err := validateObjectName(bucket, key); err != nil {
 		return err
 	}
-	if err := c.checkWriteAdmission(); err != nil {
+	if err := c.checkAdmission(admission.Write); err != nil {
 		return exportError(err)
 	}
 	_, err := c.mutate(ctx, identity{"Delete", bucket, key}, &protocol.Mutation{Operation: &protocol.Mutation_DeleteObject{

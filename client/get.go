@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/zalvora/zalstore/client/internal/admission"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 )
@@ -27,11 +28,11 @@ func (c *Client) Get(ctx context.Context, bucket, key string, options *GetOption
 	if err != nil {
 		return nil, err
 	}
-	if err := c.getLimiter.CheckAdmission(); err != nil {
-		return nil, exportError(err)
+	if err := c.checkAdmission(admission.Read); err != nil {
+		return nil, err
 	}
-	c.getLimiter.RecordStart()
-	defer func() { c.getLimiter.RecordEnd(!errors.Is(err, ErrUnavailable)) }()
+	c.limiter.RecordStart(admission.Read)
+	defer func() { c.limiter.RecordEnd(admission.Read, !errors.Is(err, ErrUnavailable)) }()
 	for {
 		var object *Object
 		object, err = c.openObject(ctx, request, selection)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/zalvora/zalstore/client/internal/admission"
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -116,8 +117,8 @@ func (c *Client) writeChunk(
 ) (outcome *protocol.Outcome, chunk *protocol.Chunk, err error) {
 	c.writingBytes.Add(int64(payload.Len()))
 	defer c.writingBytes.Add(-int64(payload.Len()))
-	c.writeLimiter.RecordStart()
-	defer func() { c.writeLimiter.RecordEnd(outcome != nil) }()
+	c.limiter.RecordStart(admission.Write)
+	defer func() { c.recordWriteEnd(outcome, err) }()
 
 	description.Size, description.Checksum = uint32(payload.Len()), protocol.ComputeChunkChecksum(payload.Bytes())
 	if description.Request, err = c.newRequest(ctx, fields, payload.Len()); err != nil {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/zalvora/zalstore/client/internal/admission"
 	"github.com/zalvora/zalstore/client/internal/chunkio"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/retry"
@@ -53,8 +54,8 @@ func (c *Client) newRequest(ctx context.Context, fields identity, payloadBytes i
 
 // mutate applies mutation at most once. An outcome other than Code_OK is returned as an error.
 func (c *Client) mutate(ctx context.Context, fields identity, mutation *protocol.Mutation) (outcome *protocol.Outcome, err error) {
-	c.writeLimiter.RecordStart()
-	defer func() { c.writeLimiter.RecordEnd(outcome != nil) }()
+	c.limiter.RecordStart(admission.Write)
+	defer func() { c.recordWriteEnd(outcome, err) }()
 	startTime := time.Now()
 	if mutation.Request, err = c.newRequest(ctx, fields, 0); err != nil {
 		return nil, err

@@ -2,81 +2,106 @@
 package admission
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
+)
 
-	"github.com/zalvora/zalstore/internal/protocol"
+// Kind is the kind of a request.
+type Kind int
+
+// Values of Kind.
+const (
+	Read Kind = iota
+	Write
+	kindCount
 )
 
 const (
-	// minLimit requests may always be active, so that a burst needs no history.
-	minLimit = 8192
-	// A backlog of burstHorizon at the recent throughput is accepted, which covers an election.
+	// minBurstLimit requests may be active at once without any history.
+	minBurstLimit = 8192
+	// A backlog of burstHorizon at the recent throughput is not yet an overload, which covers an election.
 	burstHorizon = 1200 * time.Millisecond
-	// For overloadDuration after a refusal only overloadHorizon is, which keeps a standing queue short.
-	overloadHorizon  = 200 * time.Millisecond
-	overloadDuration = time.Second
 
-	sampleInterval     = 500 * time.Millisecond
-	throughputHalfLife = 10 * time.Second
+	// An overload ends overloadDuration after the last refusal. Until then, shorter horizons keep the queues short.
+	overloadDuration = time.Second
+	overloadHorizon  = 100 * time.Millisecond
+	minOverloadLimit = 256
+	// Writes have a limit of their own too, because fast reads would hide a queue at the disks.
+	overloadWriteHorizon  = 300 * time.Millisecond
+	minOverloadWriteLimit = 64
+	// maxWriteShare is the part of the limit that writes can take from reads, which keeps reads going while writes wait
+	// for slow or missing volumes.
+	maxWriteShare = 0.75
 )
 
-// Limiter bounds the active requests of one kind by the number that the cluster has recently served in a fixed time.
-// The queueing delay then stays below the timeouts whatever the cluster's capacity, so an overloaded cluster does no
-// work for requests that have been abandoned. The zero value is ready to use.
+// Limiter bounds the active requests by the number that the cluster has recently served in a fixed time. The queueing
+// delay then stays below the timeouts whatever the cluster's capacity, so an overloaded cluster does no work for
+// requests that have been abandoned. Reads and writes share the limit, so neither starves the other. The zero value is
+// ready to use.
 type Limiter struct {
-	activeCount     atomic.Int64
-	servedCount     atomic.Int64
-	sample          atomic.Pointer[throughputSample]
-	lastRefusalTime atomic.Pointer[time.Time]
+	activeCounts [kindCount]atomic.Int64
+	servedCounts [kindCount]atomic.Int64
+	sample       atomic.Pointer[throughputSample]
+	// overloadEndTime is nil before the first overload.
+	overloadEndTime atomic.Pointer[time.Time]
 }
 
-type throughputSample struct {
-	time        time.Time
-	servedCount int64
-	// peakPerSecond is the decaying maximum of the throughput.
-	peakPerSecond float64
+// Admit reports whether a request of kind may start. A refusal begins or extends an overload.
+func (l *Limiter) Admit(kind Kind) bool {
+	readCount, writeCount := float64(l.activeCounts[Read].Load()), float64(l.activeCounts[Write].Load())
+	if readCount+writeCount < minOverloadWriteLimit {
+		return true
+	}
+	limit, writeLimit := l.computeLimits()
+	isAdmitted := readCount+min(writeCount, maxWriteShare*limit) < limit
+	if kind == Write {
+		isAdmitted = readCount+writeCount < limit && writeCount < writeLimit
+	}
+	if !isAdmitted {
+		l.RecordOverload()
+	}
+	return isAdmitted
 }
 
-// CheckAdmission fails with Code_OVERLOADED if no further request should start.
-func (l *Limiter) CheckAdmission() error {
-	activeCount := l.activeCount.Load()
-	if activeCount < minLimit {
-		return nil
+func (l *Limiter) computeLimits() (limit, writeLimit float64) {
+	var sample throughputSample
+	if latest := l.sample.Load(); latest != nil {
+		sample = *latest
 	}
-	now, horizon := time.Now(), burstHorizon
-	if refusalTime := l.lastRefusalTime.Load(); refusalTime != nil && now.Sub(*refusalTime) < overloadDuration {
-		horizon = overloadHorizon
+	rate, writeRate := sample.peakRates[Read]+sample.peakRates[Write], sample.peakRates[Write]
+	burstLimit := max(minBurstLimit, rate*burstHorizon.Seconds())
+	if !l.isOverloaded() {
+		return burstLimit, burstLimit
 	}
-	if sample := l.sample.Load(); sample != nil && float64(activeCount) < sample.peakPerSecond*horizon.Seconds() {
-		return nil
-	}
-	l.lastRefusalTime.Store(&now)
-	return protocol.Errorf(protocol.Code_OVERLOADED, "more requests are waiting than the cluster serves in %v", horizon)
+	scale := sample.search.getScale()
+	limit = scale * max(minOverloadLimit, rate*overloadHorizon.Seconds())
+	return min(limit, burstLimit), scale * max(minOverloadWriteLimit, writeRate*overloadWriteHorizon.Seconds())
+}
+
+// RecordOverload begins or extends an overload. Call it when another limit, here or in the cluster, refuses a request.
+func (l *Limiter) RecordOverload() {
+	l.overloadEndTime.Store(new(time.Now().Add(overloadDuration)))
+}
+
+func (l *Limiter) isOverloaded() bool {
+	endTime := l.overloadEndTime.Load()
+	return endTime != nil && time.Until(*endTime) > 0
 }
 
 // RecordStart counts a request as active until RecordEnd.
-func (l *Limiter) RecordStart() {
-	l.activeCount.Add(1)
+func (l *Limiter) RecordStart(kind Kind) {
+	l.activeCounts[kind].Add(1)
 }
 
 // RecordEnd ends an active request. wasServed is false if the cluster was unavailable to it.
-func (l *Limiter) RecordEnd(wasServed bool) {
-	l.activeCount.Add(-1)
+func (l *Limiter) RecordEnd(kind Kind, wasServed bool) {
+	l.activeCounts[kind].Add(-1)
 	if !wasServed {
 		return
 	}
-	previous := l.sample.Load()
-	servedCount := l.servedCount.Add(1)
-	if previous != nil && time.Since(previous.time) < sampleInterval {
-		return
+	l.servedCounts[kind].Add(1)
+	if previous := l.sample.Load(); previous == nil || time.Since(previous.time) >= sampleInterval {
+		servedCounts := [kindCount]int64{Read: l.servedCounts[Read].Load(), Write: l.servedCounts[Write].Load()}
+		l.sample.CompareAndSwap(previous, newSample(previous, servedCounts, l.isOverloaded()))
 	}
-	next := &throughputSample{time: time.Now(), servedCount: servedCount}
-	if previous != nil {
-		seconds := next.time.Sub(previous.time).Seconds()
-		decayedPeak := previous.peakPerSecond * math.Exp2(-seconds/throughputHalfLife.Seconds())
-		next.peakPerSecond = max(float64(servedCount-previous.servedCount)/seconds, decayedPeak)
-	}
-	l.sample.CompareAndSwap(previous, next)
 }
