@@ -78,6 +78,20 @@ func TestFollowerCatchesUpWithoutElection(t *testing.T) {
 	}
 }
 
+func TestEmptyMemberPrefersACheckpointToALongLog(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.logRetentionBytes *= 16
+		c.kill(c.members...)
+		c.start(c.members...)
+		c.overflowLog()
+		c.overflowLog()
+		_, followers := c.waitForRoles()
+		c.restartOn(followers[0], disktest.New())
+		c.waitForConvergence()
+		require.Equal(t, 1, c.getMetric(followers[0], "checkpoints_restored_total"))
+	})
+}
+
 func TestEmptyMemberCopiesACheckpointWithoutALeader(t *testing.T) {
 	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
 		c.overflowLog()

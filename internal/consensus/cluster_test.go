@@ -68,13 +68,15 @@ type cluster struct {
 	history         history
 	commandCount    atomic.Int64
 	volumeClusterID atomic.Uint64
+	// logRetentionBytes applies to the members that start later.
+	logRetentionBytes int64
 }
 
 // runWithStoppedCluster runs scenario on a fake clock, with processes that have not been started.
 func runWithStoppedCluster(t *testing.T, memberCount int, scenario func(*testing.T, *cluster)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{t: t, fabric: rpctest.NewFabric(), history: history{leaders: map[uint64]string{}}}
+		c := &cluster{t: t, fabric: rpctest.NewFabric(), history: history{leaders: map[uint64]string{}}, logRetentionBytes: logRetentionBytes}
 		c.fabric.SetDelay(rpctest.AnyHost, rpctest.AnyHost, networkDelay)
 		var peers []string
 		for range memberCount {
@@ -171,7 +173,7 @@ func (c *cluster) start(members ...*member) {
 			node := &incarnation{machine: machine, registry: prometheus.NewRegistry()}
 			node.Node, err = consensus.Open(consensus.Config{
 				FS: m.fs, Directory: "/raft", Address: m.name, Peers: m.peers, Client: client, Server: server,
-				StateMachine: machine, GetVolumeClusterID: c.volumeClusterID.Load, LogRetentionBytes: logRetentionBytes,
+				StateMachine: machine, GetVolumeClusterID: c.volumeClusterID.Load, LogRetentionBytes: c.logRetentionBytes,
 				Logger: c.newLogger(m.name), Registerer: node.registry,
 				OnLeadership: func(term uint64, isLeader bool) {
 					if isLeader {

@@ -86,6 +86,7 @@ func (n *Node) handleFetchEntries(
 		appliedIndex = applied.index
 	}
 	slice, err := n.log.ReadEntries(previous.GetIndex()+1, copyBatchBytes)
+	entries := limitEntries(slice.Entries, copyBatchBytes)
 	response := &consensuspb.FetchEntriesResponse{Last: getLastPosition(slice.State), CommitIndex: max(slice.State.Commit, appliedIndex)}
 	switch {
 	case errors.Is(err, raftlog.ErrCorrupt):
@@ -100,10 +101,14 @@ func (n *Node) handleFetchEntries(
 		return response, nil, nil
 	case err != nil:
 		return nil, nil, err
+	case previous.GetIndex() == 0 && uint64(len(entries)) < appliedIndex:
+		// An empty member loads a checkpoint faster than it applies a log of more than one batch.
+		response.IsCompacted = true
+		return response, nil, nil
 	case slice.PreviousTerm != previous.GetTerm():
 		return response, nil, nil
 	}
-	encoded, err := proto.Marshal(&raftpb.Message{Entries: limitEntries(slice.Entries, copyBatchBytes)})
+	encoded, err := proto.Marshal(&raftpb.Message{Entries: entries})
 	return response, buffer.Wrap(encoded), err
 }
 
