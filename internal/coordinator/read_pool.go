@@ -17,7 +17,8 @@ type readPoolLimits struct {
 }
 
 var (
-	lookupPoolLimits = readPoolLimits{workerCount: 64, batchSize: 16, maxActiveCount: 1 << 14}
+	// The limit holds the lookups that wait out an election at peak load.
+	lookupPoolLimits = readPoolLimits{workerCount: 64, batchSize: 16, maxActiveCount: 1 << 17}
 	queryPoolLimits  = readPoolLimits{workerCount: 16, batchSize: 1, maxActiveCount: 1 << 12}
 )
 
