@@ -11,8 +11,8 @@ import (
 
 const (
 	followerRoundCount = 4
-	// followerKeyCount gives a checkpoint several megabytes, as far as preloadBytes allows.
-	followerKeyCount = 50_000
+	// fillerKeyCount keys that the load does not use give a checkpoint several megabytes.
+	fillerKeyCount = 50_000
 )
 
 func BenchmarkFollower(b *testing.B) {
@@ -23,9 +23,8 @@ func BenchmarkFollower(b *testing.B) {
 // measureCatchUp alternates periods without a fault and periods that begin with stopFollower and its restart. The
 // latter last until the follower has caught up, and at least as long as the former.
 func measureCatchUp(b *testing.B, stopFollower func(*node), expectedCheckpointCount float64) {
-	s := startScenario(b, scenarioOptions{adjustWorkload: func(workload *bench.Workload) {
-		workload.KeyCount = min(preloadBytes/workload.MeanBytes, followerKeyCount)
-	}})
+	s := startScenario(b, scenarioOptions{})
+	s.preloadKeys(bench.Workload{MeanBytes: 1, KeyCount: fillerKeyCount})
 	leader, followers := s.findLeader()
 	follower, term := followers[0], s.readMetric(leader, "zalstore_raft_term")
 	var steadyReports, faultReports []*bench.Report

@@ -71,15 +71,20 @@ func startScenario(b *testing.B, options scenarioOptions) *scenario {
 	if options.adjustWorkload != nil {
 		options.adjustWorkload(&workload)
 	}
+	s.generator = s.preloadKeys(workload)
+	return s
+}
+
+func (s *scenario) preloadKeys(workload bench.Workload) *bench.Generator {
+	s.b.Helper()
 	stores := make([]bench.Store, *gatewayCount)
 	for index := range stores {
-		stores[index] = timedStore{Store: s.openStore(index), ctx: b.Context(), failures: s.failures}
+		stores[index] = timedStore{Store: s.openStore(index), ctx: s.b.Context(), failures: s.failures}
 	}
-	var err error
-	s.generator, err = bench.NewGenerator(workload, stores)
-	require.NoError(b, err)
-	require.NoError(b, s.generator.Preload(b.Context()))
-	return s
+	generator, err := bench.NewGenerator(workload, stores)
+	require.NoError(s.b, err)
+	require.NoError(s.b, generator.Preload(s.b.Context()))
+	return generator
 }
 
 func (s *scenario) openStore(gatewayIndex int) bench.Store {
