@@ -68,11 +68,26 @@ type errorDocument struct {
 	RequestID  string `xml:"RequestId"`
 }
 
+var slowDownDocument = []byte(xml.Header + "<Error><Code>SlowDown</Code><Message>cluster is overloaded</Message></Error>")
+
+// sendSlowDown encodes nothing, because under overload the cost of a refusal is taken from the requests that are served.
+func (h *handler) sendSlowDown(r *request, cause error) {
+	if h.errorLogLimiter.Allow() {
+		h.logger.Warn("S3 request refused", "operation", r.operation.name, "error", cause)
+	}
+	h.metrics.errors.WithLabelValues(r.operation.name, s3error.SlowDown.Name).Inc()
+	_ = r.sendEncodedXML(s3error.SlowDown.Status, slowDownDocument) // A failed write means that the client has disconnected.
+}
+
 // reportError counts, logs and sends the failure of a request.
 func (h *handler) reportError(r *request, err error) {
 	if r.body.hasFailed() && !errors.Is(err, client.ErrOutcomeUnknown) {
 		// A failed read also cancels the context, and a chunk in flight may report that first.
 		err = r.body.err
+	}
+	if errors.Is(err, client.ErrOverloaded) && !r.hasSentStatus {
+		h.sendSlowDown(r, err)
+		return
 	}
 	s3Err := translateError(err)
 	requestID := rand.Text()

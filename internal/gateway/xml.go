@@ -89,14 +89,19 @@ func (r *request) sendXML(status int, rootName xml.Name, document any) error {
 	if err := xml.NewEncoder(body).EncodeElement(document, xml.StartElement{Name: rootName}); err != nil {
 		return fmt.Errorf("encode %s: %w", rootName.Local, err)
 	}
+	return r.sendEncodedXML(status, body.Bytes())
+}
+
+// sendEncodedXML sends body, which begins with xml.Header.
+func (r *request) sendEncodedXML(status int, body []byte) error {
 	if r.awaitsDocument {
 		r.awaitsDocument = false
-		body.Next(len(xml.Header))
+		body = body[len(xml.Header):]
 	} else {
 		r.setHeader("Content-Type", xmlContentType)
-		r.setHeader("Content-Length", strconv.Itoa(body.Len()))
+		r.setHeader("Content-Length", strconv.Itoa(len(body)))
 		r.sendStatus(status)
 	}
-	_, err := body.WriteTo(r.writer)
+	_, err := r.writer.Write(body)
 	return err
 }
