@@ -21,6 +21,11 @@ const (
 	minBurstLimit = 8192
 	// A backlog of burstHorizon at the recent throughput is not yet an overload, which covers an election.
 	burstHorizon = 1200 * time.Millisecond
+	// A slow cluster needs many seconds for minBurstLimit requests. A backlog beyond both burstHorizon and
+	// minStandingLimit is therefore an overload too, once it has lasted for maxStandingSampleCount samples. Up to
+	// minStandingLimit callers that wait for their answers are never refused.
+	minStandingLimit       = 2048
+	maxStandingSampleCount = 2
 
 	// An overload ends overloadDuration after the last refusal. Until then, shorter horizons keep the queues short.
 	overloadDuration = time.Second
@@ -39,9 +44,10 @@ const (
 // requests that have been abandoned. Reads and writes share the limit, so neither starves the other. The zero value is
 // ready to use.
 type Limiter struct {
-	activeCounts [kindCount]atomic.Int64
-	servedCounts [kindCount]atomic.Int64
-	sample       atomic.Pointer[throughputSample]
+	activeCounts        [kindCount]atomic.Int64
+	servedCounts        [kindCount]atomic.Int64
+	sample              atomic.Pointer[throughputSample]
+	standingSampleCount atomic.Int64
 	// overloadEndTime is nil before the first overload.
 	overloadEndTime atomic.Pointer[time.Time]
 }
@@ -68,14 +74,13 @@ func (l *Limiter) computeLimits() (limit, writeLimit float64) {
 	if latest := l.sample.Load(); latest != nil {
 		sample = *latest
 	}
-	rate, writeRate := sample.peakRates[Read]+sample.peakRates[Write], sample.peakRates[Write]
-	burstLimit := max(minBurstLimit, rate*burstHorizon.Seconds())
+	burstLimit := max(minBurstLimit, sample.countServedWithin(burstHorizon))
 	if !l.isOverloaded() {
 		return burstLimit, burstLimit
 	}
 	scale := sample.search.getScale()
-	limit = scale * max(minOverloadLimit, rate*overloadHorizon.Seconds())
-	return min(limit, burstLimit), scale * max(minOverloadWriteLimit, writeRate*overloadWriteHorizon.Seconds())
+	limit = scale * max(minOverloadLimit, sample.countServedWithin(overloadHorizon))
+	return min(limit, burstLimit), scale * max(minOverloadWriteLimit, sample.peakRates[Write]*overloadWriteHorizon.Seconds())
 }
 
 // RecordOverload begins or extends an overload. Call it when another limit, here or in the cluster, refuses a request.
@@ -101,7 +106,23 @@ func (l *Limiter) RecordEnd(kind Kind, wasServed bool) {
 	}
 	l.servedCounts[kind].Add(1)
 	if previous := l.sample.Load(); previous == nil || time.Since(previous.time) >= sampleInterval {
-		servedCounts := [kindCount]int64{Read: l.servedCounts[Read].Load(), Write: l.servedCounts[Write].Load()}
-		l.sample.CompareAndSwap(previous, newSample(previous, servedCounts, l.isOverloaded()))
+		l.takeSample(previous)
+	}
+}
+
+func (l *Limiter) takeSample(previous *throughputSample) {
+	servedCounts := [kindCount]int64{Read: l.servedCounts[Read].Load(), Write: l.servedCounts[Write].Load()}
+	next := newSample(previous, servedCounts, l.isOverloaded())
+	if !l.sample.CompareAndSwap(previous, next) || previous == nil {
+		return
+	}
+	writeCount := l.activeCounts[Write].Load()
+	switch backlog := float64(l.activeCounts[Read].Load() + writeCount); {
+	case backlog <= max(minStandingLimit, next.countServedWithin(burstHorizon)):
+		l.standingSampleCount.Store(0)
+	case writeCount > 0 && servedCounts[Write] == previous.servedCounts[Write]:
+		// The writes wait for a fault to end, which says nothing about the load.
+	case l.standingSampleCount.Add(1) >= maxStandingSampleCount:
+		l.RecordOverload()
 	}
 }

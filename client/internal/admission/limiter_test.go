@@ -123,3 +123,21 @@ func TestRefusalsEndAlthoughLatencyExceedsTheHorizon(t *testing.T) {
 		require.Zero(t, model.offerLoad(5*time.Second, 0.7).refusedCounts)
 	})
 }
+
+func TestSlowClusterRefusesAStandingBacklogButNoClosedLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := &queueModel{random: rand.New(rand.NewPCG(1, 1)), capacity: 1}
+		var closedLoop loadResult
+		for range 5000 {
+			for range minStandingLimit - len(model.queue) {
+				model.offerRequest(&closedLoop)
+			}
+			model.offerLoad(time.Millisecond, 0)
+		}
+		require.Zero(t, closedLoop.refusedCounts)
+
+		const twiceTheCapacity = 2.0 / capacityPerMillisecond
+		model.offerLoad(6*time.Second, twiceTheCapacity)
+		require.Less(t, model.offerLoad(2*time.Second, twiceTheCapacity).maxLatency, time.Second)
+	})
+}

@@ -38,6 +38,11 @@ func newSample(previous *throughputSample, servedCounts [kindCount]int64, isOver
 	return next
 }
 
+// countServedWithin returns the number of requests that the cluster serves in horizon at its recent throughput.
+func (s *throughputSample) countServedWithin(horizon time.Duration) float64 {
+	return (s.peakRates[Read] + s.peakRates[Write]) * horizon.Seconds()
+}
+
 // scaleSearch finds the factor by which the limits of an overload must grow to keep the cluster busy. Without it, a
 // horizon below the latency of an idle cluster would lower the throughput, hence the limit, and so sustain the refusals
 // for ever.
