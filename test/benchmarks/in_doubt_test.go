@@ -18,6 +18,8 @@ const (
 	inDoubtCount        = 5000
 	inDoubtObjectBytes  = 4000
 	verifierConcurrency = 32
+	// warmupPutCount puts connect the gateway to every volume, so that payload is under way when the gateway dies.
+	warmupPutCount = 50
 )
 
 func BenchmarkInDoubt(b *testing.B) {
@@ -41,6 +43,9 @@ func BenchmarkInDoubt(b *testing.B) {
 // prepared and none can collect its votes. The volumes resume after the faults. putErr is the first error of the puts.
 func (s *scenario) measureResolution(leaderFault outageFault, injectGatewayFault func(*node)) (visibleCount int, putErr error) {
 	objects, store := generateObjects(inDoubtCount, inDoubtObjectBytes), s.openStore(*gatewayCount)
+	for index := range warmupPutCount {
+		require.NoError(s.b, store.Put(s.b.Context(), fmt.Sprint("warmup/", index), make([]byte, inDoubtObjectBytes)))
+	}
 	load := s.startLoad()
 	leader := s.WaitForLeader()
 	for _, volume := range s.Volumes {
