@@ -28,7 +28,7 @@ const (
 
 var (
 	serverCoreCount  = flag.Int("server-cores", 4, "number of cores of the cluster in BenchmarkOverload; the generator gets the others")
-	overloadDuration = flag.Duration("overload-duration", 8*time.Second, "duration of the excess load in BenchmarkOverload")
+	overloadDuration = flag.Duration("overload-duration", 14*time.Second, "duration of the excess load in BenchmarkOverload")
 )
 
 func runForOverloadSizes(b *testing.B, run func(*scenario)) {
@@ -81,8 +81,12 @@ func (s *scenario) reportOverload(peak, overload *bench.Report) {
 	for operation, statistics := range overload.Total {
 		peakRate := float64(peak.Total[operation].Count) / peak.Seconds
 		s.b.ReportMetric(100*float64(statistics.Count)/overload.Seconds/peakRate, string(operation)+"-goodput-%")
-		s.b.ReportMetric(statistics.P50Millis, string(operation)+"-p50-ms")
-		s.b.ReportMetric(statistics.P99Millis, string(operation)+"-p99-ms")
+		s.b.ReportMetric(statistics.MaxMillis, "max-"+string(operation)+"-ms")
+	}
+	settled := s.extractSettledPeriod(overload)
+	s.b.ReportMetric(100*settled.Rate/peak.Rate, "settled-goodput-%")
+	for operation, statistics := range settled.Total {
+		s.b.ReportMetric(statistics.P50Millis, "settled-"+string(operation)+"-p50-ms")
 	}
 	otherErrorCount := overload.ErrorCount
 	for message, count := range overload.ErrorMessages {
@@ -92,6 +96,20 @@ func (s *scenario) reportOverload(peak, overload *bench.Report) {
 	}
 	s.b.ReportMetric(float64(otherErrorCount), "errors-not-SlowDown")
 	s.reportMillis(s.failures.getMaxDuration(), "max-refusal")
+}
+
+// extractSettledPeriod returns the last third of the excess load, which omits the backlog from before the first refusal.
+func (s *scenario) extractSettledPeriod(overload *bench.Report) *bench.Report {
+	s.b.Helper()
+	secondCount := int(overloadDuration.Seconds())
+	intervals := overload.Timeline[secondCount*2/3 : secondCount]
+	reports := make([]*bench.Report, len(intervals))
+	for index, interval := range intervals {
+		reports[index] = &bench.Report{Version: overload.Version, Seconds: float64(len(intervals)), Total: interval}
+	}
+	settled, err := bench.MergeReports(reports)
+	require.NoError(s.b, err)
+	return settled
 }
 
 // getMaxResidentBytes returns the highest resident memory that any node has had.

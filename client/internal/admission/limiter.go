@@ -21,11 +21,11 @@ const (
 	minBurstLimit = 8192
 	// A backlog of burstHorizon at the recent throughput is not yet an overload, which covers an election.
 	burstHorizon = 1200 * time.Millisecond
-	// A slow cluster needs many seconds for minBurstLimit requests. A backlog beyond both burstHorizon and
-	// minStandingLimit is therefore an overload too, once it has lasted for maxStandingSampleCount samples. Up to
-	// minStandingLimit callers that wait for their answers are never refused.
+	// A smaller backlog, beyond both standingHorizon and minStandingLimit, is an overload once it has stood for longer
+	// than that of an election takes to drain. Up to minStandingLimit callers that wait for answers are never refused.
+	standingHorizon        = 200 * time.Millisecond
 	minStandingLimit       = 2048
-	maxStandingSampleCount = 2
+	maxStandingSampleCount = int64(4 * time.Second / sampleInterval)
 
 	// An overload ends overloadDuration after the last refusal. Until then, shorter horizons keep the queues short.
 	overloadDuration = time.Second
@@ -118,8 +118,9 @@ func (l *Limiter) takeSample(previous *throughputSample) {
 	}
 	writeCount := l.activeCounts[Write].Load()
 	switch backlog := float64(l.activeCounts[Read].Load() + writeCount); {
-	case backlog <= max(minStandingLimit, next.countServedWithin(burstHorizon)):
-		l.standingSampleCount.Store(0)
+	case backlog <= max(minStandingLimit, next.countServedWithin(standingHorizon)):
+		// One low sample may only mean that the backlog is waiting for a CPU before it is counted.
+		l.standingSampleCount.Store(max(0, min(l.standingSampleCount.Load(), maxStandingSampleCount)-1))
 	case writeCount > 0 && servedCounts[Write] == previous.servedCounts[Write]:
 		// The writes wait for a fault to end, which says nothing about the load.
 	case l.standingSampleCount.Add(1) >= maxStandingSampleCount:

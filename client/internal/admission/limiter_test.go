@@ -137,7 +137,7 @@ func TestSlowClusterRefusesAStandingBacklogButNoClosedLoop(t *testing.T) {
 		require.Zero(t, closedLoop.refusedCounts)
 
 		const twiceTheCapacity = 2.0 / capacityPerMillisecond
-		model.offerLoad(6*time.Second, twiceTheCapacity)
+		model.offerLoad(8*time.Second, twiceTheCapacity)
 		require.Less(t, model.offerLoad(2*time.Second, twiceTheCapacity).maxLatency, time.Second)
 	})
 }
