@@ -14,6 +14,10 @@ import (
 // delayedCallTimeout is how long a call waits for its reply before the router polls for a newer leader.
 const delayedCallTimeout = 50 * time.Millisecond
 
+// leaderSilenceTimeout extends a call past the last time that a leader was heard. A leader keeps answering for up to 2 s
+// after it has lost its majority, and the call must still be refused within 5 s.
+const leaderSilenceTimeout = 2500 * time.Millisecond
+
 var errLeaderReplaced = errors.New("leader was replaced before it replied")
 
 // CallLeader calls method on the leader, and again as soon as any coordinator names a newer one. It gives up after
@@ -149,11 +153,11 @@ func waitWithPolls[Response any](
 
 // getRemainingTime returns the time until the call gives up, unless a leader is heard before then.
 func (c *leaderCall) getRemainingTime() time.Duration {
-	silence := time.Since(c.startTime)
+	remainingTime := UnavailableTimeout - time.Since(c.startTime)
 	if sample := c.router.clock.Load(); sample != nil {
-		silence = min(silence, time.Since(sample.localTime))
+		return max(remainingTime, leaderSilenceTimeout-time.Since(sample.localTime))
 	}
-	return UnavailableTimeout - silence
+	return remainingTime
 }
 
 func (c *leaderCall) isRetryable(err error) bool {
