@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/zalvora/zalstore/client/internal/admission"
 	"github.com/zalvora/zalstore/client/internal/memory"
 	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -106,6 +107,11 @@ func (d *download) readInline() (segment, error) {
 		if reservation, err = d.budget.Reserve(d.ctx, next.countBlockBytes()); err != nil {
 			return segment{}, protocol.WithoutEffect(err)
 		}
+	}
+	if !d.lastReturnTime.IsZero() {
+		// Get has returned, so nothing else shows the limiter that this request waits for the cluster again.
+		d.source.client.limiter.RecordStart(admission.Read)
+		defer d.source.client.limiter.RecordEnd(admission.Read, false)
 	}
 	d.markRequested(next)
 	return d.source.readSegment(d.ctx, next, reservation)

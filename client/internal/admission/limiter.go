@@ -21,11 +21,6 @@ const (
 	minBurstLimit = 8192
 	// A backlog of burstHorizon at the recent throughput is not yet an overload, which covers an election.
 	burstHorizon = 1200 * time.Millisecond
-	// A smaller backlog, beyond both standingHorizon and minStandingLimit, is an overload once it has stood for longer
-	// than that of an election takes to drain. Up to minStandingLimit callers that wait for answers are never refused.
-	standingHorizon        = 200 * time.Millisecond
-	minStandingLimit       = 2048
-	maxStandingSampleCount = int64(4 * time.Second / sampleInterval)
 
 	// An overload ends overloadDuration after the last refusal. Until then, shorter horizons keep the queues short.
 	overloadDuration = time.Second
@@ -44,10 +39,9 @@ const (
 // requests that have been abandoned. Reads and writes share the limit, so neither starves the other. The zero value is
 // ready to use.
 type Limiter struct {
-	activeCounts        [kindCount]atomic.Int64
-	servedCounts        [kindCount]atomic.Int64
-	sample              atomic.Pointer[throughputSample]
-	standingSampleCount atomic.Int64
+	activeCounts [kindCount]atomic.Int64
+	servedCounts [kindCount]atomic.Int64
+	sample       atomic.Pointer[throughputSample]
 	// overloadEndTime is nil before the first overload.
 	overloadEndTime atomic.Pointer[time.Time]
 }
@@ -111,19 +105,14 @@ func (l *Limiter) RecordEnd(kind Kind, wasServed bool) {
 }
 
 func (l *Limiter) takeSample(previous *throughputSample) {
-	servedCounts := [kindCount]int64{Read: l.servedCounts[Read].Load(), Write: l.servedCounts[Write].Load()}
-	next := newSample(previous, servedCounts, l.isOverloaded())
-	if !l.sample.CompareAndSwap(previous, next) || previous == nil {
-		return
+	next := &throughputSample{time: time.Now()}
+	for kind := range kindCount {
+		next.activeCounts[kind], next.servedCounts[kind] = l.activeCounts[kind].Load(), l.servedCounts[kind].Load()
 	}
-	writeCount := l.activeCounts[Write].Load()
-	switch backlog := float64(l.activeCounts[Read].Load() + writeCount); {
-	case backlog <= max(minStandingLimit, next.countServedWithin(standingHorizon)):
-		// One low sample may only mean that the backlog is waiting for a CPU before it is counted.
-		l.standingSampleCount.Store(max(0, min(l.standingSampleCount.Load(), maxStandingSampleCount)-1))
-	case writeCount > 0 && servedCounts[Write] == previous.servedCounts[Write]:
-		// The writes wait for a fault to end, which says nothing about the load.
-	case l.standingSampleCount.Add(1) >= maxStandingSampleCount:
+	if previous != nil {
+		next.deriveFrom(previous, l.isOverloaded())
+	}
+	if l.sample.CompareAndSwap(previous, next) && next.standingCount > maxStandingCount {
 		l.RecordOverload()
 	}
 }

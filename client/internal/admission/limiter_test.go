@@ -129,7 +129,7 @@ func TestSlowClusterRefusesAStandingBacklogButNoClosedLoop(t *testing.T) {
 		model := &queueModel{random: rand.New(rand.NewPCG(1, 1)), capacity: 1}
 		var closedLoop loadResult
 		for range 5000 {
-			for range minStandingLimit - len(model.queue) {
+			for range minStandingBacklog - len(model.queue) {
 				model.offerRequest(&closedLoop)
 			}
 			model.offerLoad(time.Millisecond, 0)

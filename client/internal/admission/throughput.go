@@ -8,74 +8,57 @@ import (
 const (
 	sampleInterval     = 500 * time.Millisecond
 	throughputHalfLife = 10 * time.Second
+
+	// A backlog beyond both standingHorizon and minStandingBacklog is an overload once it has stood for longer than that
+	// of an election takes to drain. Up to minStandingBacklog callers that wait for their answers never cause one.
+	standingHorizon    = 200 * time.Millisecond
+	minStandingBacklog = 2048
+	maxStandingCount   = int(3500 * time.Millisecond / sampleInterval)
+	// A sample counts longBacklogWeight times if its backlog is more than an election causes.
+	longBacklogWeight = 4
 )
 
-// throughputSample is immutable. Its rates are per second.
+// throughputSample is immutable once it is published.
 type throughputSample struct {
-	time         time.Time
-	servedCounts [kindCount]int64
-	// peakRates are the decaying maxima of the throughput.
+	time                       time.Time
+	activeCounts, servedCounts [kindCount]int64
+	// peakRates are the decaying maxima of the requests served per second.
 	peakRates [kindCount]float64
-	// search is the zero value outside an overload.
-	search scaleSearch
+	// standingCount rises with each sample that finds a standing backlog, and falls with each that does not.
+	standingCount int
+	search        scaleSearch
 }
 
-// newSample returns the successor of previous, which may be nil.
-func newSample(previous *throughputSample, servedCounts [kindCount]int64, isOverloaded bool) *throughputSample {
-	next := &throughputSample{time: time.Now(), servedCounts: servedCounts}
-	if previous == nil {
-		return next
-	}
+// deriveFrom sets the fields that depend on earlier samples.
+func (s *throughputSample) deriveFrom(previous *throughputSample, isOverloaded bool) {
 	var rates [kindCount]float64
-	seconds := next.time.Sub(previous.time).Seconds()
+	seconds := s.time.Sub(previous.time).Seconds()
 	for kind := range kindCount {
-		rates[kind] = float64(servedCounts[kind]-previous.servedCounts[kind]) / seconds
-		next.peakRates[kind] = max(rates[kind], previous.peakRates[kind]*math.Exp2(-seconds/throughputHalfLife.Seconds()))
+		rates[kind] = float64(s.servedCounts[kind]-previous.servedCounts[kind]) / seconds
+		s.peakRates[kind] = max(rates[kind], previous.peakRates[kind]*math.Exp2(-seconds/throughputHalfLife.Seconds()))
 	}
-	if isOverloaded {
-		next.search = previous.search.advance(rates)
+	s.standingCount, s.search = min(previous.standingCount, maxStandingCount), previous.search
+	backlog := float64(s.activeCounts[Read] + s.activeCounts[Write])
+	standingBacklog := max(minStandingBacklog, s.countServedWithin(standingHorizon))
+	switch {
+	case isOverloaded:
+		// A backlog that returns soon after the refusals have paused is the same overload.
+		s.standingCount, s.search = maxStandingCount, s.search.advance(rates)
+	case backlog <= standingBacklog:
+		// One low sample may only mean that requests are waiting for a CPU before they are counted.
+		s.standingCount, s.search = max(0, s.standingCount-1), scaleSearch{}
+	case backlog <= s.countServedWithin(standingHorizon)*s.search.getScale():
+		// The last overload has shown that the cluster needs this backlog for its throughput.
+	case s.activeCounts[Write] > 0 && rates[Write] == 0:
+		// The writes wait for a fault to end, which says nothing about the load.
+	case backlog > s.countServedWithin(burstHorizon):
+		s.standingCount += longBacklogWeight
+	default:
+		s.standingCount++
 	}
-	return next
 }
 
 // countServedWithin returns the number of requests that the cluster serves in horizon at its recent throughput.
 func (s *throughputSample) countServedWithin(horizon time.Duration) float64 {
 	return (s.peakRates[Read] + s.peakRates[Write]) * horizon.Seconds()
-}
-
-// scaleSearch finds the factor by which the limits of an overload must grow to keep the cluster busy. Without it, a
-// horizon below the latency of an idle cluster would lower the throughput, hence the limit, and so sustain the refusals
-// for ever.
-type scaleSearch struct {
-	doublingCount int
-	wasDoubled    bool
-	// isSettled is false for the first sample after a change, which counts requests that were admitted before it.
-	isSettled bool
-	// previousRates were measured before the last change.
-	previousRates [kindCount]float64
-}
-
-func (s scaleSearch) getScale() float64 {
-	return math.Ldexp(1, s.doublingCount)
-}
-
-// advance doubles the scale if it is 1 or if the throughput has followed its last change, and halves it otherwise.
-func (s scaleSearch) advance(rates [kindCount]float64) scaleSearch {
-	switch {
-	case !s.isSettled:
-		s.isSettled = true
-		return s
-	case s.doublingCount == 0 || s.hasFollowed(Read, rates[Read]) || s.hasFollowed(Write, rates[Write]):
-		return scaleSearch{doublingCount: s.doublingCount + 1, wasDoubled: true, previousRates: rates}
-	default:
-		return scaleSearch{doublingCount: s.doublingCount - 1, previousRates: rates}
-	}
-}
-
-// hasFollowed reports whether rate is nearer to having changed as the scale did than to being unchanged.
-func (s scaleSearch) hasFollowed(kind Kind, rate float64) bool {
-	if s.wasDoubled {
-		return rate > s.previousRates[kind]*math.Sqrt2
-	}
-	return rate < s.previousRates[kind]/math.Sqrt2
 }

@@ -1,0 +1,40 @@
+package admission
+
+import "math"
+
+// scaleSearch finds the factor by which the limits of an overload must grow to keep the cluster busy. Without it, a
+// horizon below the latency of an idle cluster would lower the throughput, hence the limit, and so sustain the refusals
+// for ever.
+type scaleSearch struct {
+	doublingCount int
+	wasDoubled    bool
+	// isSettled is false for the first sample after a change, which counts requests that were admitted before it.
+	isSettled bool
+	// previousRates were measured before the last change.
+	previousRates [kindCount]float64
+}
+
+func (s scaleSearch) getScale() float64 {
+	return math.Ldexp(1, s.doublingCount)
+}
+
+// advance doubles the scale if it is 1 or if the throughput has followed its last change, and halves it otherwise.
+func (s scaleSearch) advance(rates [kindCount]float64) scaleSearch {
+	switch {
+	case !s.isSettled:
+		s.isSettled = true
+		return s
+	case s.doublingCount == 0 || s.hasFollowed(Read, rates[Read]) || s.hasFollowed(Write, rates[Write]):
+		return scaleSearch{doublingCount: s.doublingCount + 1, wasDoubled: true, previousRates: rates}
+	default:
+		return scaleSearch{doublingCount: s.doublingCount - 1, previousRates: rates}
+	}
+}
+
+// hasFollowed reports whether rate is nearer to having changed as the scale did than to being unchanged.
+func (s scaleSearch) hasFollowed(kind Kind, rate float64) bool {
+	if s.wasDoubled {
+		return rate > s.previousRates[kind]*math.Sqrt2
+	}
+	return rate < s.previousRates[kind]/math.Sqrt2
+}
