@@ -68,13 +68,11 @@ func (l *Limiter) computeLimits() (limit, writeLimit float64) {
 	if latest := l.sample.Load(); latest != nil {
 		sample = *latest
 	}
-	burstLimit := max(minBurstLimit, sample.countServedWithin(burstHorizon))
-	if !l.isOverloaded() {
-		return burstLimit, burstLimit
+	if l.isOverloaded() {
+		return sample.computeOverloadLimits()
 	}
-	scale := sample.search.getScale()
-	limit = scale * max(minOverloadLimit, sample.countServedWithin(overloadHorizon))
-	return min(limit, burstLimit), scale * max(minOverloadWriteLimit, sample.peakRates[Write]*overloadWriteHorizon.Seconds())
+	burstLimit := max(minBurstLimit, sample.countServedWithin(burstHorizon))
+	return burstLimit, burstLimit
 }
 
 // RecordOverload begins or extends an overload. Call it when another limit, here or in the cluster, refuses a request.

@@ -2,6 +2,9 @@ package admission
 
 import "math"
 
+// maxDoublingCount keeps the scaled overloadHorizon below burstHorizon.
+const maxDoublingCount = 3
+
 // scaleSearch finds the factor by which the limits of an overload must grow to keep the cluster busy. Without it, a
 // horizon below the latency of an idle cluster would lower the throughput, hence the limit, and so sustain the refusals
 // for ever.
@@ -19,13 +22,13 @@ func (s scaleSearch) getScale() float64 {
 }
 
 // advance doubles the scale if it is 1 or if the throughput has followed its last change, and halves it otherwise.
-func (s scaleSearch) advance(rates [kindCount]float64) scaleSearch {
+func (s scaleSearch) advance(rates [kindCount]float64, isDraining bool) scaleSearch {
 	switch {
-	case !s.isSettled:
-		s.isSettled = true
+	case !s.isSettled || isDraining:
+		s.isSettled = !isDraining
 		return s
 	case s.doublingCount == 0 || s.hasFollowed(Read, rates[Read]) || s.hasFollowed(Write, rates[Write]):
-		return scaleSearch{doublingCount: s.doublingCount + 1, wasDoubled: true, previousRates: rates}
+		return scaleSearch{doublingCount: min(s.doublingCount+1, maxDoublingCount), wasDoubled: true, previousRates: rates}
 	default:
 		return scaleSearch{doublingCount: s.doublingCount - 1, previousRates: rates}
 	}

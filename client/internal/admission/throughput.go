@@ -38,24 +38,39 @@ func (s *throughputSample) deriveFrom(previous *throughputSample, isOverloaded b
 		s.peakRates[kind] = max(rates[kind], previous.peakRates[kind]*math.Exp2(-seconds/throughputHalfLife.Seconds()))
 	}
 	s.standingCount, s.search = min(previous.standingCount, maxStandingCount), previous.search
-	backlog := float64(s.activeCounts[Read] + s.activeCounts[Write])
+	backlog := float64(s.activeCounts[Read])
+	if rates[Write] > 0 { // Otherwise the writes may be waiting for a fault to end, which says nothing about the load.
+		backlog += float64(s.activeCounts[Write])
+	}
 	standingBacklog := max(minStandingBacklog, s.countServedWithin(standingHorizon))
 	switch {
 	case isOverloaded:
 		// A backlog that returns soon after the refusals have paused is the same overload.
-		s.standingCount, s.search = maxStandingCount, s.search.advance(rates)
+		s.standingCount, s.search = maxStandingCount, s.search.advance(rates, s.isDraining())
 	case backlog <= standingBacklog:
 		// One low sample may only mean that requests are waiting for a CPU before they are counted.
 		s.standingCount, s.search = max(0, s.standingCount-1), scaleSearch{}
 	case backlog <= s.countServedWithin(standingHorizon)*s.search.getScale():
 		// The last overload has shown that the cluster needs this backlog for its throughput.
-	case s.activeCounts[Write] > 0 && rates[Write] == 0:
-		// The writes wait for a fault to end, which says nothing about the load.
 	case backlog > s.countServedWithin(burstHorizon):
 		s.standingCount += longBacklogWeight
 	default:
 		s.standingCount++
 	}
+}
+
+// computeOverloadLimits returns the limits on all active requests and on the active writes during an overload.
+func (s *throughputSample) computeOverloadLimits() (limit, writeLimit float64) {
+	scale := s.search.getScale()
+	return scale * max(minOverloadLimit, s.countServedWithin(overloadHorizon)),
+		scale * max(minOverloadWriteLimit, s.peakRates[Write]*overloadWriteHorizon.Seconds())
+}
+
+// isDraining reports whether the backlog still reflects earlier, higher limits.
+func (s *throughputSample) isDraining() bool {
+	const tolerance = 1.5
+	limit, writeLimit := s.computeOverloadLimits()
+	return float64(s.activeCounts[Read]+s.activeCounts[Write]) > tolerance*limit || float64(s.activeCounts[Write]) > tolerance*writeLimit
 }
 
 // countServedWithin returns the number of requests that the cluster serves in horizon at its recent throughput.
