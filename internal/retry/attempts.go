@@ -103,6 +103,7 @@ func (s attemptSet) areUnresponsive() bool {
 
 // judgeTargets suspects the targets that were called before the one whose reply was accepted, and are still pending.
 func (s attemptSet) judgeTargets(acceptedIndex int, wasPrompt bool) {
+	s.targets[acceptedIndex].RecordReply()
 	if wasPrompt {
 		s.targets[acceptedIndex].Trust()
 	}

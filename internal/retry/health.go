@@ -39,6 +39,14 @@ func (h *Health) Trust() {
 	}
 }
 
+// RecordReply records that the node answered some call, however late. An outstanding probe then counts as overdue only
+// from now on: it is waiting in a queue, possibly this process's own, and the node is not paused.
+func (h *Health) RecordReply() {
+	if start := h.probeStart.Load(); start != nil {
+		h.probeStart.CompareAndSwap(start, new(time.Now()))
+	}
+}
+
 // IsSuspected reports whether the node should be avoided. It starts a probe if one is due.
 func (h *Health) IsSuspected() bool {
 	end := h.suspicionEnd.Load()

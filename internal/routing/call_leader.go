@@ -113,9 +113,9 @@ func runAttempt[Response any](ctx context.Context, call *leaderCall, leader *lea
 	case <-timer.C:
 	case <-ctx.Done():
 	}
-	defer attempt.Cancel()
 	reply, err := waitWithPolls(ctx, call, leader, replies)
 	if err != nil {
+		attempt.Cancel()
 		// The attempt may have executed, so the result must not wrap the code of another call, such as an unsent poll.
 		reply.err = errors.New(err.Error())
 	}

@@ -84,6 +84,7 @@ func (s *staging) collectVotes(ctx context.Context, replies <-chan stageReply) (
 func (s *staging) recordReply(reply stageReply) error {
 	code := protocol.GetCode(reply.err)
 	if code == protocol.Code_OK {
+		s.write.writer.volumes.getHealth(reply.volumeID).RecordReply()
 		s.votes, s.lastVoteLatency = append(s.votes, reply.vote), time.Since(s.startTime)
 		s.pendingVolumeIDs = slices.DeleteFunc(s.pendingVolumeIDs, func(id protocol.VolumeID) bool { return id == reply.volumeID })
 		return nil
