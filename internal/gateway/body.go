@@ -23,28 +23,17 @@ type bodyReader struct {
 
 func (b *bodyReader) initialize(writer http.ResponseWriter, httpRequest *http.Request, idleTimeout time.Duration) {
 	*b = bodyReader{source: httpRequest.Body, controller: *http.NewResponseController(writer), idleTimeout: idleTimeout}
-	if httpRequest.ContentLength != 0 {
-		// This deadline also bounds the time for which net/http drains the body of a refused request.
-		b.extendDeadline()
-		return
+	if httpRequest.ContentLength == 0 {
+		b.err = io.EOF
 	}
-	b.err = io.EOF
-	// net/http omits this response for an empty body. botocore then misparses the next response on the connection.
-	if httpRequest.Header.Get("Expect") != "" && httpRequest.ProtoAtLeast(1, 1) {
-		writer.WriteHeader(http.StatusContinue)
-	}
-}
-
-func (b *bodyReader) extendDeadline() {
-	// The call fails only on a closed connection, which the next read reports.
-	_ = b.controller.SetReadDeadline(time.Now().Add(b.idleTimeout))
 }
 
 func (b *bodyReader) Read(output []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	b.extendDeadline()
+	// The call fails only on a closed connection, which the read reports.
+	_ = b.controller.SetReadDeadline(time.Now().Add(b.idleTimeout))
 	byteCount, err := b.source.Read(output)
 	b.readBytes += int64(byteCount)
 	switch {

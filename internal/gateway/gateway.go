@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/http1"
 	"github.com/zalvora/zalstore/internal/gateway/socket"
 )
 
@@ -69,14 +69,15 @@ func Run(ctx context.Context, config Config) error {
 	}
 	handler := newHandler(&config)
 	defer handler.corsCache.StopAllGoroutines()
-	server := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: config.IdleTimeout,
+	server := &http1.Server{
+		Handler:              handler,
+		NewConnectionContext: withSocket,
 		// Longer than the idle timeouts of common connection pools, so that the client is the side that closes.
-		IdleTimeout:    2 * config.IdleTimeout,
-		MaxHeaderBytes: maxRequestHeaderBytes,
-		ConnContext:    withSocket,
-		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		IdleTimeout:     2 * config.IdleTimeout,
+		HeaderTimeout:   config.IdleTimeout,
+		ShutdownTimeout: shutdownTimeout,
+		MaxHeaderBytes:  maxRequestHeaderBytes,
+		Logger:          config.Logger,
 	}
 
 	var background sync.WaitGroup
@@ -87,18 +88,11 @@ func Run(ctx context.Context, config Config) error {
 	background.Go(func() {
 		handler.accessKeys.runRefresher(refreshCtx, config.Logger, func(isCurrent bool) { config.SetReady(isCurrent && ctx.Err() == nil) })
 	})
-	serveErrors := make(chan error, 1)
-	background.Go(func() { serveErrors <- server.Serve(listener) })
+	defer context.AfterFunc(ctx, func() { config.SetReady(false) })()
 	config.Logger.Info("serving S3", "address", listener.Addr().String(), "tls", config.TLSKeyFile != "")
 
-	select {
-	case err = <-serveErrors:
-		err = fmt.Errorf("serve S3 on %s: %w", config.ListenAddress, err)
-	case <-ctx.Done():
-	}
-	config.SetReady(false)
-	stopServer(server, config.Logger)
-	return err
+	server.Serve(ctx, listener)
+	return nil
 }
 
 // openListener offers only HTTP/1.1, as S3 does, so a request has its socket to itself.
@@ -133,13 +127,4 @@ func withSocket(ctx context.Context, conn net.Conn) context.Context {
 
 func getSocket(ctx context.Context) *socket.Conn {
 	return ctx.Value(socketContextKey{}).(*socket.Conn)
-}
-
-func stopServer(server *http.Server, logger *slog.Logger) {
-	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	if err := server.Shutdown(ctx); err != nil {
-		logger.Warn("closing unfinished S3 requests", "timeout", shutdownTimeout, "error", err)
-		server.Close()
-	}
 }

@@ -68,7 +68,7 @@ type Conn struct {
 	vectorStorage [2][]byte
 }
 
-// BeginBatch defers small writes until a large write or EndBatch. net/http flushes after the first 4 KiB of every
+// BeginBatch defers small writes until a large write or EndBatch. The server flushes after the first 4 KiB of every
 // response, which would otherwise cost a second system call and a second packet.
 func (c *Conn) BeginBatch() {
 	c.writeMutex.Lock()
@@ -137,7 +137,7 @@ func (c *Conn) sendVector() (sentBytes int, err error) {
 	return sentBytes, err
 }
 
-// CloseWrite lets net/http deliver an error response to a client that is still sending its body.
+// CloseWrite lets the server deliver an error response to a client that is still sending its body.
 func (c *Conn) CloseWrite() error {
 	if conn, ok := c.Conn.(*net.TCPConn); ok {
 		return conn.CloseWrite()

@@ -1,0 +1,63 @@
+package http1
+
+import (
+	"io"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// maxDiscardedBytes is the most of an unread body that is consumed to keep its connection.
+const maxDiscardedBytes = 256 << 10
+
+// requestBody sends "100 Continue" at the first read, and records whether the body was read to its end.
+type requestBody struct {
+	connection    *connection
+	source        io.Reader
+	needsContinue bool
+	// remainingBytes is negative if the length is unknown.
+	remainingBytes int64
+	// readError is io.EOF once the whole body has been read.
+	readError error
+}
+
+func expectsContinue(request *http.Request) bool {
+	return request.ProtoMinor > 0 && httpguts.HeaderValuesContainsToken(request.Header["Expect"], "100-continue")
+}
+
+func newRequestBody(c *connection, request *http.Request) requestBody {
+	if request.Body == http.NoBody {
+		return requestBody{readError: io.EOF}
+	}
+	return requestBody{
+		connection: c, source: request.Body, remainingBytes: request.ContentLength,
+		needsContinue: expectsContinue(request),
+	}
+}
+
+func (b *requestBody) Read(destination []byte) (count int, err error) {
+	if b.needsContinue {
+		b.needsContinue = false
+		b.readError = b.connection.sendContinue()
+	}
+	if b.readError == nil {
+		count, b.readError = b.source.Read(destination)
+		b.remainingBytes -= int64(count)
+	}
+	return count, b.readError
+}
+
+func (b *requestBody) Close() error {
+	return nil
+}
+
+// discardRemainder reports whether the connection is now at the start of the next request.
+func (b *requestBody) discardRemainder() bool {
+	if b.readError == nil && !b.needsContinue && b.remainingBytes <= maxDiscardedBytes {
+		_ = b.connection.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.CopyN(io.Discard, b, maxDiscardedBytes+1)
+	}
+	b.needsContinue = false
+	return b.readError == io.EOF //nolint:errorlint // A wrapped io.EOF is a failure, not the end.
+}

@@ -1,0 +1,158 @@
+package http1
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// lingerTimeout is how long a closing connection accepts input. Unread input makes the kernel reset the connection,
+// which can destroy the response before the client has read it.
+const lingerTimeout = 500 * time.Millisecond
+
+type connection struct {
+	server   *Server
+	socket   net.Conn
+	tlsState *tls.ConnectionState
+	// limiter is below reader, and bounds the size of a request's header.
+	limiter  io.LimitedReader
+	reader   *bufio.Reader
+	writer   *bufio.Writer
+	response response
+	// Whoever clears isIdle decides whether the connection serves another request or is closed by a shutdown.
+	isIdle     atomic.Bool
+	isStopping atomic.Bool
+}
+
+// requestError is the refusal of a request that never reaches the handler.
+type requestError struct {
+	statusCode int
+	message    string
+}
+
+func (e *requestError) Error() string {
+	return e.message
+}
+
+func newConnection(server *Server, socket net.Conn) *connection {
+	c := &connection{server: server, socket: socket, limiter: io.LimitedReader{R: socket}, writer: bufio.NewWriter(socket)}
+	c.reader, c.response.header = bufio.NewReader(&c.limiter), http.Header{}
+	return c
+}
+
+// serveRequests starts no request after acceptContext has ended, and closes the socket when ctx does.
+func (c *connection) serveRequests(acceptContext, ctx context.Context) {
+	ctx, cancel := context.WithCancel(c.server.NewConnectionContext(ctx, c.socket))
+	defer cancel()
+	defer c.socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = c.socket.Close() })()
+	defer context.AfterFunc(acceptContext, func() {
+		if c.isStopping.Store(true); c.isIdle.Swap(false) {
+			_ = c.socket.Close()
+		}
+	})()
+	defer func() {
+		if value := recover(); value != nil && value != any(http.ErrAbortHandler) {
+			c.server.Logger.Error("handler panicked", "value", value, "stack", string(debug.Stack()))
+		}
+	}()
+
+	for timeout := c.server.HeaderTimeout; c.waitForRequest(timeout); timeout = c.server.IdleTimeout {
+		request, err := c.readRequest()
+		if refusal, ok := errors.AsType[*requestError](err); ok {
+			sendRefusal(c.socket, refusal)
+		}
+		if err != nil {
+			return
+		}
+		*request = *request.WithContext(ctx) // Overwriting keeps the copy off the heap.
+		c.response.begin(c, request)
+		c.server.Handler.ServeHTTP(&c.response, request)
+		if !c.response.finish() {
+			closeGracefully(c.socket)
+			return
+		}
+	}
+}
+
+// waitForRequest reports whether the first byte of a request has arrived.
+func (c *connection) waitForRequest(timeout time.Duration) bool {
+	if c.isIdle.Store(true); c.isStopping.Load() {
+		return false
+	}
+	c.limiter.N = c.server.MaxHeaderBytes + int64(c.reader.Size())
+	_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
+	_, err := c.reader.Peek(1)
+	if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && record.Conn != nil {
+		sendRefusal(record.Conn, &requestError{http.StatusBadRequest, "this port serves HTTPS, not HTTP"})
+	}
+	return c.isIdle.Swap(false) && err == nil
+}
+
+// readRequest adds the checks that http.ReadRequest leaves to a server.
+func (c *connection) readRequest() (*http.Request, error) {
+	_ = c.socket.SetReadDeadline(time.Now().Add(c.server.HeaderTimeout))
+	request, err := http.ReadRequest(c.reader)
+	_, isNetworkError := errors.AsType[*net.OpError](err)
+	switch {
+	case c.limiter.N == 0:
+		return nil, &requestError{http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("request header exceeds %d bytes", c.server.MaxHeaderBytes)}
+	case isNetworkError || errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, err
+	case err != nil:
+		return nil, &requestError{http.StatusBadRequest, err.Error()}
+	case request.ProtoMajor != 1:
+		return nil, &requestError{http.StatusHTTPVersionNotSupported, "protocol is " + request.Proto + ", expected HTTP/1.1"}
+	case request.Host == "" && request.ProtoMinor > 0 || !httpguts.ValidHostHeader(request.Host):
+		return nil, &requestError{http.StatusBadRequest, "Host header is missing or malformed"}
+	case len(request.Header["Expect"]) > 0 && !expectsContinue(request):
+		return nil, &requestError{http.StatusExpectationFailed, "Expect header must be 100-continue"}
+	}
+	for name := range request.Header {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return nil, &requestError{http.StatusBadRequest, fmt.Sprintf("header name %q is malformed", name)}
+		}
+	}
+	c.limiter.N = math.MaxInt64
+	if session, ok := c.socket.(*tls.Conn); ok && c.tlsState == nil {
+		c.tlsState = new(session.ConnectionState())
+	}
+	request.TLS = c.tlsState
+	if request.Body != http.NoBody {
+		err = c.socket.SetReadDeadline(time.Time{})
+	} else if expectsContinue(request) {
+		// HTTP allows omitting this response for an empty body, but botocore then misparses the next one.
+		err = c.sendContinue()
+	}
+	return request, err
+}
+
+func (c *connection) sendContinue() error {
+	_, err := io.WriteString(c.socket, "HTTP/1.1 100 Continue\r\n\r\n")
+	return err
+}
+
+func sendRefusal(socket net.Conn, refusal *requestError) {
+	fmt.Fprintf(socket, "HTTP/1.1 %d %s\r\nContent-Type: text/plain; charset=utf-8\r\nX-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n%s\n",
+		refusal.statusCode, http.StatusText(refusal.statusCode), refusal.message)
+	closeGracefully(socket)
+}
+
+func closeGracefully(socket net.Conn) {
+	if closer, ok := socket.(interface{ CloseWrite() error }); ok && closer.CloseWrite() == nil {
+		_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.Copy(io.Discard, socket)
+	}
+}

@@ -1,0 +1,58 @@
+// Package http1 serves an http.Handler over HTTP/1.1 with one goroutine per connection. Package net/http parses the
+// requests and their bodies. Its server is not used, because it starts a second goroutine and makes an additional read
+// for each request, only to notice a disconnected client (journal/http-server.md). Here a handler notices that when it
+// reads or writes, and its context ends only when the server stops.
+package http1
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const acceptRetryDelay = 100 * time.Millisecond
+
+// Server is the configuration of Serve. All fields are required.
+type Server struct {
+	Handler http.Handler
+	// NewConnectionContext derives the context of a connection's requests.
+	NewConnectionContext func(context.Context, net.Conn) context.Context
+	// IdleTimeout bounds the wait for the first byte of a request, and HeaderTimeout the rest of its header.
+	IdleTimeout   time.Duration
+	HeaderTimeout time.Duration
+	// ShutdownTimeout is how long the requests in progress may continue after Serve's context has ended.
+	ShutdownTimeout time.Duration
+	MaxHeaderBytes  int64
+	Logger          *slog.Logger
+}
+
+// Serve accepts connections until ctx ends. It then closes listener and the idle connections, and returns when the
+// requests in progress have finished.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	requestContext, abortRequests := context.WithCancel(context.WithoutCancel(ctx))
+	defer abortRequests()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+
+	var connections sync.WaitGroup
+	for {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			break
+		}
+		if err != nil {
+			s.Logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		connections.Go(func() { newConnection(s, socket).serveRequests(ctx, requestContext) })
+	}
+	defer time.AfterFunc(s.ShutdownTimeout, func() {
+		s.Logger.Warn("closing unfinished requests", "timeout", s.ShutdownTimeout)
+		abortRequests()
+	}).Stop()
+	connections.Wait()
+}
