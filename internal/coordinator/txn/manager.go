@@ -8,6 +8,7 @@ package txn
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,7 +78,7 @@ func NewManager(config Config, inDoubt []*protocol.Prepare) *Manager {
 		transactions:  map[protocol.TransactionID]*transaction{},
 		queues:        map[objectKey]*keyQueue{},
 		bytesInFlight: map[protocol.VolumeID]int64{},
-		unsent:        outcomeBatches{},
+		unsent:        outcomeBatches{byVolume: map[protocol.VolumeID]*protocol.DecisionsRequest{}},
 	}
 	for _, prepare := range inDoubt {
 		manager.addTransaction(&transaction{prepare: prepare, stallTimeout: computeStallTimeout(0)})
@@ -91,9 +92,9 @@ func (m *Manager) Run(ctx context.Context) {
 	periodic.Run(ctx, tickInterval, func() {
 		m.startPoll(ctx, advanceKeepaliveTimeout)
 		m.advanceAllQueues()
-		m.sendOutcomes()
+		m.sendOutcomes(maxOutcomeBatchesPerTick)
 	})
-	m.sendOutcomes()
+	m.sendOutcomes(math.MaxInt)
 	m.polls.Wait()
 }
 

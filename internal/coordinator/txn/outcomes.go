@@ -6,15 +6,32 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// outcomeBatches holds, by volume, the outcomes that were applied during the current tick.
-type outcomeBatches map[protocol.VolumeID]*protocol.DecisionsRequest
+// maxOutcomeBatchesPerTick keeps the leader's calls to a large cluster from delaying Raft and client traffic. Each of
+// 1,000 volumes still gets its batch within 2 s.
+const maxOutcomeBatchesPerTick = 32
 
-func (b outcomeBatches) addDecision(decision metadata.Decision) {
+// outcomeBatches holds, by volume, the applied outcomes that have not been sent.
+type outcomeBatches struct {
+	byVolume map[protocol.VolumeID]*protocol.DecisionsRequest
+	// queue holds the same batches, oldest first.
+	queue []*protocol.DecisionsRequest
+}
+
+func (b *outcomeBatches) takeOldest(maxCount int) []*protocol.DecisionsRequest {
+	taken := b.queue[:min(maxCount, len(b.queue))]
+	b.queue = b.queue[len(taken):]
+	for _, batch := range taken {
+		delete(b.byVolume, batch.VolumeId)
+	}
+	return taken
+}
+
+func (b *outcomeBatches) addDecision(decision metadata.Decision) {
 	for _, volumeID := range decision.Prepare.VolumeIds {
-		batch := b[volumeID]
+		batch := b.byVolume[volumeID]
 		if batch == nil {
 			batch = &protocol.DecisionsRequest{VolumeId: volumeID}
-			b[volumeID] = batch
+			b.byVolume[volumeID], b.queue = batch, append(b.queue, batch)
 		}
 		if decision.IsCommitted {
 			batch.PublishTransactionIds = append(batch.PublishTransactionIds, decision.Prepare.TransactionId)
@@ -24,17 +41,16 @@ func (b outcomeBatches) addDecision(decision metadata.Decision) {
 	}
 }
 
-// sendOutcomes sends each live volume its batch, once. No client waits for it (R9), and a volume that misses it
+// sendOutcomes sends the oldest batches to live volumes, once. No client waits for one (R9), and a volume that misses it
 // resolves its staged replicas by itself (R6).
-func (m *Manager) sendOutcomes() {
+func (m *Manager) sendOutcomes(maxBatchCount int) {
 	m.mutex.Lock()
-	batches := m.unsent
-	m.unsent = make(outcomeBatches, len(batches))
+	batches := m.unsent.takeOldest(maxBatchCount)
 	m.mutex.Unlock()
 
 	volumes := m.config.GetVolumes()
-	for volumeID, batch := range batches {
-		if volume := volumes.GetVolume(volumeID); volume.IsLive {
+	for _, batch := range batches {
+		if volume := volumes.GetVolume(batch.VolumeId); volume.IsLive {
 			batch.ClusterId = m.config.ClusterID
 			protocol.MethodApplyDecisions.Start(m.config.Client.GetPeer(volume.Address), batch, nil,
 				func(*protocol.Empty, *buffer.Buffer, error) {})
