@@ -1,6 +1,5 @@
 // Package rpc multiplexes calls over stream connections. A call has a protobuf message and an optional payload in
-// each direction. Frames that are queued while a write is in progress share the next write, so batching needs no
-// timer.
+// each direction. Frames that are queued while a write is in progress share the next write.
 package rpc
 
 import (

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/zalvora/zalstore/internal/buffer"
 )
 
@@ -19,6 +21,13 @@ const (
 	// writeTimeout is the time in which the peer must accept writeSliceBytes.
 	writeTimeout    = 10 * time.Second
 	writeSliceBytes = 512 << 10
+
+	// A write costs both sides a system call and a wake-up, whatever its size. A connection that has used up
+	// smallWriteBurst therefore pauses after each small write, which gathers the next frames into one
+	// (journal/write-pacing.md).
+	maxSmallWriteBytes = 64 << 10
+	smallWriteBurst    = 64
+	smallWriteInterval = time.Millisecond
 )
 
 // batchWriter is implemented by connections that can combine several writes into one system call.
@@ -118,6 +127,7 @@ func (w *frameWriter) close() {
 func (w *frameWriter) run(connection net.Conn) error {
 	var batch frameBatch
 	writtenBytes := 0
+	smallWrites := rate.NewLimiter(rate.Every(smallWriteInterval), smallWriteBurst)
 	for {
 		w.mutex.Lock()
 		w.queuedBytes -= writtenBytes
@@ -136,6 +146,9 @@ func (w *frameWriter) run(connection net.Conn) error {
 		writtenBytes = batch.reset()
 		if err != nil {
 			return err
+		}
+		if writtenBytes <= maxSmallWriteBytes {
+			time.Sleep(smallWrites.Reserve().Delay())
 		}
 	}
 }
