@@ -7,12 +7,17 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
 
 const (
 	maxQueuedReads = 1 << 18
+	// Reads that arrive during a round share the next one, which starts when that round ends or, on a network with a
+	// longer round trip, after overlappedRoundInterval.
+	overlappedRoundInterval = time.Millisecond
+	maxPendingRounds        = 32
 	// Raft drops a ReadIndex silently, so a round is sent again every readRetryTicks.
 	readRetryTicks = 4
 	// A follower whose reads wait followerLagTicks for Apply refuses reads until it has caught up.
@@ -88,8 +93,9 @@ func (q *readQueue) setRefusal(err error) {
 // readBatch holds the reads that arrived before one round began.
 type readBatch struct {
 	callbacks []func(error)
-	// index is set once the round is confirmed.
-	index uint64
+	// context identifies a pending round, and index is set once it is confirmed.
+	context []byte
+	index   uint64
 	// ageTicks counts from the start of the round, and again from its confirmation.
 	ageTicks int
 }
@@ -100,21 +106,32 @@ func (b readBatch) complete(err error) {
 	}
 }
 
-// readRounds runs one ReadIndex round at a time, so the reads that arrive during a round share the next.
+// readRounds batches reads into ReadIndex rounds. A round also confirms the reads of all earlier ones, because it began
+// after they arrived too.
 type readRounds struct {
 	// nonce keeps the reply to an earlier replica's round from confirming one of this replica.
 	nonce, sequence uint64
-	current         readBatch
-	isRoundSent     bool
-	confirmed       []readBatch
+	// pending and confirmed are ordered from oldest to newest.
+	pending, confirmed []readBatch
+	// lastStartTime and isRoundSent describe the newest pending round.
+	lastStartTime time.Time
+	isRoundSent   bool
 	// isLagging holds until the replica has applied lagIndex and whatever has committed since.
 	isLagging bool
 	lagIndex  uint64
 	isServing bool
 }
 
-func (r *readRounds) encodeContext() []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(make([]byte, 0, 16), r.nonce), r.sequence)
+func (r *readRounds) canStartRound() bool {
+	return len(r.pending) == 0 || len(r.pending) < maxPendingRounds && time.Since(r.lastStartTime) >= overlappedRoundInterval
+}
+
+func (r *readRounds) addRound(batch readBatch) {
+	if len(batch.callbacks) > 0 {
+		r.sequence++
+		batch.context = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(make([]byte, 0, 16), r.nonce), r.sequence)
+		r.pending, r.lastStartTime, r.isRoundSent = append(r.pending, batch), time.Now(), false
+	}
 }
 
 func (r *replica) startReadRound() {
@@ -130,61 +147,63 @@ func (r *replica) startReadRound() {
 		rounds.isServing = true
 		r.node.reads.setRefusal(nil)
 	}
-	if len(rounds.current.callbacks) == 0 {
-		rounds.current, rounds.isRoundSent = r.node.reads.takeBatch(), false
-		rounds.sequence++
+	if rounds.canStartRound() {
+		rounds.addRound(r.node.reads.takeBatch())
 	}
 	// A sole voter answers ReadIndex from its commit index even before it has committed an entry of its term.
-	if len(rounds.current.callbacks) > 0 && !rounds.isRoundSent && (r.leader == nil || r.isEstablishedLeader()) {
+	if len(rounds.pending) > 0 && !rounds.isRoundSent && (r.leader == nil || r.isEstablishedLeader()) {
 		rounds.isRoundSent = true
-		r.raft.ReadIndex(rounds.encodeContext())
+		r.raft.ReadIndex(rounds.pending[len(rounds.pending)-1].context)
 	}
 }
 
 func (r *replica) confirmReadRound(state raft.ReadState) {
 	rounds := &r.reads
-	if len(rounds.current.callbacks) > 0 && bytes.Equal(state.RequestCtx, rounds.encodeContext()) {
-		rounds.confirmed = append(rounds.confirmed, readBatch{callbacks: rounds.current.callbacks, index: state.Index})
-		rounds.current = readBatch{}
-		r.releaseReads()
+	count := 1 + slices.IndexFunc(rounds.pending, func(batch readBatch) bool { return bytes.Equal(batch.context, state.RequestCtx) })
+	for _, batch := range rounds.pending[:count] {
+		rounds.confirmed = append(rounds.confirmed, readBatch{callbacks: batch.callbacks, index: state.Index})
 	}
+	rounds.pending = slices.Delete(rounds.pending, 0, count)
+	r.releaseReads()
 }
 
 func (r *replica) releaseReads() {
-	r.reads.completeConfirmed(nil, func(batch readBatch) bool { return batch.index <= r.appliedIndex })
+	completeOldestBatches(&r.reads.confirmed, nil, func(batch readBatch) bool { return batch.index <= r.appliedIndex })
 }
 
-// completeConfirmed completes the oldest confirmed batches for as long as isDue accepts them.
-func (r *readRounds) completeConfirmed(err error, isDue func(readBatch) bool) {
+// completeOldestBatches completes and removes the oldest batches for as long as isDue accepts them.
+func completeOldestBatches(batches *[]readBatch, err error, isDue func(readBatch) bool) {
 	count := 0
-	for ; count < len(r.confirmed) && isDue(r.confirmed[count]); count++ {
-		r.confirmed[count].complete(err)
+	for ; count < len(*batches) && isDue((*batches)[count]); count++ {
+		(*batches)[count].complete(err)
 	}
-	r.confirmed = slices.Delete(r.confirmed, 0, count)
+	*batches = slices.Delete(*batches, 0, count)
+}
+
+func (r *readRounds) failBatches(err error, isDue func(readBatch) bool) {
+	completeOldestBatches(&r.confirmed, err, isDue)
+	completeOldestBatches(&r.pending, err, isDue)
 }
 
 // refuseReads fails the waiting reads, and new ones until the replica can serve again.
 func (r *replica) refuseReads(err error) {
 	r.node.reads.setRefusal(err)
-	r.reads.completeConfirmed(err, func(readBatch) bool { return true })
-	r.reads.current.complete(err)
-	r.reads.current, r.reads.isServing = readBatch{}, false
+	r.reads.failBatches(err, func(readBatch) bool { return true })
+	r.reads.isServing = false
 	r.node.reads.takeBatch().complete(err)
 }
 
 func (r *replica) tickReads() {
 	rounds := &r.reads
-	rounds.current.ageTicks++
-	if rounds.current.ageTicks >= readTimeoutTicks {
-		rounds.current.complete(errReadTimeout)
-		rounds.current = readBatch{}
-	} else if rounds.current.ageTicks%readRetryTicks == 0 {
+	for _, batches := range [...][]readBatch{rounds.pending, rounds.confirmed} {
+		for i := range batches {
+			batches[i].ageTicks++
+		}
+	}
+	rounds.failBatches(errReadTimeout, func(batch readBatch) bool { return batch.ageTicks >= readTimeoutTicks })
+	if len(rounds.pending) > 0 && rounds.pending[0].ageTicks%readRetryTicks == 0 {
 		rounds.isRoundSent = false
 	}
-	for i := range rounds.confirmed {
-		rounds.confirmed[i].ageTicks++
-	}
-	rounds.completeConfirmed(errReadTimeout, func(batch readBatch) bool { return batch.ageTicks >= readTimeoutTicks })
 
 	switch {
 	case r.leader != nil:
