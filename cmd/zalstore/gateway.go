@@ -10,6 +10,8 @@ import (
 	"github.com/zalvora/zalstore/internal/gateway"
 )
 
+const defaultGatewayCacheBytes = 2 << 30
+
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "gateway",
@@ -21,9 +23,9 @@ Every request needs an access key from 'zalstore key create'.`,
     --tls-cert fullchain.pem --tls-key privkey.pem --domain s3.example.com`,
 		Args: cobra.NoArgs,
 	}
-	node := addNodeFlags(command, "127.0.0.1:9000", 64<<20)
+	node := addNodeFlags(command, "127.0.0.1:9000", 256<<20)
 	config := gateway.Config{IdleTimeout: gateway.DefaultIdleTimeout}
-	clientConfig := client.Config{CacheBytes: client.DefaultCacheBytes, BufferBytes: client.DefaultBufferBytes}
+	clientConfig := client.Config{CacheBytes: defaultGatewayCacheBytes, BufferBytes: client.DefaultBufferBytes}
 	flags := command.Flags()
 	flags.StringVar(&config.Region, "region", gateway.DefaultRegion, "S3 `region` to report")
 	flags.StringVar(&config.Domain, "domain", gateway.DefaultDomain, "`domain` for virtual-host addressing, as in BUCKET.domain")

@@ -82,11 +82,11 @@ func (f *nodeFlags) listenForMetrics() (net.Listener, error) {
 // configureCollector returns an allocation that adds gcHeadroom to the heap target, because a percentage alone collects
 // a small heap far too often. It counts as live heap, but it is never touched, so it is neither scanned nor resident.
 func (f *nodeFlags) configureCollector() []byte {
-	// A coordinator's heap is mostly caches of a fixed size, which Go's default of 100 would double.
-	const coordinatorGCPercent = 25
-	if f.role == manifest.RoleCoordinator && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(coordinatorGCPercent)
-		return make([]byte, f.gcHeadroom*100/coordinatorGCPercent)
+	// The heap of a coordinator or gateway is mostly caches of a fixed size, which Go's default of 100 would double.
+	const cacheGCPercent = 25
+	if f.role != manifest.RoleVolume && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(cacheGCPercent)
+		return make([]byte, f.gcHeadroom*100/cacheGCPercent)
 	}
 	return make([]byte, f.gcHeadroom)
 }

@@ -18,10 +18,9 @@ const (
 	// PortsPerNode counts a node's service port and the metrics port that follows it.
 	PortsPerNode = 2
 
-	maxVolumeCount          = 1000
-	maxGatewayCount         = 100
-	maxUnlimitedVolumeCount = 24
-	maxPort                 = 65535
+	maxVolumeCount  = 1000
+	maxGatewayCount = 100
+	maxPort         = 65535
 )
 
 // Layout determines the nodes of a local cluster and their addresses.
@@ -152,9 +151,8 @@ func (c Config) DescribeNode(role manifest.Role, number, port int, coordinators 
 		}
 		node.Argv = append(node.Argv, "--name", name, "--failure-domain", node.FailureDomain)
 	}
-	// With more volumes than cores, the idle threads of the Go scheduler only cost CPU time and memory.
-	if role == manifest.RoleVolume && c.VolumeCount > max(runtime.NumCPU(), maxUnlimitedVolumeCount) && c.NodeFlags[role]["max-cores"] == "" {
-		node.Argv = append(node.Argv, "--max-cores=2")
+	if c.NodeFlags[role]["max-cores"] == "" {
+		node.Argv = append(node.Argv, fmt.Sprintf("--max-cores=%d", c.computeCoreShare(role, runtime.GOMAXPROCS(0))))
 	}
 	for _, flag := range slices.Sorted(maps.Keys(c.NodeFlags[role])) {
 		// These flags would give every node the same identity, or attach it to another cluster.
@@ -163,4 +161,14 @@ func (c Config) DescribeNode(role manifest.Role, number, port int, coordinators 
 		}
 	}
 	return node
+}
+
+// computeCoreShare divides coreCount among the nodes. Processes that each assume the whole machine spend much of it on
+// waking idle threads (journal/go-runtime-settings.md).
+func (l Layout) computeCoreShare(role manifest.Role, coreCount int) int {
+	const minShare = 2
+	nodeCount := map[manifest.Role]int{
+		manifest.RoleCoordinator: l.CoordinatorCount, manifest.RoleVolume: l.VolumeCount, manifest.RoleGateway: l.GatewayCount,
+	}[role]
+	return max(coreCount/2/nodeCount, minShare)
 }

@@ -16,8 +16,7 @@ type bodyReader struct {
 	controller  http.ResponseController
 	idleTimeout time.Duration
 	readBytes   int64
-	// err is sticky. After io.EOF, net/http reads the connection to detect a disconnect, and a new deadline would
-	// cancel the request.
+	// err is sticky.
 	err error
 }
 

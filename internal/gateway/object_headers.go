@@ -16,7 +16,7 @@ import (
 const (
 	userMetadataPrefix   = "X-Amz-Meta-"
 	maxUserMetadataBytes = 2 << 10
-	// defaultContentType also keeps net/http from guessing a type such as text/html from the content.
+	// defaultContentType also keeps a browser from guessing a type such as text/html from the content.
 	defaultContentType = "binary/octet-stream"
 )
 
