@@ -9,6 +9,8 @@ const metricPrefix = "zalstore_raft_"
 
 type metrics struct {
 	syncSeconds         prometheus.Histogram
+	readRoundSeconds    prometheus.Histogram
+	readWaitSeconds     prometheus.Histogram
 	witnessWrites       prometheus.Counter
 	restoredCheckpoints prometheus.Counter
 	copiedBytes         prometheus.Counter
@@ -23,6 +25,9 @@ func newMetrics(node *Node) *metrics {
 	addCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
+	addHistogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: metricPrefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15)})
+	}
 	addGauge("is_leader", "1 on the leader, else 0.", func() uint64 {
 		if node.GetStatus().IsLeader {
 			return 1
@@ -33,10 +38,9 @@ func newMetrics(node *Node) *metrics {
 	addGauge("term", "Current Raft term.", func() uint64 { return node.GetStatus().Term })
 	addGauge("log_bytes", "Disk space of the log's entries.", func() uint64 { return uint64(node.log.GetBytesAfter(0)) })
 	return &metrics{
-		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: metricPrefix + "log_sync_seconds", Help: "Duration of one synced log write.",
-			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15),
-		}),
+		syncSeconds:         addHistogram("log_sync_seconds", "Duration of one synced log write."),
+		readRoundSeconds:    addHistogram("read_round_seconds", "Duration of one ReadIndex round."),
+		readWaitSeconds:     addHistogram("read_wait_seconds", "Time from the end of a ReadIndex round until its index is applied."),
 		witnessWrites:       addCounter("witness_writes_total", "Witness writes that a commit waited for because a member was late."),
 		restoredCheckpoints: addCounter("checkpoints_restored_total", "Checkpoints restored from another member."),
 		sentBytes:           addCounter("sent_bytes_total", "Bytes of Raft messages sent."),

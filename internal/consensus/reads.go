@@ -96,8 +96,9 @@ type readBatch struct {
 	// context identifies a pending round, and index is set once it is confirmed.
 	context []byte
 	index   uint64
-	// ageTicks counts from the start of the round, and again from its confirmation.
-	ageTicks int
+	// startTime and ageTicks count from the start of the round, and again from its confirmation.
+	startTime time.Time
+	ageTicks  int
 }
 
 func (b readBatch) complete(err error) {
@@ -113,9 +114,8 @@ type readRounds struct {
 	nonce, sequence uint64
 	// pending and confirmed are ordered from oldest to newest.
 	pending, confirmed []readBatch
-	// lastStartTime and isRoundSent describe the newest pending round.
-	lastStartTime time.Time
-	isRoundSent   bool
+	// isRoundSent describes the newest pending round.
+	isRoundSent bool
 	// isLagging holds until the replica has applied lagIndex and whatever has committed since.
 	isLagging bool
 	lagIndex  uint64
@@ -123,14 +123,15 @@ type readRounds struct {
 }
 
 func (r *readRounds) canStartRound() bool {
-	return len(r.pending) == 0 || len(r.pending) < maxPendingRounds && time.Since(r.lastStartTime) >= overlappedRoundInterval
+	return len(r.pending) == 0 || len(r.pending) < maxPendingRounds && time.Since(r.pending[len(r.pending)-1].startTime) >= overlappedRoundInterval
 }
 
 func (r *readRounds) addRound(batch readBatch) {
 	if len(batch.callbacks) > 0 {
 		r.sequence++
 		batch.context = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(make([]byte, 0, 16), r.nonce), r.sequence)
-		r.pending, r.lastStartTime, r.isRoundSent = append(r.pending, batch), time.Now(), false
+		batch.startTime = time.Now()
+		r.pending, r.isRoundSent = append(r.pending, batch), false
 	}
 }
 
@@ -161,14 +162,21 @@ func (r *replica) confirmReadRound(state raft.ReadState) {
 	rounds := &r.reads
 	count := 1 + slices.IndexFunc(rounds.pending, func(batch readBatch) bool { return bytes.Equal(batch.context, state.RequestCtx) })
 	for _, batch := range rounds.pending[:count] {
-		rounds.confirmed = append(rounds.confirmed, readBatch{callbacks: batch.callbacks, index: state.Index})
+		r.node.metrics.readRoundSeconds.Observe(time.Since(batch.startTime).Seconds())
+		rounds.confirmed = append(rounds.confirmed, readBatch{callbacks: batch.callbacks, index: state.Index, startTime: time.Now()})
 	}
 	rounds.pending = slices.Delete(rounds.pending, 0, count)
 	r.releaseReads()
 }
 
 func (r *replica) releaseReads() {
-	completeOldestBatches(&r.reads.confirmed, nil, func(batch readBatch) bool { return batch.index <= r.appliedIndex })
+	completeOldestBatches(&r.reads.confirmed, nil, func(batch readBatch) bool {
+		isApplied := batch.index <= r.appliedIndex
+		if isApplied {
+			r.node.metrics.readWaitSeconds.Observe(time.Since(batch.startTime).Seconds())
+		}
+		return isApplied
+	})
 }
 
 // completeOldestBatches completes and removes the oldest batches for as long as isDue accepts them.
