@@ -28,7 +28,10 @@ func TestReopenedClusterKeepsItsNodesWhenItGrows(t *testing.T) {
 	reopened, err := readSettings(Config{Directory: directory, Layout: Layout{VolumeCount: 9, GatewayCount: 2}})
 	require.NoError(t, err)
 
-	grown := describeCluster(Config{Layout: reopened.Layout})
+	// Only the default share of cores depends on the number of nodes.
+	maxCores := map[string]string{"max-cores": "3"}
+	nodeFlags := map[manifest.Role]map[string]string{manifest.RoleVolume: maxCores, manifest.RoleGateway: maxCores}
+	grown := describeCluster(Config{Layout: reopened.Layout, NodeFlags: nodeFlags})
 	require.Len(t, grown.GetNodes(manifest.RoleVolume), 9)
-	require.Subset(t, grown.Nodes, describeCluster(Config{Layout: stored}).Nodes)
+	require.Subset(t, grown.Nodes, describeCluster(Config{Layout: stored, NodeFlags: nodeFlags}).Nodes)
 }
