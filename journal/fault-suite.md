@@ -29,6 +29,12 @@ order, 199,439 operations took 5.5 minutes and left 3 of 807 keys undecided. Tho
 narrowed intervals. The remedy is in the workload: one hot key per 5 workers, replaced after 600 uses or 10 unknown
 outcomes. Reading all keys and checking 95,560 operations now takes 18 s. A timeout counts as a failure.
 
+## Small machines
+
+On 2 busy cores, a 5 MiB write every 1.5 s displaced the other requests: one scenario needed 94 s for 2,491 operations,
+and the suite would have exceeded the timeout of `go test`. Large writes are now also limited to one per 300 operations,
+and such a machine runs one mixture instead of three.
+
 ## Separate machines
 
 3 coordinators, 5 volumes and a gateway ran on virtual machines with 2 cores each, with buffered writes to ext4. The checker

@@ -39,7 +39,8 @@ func buildNode(t *testing.T, bug plantedBug) string {
 		return path
 	}
 	overlayPath := writeOverlay(t, slices.Concat(faultInjection, bug.substitutions))
-	output, err := exec.Command("go", "build", "-C", testcluster.GetModuleRoot(t), "-overlay", overlayPath, "-o", path, "./cmd/zalstore").CombinedOutput()
+	output, err := exec.Command("go", "build", "-C", testcluster.GetModuleRoot(t),
+		"-overlay", overlayPath, "-ldflags=-s -w", "-o", path, "./cmd/zalstore").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
 }

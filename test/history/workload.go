@@ -42,6 +42,8 @@ type Workload struct {
 	ThinkTime time.Duration
 	// LargeWriteInterval is the time between writes of about 5 MiB, over all workers. 0 disables them.
 	LargeWriteInterval time.Duration
+	// MinOperationsPerLargeWrite keeps large writes from displacing all other requests on a slow machine.
+	MinOperationsPerLargeWrite int
 
 	workerCount, hotKeyUseCount, coldKeyCount, largeWriteCount atomic.Uint64
 	lastLargeWriteTime                                         atomic.Int64
@@ -125,6 +127,9 @@ func (w worker) writeConditionally(ctx context.Context) Operation {
 }
 
 func (w worker) claimLargeWrite() bool {
+	if len(w.Recorder.GetOperations()) < int(w.largeWriteCount.Load())*w.MinOperationsPerLargeWrite {
+		return false
+	}
 	lastTime, now := w.lastLargeWriteTime.Load(), int64(w.Recorder.GetTime())
 	return w.LargeWriteInterval > 0 && now-lastTime >= int64(w.LargeWriteInterval) && w.lastLargeWriteTime.CompareAndSwap(lastTime, now)
 }

@@ -65,16 +65,21 @@ func (f *volatileFile) Close() error {
 	return errors.Join(f.flushPages(), f.SparseFile.Close())
 }
 
-// flushPages writes in the random order of a map, so a kill during a sync leaves an arbitrary subset of the pages.
+// flushPages writes runs of pages in the random order of a map, so a kill during a sync leaves an arbitrary subset.
 func (f *volatileFile) flushPages() error {
+	const maxRunPages = 256
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for offset, page := range f.dirtyPages {
-		if err := f.SparseFile.WritePages(offset, page); err != nil {
+	for start := range f.dirtyPages {
+		var run [][]byte
+		for offset := start; f.dirtyPages[offset] != nil && len(run) < maxRunPages; offset += disk.PageBytes {
+			run = append(run, f.dirtyPages[offset])
+			delete(f.dirtyPages, offset)
+		}
+		if err := f.SparseFile.WritePages(start, run...); err != nil {
 			return err
 		}
 	}
-	clear(f.dirtyPages)
 	return nil
 }
 
