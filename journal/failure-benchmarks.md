@@ -1,0 +1,24 @@
+# Measuring faults on real processes
+
+## 5,000 transactions in doubt
+
+| Option | Verdict |
+|---|---|
+| Kill the leader under heavy load | A put is in doubt for milliseconds, so the count stays far below 5,000 (not tried) |
+| Call `Begin` from the benchmark | Exact, but no gateway is involved, so "no error through a live gateway" goes untested (not tried) |
+| Pause all volumes while a gateway receives 5,000 puts (chosen) | Must finish within the 2 s after which the volumes count as down |
+
+Under load the in-doubt count need never reach 0, so `zalstore_txns_inherited` counts those of earlier terms. In the first
+run with a dead gateway all 5,000 puts were aborted. The gateway had not yet connected to any volume, so it now serves a
+few puts first.
+
+## What the benchmarks found
+
+- **Refusals without a majority took 4.8 s (followers killed) and 5.35 s (paused).** The client's 3.5 s counted from the
+  last time that it heard a leader, and a leader needs 1 to 2 s to notice that it is alone. That part is now 2.5 s. A
+  shorter quorum check was rejected, because it would depose leaders on brief stalls.
+- **An empty follower replayed the whole log,** up to 512 MiB, unless it had been compacted. This came from reading the
+  code to find how to force a checkpoint. It now takes one if the log exceeds 2 MiB. The time saved was not measured.
+- **A coordinator held 16,384 lookups,** fewer than arrive during an election at peak load. By calculation, not
+  measurement, the limit is now 131,072.
+- **Overload:** see [client-admission.md](client-admission.md).
