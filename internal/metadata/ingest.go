@@ -95,5 +95,6 @@ func (d *database) addIngestedCounts(bucketName string, replicaCountsByRun [][]u
 	if _, err := m.commitBatch(toAppliedState(m.state)); err != nil {
 		return err
 	}
+	d.summary.update(m, m.effects, m.changedVolumes)
 	return d.flushMemtables()
 }
