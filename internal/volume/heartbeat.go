@@ -12,6 +12,8 @@ import (
 
 const (
 	maxQueuedHeartbeatReplies = 16
+	// heartbeatAlignment makes heartbeats arrive in groups. Waking a coordinator costs more than serving one.
+	heartbeatAlignment = protocol.HeartbeatInterval / 10
 	// failureLogInterval is how long all heartbeats must fail before that is logged.
 	failureLogInterval = 10 * time.Second
 )
@@ -23,14 +25,15 @@ type heartbeatReply struct {
 
 // sendHeartbeats reports to the configured coordinators and to the current members, periodically and on request.
 func (v *volume) sendHeartbeats(ctx context.Context) {
-	ticker := time.NewTicker(protocol.HeartbeatInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(getHeartbeatDelay())
+	defer timer.Stop()
 	replies := make(chan heartbeatReply, maxQueuedHeartbeatReplies)
 	latestView, nextLogTime := &protocol.View{}, time.Now().Add(2*protocol.HeartbeatInterval)
 	calls := v.startHeartbeats(nil, latestView, replies)
 	for {
 		select {
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(getHeartbeatDelay())
 			calls = v.startHeartbeats(calls, latestView, replies)
 		case <-v.heartbeatRequests:
 			calls = v.startHeartbeats(calls, latestView, replies)
@@ -50,6 +53,11 @@ func (v *volume) sendHeartbeats(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// getHeartbeatDelay returns the time until the last multiple of heartbeatAlignment within the next interval.
+func getHeartbeatDelay() time.Duration {
+	return protocol.HeartbeatInterval - time.Duration(time.Now().UnixNano())%heartbeatAlignment
 }
 
 // startHeartbeats abandons previousCalls, so that an unresponsive coordinator accumulates none.
