@@ -31,7 +31,7 @@ const (
 
 // Intervals that a sender and its receiver must agree on.
 const (
-	// HeartbeatInterval is the time between two heartbeats of a volume to one coordinator.
+	// HeartbeatInterval is the time between two heartbeats of a volume. A follower gets at least every second one.
 	HeartbeatInterval = 500 * time.Millisecond
 	// KeepaliveInterval is the time between two keepalives for an in-doubt transaction.
 	KeepaliveInterval = 250 * time.Millisecond

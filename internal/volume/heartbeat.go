@@ -24,24 +24,34 @@ type heartbeatReply struct {
 }
 
 // sendHeartbeats reports to the configured coordinators and to the current members, periodically and on request.
+// After all of them have answered and named the same leader, the next periodic heartbeat goes to that leader alone.
 func (v *volume) sendHeartbeats(ctx context.Context) {
 	timer := time.NewTimer(getHeartbeatDelay())
 	defer timer.Stop()
 	replies := make(chan heartbeatReply, maxQueuedHeartbeatReplies)
 	latestView, nextLogTime := &protocol.View{}, time.Now().Add(2*protocol.HeartbeatInterval)
-	calls := v.startHeartbeats(nil, latestView, replies)
+	calls := v.startHeartbeats(nil, v.listCoordinators(latestView), replies)
+	// agreedCount is the number of replies since the last heartbeats that named the latest leader.
+	agreedCount := 0
 	for {
 		select {
 		case <-timer.C:
 			timer.Reset(getHeartbeatDelay())
-			calls = v.startHeartbeats(calls, latestView, replies)
+			addresses := v.listCoordinators(latestView)
+			if agreedCount == len(addresses) {
+				addresses = []string{latestView.LeaderAddress}
+			}
+			calls, agreedCount = v.startHeartbeats(calls, addresses, replies), 0
 		case <-v.heartbeatRequests:
-			calls = v.startHeartbeats(calls, latestView, replies)
+			calls, agreedCount = v.startHeartbeats(calls, v.listCoordinators(latestView), replies), 0
 		case reply := <-replies:
 			switch {
 			case reply.err == nil:
 				nextLogTime = time.Now().Add(failureLogInterval)
 				latestView = v.observeHeartbeatResponse(reply.response, latestView)
+				if leader := reply.response.View.GetLeaderAddress(); leader != "" && leader == latestView.LeaderAddress {
+					agreedCount++
+				}
 			case protocol.GetCode(reply.err) == protocol.Code_WRONG_CLUSTER && v.status.Load().epoch == 0:
 				// A registration turns this into a permanent error, if the leader agrees.
 				trySend(v.loggedStates, nil)
@@ -60,8 +70,14 @@ func getHeartbeatDelay() time.Duration {
 	return protocol.HeartbeatInterval - time.Duration(time.Now().UnixNano())%heartbeatAlignment
 }
 
+func (v *volume) listCoordinators(view *protocol.View) []string {
+	addresses := slices.Concat(v.config.Coordinators, view.CoordinatorAddresses)
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
 // startHeartbeats abandons previousCalls, so that an unresponsive coordinator accumulates none.
-func (v *volume) startHeartbeats(previousCalls []rpc.Call, view *protocol.View, replies chan<- heartbeatReply) []rpc.Call {
+func (v *volume) startHeartbeats(previousCalls []rpc.Call, addresses []string, replies chan<- heartbeatReply) []rpc.Call {
 	for _, call := range previousCalls {
 		call.Cancel()
 	}
@@ -73,10 +89,8 @@ func (v *volume) startHeartbeats(previousCalls []rpc.Call, view *protocol.View, 
 		CapacityBytes: uint64(usage.CapacityBytes), FreeBytes: uint64(usage.FreeBytes),
 		LiveBytes: uint64(usage.LiveBytes), StagedBytes: uint64(usage.StagedBytes), ReplicaCount: uint64(usage.ReplicaCount),
 	}
-	addresses := slices.Concat(v.config.Coordinators, view.CoordinatorAddresses)
-	slices.Sort(addresses)
 	calls := previousCalls[:0]
-	for _, address := range slices.Compact(addresses) {
+	for _, address := range addresses {
 		calls = append(calls, protocol.MethodHeartbeat.Start(v.rpcClient.GetPeer(address), heartbeat, nil,
 			func(response *protocol.HeartbeatResponse, _ *buffer.Buffer, err error) {
 				trySend(replies, heartbeatReply{response: response, err: err})
