@@ -82,7 +82,7 @@ func (c *clientConnection) removeCall(callID uint64) replyReceiver {
 	return call.receiver
 }
 
-func (c *clientConnection) run(ctx context.Context, network Network, address string) {
+func (c *clientConnection) run(ctx context.Context, network Network, address string, pingPhase time.Time) {
 	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 	connection, err := network.Dial(dialContext, address)
 	cancelDial()
@@ -97,7 +97,7 @@ func (c *clientConnection) run(ctx context.Context, network Network, address str
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.writer.run(connection) })
 	group.Go(func() error { return c.readReplies(connection) })
-	c.failCalls(&connectionFailure{err: c.monitorPeer(groupContext)})
+	c.failCalls(&connectionFailure{err: c.monitorPeer(groupContext, pingPhase)})
 	_ = connection.Close()
 	_ = group.Wait()
 }
@@ -116,15 +116,13 @@ func (c *clientConnection) failCalls(failure *connectionFailure) {
 }
 
 // monitorPeer returns the reason to close the connection: the cause of ctx or a silent peer.
-func (c *clientConnection) monitorPeer(ctx context.Context) error {
-	ticker := time.NewTicker(pingInterval)
-	defer ticker.Stop()
+func (c *clientConnection) monitorPeer(ctx context.Context, pingPhase time.Time) error {
 	var previousProgress, previousCallID uint64
 	for silentIntervals := 0; silentIntervals < maxSilentIntervals; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-ticker.C:
+		case <-time.After(pingInterval - time.Since(pingPhase)%pingInterval):
 		}
 		c.mutex.Lock()
 		isInUse := len(c.calls) > 0 || c.lastCallID != previousCallID
