@@ -18,9 +18,10 @@ const (
 	// PortsPerNode counts a node's service port and the metrics port that follows it.
 	PortsPerNode = 2
 
-	maxVolumeCount  = 1000
-	maxGatewayCount = 100
-	maxPort         = 65535
+	maxVolumeCount             = 1000
+	maxGatewayCount            = 100
+	maxVolumeCountWithHeadroom = 32
+	maxPort                    = 65535
 )
 
 // Layout determines the nodes of a local cluster and their addresses.
@@ -151,13 +152,16 @@ func (c Config) DescribeNode(role manifest.Role, number, port int, coordinators 
 		}
 		node.Argv = append(node.Argv, "--name", name, "--failure-domain", node.FailureDomain)
 	}
-	if c.NodeFlags[role]["max-cores"] == "" {
-		node.Argv = append(node.Argv, fmt.Sprintf("--max-cores=%d", c.computeCoreShare(role, runtime.GOMAXPROCS(0))))
+	flags := map[string]string{"max-cores": fmt.Sprint(c.computeCoreShare(role, runtime.GOMAXPROCS(0)))}
+	// Even an idle volume fills its headroom with garbage in the end.
+	if role == manifest.RoleVolume && c.VolumeCount > maxVolumeCountWithHeadroom {
+		flags["gc-headroom"] = "0"
 	}
-	for _, flag := range slices.Sorted(maps.Keys(c.NodeFlags[role])) {
+	maps.Copy(flags, c.NodeFlags[role])
+	for _, flag := range slices.Sorted(maps.Keys(flags)) {
 		// These flags would give every node the same identity, or attach it to another cluster.
 		if flag != "advertise" && flag != "cluster" && !slices.Contains(node.Argv, "--"+flag) {
-			node.Argv = append(node.Argv, "--"+flag+"="+c.NodeFlags[role][flag])
+			node.Argv = append(node.Argv, "--"+flag+"="+flags[flag])
 		}
 	}
 	return node
