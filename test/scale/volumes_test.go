@@ -29,6 +29,7 @@ import (
 const (
 	flappingVolumeCount = volumeCount / 10
 	flapPollInterval    = 50 * time.Millisecond
+	idleFlapDuration    = 20 * time.Second
 	// placedKeyCount makes maxPlacementDeviation 4 standard deviations of a volume's replica count.
 	placedKeyCount        = 700_000
 	maxPlacementDeviation = 0.05
@@ -97,7 +98,7 @@ func TestFlappingVolumes(t *testing.T) {
 	cluster.MustRun("status", "--wait=1m")
 
 	initialIndex := readMetric(t, leader, "zalstore_raft_applied_index")
-	flapVolumes(flapping, *flapDuration/3)
+	flapVolumes(flapping, idleFlapDuration)
 	require.GreaterOrEqual(t, countOutages(leader), flappingVolumeCount)
 	require.Equal(t, initialIndex, readMetric(t, leader, "zalstore_raft_applied_index"), "applied index after flaps without load")
 	t.Logf("%d outages without load", countOutages(leader))
