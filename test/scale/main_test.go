@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"testing"
 
@@ -25,11 +26,22 @@ const (
 	mebibyte           = 1 << 20
 )
 
-var resultDirectory = flag.String("results", "", "directory that receives CSV files (default none)")
+var (
+	resultDirectory = flag.String("results", "", "directory that receives CSV files (default none)")
+	executablePath  = flag.String("zalstore", "", "absolute path of the executable to measure (default a fresh build)")
+)
 
 func TestMain(m *testing.M) {
 	os.Setenv("CGO_ENABLED", "0") // As in a release. It decides whether Pebble's cache is part of the Go heap.
+	debug.SetGCPercent(400)       // The load generator shares its cores with the nodes.
 	testcluster.Main(m)
+}
+
+func getExecutable(t *testing.T) string {
+	if *executablePath != "" {
+		return *executablePath
+	}
+	return testcluster.GetExecutable(t)
 }
 
 type column struct {

@@ -30,7 +30,7 @@ const (
 
 var (
 	cgroupDirectory  = flag.String("cgroup", "", "memory cgroup in which the test may create children (required by TestMetadata)")
-	memoryMebibytes  = flag.Int64("memory-mib", 2048, "memory limit of each coordinator, page cache included")
+	memoryMebibytes  = flag.Int64("memory-mib", 2560, "memory limit of each coordinator, page cache included")
 	coordinatorCount = flag.Int("coordinators", 3, "number of coordinators")
 	stepMillions     = flag.String("million-keys", "10,30,60", "sizes to measure after the first million keys")
 	lookupRate       = flag.Int("lookup-rate", 10_000, "lookups per second that accompany the commits")

@@ -42,9 +42,9 @@ var (
 )
 
 func startFullCluster(t *testing.T) *testcluster.Cluster {
-	testcluster.GetExecutable(t)
+	options := testcluster.Options{CoordinatorCount: 5, VolumeCount: volumeCount, FailureDomainCount: failureDomainCount, Executable: getExecutable(t)}
 	startTime := time.Now()
-	cluster := testcluster.Start(t, testcluster.Options{CoordinatorCount: 5, VolumeCount: volumeCount, FailureDomainCount: failureDomainCount})
+	cluster := testcluster.Start(t, options)
 	cluster.WaitForMetric("zalstore_volumes_writable", volumeCount, cluster.WaitForLeader())
 	t.Logf("all volumes are writable after %.1f s", time.Since(startTime).Seconds())
 	return cluster
@@ -104,7 +104,7 @@ func TestFlappingVolumes(t *testing.T) {
 	t.Logf("%d outages without load", countOutages(leader))
 
 	var output, errorOutput bytes.Buffer
-	command := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "bench", "--cluster", cluster.ManifestPath, "--json",
+	command := exec.CommandContext(t.Context(), getExecutable(t), "bench", "--cluster", cluster.ManifestPath, "--json",
 		"--size=4KB", "--keys=5000", "--overwrite-percent=20", "--keep", "--verify-all", fmt.Sprint("--rate=", *flapRate), fmt.Sprint("--duration=", *flapDuration))
 	command.Stdout, command.Stderr = &output, &errorOutput
 	require.NoError(t, command.Start())
