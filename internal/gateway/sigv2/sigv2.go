@@ -36,7 +36,7 @@ func VerifyPresigned(secret string, request *http.Request, query url.Values, res
 	if now.Unix() > expiryUnixSeconds {
 		return s3error.AccessDenied.Errorf("Request has expired: it was valid until %s", time.Unix(expiryUnixSeconds, 0).UTC().Format(time.RFC3339))
 	}
-	lines := []string{request.Method, request.Header.Get("Content-Md5"), request.Header.Get("Content-Type"), expires}
+	lines := []string{request.Method, joinValues(request.Header, "Content-Md5"), joinValues(request.Header, "Content-Type"), expires}
 	lines = append(lines, formatAmzHeaders(request.Header)...)
 	lines = append(lines, resource+formatSignedParameters(query))
 	return verifySignature(secret, strings.Join(lines, "\n"), query.Get("Signature"))
@@ -45,6 +45,12 @@ func VerifyPresigned(secret string, request *http.Request, query url.Values, res
 // VerifyPolicy checks the signature of the base64-encoded policy of a form POST.
 func VerifyPolicy(secret, encodedPolicy, signature string) error {
 	return verifySignature(secret, encodedPolicy, signature)
+}
+
+// joinValues covers every line of a header, because all of them are stored. With only the first signed, a second
+// Content-Type could make a browser render an uploaded image as HTML.
+func joinValues(header http.Header, name string) string {
+	return strings.Join(header.Values(name), ",")
 }
 
 func formatAmzHeaders(header http.Header) []string {
@@ -57,7 +63,7 @@ func formatAmzHeaders(header http.Header) []string {
 	slices.Sort(names)
 	lines := make([]string, len(names))
 	for index, name := range names {
-		lines[index] = name + ":" + strings.Join(header.Values(name), ",")
+		lines[index] = name + ":" + joinValues(header, name)
 	}
 	return lines
 }

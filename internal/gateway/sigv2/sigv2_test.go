@@ -30,6 +30,7 @@ func TestVerifyPresigned(t *testing.T) {
 		"method":       func(r *http.Request) { r.Method = http.MethodDelete },
 		"key":          func(r *http.Request) { r.URL.Path += "c" },
 		"content type": func(r *http.Request) { r.Header.Set("Content-Type", "text/html") },
+		"second type":  func(r *http.Request) { r.Header.Add("Content-Type", "text/html") },
 		"added header": func(r *http.Request) { r.Header.Set("X-Amz-Copy-Source", "a/b") },
 		"part number":  func(r *http.Request) { r.URL.RawQuery = "partNumber=2&" + r.URL.RawQuery },
 		"override":     func(r *http.Request) { r.URL.RawQuery += "&response-content-type=text/html" },
