@@ -27,3 +27,7 @@ These were reasoned, and then checked against six clients and Chromium.
 - A body truncated after its first chunk got 503 instead of `IncompleteBody`: net/http cancels the context when a read
   fails, and the chunk in flight reported that first.
 - `encoding/xml` gives an element with a run-time name `xmlns=""`. The Go SDK accepted that; a test of the raw text found it.
+- A Signature Version 2 URL covered only the first `Content-Type` line, but all lines were stored. The holder of a URL
+  for `image/png` could store `image/png,text/html`.
+- The idle timeout was set for each read of the body. The chunked decoder of net/http reads until its destination is
+  full, so a slow chunked upload timed out while it made progress. The timeout now applies to each read of the socket.

@@ -3,43 +3,30 @@ package gateway
 import (
 	"errors"
 	"io"
-	"net/http"
 	"os"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 )
 
-// bodyReader reads a request body under an idle timeout. Every error except io.EOF is an *s3error.Error.
+// bodyReader reads and counts the bytes of a request body. Every error except io.EOF is an *s3error.Error.
 type bodyReader struct {
-	source      io.Reader
-	controller  http.ResponseController
-	idleTimeout time.Duration
-	readBytes   int64
+	source    io.Reader
+	readBytes int64
 	// err is sticky.
 	err error
-}
-
-func (b *bodyReader) initialize(writer http.ResponseWriter, httpRequest *http.Request, idleTimeout time.Duration) {
-	*b = bodyReader{source: httpRequest.Body, controller: *http.NewResponseController(writer), idleTimeout: idleTimeout}
-	if httpRequest.ContentLength == 0 {
-		b.err = io.EOF
-	}
 }
 
 func (b *bodyReader) Read(output []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	// The call fails only on a closed connection, which the read reports.
-	_ = b.controller.SetReadDeadline(time.Now().Add(b.idleTimeout))
 	byteCount, err := b.source.Read(output)
 	b.readBytes += int64(byteCount)
 	switch {
 	case err == nil || errors.Is(err, io.EOF):
 		b.err = err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		b.err = s3error.RequestTimeout.Errorf("the request body was idle for %s after %d bytes", b.idleTimeout, b.readBytes)
+		b.err = s3error.RequestTimeout.Errorf("the request body exceeded the idle timeout after %d bytes", b.readBytes)
 	default:
 		b.err = s3error.IncompleteBody.Errorf("the request body ended after %d bytes: %v", b.readBytes, err)
 	}

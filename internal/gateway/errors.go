@@ -9,6 +9,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/gateway/socket"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -82,7 +83,7 @@ func (h *handler) sendSlowDown(r *request, cause error) {
 // reportError counts, logs and sends the failure of a request.
 func (h *handler) reportError(r *request, err error) {
 	if r.body.hasFailed() && !errors.Is(err, client.ErrOutcomeUnknown) {
-		// A failed read also cancels the context, and a chunk in flight may report that first.
+		// The decoders of the body may have replaced its error with one of their own.
 		err = r.body.err
 	}
 	if errors.Is(err, client.ErrOverloaded) && !r.hasSentStatus {
@@ -93,7 +94,7 @@ func (h *handler) reportError(r *request, err error) {
 	requestID := rand.Text()
 	isServerError := s3Err.Code.IsServerError()
 	codeLabel := s3Err.Code.Name
-	if isServerError && r.ctx.Err() != nil {
+	if errors.Is(err, socket.ErrWriteFailed) {
 		codeLabel = "ClientDisconnected"
 	} else if isServerError && h.errorLogLimiter.Allow() {
 		h.logger.Warn("S3 request failed", "operation", r.operation.name, "bucket", r.bucket, "key", r.key, "request_id", requestID, "error", err)

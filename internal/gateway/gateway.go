@@ -75,6 +75,7 @@ func Run(ctx context.Context, config Config) error {
 		// Longer than the idle timeouts of common connection pools, so that the client is the side that closes.
 		IdleTimeout:     2 * config.IdleTimeout,
 		HeaderTimeout:   config.IdleTimeout,
+		BodyIdleTimeout: config.IdleTimeout,
 		ShutdownTimeout: shutdownTimeout,
 		MaxHeaderBytes:  maxRequestHeaderBytes,
 		Logger:          config.Logger,

@@ -3,7 +3,6 @@ package gateway
 import (
 	"log/slog"
 	"net/http"
-	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/time/rate"
@@ -20,7 +19,6 @@ type handler struct {
 	client          *client.Client
 	region          string
 	hostSuffix      string
-	idleTimeout     time.Duration
 	accessKeys      *accessKeyCache
 	corsCache       *otter.Cache[string, *cors.Configuration]
 	metrics         *metrics
@@ -33,7 +31,6 @@ func newHandler(config *Config) *handler {
 		client:          config.Client,
 		region:          config.Region,
 		hostSuffix:      "." + normalizeHost(config.Domain),
-		idleTimeout:     config.IdleTimeout,
 		accessKeys:      newAccessKeyCache(config.Client.ListAccessKeys),
 		corsCache:       newCORSCache(),
 		metrics:         newMetrics(config.Registerer),
@@ -43,7 +40,7 @@ func newHandler(config *Config) *handler {
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
-	r := newRequest(writer, httpRequest, h.idleTimeout)
+	r := newRequest(writer, httpRequest)
 	h.metrics.activeRequests.Inc()
 	defer h.metrics.finishRequest(r)
 	if err := h.serveRequest(r); err != nil {

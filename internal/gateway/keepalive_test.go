@@ -22,7 +22,7 @@ import (
 func recordCopy(t *testing.T, duration time.Duration, copyErr error) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
 	synctest.Test(t, func(t *testing.T) {
-		r := newRequest(recorder, httptest.NewRequest(http.MethodPut, "/photos/copy", nil), time.Minute)
+		r := newRequest(recorder, httptest.NewRequest(http.MethodPut, "/photos/copy", nil))
 		result, err := runWithKeepalives(r, keepaliveInterval, func() (copyResult, error) {
 			time.Sleep(duration)
 			return copyResult{ETag: "etag", LastModified: formatXMLTime(time.Now())}, copyErr

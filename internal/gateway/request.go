@@ -40,10 +40,11 @@ type request struct {
 	headerValueCount int
 }
 
-func newRequest(writer http.ResponseWriter, httpRequest *http.Request, idleTimeout time.Duration) *request {
-	r := &request{Request: httpRequest, ctx: httpRequest.Context(), startTime: time.Now(), operation: unknownOperation, writer: writer}
-	r.body.initialize(writer, httpRequest, idleTimeout)
-	return r
+func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request {
+	return &request{
+		Request: httpRequest, ctx: httpRequest.Context(), startTime: time.Now(), body: bodyReader{source: httpRequest.Body},
+		operation: unknownOperation, writer: writer,
+	}
 }
 
 // parseTarget sets the bucket, the key and the query. The path is not normalized, because every byte is part of the key.

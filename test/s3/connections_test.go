@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
+
 	"github.com/zalvora/zalstore/internal/gateway"
 	"github.com/zalvora/zalstore/test/fixture"
 	"github.com/zalvora/zalstore/test/testcluster"
@@ -51,16 +53,20 @@ func (s *s3Suite) receiveResponse(conn rawConnection) response {
 	return s.readResponse(received)
 }
 
+func (s *s3Suite) gatherMetrics(via *testGateway, name string) []*dto.Metric {
+	families, err := via.registry.Gather()
+	s.NoError(err)
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.GetMetric()
+		}
+	}
+	return nil
+}
+
 func (s *s3Suite) waitForActiveRequests(via *testGateway, expected int) {
 	s.waitUntil(fmt.Sprint(expected, " requests are active"), func() bool {
-		families, err := via.registry.Gather()
-		s.NoError(err)
-		for _, family := range families {
-			if family.GetName() == "zalstore_gateway_active_requests" {
-				return int(family.GetMetric()[0].GetGauge().GetValue()) == expected
-			}
-		}
-		return false
+		return int(s.gatherMetrics(via, "zalstore_gateway_active_requests")[0].GetGauge().GetValue()) == expected
 	})
 }
 
@@ -100,10 +106,16 @@ func (s *s3Suite) TestIdleTransfersTimeOutAndSlowOnesDoNot() {
 	s.sendBytes(idleUpload, video[:50])
 
 	slowUpload := s.sendHeaders(via, http.MethodPut, "slow", 100, nil)
+	slowChunkedUpload := s.sendHeaders(via, http.MethodPut, "slow-chunked", -1, headers{"Transfer-Encoding": "chunked"})
+	s.sendBytes(slowChunkedUpload, fmt.Appendf(nil, "%x\r\n", 100))
 	for index := range 100 {
 		time.Sleep(2 * idleTimeout / 100)
 		s.sendBytes(slowUpload, video[index:index+1])
+		s.sendBytes(slowChunkedUpload, video[index:index+1])
 	}
+	s.sendBytes(slowChunkedUpload, []byte("\r\n0\r\n\r\n"))
+	s.requireStatus(200, s.receiveResponse(slowChunkedUpload))
+	s.requireContent("slow-chunked", video[:100])
 	s.requireStatus(200, s.receiveResponse(slowUpload))
 	s.requireContent("slow", video[:100])
 
@@ -142,6 +154,20 @@ func (s *s3Suite) TestStalledTransfersDoNotStarveOthers() {
 	s.sendBytes(upload, video[sentBytes:])
 	s.Equal(computeETag(video), s.requireStatus(200, s.receiveResponse(upload)).header.Get("ETag"))
 	fixture.RequireSameContent(s.T(), video, []byte(s.receiveResponse(download).body))
+}
+
+// A video player closes its connection at every seek, which must not raise the alert on server errors.
+func (s *s3Suite) TestAbandonedDownloadIsNotAServerError() {
+	s.putObject("video", testcluster.GenerateContent(24<<20))
+	via := s.startGateway(gateway.Config{})
+	download := s.sendHeaders(via, http.MethodGet, "video", 0, nil)
+	_, err := download.reader.Peek(1)
+	s.NoError(err)
+	s.NoError(download.Close())
+	s.waitForActiveRequests(via, 0)
+	counters := s.gatherMetrics(via, "zalstore_gateway_errors_total")
+	s.Len(counters, 1)
+	s.Contains(counters[0].String(), "ClientDisconnected")
 }
 
 func (s *s3Suite) TestStopFinishesRequestsInProgress() {

@@ -3,7 +3,6 @@ package http1
 import (
 	"io"
 	"net/http"
-	"time"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -55,7 +54,7 @@ func (b *requestBody) Close() error {
 // discardRemainder reports whether the connection is now at the start of the next request.
 func (b *requestBody) discardRemainder() bool {
 	if b.readError == nil && !b.needsContinue && b.remainingBytes <= maxDiscardedBytes {
-		_ = b.connection.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+		b.connection.input.setTotalTimeout(lingerTimeout)
 		_, _ = io.CopyN(io.Discard, b, maxDiscardedBytes+1)
 	}
 	b.needsContinue = false

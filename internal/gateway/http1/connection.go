@@ -26,7 +26,8 @@ type connection struct {
 	server   *Server
 	socket   net.Conn
 	tlsState *tls.ConnectionState
-	// limiter is below reader, and bounds the size of a request's header.
+	// reader reads from limiter, which bounds the size of a request's header and reads from input.
+	input    timedReader
 	limiter  io.LimitedReader
 	reader   *bufio.Reader
 	writer   *bufio.Writer
@@ -47,7 +48,8 @@ func (e *requestError) Error() string {
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, socket: socket, limiter: io.LimitedReader{R: socket}, writer: bufio.NewWriter(socket)}
+	c := &connection{server: server, socket: socket, input: timedReader{socket: socket}, writer: bufio.NewWriter(socket)}
+	c.limiter.R = &c.input
 	c.reader, c.response.header = bufio.NewReader(&c.limiter), http.Header{}
 	return c
 }
@@ -93,17 +95,28 @@ func (c *connection) waitForRequest(timeout time.Duration) bool {
 		return false
 	}
 	c.limiter.N = c.server.MaxHeaderBytes + int64(c.reader.Size())
-	_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
-	_, err := c.reader.Peek(1)
+	c.input.setTotalTimeout(timeout)
+	err := c.skipEmptyLines()
 	if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && record.Conn != nil {
 		sendRefusal(record.Conn, &requestError{http.StatusBadRequest, "this port serves HTTPS, not HTTP"})
 	}
 	return c.isIdle.Swap(false) && err == nil
 }
 
+// skipEmptyLines consumes the line breaks that some clients send after a body (RFC 9112, section 2.2).
+func (c *connection) skipEmptyLines() error {
+	for {
+		next, err := c.reader.Peek(1)
+		if err != nil || next[0] != '\r' && next[0] != '\n' {
+			return err
+		}
+		_, _ = c.reader.Discard(1)
+	}
+}
+
 // readRequest adds the checks that http.ReadRequest leaves to a server.
 func (c *connection) readRequest() (*http.Request, error) {
-	_ = c.socket.SetReadDeadline(time.Now().Add(c.server.HeaderTimeout))
+	c.input.setTotalTimeout(c.server.HeaderTimeout)
 	request, err := http.ReadRequest(c.reader)
 	_, isNetworkError := errors.AsType[*net.OpError](err)
 	switch {
@@ -117,7 +130,7 @@ func (c *connection) readRequest() (*http.Request, error) {
 		return nil, &requestError{http.StatusHTTPVersionNotSupported, "protocol is " + request.Proto + ", expected HTTP/1.1"}
 	case request.Host == "" && request.ProtoMinor > 0 || !httpguts.ValidHostHeader(request.Host):
 		return nil, &requestError{http.StatusBadRequest, "Host header is missing or malformed"}
-	case len(request.Header["Expect"]) > 0 && !expectsContinue(request):
+	case len(request.Header["Expect"]) > 0 && request.ProtoMinor > 0 && !expectsContinue(request):
 		return nil, &requestError{http.StatusExpectationFailed, "Expect header must be 100-continue"}
 	}
 	for name := range request.Header {
@@ -131,7 +144,7 @@ func (c *connection) readRequest() (*http.Request, error) {
 	}
 	request.TLS = c.tlsState
 	if request.Body != http.NoBody {
-		err = c.socket.SetReadDeadline(time.Time{})
+		c.input.setIdleTimeout(c.server.BodyIdleTimeout)
 	} else if expectsContinue(request) {
 		// HTTP allows omitting this response for an empty body, but botocore then misparses the next one.
 		err = c.sendContinue()

@@ -61,11 +61,6 @@ func (r *response) FlushError() error {
 	return r.connection.writer.Flush()
 }
 
-// SetReadDeadline is called by http.ResponseController.
-func (r *response) SetReadDeadline(deadline time.Time) error {
-	return r.connection.socket.SetReadDeadline(deadline)
-}
-
 // finish completes the response and reports whether the connection can serve another request.
 func (r *response) finish() bool {
 	r.sendHeader(false)

@@ -24,6 +24,8 @@ type Server struct {
 	// IdleTimeout bounds the wait for the first byte of a request, and HeaderTimeout the rest of its header.
 	IdleTimeout   time.Duration
 	HeaderTimeout time.Duration
+	// BodyIdleTimeout is how long a read of a request's body may receive no byte.
+	BodyIdleTimeout time.Duration
 	// ShutdownTimeout is how long the requests in progress may continue after Serve's context has ended.
 	ShutdownTimeout time.Duration
 	MaxHeaderBytes  int64

@@ -53,7 +53,7 @@ func serveWithPackage(ctx context.Context, listener net.Listener) {
 	(&Server{
 		Handler: http.HandlerFunc(serveTestRequest), Logger: slog.New(slog.DiscardHandler), MaxHeaderBytes: testMaxHeaderBytes,
 		NewConnectionContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx },
-		IdleTimeout:          time.Hour, HeaderTimeout: time.Minute, ShutdownTimeout: 10 * time.Second,
+		IdleTimeout:          time.Hour, HeaderTimeout: time.Minute, BodyIdleTimeout: time.Minute, ShutdownTimeout: 10 * time.Second,
 	}).Serve(ctx, listener)
 }
 
@@ -107,6 +107,8 @@ func TestResponsesMatchStandardLibrary(t *testing.T) {
 		"request in body":      "PUT /" + version + fmt.Sprintf("Content-Length: %d\r\n\r\n", len(nextRequest)) + nextRequest,
 		"large unread body":    "PUT /" + version + "Content-Length: 300000\r\n\r\n" + strings.Repeat("x", 300000),
 		"continue":             "PUT /echo" + version + "Expect: 100-continue\r\nContent-Length: 3\r\n\r\nabc",
+		"HTTP/1.0 continue":    "PUT /echo HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\nabc",
+		"line after body":      "POST /echo" + version + "Content-Length: 3\r\n\r\nabc\r\n",
 		"refused continue":     "PUT /" + version + "Expect: 100-continue\r\nContent-Length: 3\r\n\r\n",
 		"unknown expectation":  "GET /" + version + "Expect: other\r\n\r\n",
 		"two lengths":          "PUT /echo" + version + "Content-Length: 3\r\nContent-Length: 4\r\n\r\nabc",

@@ -4,6 +4,7 @@ package socket
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"sync"
@@ -24,6 +25,9 @@ const (
 	// and a few thousand exhaust the TCP memory of the whole machine. Bytes in flight are not limited.
 	maxUnsentBytes = 128 << 10
 )
+
+// ErrWriteFailed is wrapped by every error of a write: the peer has disconnected or has stopped reading.
+var ErrWriteFailed = errors.New("write to the client failed")
 
 // Listener accepts connections of type *Conn.
 type Listener struct {
@@ -114,6 +118,9 @@ func (c *Conn) sendBatch(data []byte) (int, error) {
 	sentBytes = max(0, sentBytes-c.batchBytes)
 	c.batch.Release()
 	c.batch, c.batchBytes, c.vectorStorage = nil, 0, [2][]byte{}
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrWriteFailed, err)
+	}
 	return sentBytes, err
 }
 
