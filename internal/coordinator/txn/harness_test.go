@@ -34,6 +34,8 @@ type harness struct {
 	*Manager
 	t      *testing.T
 	fabric *rpctest.Fabric
+	// endTerm cancels the context of Run.
+	endTerm context.CancelFunc
 
 	fakeMutex    sync.Mutex
 	proposed     []proposedCommand
@@ -65,7 +67,9 @@ func runWithManager(t *testing.T, volumes string, inDoubt []*protocol.Prepare, t
 			ClusterID: 7, Proposer: proposer.New(h, testTerm), GetVolumes: func() *liveness.Snapshot { return snapshot },
 			Client: client, Logger: logger, PutDuration: prometheus.ObserverFunc(func(float64) {}),
 		}, inDoubt)
-		goroutines.Go(func() { h.Run(t.Context()) })
+		ctx, cancel := context.WithCancel(t.Context())
+		h.endTerm = cancel
+		goroutines.Go(func() { h.Run(ctx) })
 		test(t, h)
 	})
 }

@@ -140,3 +140,15 @@ func (m *Manager) advanceAllQueues() {
 		}
 	}
 }
+
+// releaseAllKeys submits the commands that still wait when the term has ended, so that their callbacks get the refusal.
+// No queue can form afterwards, because every Prepare is refused too.
+func (m *Manager) releaseAllKeys() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, queue := range m.queues {
+		for len(queue.transactions) > 0 {
+			m.releaseKey(queue.transactions[0])
+		}
+	}
+}

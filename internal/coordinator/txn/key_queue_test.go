@@ -2,9 +2,11 @@ package txn
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -76,5 +78,22 @@ func TestUploadChunksTakeNoKeyLock(t *testing.T) {
 		require.NoError(t, err)
 		h.commitPut(h.beginPut("k", 0))
 		h.requireProposedAfter(0, "commit 2.2")
+	})
+}
+
+func TestEndOfTermRefusesWaitingCommands(t *testing.T) {
+	runWithManager(t, "a b c", nil, func(t *testing.T, h *harness) {
+		var codes []protocol.Code
+		recordCode := func(_ *protocol.Outcome, err error) { codes = append(codes, protocol.GetCode(err)) }
+		h.beginPut("k", 0)
+		h.Commit(&protocol.Commit{TransactionId: h.beginPut("k", 0)}, recordCode)
+		h.Mutate(newDelete("k"), recordCode)
+
+		h.setProposeError(consensus.ErrNotLeader)
+		h.endTerm()
+		synctest.Wait()
+		// A handler may have loaded the manager just before the term ended.
+		h.Mutate(newDelete("k"), recordCode)
+		require.Equal(t, []protocol.Code{protocol.Code_NOT_LEADER, protocol.Code_NOT_LEADER, protocol.Code_NOT_LEADER}, codes)
 	})
 }

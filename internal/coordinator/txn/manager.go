@@ -94,6 +94,7 @@ func (m *Manager) Run(ctx context.Context) {
 		m.advanceAllQueues()
 		m.sendOutcomes(maxOutcomeBatchesPerTick)
 	})
+	m.releaseAllKeys()
 	m.sendOutcomes(math.MaxInt)
 	m.polls.Wait()
 }
