@@ -43,3 +43,8 @@ otherwise keep a follower from ever catching up.
 
 A test replaced the only coordinator and killed it 380 ms after its successor was added. Two of three volumes had not sent
 a heartbeat in between, and never learned the new address. `coordinator add` now waits until the new member hears them.
+
+`retained release` at first only warned that it might erase the only copies of moved objects. If a drain or rebalance had
+moved all 3 replicas of an unchanged key after the backup, the release lost a photo that the backup contained. It now runs
+the `fsck` scan first and refuses while a chunk is unreadable. Refusing on the under-replicated gauge would need no scan, but
+would also block a full cluster that needs the retained space for its repairs.

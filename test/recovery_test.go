@@ -167,6 +167,29 @@ func TestRestoreErasesNothingAndReportsLostKeys(t *testing.T) {
 	requireObjects(t, cluster, contents)
 }
 
+func TestReleaseSparesOnlyReplicasOfKeyThatMovedAfterBackup(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{CoordinatorCount: 1, VolumeCount: 6, Environment: []string{shortDeletionGrace}})
+	mustPutText(t, cluster, "moved", "unchanged since the backup")
+	backupPath, _ := createBackup(t, cluster)
+	originalNames := listVolumeNames(cluster, "moved")
+	for _, node := range cluster.Volumes {
+		if slices.Contains(originalNames, node.Name) {
+			cluster.MustRun("volume", "drain", node.Name)
+			cluster.WaitForMetric("zalstore_volume_replicas", 0, node)
+		}
+	}
+	// An empty deletion queue means that the removals are durable.
+	cluster.WaitForMetric("zalstore_metadata_queued_deletions", 0, cluster.WaitForLeader())
+	moveVolumes(t, cluster, restoreOnEmptyDisks(cluster, backupPath).ClusterID)
+
+	requireFailure(t, cluster.Run("retained", "release", "--yes"), exitFailure, "no readable replica")
+	retained, _ := readRetained(t, cluster)
+	require.Equal(t, []string{"unchanged since the backup"}, retained["moved"])
+	mustPutText(t, cluster, "moved", retained["moved"][0])
+	cluster.MustRun("retained", "release", "--yes")
+	require.Equal(t, "unchanged since the backup", cluster.MustRun("get", "photos/moved"))
+}
+
 func TestRepeatedRestoreReusesNoTransactionID(t *testing.T) {
 	cluster := startCluster(t, smallCluster)
 	backupPath, _ := createBackup(t, cluster)

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/operator"
@@ -118,8 +119,11 @@ func (s *retentionScan) visitPage(
 }
 
 // ReleaseRetained ends the retention of the volumes that preview covers, and erases their dead replicas. If it is
-// interrupted in between, their scrubbers erase the rest.
+// interrupted in between, their scrubbers erase the rest. It changes nothing while any key is unreadable.
 func ReleaseRetained(ctx context.Context, admin *operator.Client, preview *RetainedSummary, onProgress operator.ProgressFunc) error {
+	if err := checkKeysAreReadable(ctx, admin, onProgress); err != nil {
+		return err
+	}
 	s := &retentionScan{admin: admin, onProgress: onProgress}
 	wasPreviewed := func(volume *volumeHandle) bool { return slices.Contains(preview.VolumeIDs, volume.ID) }
 	_, err := s.scanVolumes(ctx, wasPreviewed, s.releaseVolume)
@@ -127,6 +131,17 @@ func ReleaseRetained(ctx context.Context, admin *operator.Client, preview *Retai
 		return fmt.Errorf("%d volumes went down and still retain their replicas", missedCount)
 	}
 	return err
+}
+
+// checkKeysAreReadable protects the keys whose replicas all moved after the backup. The restored metadata names only
+// their freed originals, and calls the copies dead.
+func checkKeysAreReadable(ctx context.Context, admin *operator.Client, onProgress operator.ProgressFunc) error {
+	result, err := CheckCluster(ctx, admin, Options{OnProgress: onProgress})
+	if err != nil || result.UnreadableChunkCount == 0 {
+		return err
+	}
+	return fmt.Errorf("nothing was erased: the retained replicas may be the only copies of %s with no readable replica; "+
+		"first put again or delete the keys that 'zalstore fsck' reports", english.Plural(result.UnreadableChunkCount, "chunk", ""))
 }
 
 func (s *retentionScan) releaseVolume(ctx context.Context, volume *volumeHandle) error {
