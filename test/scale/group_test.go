@@ -39,6 +39,7 @@ type group struct {
 
 func startGroup(t *testing.T, coordinatorCount int) *group {
 	config := devcluster.Config{Directory: t.TempDir(), Executable: getExecutable(t)}
+	config.NodeFlags = map[manifest.Role]map[string]string{manifest.RoleCoordinator: {"max-cores": "0"}}
 	secret := rpc.GenerateSecret()
 	require.NoError(t, os.WriteFile(filepath.Join(config.Directory, manifest.SecretFileName), []byte(secret.Encode()), 0o600))
 	network, err := rpc.NewTLSNetwork(secret)
