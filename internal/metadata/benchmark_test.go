@@ -30,14 +30,15 @@ func BenchmarkApply(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var entries []consensus.Entry
 			w.generateEntries(b.N, traffic, func(entry consensus.Entry) { entries = append(entries, entry) })
-			before := w.getPebbleMetrics().Total()
+			before := w.getPebbleMetrics()
 			measureCPU(b, func() {
 				for _, entry := range entries {
 					w.applyEntry(entry)
 				}
 			})
-			after := w.getPebbleMetrics().Total()
-			b.ReportMetric(float64(after.TableBytesCompacted-before.TableBytesCompacted)/float64(b.N), "compacted-B/op")
+			after := w.getPebbleMetrics()
+			b.ReportMetric(float64(after.Filter.Misses-before.Filter.Misses)/float64(b.N), "filter-positives/op")
+			b.ReportMetric(float64(after.Total().TableBytesCompacted-before.Total().TableBytesCompacted)/float64(b.N), "compacted-B/op")
 		})
 	}
 	run("batch=8", traffic{putsPerEntry: 8})

@@ -18,7 +18,10 @@ import (
 const (
 	minMemtableBytes = 256 << 10
 	maxMemtableBytes = 64 << 20
-	bloomBitsPerKey  = 10
+	// A filter's false positive makes the commit of a new key wait for the disk. The upper levels hold about a tenth of
+	// the keys but most of the filters that a read consults, so precision is cheapest there.
+	upperBloomBitsPerKey  = 20
+	bottomBloomBitsPerKey = 12
 )
 
 // database is one open Pebble directory with everything that is derived from it. RestoreCheckpoint replaces it whole.
@@ -65,7 +68,8 @@ func newPebbleOptions(options *Options, failure *failureLatch) *pebble.Options {
 		result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	}
 	result.TargetFileSizes[0] = 8 << 20
-	result.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // Deeper levels inherit it.
+	result.Levels[0].FilterPolicy = bloom.FilterPolicy(upperBloomBitsPerKey) // Deeper levels inherit it.
+	result.Levels[len(result.Levels)-1].FilterPolicy = bloom.FilterPolicy(bottomBloomBitsPerKey)
 	failure.attach(result, options.Logger)
 	return result
 }
