@@ -4,14 +4,18 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// targetBatchDuration keeps reads that wait for the disk from queuing behind each other while workers are idle.
+const targetBatchDuration = time.Millisecond
+
 type readPoolLimits struct {
 	// workerCount is the number of reads that may wait for the disk at a time.
 	workerCount int
-	// batchSize is the number of reads that a worker takes for one wake-up.
+	// batchSize is the most reads that a worker takes for one wake-up.
 	batchSize      int
 	maxActiveCount int64
 }
@@ -35,6 +39,8 @@ type readPool struct {
 	limits      readPoolLimits
 	activeCount atomic.Int64
 	isStopping  atomic.Bool
+	// readDuration is the mean time.Duration of a read in the last batch.
+	readDuration atomic.Int64
 	// wakeup holds a token while reads are queued that no awake worker is about to take.
 	wakeup chan struct{}
 
@@ -90,8 +96,9 @@ func (p *readPool) wakeWorker() {
 
 // takeBatch removes the oldest reads from the queue, and wakes another worker for the rest.
 func (p *readPool) takeBatch() []func(error) {
+	fittingCount := 1 + int(int64(targetBatchDuration)/max(p.readDuration.Load(), 1))
 	p.mutex.Lock()
-	count := min(len(p.queue), p.limits.batchSize)
+	count := min(len(p.queue), p.limits.batchSize, fittingCount)
 	batch, rest := p.queue[:count], p.queue[count:]
 	p.queue = rest
 	p.mutex.Unlock()
@@ -116,10 +123,18 @@ func (p *readPool) runWorker(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-p.wakeup:
-			for _, read := range p.takeBatch() {
-				p.finish(read, nil)
-			}
+			p.runBatch(p.takeBatch())
 		}
+	}
+}
+
+func (p *readPool) runBatch(batch []func(error)) {
+	startTime := time.Now()
+	for _, read := range batch {
+		p.finish(read, nil)
+	}
+	if len(batch) > 0 {
+		p.readDuration.Store(int64(time.Since(startTime)) / int64(len(batch)))
 	}
 }
 

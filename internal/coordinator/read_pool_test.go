@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,6 +51,32 @@ func TestReadPoolWaitsForBarrierAndNeverBlocksIt(t *testing.T) {
 		synctest.Wait()
 		require.EqualValues(t, 100, startedCount.Load())
 		require.True(t, pool.isIdle())
+	})
+}
+
+func TestReadPoolSpreadsSlowReadsOverWorkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const diskLatency = 2 * targetBatchDuration
+		barrier := &manualBarrier{}
+		pool := newReadPool(barrier, lookupPoolLimits)
+		go pool.run(t.Context())
+		runReads := func() time.Duration {
+			var reads sync.WaitGroup
+			startTime := time.Now()
+			for range lookupPoolLimits.workerCount {
+				reads.Add(1)
+				pool.start(func(error) {
+					time.Sleep(diskLatency)
+					reads.Done()
+				})
+			}
+			barrier.releaseReads(nil)
+			reads.Wait()
+			return time.Since(startTime)
+		}
+		require.Equal(t, diskLatency*time.Duration(lookupPoolLimits.batchSize), runReads())
+		synctest.Wait()
+		require.Equal(t, diskLatency, runReads())
 	})
 }
 
