@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -200,5 +201,20 @@ func TestPutCancelledAfterStagingHasAnUnknownOutcome(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.NotErrorIs(t, err, client.ErrUnavailable)
+	})
+}
+
+func TestFailedSyncOfAVolumeLeavesTheOutcomeUnknown(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, store *fixture) {
+		store.cluster.Volumes[0].FS.(*disktest.FS).SetInjector(func(operation disktest.Operation) error {
+			if operation.Kind == disktest.Sync && strings.HasSuffix(operation.Path, ".segment") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		defer store.cluster.Volumes[0].Kill()
+		// The volume recovers the record at its next start, so a leader that has missed the abort commits it.
+		_, err := store.Put(t.Context(), bucket, "key", strings.NewReader("content"), nil)
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	})
 }

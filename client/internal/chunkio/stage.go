@@ -2,6 +2,7 @@ package chunkio
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -89,11 +90,18 @@ func (s *staging) recordReply(reply stageReply) error {
 		s.pendingVolumeIDs = slices.DeleteFunc(s.pendingVolumeIDs, func(id protocol.VolumeID) bool { return id == reply.volumeID })
 		return nil
 	}
-	s.wasRefused = code != protocol.Code_OUTCOME_UNKNOWN && code != protocol.Code_INTERNAL
+	s.wasRefused = isRefusedBeforeWriting(reply.err)
 	if code == protocol.Code_OVERLOADED && !s.write.isPastAdmission() && !s.canAffordRetry(reply.volumeID) {
 		return reply.err
 	}
 	return s.abandonVolumes(reply.err, reply.volumeID)
+}
+
+// isRefusedBeforeWriting is false for a volume that is stopping or registering. It may have written the replica, and
+// vote for it when the leader polls later.
+func isRefusedBeforeWriting(err error) bool {
+	code := protocol.GetCode(err)
+	return errors.Is(err, rpc.ErrNotSent) || code == protocol.Code_OVERLOADED || code == protocol.Code_VOLUME_FULL
 }
 
 // checkProgress returns an error if waiting for the pending votes is worse than beginning again.
