@@ -12,4 +12,4 @@ exits the process on corruption or a failed manifest write, and retries a failed
 - **Read errors are sticky** and are checked where a reader is closed, so no command or query can forget one.
 - **The store throttles its own writes.** Pebble's write stall cannot be interrupted, so `Apply` would hang on a failed disk.
 - **A checkpoint is loaded before it is installed,** and an empty one is refused, because Pebble reads a damaged manifest
-  as a torn one. That load does not read every block; the transfer has to verify the files.
+  as a torn one. That load does not read every block, so the tables are verified as well.

@@ -101,6 +101,9 @@ func (s *Store) RestoreCheckpoint(directory string) error {
 			r.recordError(errors.New("it has no applied state"))
 		}
 	})
+	if err == nil {
+		err = verifyTables(&s.options, directory)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", consensus.ErrInvalidCheckpoint, err)
 	}

@@ -1,0 +1,47 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// verifyTables checks every block in directory, so that a checkpoint does not spread its source's bit rot.
+func verifyTables(options *Options, directory string) error {
+	names, err := options.FS.List(directory)
+	if err != nil {
+		return err
+	}
+	pebbleOptions := newPebbleOptions(options, newFailureLatch())
+	pebbleOptions.EnsureDefaults()
+	for _, name := range names {
+		if !strings.HasSuffix(name, ".sst") {
+			continue
+		}
+		if err := verifyTable(pebbleOptions, options.FS.PathJoin(directory, name)); err != nil {
+			return fmt.Errorf("verify table %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func verifyTable(options *pebble.Options, path string) error {
+	file, err := options.FS.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
