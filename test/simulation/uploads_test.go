@@ -62,7 +62,10 @@ func (w *workload) raceUploadSteps(ctx context.Context, key string, random gener
 	completer := duplicatingStore{
 		Store: w.selectStore(), workload: w, delay: w.cluster.drawRequestDuration(random), isPartReplaced: isPartRepeated || isPartChanged,
 	}
-	startStep(0.9, func() { recorder.CompleteUpload(ctx, completer, write, upload) })
+	completionContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	startStep(0.15, cancel)
+	startStep(0.9, func() { recorder.CompleteUpload(completionContext, completer, write, upload) })
 	steps.Wait()
 	recorder.Get(ctx, w.selectStore(), key, selection)
 }
