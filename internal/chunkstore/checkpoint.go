@@ -78,6 +78,13 @@ func (s *Store) StartEpoch(epoch uint64, reported Position) {
 	s.state.UnauditedLossCount -= reported.UnauditedLossCount
 }
 
+// RequestAudit raises Position.UnauditedLossCount.
+func (s *Store) RequestAudit() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state.UnauditedLossCount++
+}
+
 // GetScrubCursor returns the last argument of SetScrubCursor, or an earlier one after a crash.
 func (s *Store) GetScrubCursor() protocol.TransactionID {
 	s.mutex.RLock()

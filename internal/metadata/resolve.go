@@ -9,7 +9,8 @@ func (s *Store) Resolve(volumeID protocol.VolumeID, replicas []*protocol.OwnedRe
 		// This loop must end before the first read opens the iterator.
 		isDecided := make([]bool, len(replicas))
 		for index, replica := range replicas {
-			if owner := replica.GetOwner(); owner.GetUploadId() == 0 && (owner.GetBucket() == "" || owner.GetKey() == "") {
+			owner := replica.GetOwner()
+			if owner.GetUploadId() == 0 && (owner.GetBucket() == "" || owner.GetKey() == "") && !replica.GetIsAuditedWithoutOwner() {
 				return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "replica %s has no owner",
 					protocol.FormatTransactionID(replica.GetTransactionId()))
 			}
@@ -21,8 +22,12 @@ func (s *Store) Resolve(volumeID protocol.VolumeID, replicas []*protocol.OwnedRe
 		}
 		resolutions := make([]protocol.Resolution, len(replicas))
 		for index, replica := range replicas {
-			if isDecided[index] {
-				resolutions[index] = r.resolveDecided(replicaName{volumeID, replica.TransactionId}, replica.Owner)
+			switch name := (replicaName{volumeID, replica.TransactionId}); {
+			case !isDecided[index]:
+			case replica.IsAuditedWithoutOwner:
+				resolutions[index] = r.resolveAudited(name)
+			default:
+				resolutions[index] = r.resolveDecided(name, replica.Owner)
 			}
 		}
 		return resolutions, nil
@@ -37,6 +42,14 @@ func (r *reader) resolveDecided(name replicaName, owner *protocol.Owner) protoco
 	// again, for the whole grace period.
 	if r.get(makeReplicaKey(tableQueuedReplica, name)) != nil {
 		return protocol.Resolution_RESOLUTION_LIVE
+	}
+	return protocol.Resolution_RESOLUTION_DEAD
+}
+
+// resolveAudited relies on the audit, which has marked an unreadable replica as damaged if any row names it.
+func (r *reader) resolveAudited(name replicaName) protocol.Resolution {
+	if r.get(makeReplicaKey(tableDamaged, name)) != nil || r.get(makeReplicaKey(tableQueuedReplica, name)) != nil {
+		return protocol.Resolution_RESOLUTION_PENDING
 	}
 	return protocol.Resolution_RESOLUTION_DEAD
 }

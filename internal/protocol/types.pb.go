@@ -410,8 +410,10 @@ type OwnedReplica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId uint64                 `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Owner         *Owner                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in Resolve, instead of owner: the owner is unreadable, and an audit has since checked the volume.
+	IsAuditedWithoutOwner bool `protobuf:"varint,3,opt,name=is_audited_without_owner,json=isAuditedWithoutOwner,proto3" json:"is_audited_without_owner,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *OwnedReplica) Reset() {
@@ -456,6 +458,13 @@ func (x *OwnedReplica) GetOwner() *Owner {
 		return x.Owner
 	}
 	return nil
+}
+
+func (x *OwnedReplica) GetIsAuditedWithoutOwner() bool {
+	if x != nil {
+		return x.IsAuditedWithoutOwner
+	}
+	return false
 }
 
 // Chunk describes 1 to MaxChunkBytes immutable bytes.
@@ -1427,10 +1436,11 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"chunkIndex\"M\n" +
 	"\aReplica\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\"_\n" +
+	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\"\x98\x01\n" +
 	"\fOwnedReplica\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12(\n" +
-	"\x05owner\x18\x02 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\"\x93\x01\n" +
+	"\x05owner\x18\x02 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x127\n" +
+	"\x18is_audited_without_owner\x18\x03 \x01(\bR\x15isAuditedWithoutOwner\"\x93\x01\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x120\n" +

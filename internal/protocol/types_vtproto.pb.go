@@ -90,6 +90,7 @@ func (m *OwnedReplica) CloneVT() *OwnedReplica {
 	r := new(OwnedReplica)
 	r.TransactionId = m.TransactionId
 	r.Owner = m.Owner.CloneVT()
+	r.IsAuditedWithoutOwner = m.IsAuditedWithoutOwner
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -494,6 +495,9 @@ func (this *OwnedReplica) EqualVT(that *OwnedReplica) bool {
 		return false
 	}
 	if !this.Owner.EqualVT(that.Owner) {
+		return false
+	}
+	if this.IsAuditedWithoutOwner != that.IsAuditedWithoutOwner {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1131,6 +1135,16 @@ func (m *OwnedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAuditedWithoutOwner {
+		i--
+		if m.IsAuditedWithoutOwner {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Owner != nil {
 		size, err := m.Owner.MarshalToSizedBufferVT(dAtA[:i])
@@ -2063,6 +2077,9 @@ func (m *OwnedReplica) SizeVT() (n int) {
 		l = m.Owner.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsAuditedWithoutOwner {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2854,6 +2871,26 @@ func (m *OwnedReplica) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAuditedWithoutOwner", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAuditedWithoutOwner = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

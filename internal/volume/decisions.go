@@ -103,6 +103,10 @@ func (v *volume) resolveReplicas(ctx context.Context, replicas []*protocol.Owned
 	resolved := map[protocol.Resolution][]protocol.TransactionID{}
 	for position, resolution := range response.Resolutions {
 		resolved[resolution] = append(resolved[resolution], replicas[position].TransactionId)
+		if resolution == protocol.Resolution_RESOLUTION_DEAD && replicas[position].IsAuditedWithoutOwner {
+			// If the payload was damaged first, the loss of the footer caused no audit, and a row may still name it.
+			v.store.Load().RequestAudit()
+		}
 	}
 	v.store.Load().Publish(resolved[protocol.Resolution_RESOLUTION_LIVE])
 	v.removeReplicas(resolved[protocol.Resolution_RESOLUTION_DEAD])

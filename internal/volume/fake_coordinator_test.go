@@ -149,7 +149,7 @@ func (s *coordinatorState) registerVolume(request *protocol.RegisterVolume) (*pr
 func (s *coordinatorState) resolveReplicas(request *protocol.ResolveRequest) (*protocol.ResolveResponse, error) {
 	response := &protocol.ResolveResponse{ClusterId: s.resolveClusterID}
 	for _, replica := range request.Replicas {
-		if replica.Owner.Key != formatKey(replica.TransactionId) {
+		if !replica.IsAuditedWithoutOwner && replica.Owner.Key != formatKey(replica.TransactionId) {
 			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "replica %d has owner %v", replica.TransactionId, replica.Owner)
 		}
 		s.resolvedIDs = append(s.resolvedIDs, replica.TransactionId)

@@ -80,6 +80,9 @@ func (v *volume) scrubReplicas(ctx context.Context, ids []protocol.TransactionID
 		description, err := v.store.Load().Verify(id)
 		if description.Owner == nil {
 			// The replica is gone, or its footer is lost and the store has requested an audit.
+			if protocol.GetCode(err) != protocol.Code_REPLICA_NOT_FOUND && v.isLossAudited(id) {
+				replicas = append(replicas, &protocol.OwnedReplica{TransactionId: id, IsAuditedWithoutOwner: true})
+			}
 			continue
 		}
 		replica := &protocol.OwnedReplica{TransactionId: id, Owner: description.Owner}
@@ -100,4 +103,11 @@ func (v *volume) scrubReplicas(ctx context.Context, ids []protocol.TransactionID
 	defer cancel()
 	_, err = routing.CallLeader(ctx, v.router, protocol.MethodReportDamage, &protocol.MarkDamaged{VolumeId: v.status.Load().VolumeID, Replicas: damaged})
 	return err
+}
+
+// isLossAudited reports whether an audit has finished since the store marked the replica id as damaged.
+func (v *volume) isLossAudited(id protocol.TransactionID) bool {
+	// A registration suspends voting before it clears the loss count, so the status must be read last.
+	store := v.store.Load()
+	return id > v.lastRetainedID.Load() && !store.HasReplica(id) && store.GetPosition().UnauditedLossCount == 0 && v.status.Load().access == accessVote
 }

@@ -1,6 +1,7 @@
 package volume_test
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -51,6 +52,22 @@ func TestLostFooterCausesOneAuditAndKeepsServingReads(t *testing.T) {
 		coordinator.updateVolumes(finishAudit)
 		time.Sleep(5 * time.Minute)
 		require.EqualValues(t, 2, v.mustStage(3).Epoch)
+	})
+}
+
+func TestDeadReplicaWithALostFooterIsRemovedOnlyAfterTheAudit(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, coordinator *fakeCoordinator, v *testVolume) {
+		v.commitReplica(1)
+		require.NoError(t, v.fs.FlipBit(firstSegmentPath, payloadBytes+20))
+		coordinator.setResolution(1, protocol.Resolution_RESOLUTION_DEAD)
+		time.Sleep(5 * time.Minute)
+		_, err := v.fs.Stat(firstSegmentPath)
+		require.NoError(t, err)
+
+		coordinator.updateVolumes(finishAudit)
+		time.Sleep(5 * time.Minute)
+		_, err = v.fs.Stat(firstSegmentPath)
+		require.ErrorIs(t, err, os.ErrNotExist)
 	})
 }
 
