@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client/internal/splitter"
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -88,19 +89,12 @@ func (w *partWriter) writeChunk(ctx context.Context, index uint32, chunk *splitt
 }
 
 func (w *partWriter) renewLease(ctx context.Context) {
-	ticker := time.NewTicker(leaseRenewalInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			// The lease outlasts several failed renewals, and its expiry fails the part's next command.
-			_, _ = w.client.mutate(ctx, nil, &protocol.Mutation{Operation: &protocol.Mutation_RenewLease{
-				RenewLease: &protocol.RenewLease{Upload: w.upload, PartId: w.partID},
-			}})
-		case <-ctx.Done():
-			return
-		}
-	}
+	async.RunPeriodically(ctx, leaseRenewalInterval, func() {
+		// The lease outlasts several failed renewals, and its expiry fails the part's next command.
+		_, _ = w.client.mutate(ctx, nil, &protocol.Mutation{Operation: &protocol.Mutation_RenewLease{
+			RenewLease: &protocol.RenewLease{Upload: w.upload, PartId: w.partID},
+		}})
+	})
 }
 
 // finish makes the written chunks the upload's current part of this number.

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/zalvora/zalstore/internal/async"
 )
 
 const (
@@ -63,10 +65,7 @@ func (g *Generator) Measure(ctx context.Context, load Load) (*Report, error) {
 // sleepUntil returns at wakeTime or when ctx is done.
 func sleepUntil(ctx context.Context, wakeTime time.Time) {
 	if delay := time.Until(wakeTime); delay > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		async.Sleep(ctx, delay)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/chunkstore/index"
 )
 
@@ -54,9 +55,7 @@ func (s *Store) compactSegments(ctx context.Context, candidates []compactionCand
 		roundBytes := s.copyRecords(entries[:count])
 		entries, copiedBytes = entries[count:], copiedBytes+roundBytes
 		s.metrics.compactedBytes.Add(float64(roundBytes))
-		select {
-		case <-time.After(time.Duration(roundBytes) * time.Second / compactionBytesPerSecond):
-		case <-ctx.Done():
+		if !async.Sleep(ctx, time.Duration(roundBytes)*time.Second/compactionBytesPerSecond) {
 			return copiedBytes, context.Cause(ctx)
 		}
 	}
@@ -71,7 +70,7 @@ func (s *Store) listMovableEntries(candidates []compactionCandidate, budgetBytes
 		case target.isActive.Load():
 			if time.Since(target.openTime) >= minActiveAge || s.space.isFull() {
 				target.isSealRequested.Store(true)
-				s.queue.wakeSignal.notify()
+				s.queue.wakeSignal.Notify()
 			}
 		case budgetBytes > 0:
 			segmentIDs = append(segmentIDs, target.segmentID)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/chunkstore/index"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -63,7 +64,7 @@ func (l *lane) take(destination []*pendingWrite, budgetBytes int64) []*pendingWr
 
 // writeQueue holds the records that wait for the writer. Small records do not queue behind large ones.
 type writeQueue struct {
-	wakeSignal signal
+	wakeSignal async.Signal
 
 	mutex        sync.Mutex
 	small, large lane
@@ -77,7 +78,7 @@ func (q *writeQueue) push(writes ...*pendingWrite) {
 			write.finish(err)
 		}
 	}
-	q.wakeSignal.notify()
+	q.wakeSignal.Notify()
 }
 
 func (q *writeQueue) tryPush(write *pendingWrite) error {
@@ -104,7 +105,7 @@ func (q *writeQueue) take(b *batch, smallBudgetBytes, largeBudgetBytes int64) {
 	defer q.mutex.Unlock()
 	b.small, b.large = q.small.take(b.small, smallBudgetBytes), q.large.take(b.large, largeBudgetBytes)
 	if len(q.small.writes)+len(q.large.writes) > 0 {
-		q.wakeSignal.notify()
+		q.wakeSignal.Notify()
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/chunkstore/index"
 	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -52,7 +53,7 @@ type Store struct {
 	// syncRequests carries the channel for the result of each waiting Sync.
 	syncRequests chan chan<- error
 	// longTailSignal asks for an early checkpoint.
-	longTailSignal              signal
+	longTailSignal              async.Signal
 	writeWatch, checkpointWatch stallWatch
 	stopped                     chan struct{}
 
@@ -73,9 +74,9 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		metrics:        newMetrics(options.Registerer),
 		space:          space{fs: options.FS, directory: options.Directory, limitBytes: options.CapacityBytes},
-		queue:          writeQueue{wakeSignal: newSignal()},
+		queue:          writeQueue{wakeSignal: async.NewSignal()},
 		syncRequests:   make(chan chan<- error),
-		longTailSignal: newSignal(),
+		longTailSignal: async.NewSignal(),
 		stopped:        make(chan struct{}),
 		segments:       map[uint32]*segment{},
 	}
@@ -135,19 +136,5 @@ func (s *Store) GetUsage() Usage {
 		FreeBytes:           s.space.freeBytes.Load(),
 		IsFull:              s.space.isFull(),
 		IsStalled:           s.writeWatch.isStalled() || s.checkpointWatch.isStalled(),
-	}
-}
-
-// signal wakes one goroutine. Notifications that it has not yet received are merged.
-type signal chan struct{}
-
-func newSignal() signal {
-	return make(signal, 1)
-}
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
 	}
 }

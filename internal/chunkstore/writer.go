@@ -92,11 +92,11 @@ func (w *writer) writeNextBatch() error {
 	}
 	if w.tailRecordCount += len(w.batch.finished); w.tailRecordCount >= maxTailRecords || w.tailBytes >= maxTailBytes {
 		w.tailRecordCount, w.tailBytes = 0, 0
-		w.store.longTailSignal.notify()
+		w.store.longTailSignal.Notify()
 	}
 	w.batch.reset()
 	if w.batch.unfinished != nil || w.isSealDue() {
-		w.store.queue.wakeSignal.notify()
+		w.store.queue.wakeSignal.Notify()
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/disk"
@@ -113,7 +114,7 @@ func (j *joiner) fetchPart(ctx context.Context, source string, request *consensu
 		if err == nil {
 			err = newRetryableError("offset %d of checkpoint file %d from %s fails its checksum", request.Offset, request.FileIndex, source)
 		}
-		if time.Now().After(deadline) || sleep(ctx, joinRetryDelay) != nil {
+		if time.Now().After(deadline) || !async.Sleep(ctx, joinRetryDelay) {
 			return nil, err
 		}
 	}

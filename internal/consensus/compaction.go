@@ -4,20 +4,20 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/zalvora/zalstore/internal/async"
 )
 
 const compactionInterval = 500 * time.Millisecond
 
 // runCompaction keeps the log within its size until ctx is done.
 func (n *Node) runCompaction(ctx context.Context) error {
-	for {
-		if err := sleep(ctx, compactionInterval); err != nil {
-			return err
-		}
+	for async.Sleep(ctx, compactionInterval) {
 		if err := n.storeLock.run(ctx, n.compactLog); err != nil {
 			return err
 		}
 	}
+	return ctx.Err()
 }
 
 func (n *Node) compactLog() error {

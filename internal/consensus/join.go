@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 )
 
@@ -85,8 +86,8 @@ func (n *Node) join(ctx context.Context) error {
 		} else if !isRetryable(err) {
 			return err
 		}
-		if err := sleep(ctx, joinRetryDelay); err != nil {
-			return err
+		if !async.Sleep(ctx, joinRetryDelay) {
+			return ctx.Err()
 		}
 		logLimiter.Do(func() { n.config.Logger.Info("waiting to join the Raft group", "reason", err) })
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
 )
@@ -54,7 +55,7 @@ type Node struct {
 
 	// The running replica receives from inbox, wakeup and actions.
 	inbox   chan incomingMessage
-	wakeup  chan struct{}
+	wakeup  async.Signal
 	actions chan func(*replica)
 	// failures carries a handler's disk error to Run.
 	failures chan error
@@ -69,7 +70,7 @@ func Open(config Config) (*Node, error) {
 	node := &Node{
 		config: config, logLock: newLock(), storeLock: newLock(),
 		inbox:   make(chan incomingMessage, maxQueuedMessages),
-		wakeup:  make(chan struct{}, 1),
+		wakeup:  async.NewSignal(),
 		actions: make(chan func(*replica)), failures: make(chan error, 1),
 	}
 	if err := node.recoverState(); err != nil {
@@ -173,17 +174,11 @@ func (n *Node) joinAndReplicate(ctx context.Context) error {
 // reportFailure makes Run return err, and returns err.
 func (n *Node) reportFailure(err error) error {
 	if err != nil {
-		select {
-		case n.failures <- err:
-		default:
-		}
+		async.TrySend(n.failures, err)
 	}
 	return err
 }
 
 func (n *Node) wakeReplica() {
-	select {
-	case n.wakeup <- struct{}{}:
-	default:
-	}
+	n.wakeup.Notify()
 }

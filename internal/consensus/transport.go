@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -29,10 +30,7 @@ func (n *Node) handleRaftMessage(_ context.Context, request *consensuspb.RaftMes
 		n.config.Logger.Warn("dropped a malformed Raft message", "sender", request.Sender, "error", err)
 		return
 	}
-	select {
-	case n.inbox <- incomingMessage{sender: request.Sender, message: message}:
-	default:
-	}
+	async.TrySend(n.inbox, incomingMessage{sender: request.Sender, message: message})
 }
 
 func (r *replica) receiveMessage(incoming incomingMessage) {

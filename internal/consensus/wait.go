@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -32,23 +33,14 @@ func (l lock) release() {
 	<-l
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // pollUntil calls isDone until it returns true or an error. It suits rare, administrative operations.
 func pollUntil(ctx context.Context, isDone func() (bool, error)) error {
 	for {
 		if done, err := isDone(); done || err != nil {
 			return err
 		}
-		if err := sleep(ctx, pollInterval); err != nil {
-			return err
+		if !async.Sleep(ctx, pollInterval) {
+			return ctx.Err()
 		}
 	}
 }

@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
-	"github.com/zalvora/zalstore/internal/coordinator/periodic"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/metadata"
@@ -154,7 +154,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	c.goroutines.Go(func() { c.queries.run(componentContext) })
 	c.goroutines.Go(func() {
 		defer stopComponents()
-		periodic.Run(ctx, readinessInterval, func() { c.setReady(c.node.WaitForRead(ctx) == nil) })
+		async.RunPeriodically(ctx, readinessInterval, func() { c.setReady(c.node.WaitForRead(ctx) == nil) })
 		c.setReady(false)
 		c.prepareToStop(componentContext)
 	})
@@ -182,7 +182,7 @@ func (c *coordinator) prepareToStop(ctx context.Context) {
 	defer cancel()
 	// One more interval after the last read lets its reply leave the connection's queue.
 	wasIdle := false
-	periodic.Run(ctx, drainPollInterval, func() {
+	async.RunPeriodically(ctx, drainPollInterval, func() {
 		if wasIdle {
 			cancel()
 		}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator/admin"
-	"github.com/zalvora/zalstore/internal/coordinator/periodic"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
@@ -91,7 +91,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 // expireUploads logs Expire commands while the state machine holds uploads whose time has passed.
 func (l *leadership) expireUploads(ctx context.Context) {
 	command := &protocol.Command{Operation: &protocol.Command_Expire{Expire: &protocol.Expire{}}}
-	periodic.Run(ctx, expiryInterval, func() {
+	async.RunPeriodically(ctx, expiryInterval, func() {
 		for count := 0; count < maxExpiryCommands && l.store.HasExpiredState(l.proposer.GetLogTime()); count++ {
 			if _, err := l.proposer.Apply(ctx, command); err != nil {
 				l.config.Logger.Debug("expiry was not logged", "error", err)

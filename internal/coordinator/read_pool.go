@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -41,15 +42,15 @@ type readPool struct {
 	isStopping  atomic.Bool
 	// readDuration is the mean time.Duration of a read in the last batch.
 	readDuration atomic.Int64
-	// wakeup holds a token while reads are queued that no awake worker is about to take.
-	wakeup chan struct{}
+	// wakeup is pending while reads are queued that no awake worker is about to take.
+	wakeup async.Signal
 
 	mutex sync.Mutex
 	queue []func(error)
 }
 
 func newReadPool(barrier readBarrier, limits readPoolLimits) *readPool {
-	return &readPool{barrier: barrier, limits: limits, wakeup: make(chan struct{}, 1)}
+	return &readPool{barrier: barrier, limits: limits, wakeup: async.NewSignal()}
 }
 
 // start calls read(nil) on a worker once the store reflects everything that was acknowledged before this call, or
@@ -83,14 +84,7 @@ func (p *readPool) enqueue(read func(error)) {
 	wasEmpty := len(p.queue) == 1
 	p.mutex.Unlock()
 	if wasEmpty {
-		p.wakeWorker()
-	}
-}
-
-func (p *readPool) wakeWorker() {
-	select {
-	case p.wakeup <- struct{}{}:
-	default:
+		p.wakeup.Notify()
 	}
 }
 
@@ -103,7 +97,7 @@ func (p *readPool) takeBatch() []func(error) {
 	p.queue = rest
 	p.mutex.Unlock()
 	if len(rest) > 0 {
-		p.wakeWorker()
+		p.wakeup.Notify()
 	}
 	return batch
 }

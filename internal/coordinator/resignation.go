@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
-	"github.com/zalvora/zalstore/internal/coordinator/periodic"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -15,7 +15,7 @@ const fitnessInterval = time.Second
 // Raft does not notice a leader that reaches its followers but not the volumes.
 func (l *leadership) resignIfUnfit(ctx context.Context) {
 	var shortageDuration time.Duration
-	periodic.Run(ctx, fitnessInterval, func() {
+	async.RunPeriodically(ctx, fitnessInterval, func() {
 		if l.transactions.NeedsNewTerm() {
 			l.handOverLeadership(ctx, "", "term is running out of transaction IDs")
 		}

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
-	"github.com/zalvora/zalstore/internal/coordinator/periodic"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -40,7 +40,7 @@ type witnessCandidate struct {
 
 // maintainWitnesses keeps the logged witness set on healthy volumes.
 func (l *leadership) maintainWitnesses(ctx context.Context) {
-	periodic.Run(ctx, witnessCheckInterval, func() {
+	async.RunPeriodically(ctx, witnessCheckInterval, func() {
 		current := l.node.GetStatus().Witnesses
 		selected := selectWitnesses(current, l.liveness.GetSnapshot(), l.liveness.GetDownDuration)
 		if selected == nil {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 )
@@ -61,11 +62,11 @@ type accessKeyCache struct {
 	listKeys func(context.Context) ([]client.AccessKey, error)
 	// latest is the last successful refresh, and next the one that has not yet started.
 	latest, next    atomic.Pointer[keyRefresh]
-	refreshRequests chan struct{}
+	refreshRequests async.Signal
 }
 
 func newAccessKeyCache(listKeys func(context.Context) ([]client.AccessKey, error)) *accessKeyCache {
-	cache := &accessKeyCache{listKeys: listKeys, refreshRequests: make(chan struct{}, 1)}
+	cache := &accessKeyCache{listKeys: listKeys, refreshRequests: async.NewSignal()}
 	cache.latest.Store(&keyRefresh{})
 	cache.next.Store(&keyRefresh{done: make(chan struct{})})
 	return cache
@@ -78,10 +79,7 @@ func (c *accessKeyCache) getKey(ctx context.Context, id string) (*accessKey, err
 		return key, nil
 	}
 	refresh := c.next.Load()
-	select {
-	case c.refreshRequests <- struct{}{}:
-	default:
-	}
+	c.refreshRequests.Notify()
 	select {
 	case <-refresh.done:
 	case <-ctx.Done():

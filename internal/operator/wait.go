@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -24,10 +25,8 @@ type ProgressFunc = func(message string)
 func WaitUntil(ctx context.Context, check func() error) error {
 	lastErr := check()
 	for delay := 10 * time.Millisecond; lastErr != nil && !errors.Is(lastErr, rpc.ErrWrongSecret); delay = min(delay*5/4, 500*time.Millisecond) {
-		select {
-		case <-ctx.Done():
+		if !async.Sleep(ctx, delay) {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
-		case <-time.After(delay):
 		}
 		if err := check(); err == nil || ctx.Err() == nil {
 			lastErr = err

@@ -6,6 +6,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/zalvora/zalstore/internal/async"
 )
 
 const (
@@ -21,10 +23,6 @@ type Backoff struct {
 // Wait sleeps for a randomized delay that doubles with each call. It returns the cause of ctx if that ends first.
 func (b *Backoff) Wait(ctx context.Context) error {
 	b.delay = min(max(2*b.delay, minBackoffDelay), maxBackoffDelay)
-	select {
-	case <-time.After(b.delay/2 + rand.N(b.delay/2)):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	async.Sleep(ctx, b.delay/2+rand.N(b.delay/2))
+	return context.Cause(ctx)
 }

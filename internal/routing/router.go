@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/retry"
@@ -43,7 +44,7 @@ type Router struct {
 	volumes      atomic.Pointer[VolumeTable]
 
 	delayedCallCount atomic.Int64
-	pollRequests     chan struct{}
+	pollRequests     async.Signal
 	closed           <-chan struct{}
 	cancel           context.CancelFunc
 	goroutines       sync.WaitGroup
@@ -65,7 +66,7 @@ func New(rpcClient *rpc.Client, addresses []string) *Router {
 	router := &Router{
 		rpcClient:    rpcClient,
 		coordinators: map[string]*coordinator{},
-		pollRequests: make(chan struct{}, 1),
+		pollRequests: async.NewSignal(),
 		closed:       ctx.Done(),
 		cancel:       cancel,
 	}
@@ -87,10 +88,7 @@ func (r *Router) Close() {
 
 // RequestViews makes the router poll every coordinator soon. It does not block.
 func (r *Router) RequestViews() {
-	select {
-	case r.pollRequests <- struct{}{}:
-	default:
-	}
+	r.pollRequests.Notify()
 }
 
 func (r *Router) isClosed() bool {

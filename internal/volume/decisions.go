@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
@@ -45,7 +46,7 @@ func (v *volume) handleDeleteReplicas(ctx context.Context, request *protocol.Del
 func (v *volume) runResolver(ctx context.Context) {
 	// IDs rise with time, so the replicas up to the last one that was staged a round ago are overdue.
 	var lastOverdueID protocol.TransactionID = math.MaxUint64
-	for sleep(ctx, resolveInterval) {
+	for async.Sleep(ctx, resolveInterval) {
 		if !v.canCallCoordinators() {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -54,7 +55,7 @@ func (v *volume) sendHeartbeats(ctx context.Context) {
 				}
 			case protocol.GetCode(reply.err) == protocol.Code_WRONG_CLUSTER && v.status.Load().epoch == 0:
 				// A registration turns this into a permanent error, if the leader agrees.
-				trySend(v.loggedStates, nil)
+				async.TrySend(v.loggedStates, nil)
 			case time.Now().After(nextLogTime):
 				nextLogTime = time.Now().Add(failureLogInterval)
 				v.logger.Warn("no coordinator accepts heartbeats", "error", reply.err)
@@ -93,7 +94,7 @@ func (v *volume) startHeartbeats(previousCalls []rpc.Call, addresses []string, r
 	for _, address := range addresses {
 		calls = append(calls, protocol.MethodHeartbeat.Start(v.rpcClient.GetPeer(address), heartbeat, nil,
 			func(response *protocol.HeartbeatResponse, _ *buffer.Buffer, err error) {
-				trySend(replies, heartbeatReply{response: response, err: err})
+				async.TrySend(replies, heartbeatReply{response: response, err: err})
 			}))
 	}
 	return calls
@@ -107,7 +108,7 @@ func (v *volume) observeHeartbeatResponse(response *protocol.HeartbeatResponse, 
 	}
 	v.router.ObserveView(view)
 	v.leaderHeardTime.Store(new(time.Now()))
-	trySend(v.loggedStates, response.Volume)
+	async.TrySend(v.loggedStates, response.Volume)
 	if view.Term < latestView.Term {
 		return latestView
 	}

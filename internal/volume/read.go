@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -26,7 +27,7 @@ func (v *volume) runReadWorker(ctx context.Context) {
 }
 
 func (v *volume) queueReadJob(job func()) error {
-	if !trySend(v.readJobs, job) {
+	if !async.TrySend(v.readJobs, job) {
 		return protocol.Errorf(protocol.Code_OVERLOADED, "read queue holds %d requests", maxQueuedReads)
 	}
 	return nil

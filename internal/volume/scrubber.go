@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
@@ -36,7 +37,7 @@ func (v *volume) runScrubber(ctx context.Context, recoveredUsage chunkstore.Usag
 	store := v.store.Load()
 	cursor, cursorSaveTime := store.GetScrubCursor(), time.Now()
 	startupBytes := min(computeScrubCost(recoveredUsage), maxStartupScrubBytes)
-	for delay := scrubRetryInterval; sleep(ctx, delay); {
+	for delay := scrubRetryInterval; async.Sleep(ctx, delay); {
 		if delay = scrubRetryInterval; !v.canCallCoordinators() {
 			continue
 		}

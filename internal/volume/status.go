@@ -52,7 +52,7 @@ func (v *volume) isReady() bool {
 
 func (v *volume) announceStatus() {
 	v.config.SetReady(v.isReady())
-	trySend(v.heartbeatRequests, struct{}{})
+	v.heartbeatRequests.Notify()
 }
 
 // addressedRequest names the volume that it is meant for.

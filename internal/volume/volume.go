@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/disk"
@@ -44,7 +45,7 @@ type volume struct {
 
 	// leaderHeardTime is when a coordinator last named a leader.
 	leaderHeardTime   atomic.Pointer[time.Time]
-	heartbeatRequests chan struct{}
+	heartbeatRequests async.Signal
 	// loggedStates carries the volume's logged state, or nil, from each heartbeat reply that names a leader.
 	loggedStates chan *protocol.Volume
 	readJobs     chan func()
@@ -109,7 +110,7 @@ func newVolume(config Config, storedIdentity identity) *volume {
 		config:            config,
 		logger:            config.Logger,
 		rpcClient:         rpc.NewClient(config.Network),
-		heartbeatRequests: make(chan struct{}, 1),
+		heartbeatRequests: async.NewSignal(),
 		loggedStates:      make(chan *protocol.Volume, maxQueuedHeartbeatReplies),
 		readJobs:          make(chan func(), maxQueuedReads),
 		copyBytes:         semaphore.NewWeighted(maxCopyBytes),
@@ -165,7 +166,7 @@ func (v *volume) drainWrites(ctx context.Context) {
 	v.isStopping.Store(true)
 	v.announceStatus()
 	if v.status.Load().access == accessVote {
-		sleep(ctx, drainDuration)
+		async.Sleep(ctx, drainDuration)
 	}
 }
 
@@ -192,24 +193,4 @@ func startService(ctx context.Context, services *errgroup.Group, run func(contex
 		run(ctx)
 		return nil
 	})
-}
-
-// sleep reports whether duration passed before ctx was done.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// trySend reports whether channel accepted value without blocking.
-func trySend[Value any](channel chan<- Value, value Value) bool {
-	select {
-	case channel <- value:
-		return true
-	default:
-		return false
-	}
 }

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 )
@@ -37,19 +37,12 @@ func (s *keepaliveSet) list() []protocol.TransactionID {
 
 // run sends one keepalive per interval for the whole set, until ctx is done.
 func (s *keepaliveSet) run(ctx context.Context, router *routing.Router) {
-	ticker := time.NewTicker(protocol.KeepaliveInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	async.RunPeriodically(ctx, protocol.KeepaliveInterval, func() {
 		if ids := s.list(); len(ids) > 0 {
 			callContext, cancel := context.WithTimeout(ctx, protocol.KeepaliveInterval)
 			// A lost keepalive costs at most an abort, after which the write begins again.
 			_, _ = routing.CallLeader(callContext, router, protocol.MethodKeepalive, &protocol.KeepaliveRequest{TransactionIds: ids})
 			cancel()
 		}
-	}
+	})
 }

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/coordinator/periodic"
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -130,7 +130,7 @@ func (t *Tracker) GetDownDuration(id protocol.VolumeID) time.Duration {
 
 // Run updates the snapshot until ctx is done.
 func (t *Tracker) Run(ctx context.Context) {
-	periodic.Run(ctx, tickInterval, t.advanceTime)
+	async.RunPeriodically(ctx, tickInterval, t.advanceTime)
 }
 
 func (t *Tracker) advanceTime() {

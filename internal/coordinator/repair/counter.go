@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
-	"github.com/zalvora/zalstore/internal/coordinator/periodic"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -77,7 +77,7 @@ func (c *Counter) countUnderReplicated() uint64 {
 func (c *Counter) Run(ctx context.Context) {
 	var previous deficit
 	var nextScanTime time.Time
-	periodic.Run(ctx, recountInterval, func() {
+	async.RunPeriodically(ctx, recountInterval, func() {
 		current, startTime := c.getDeficit(), time.Now()
 		isStable := maps.Equal(previous.unreadableIDs, current.unreadableIDs)
 		if previous = current; !isStable || startTime.Before(nextScanTime) || c.isScanned(current) {

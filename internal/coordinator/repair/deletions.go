@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
-	"github.com/zalvora/zalstore/internal/coordinator/periodic"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -22,7 +22,7 @@ const (
 func (m *Manager) deliverDeletions(ctx context.Context) {
 	var deliveries sync.WaitGroup
 	var busyVolumeIDs sync.Map
-	periodic.Run(ctx, deletionInterval, func() {
+	async.RunPeriodically(ctx, deletionInterval, func() {
 		for _, volume := range m.config.Liveness.GetSnapshot().Volumes {
 			if !volume.IsServing {
 				continue

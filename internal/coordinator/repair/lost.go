@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
-	"github.com/zalvora/zalstore/internal/coordinator/periodic"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -13,7 +13,7 @@ import (
 // draining: its replicas are being copied already, and it must not become active by registering again.
 func (m *Manager) declareLostVolumes(ctx context.Context) {
 	var termDuration time.Duration
-	periodic.Run(ctx, pollInterval, func() {
+	async.RunPeriodically(ctx, pollInterval, func() {
 		// An election often ends a partition, so a new leader first gives heartbeats time to arrive.
 		if termDuration += pollInterval; termDuration < 2*liveness.HeartbeatTimeout {
 			return

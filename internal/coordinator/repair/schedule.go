@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
-	"github.com/zalvora/zalstore/internal/coordinator/periodic"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -46,7 +46,7 @@ func (b *backoff) allowsPass(inputs passInputs) bool {
 // repeatPass calls runPass while countBacklog is not 0, until ctx is done.
 func (m *Manager) repeatPass(ctx context.Context, countBacklog func() uint64, runPass func(context.Context) (hasProgressed bool)) {
 	var retry backoff
-	periodic.Run(ctx, pollInterval, func() {
+	async.RunPeriodically(ctx, pollInterval, func() {
 		inputs := passInputs{volumes: m.config.Liveness.GetSnapshot(), backlog: countBacklog()}
 		if !retry.allowsPass(inputs) {
 			return
@@ -89,7 +89,7 @@ func (m *Manager) copyUntilGoalChanges(ctx context.Context, goal copyGoal) {
 	var passes sync.WaitGroup
 	passes.Go(func() { m.repeatPass(ctx, mover.countScanBacklog, mover.runScanPass) })
 	passes.Go(func() { m.repeatPass(ctx, m.config.Store.CountDamaged, mover.runDamagePass) })
-	periodic.Run(ctx, pollInterval, func() {
+	async.RunPeriodically(ctx, pollInterval, func() {
 		if current := m.getCopyGoal(); !current.settings.EqualVT(goal.settings) || !maps.Equal(current.volumeStates, goal.volumeStates) {
 			cancel()
 		}

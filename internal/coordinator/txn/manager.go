@@ -15,8 +15,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
-	"github.com/zalvora/zalstore/internal/coordinator/periodic"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -89,7 +89,7 @@ func NewManager(config Config, inDoubt []*protocol.Prepare) *Manager {
 // Run resolves the inherited transactions and then serves timeouts until ctx, which ends with the term, is done.
 func (m *Manager) Run(ctx context.Context) {
 	m.startPoll(ctx, m.isInherited)
-	periodic.Run(ctx, tickInterval, func() {
+	async.RunPeriodically(ctx, tickInterval, func() {
 		m.startPoll(ctx, advanceKeepaliveTimeout)
 		m.advanceAllQueues()
 		m.sendOutcomes(maxOutcomeBatchesPerTick)
