@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/zalvora/zalstore/client/internal/admission"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -15,8 +16,11 @@ func (c *Client) Delete(ctx context.Context, bucket, key string, options *Delete
 	if err := c.checkAdmission(admission.Write); err != nil {
 		return exportError(err)
 	}
-	_, err := c.mutate(ctx, identity{"Delete", bucket, key}, &protocol.Mutation{Operation: &protocol.Mutation_DeleteObject{
-		DeleteObject: &protocol.DeleteObject{Bucket: bucket, Key: key, Condition: encodeCondition(getOptions(options).Condition)},
+	// One token may cover several deletes of a key under different conditions, as in S3's DeleteObjects.
+	condition := getOptions(options).Condition
+	fields := identity{"Delete", bucket, key, condition.IfMatch, strconv.FormatBool(condition.IfAbsent)}
+	_, err := c.mutate(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_DeleteObject{
+		DeleteObject: &protocol.DeleteObject{Bucket: bucket, Key: key, Condition: encodeCondition(condition)},
 	}})
 	return exportError(err)
 }

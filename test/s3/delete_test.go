@@ -44,6 +44,16 @@ func (s *s3Suite) TestDeleteObjectsReportsEachKey() {
 	}
 }
 
+func (s *s3Suite) TestDeleteObjectsEvaluatesEachConditionOfRepeatedKey() {
+	matching, other := types.ObjectIdentifier{Key: new("key"), ETag: new(computeETag(nil))}, types.ObjectIdentifier{Key: new("key"), ETag: new("other")}
+	for _, objects := range [][]types.ObjectIdentifier{{matching, other}, {other, matching}, {other, matching, other}} {
+		s.putObject("key", nil)
+		deletedKeys, _ := s.deleteObjects(objects, false)
+		s.Equal([]string{"key"}, deletedKeys)
+		s.requireAbsent("key")
+	}
+}
+
 func (s *s3Suite) TestDeleteObjectsLimits() {
 	s.putObject("0", []byte("content"))
 	const entry = "<Object><Key>0</Key></Object>"
