@@ -19,6 +19,7 @@ func TestAccessKeyLifecycle(t *testing.T) {
 	cluster.MustRun("bucket", "create", "videos")
 	require.Zero(t, putText(t, cluster, "videos/a", "video").ExitCode)
 	access := cluster.Manifest.S3
+	require.Contains(t, cluster.Run("key", "create", "useless", "--read-write", "").Stderr, "name no bucket")
 	cluster.RunJSON(&access, "key", "create", "uploader", "--read-write", "photos", "--read", "videos")
 
 	var gateways []testcluster.S3Client

@@ -63,6 +63,9 @@ func newKeyCreateCommand(cluster *clusterFlags, output *printer) *cobra.Command 
 		for index, bucket := range slices.Concat(*readBuckets, *readWriteBuckets) {
 			grants = append(grants, client.Grant{Bucket: strings.TrimSpace(bucket), CanWrite: index >= len(*readBuckets)})
 		}
+		if len(grants) == 0 {
+			return newUsageError("--read and --read-write name no bucket, expected at least one")
+		}
 		key, err := store.CreateAccessKey(ctx, arguments[0], grants)
 		if err != nil {
 			return err

@@ -18,7 +18,7 @@ func newStatusCommand() *cobra.Command {
 A cluster is healthy if every coordinator has caught up, every volume is writable
 or draining, and every chunk has 3 available replicas. Any one node may then stop.`,
 		Example: `  zalstore status
-  systemctl restart zalstore-coordinator && zalstore status --wait 5m   # one step of a rolling restart`,
+  systemctl restart zalstore-coordinator@1 && zalstore status --wait 5m   # one step of a rolling restart`,
 		Args: cobra.NoArgs,
 	}
 	cluster, output := addClusterFlags(command), addJSONFlag(command)
