@@ -123,10 +123,14 @@ func exportError(err error) error {
 		return classifyError(ErrSizeMismatch, err)
 	}
 	class := cmp.Or(errorsByCode[protocol.GetCode(err)], ErrUnavailable)
-	if errors.Is(err, rpc.ErrWrongSecret) {
+	isClusterFailure := errors.Is(class, ErrUnavailable) || errors.Is(class, ErrOutcomeUnknown)
+	switch refusal, hasCode := errors.AsType[*rpc.Error](err); {
+	case errors.Is(err, rpc.ErrWrongSecret):
 		err = classifyError(ErrWrongSecret, err)
-	} else if errors.Is(err, routing.ErrClosed) {
+	case errors.Is(err, routing.ErrClosed):
 		err = classifyError(ErrClosed, err)
+	case !isClusterFailure && hasCode && refusal.Message != "":
+		err = refusal // Every coordinator would refuse the request, so the message names none.
 	}
 	return classifyError(class, err)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/gateway/socket"
-	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // clientErrorCodes maps the errors of package client. The first match applies.
@@ -41,8 +40,8 @@ var clientErrorCodes = []struct {
 	{client.ErrInvalidArgument, s3error.InvalidArgument},
 }
 
-// translateError returns what the S3 client is told about err. It omits the addresses of nodes, and with them
-// the details of a server error, which go to the log.
+// translateError returns what the S3 client is told about err. The details of a server error name the addresses of
+// nodes, so they go only to the log.
 func translateError(err error) *s3error.Error {
 	if s3Err, ok := errors.AsType[*s3error.Error](err); ok {
 		return s3Err
@@ -53,8 +52,6 @@ func translateError(err error) *s3error.Error {
 		}
 		if mapping.code.IsServerError() {
 			err = mapping.class
-		} else if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Message != "" {
-			err = refusal
 		}
 		return &s3error.Error{Code: mapping.code, Message: err.Error()}
 	}
@@ -64,9 +61,9 @@ func translateError(err error) *s3error.Error {
 type errorDocument struct {
 	Code       string
 	Message    string
-	BucketName string `xml:",omitempty"`
-	Key        string `xml:",omitempty"`
-	RequestID  string `xml:"RequestId"`
+	BucketName string    `xml:",omitempty"`
+	Key        echoedKey `xml:",omitempty"`
+	RequestID  string    `xml:"RequestId"`
 }
 
 var slowDownDocument = []byte(xml.Header + "<Error><Code>SlowDown</Code><Message>cluster is overloaded</Message></Error>")
@@ -106,7 +103,7 @@ func (h *handler) reportError(r *request, err error) {
 		panic(http.ErrAbortHandler)
 	}
 	r.setHeader("X-Amz-Request-Id", requestID)
-	document := errorDocument{Code: s3Err.Code.Name, Message: s3Err.Message, BucketName: r.bucket, Key: r.key, RequestID: requestID}
+	document := errorDocument{Code: s3Err.Code.Name, Message: s3Err.Message, BucketName: r.bucket, Key: echoedKey(r.key), RequestID: requestID}
 	// A failed write means that the client has disconnected.
 	_ = r.sendXML(s3Err.Code.Status, xml.Name{Local: "Error"}, document)
 }

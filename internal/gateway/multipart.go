@@ -37,7 +37,7 @@ func parseChecksumType(algorithm *checksum.Algorithm, checksumType string) (isCo
 
 type createUploadResult struct {
 	Bucket   string
-	Key      string
+	Key      echoedKey
 	UploadID string `xml:"UploadId"`
 }
 
@@ -62,7 +62,7 @@ func (h *handler) createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	return r.sendResult("InitiateMultipartUploadResult", createUploadResult{Bucket: r.bucket, Key: r.key, UploadID: upload.ID})
+	return r.sendResult("InitiateMultipartUploadResult", createUploadResult{Bucket: r.bucket, Key: echoedKey(r.key), UploadID: upload.ID})
 }
 
 // preparePart returns the part number, and makes contentDigests compute the checksum that the upload requires.

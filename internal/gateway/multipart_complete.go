@@ -25,7 +25,7 @@ type completedPart struct {
 type completeResult struct {
 	Location string
 	Bucket   string
-	Key      string
+	Key      echoedKey
 	ETag     string
 	checksumElements
 }
@@ -57,7 +57,7 @@ func (h *handler) completeUpload(r *request) error {
 		return err
 	}
 	return r.sendResult("CompleteMultipartUploadResult", completeResult{
-		Location: r.getObjectURL(), Bucket: r.bucket, Key: r.key, ETag: quoteETag(object.ETag),
+		Location: r.getObjectURL(), Bucket: r.bucket, Key: echoedKey(r.key), ETag: quoteETag(object.ETag),
 		checksumElements: newChecksumElements(object.Checksum, object.PartCount),
 	})
 }

@@ -74,7 +74,7 @@ type partEntry struct {
 
 type listPartsResult struct {
 	Bucket string
-	Key    string
+	Key    echoedKey
 	uploadElements
 	PartNumberMarker     int
 	NextPartNumberMarker int
@@ -84,7 +84,7 @@ type listPartsResult struct {
 }
 
 func (h *handler) listParts(r *request) (err error) {
-	result := listPartsResult{Bucket: r.bucket, Key: r.key}
+	result := listPartsResult{Bucket: r.bucket, Key: echoedKey(r.key)}
 	if result.PartNumberMarker, err = r.parseIntParameter("part-number-marker", 0); err != nil {
 		return err
 	}

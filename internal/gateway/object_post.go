@@ -96,7 +96,7 @@ func (r *request) enforcePolicy(upload *form) (*postpolicy.Policy, error) {
 type postResult struct {
 	Location string
 	Bucket   string
-	Key      string
+	Key      echoedKey
 	ETag     string
 }
 
@@ -115,7 +115,7 @@ func (r *request) sendFormResult(fields http.Header, quotedETag string) error {
 	case "200":
 		r.sendStatus(http.StatusOK)
 	case "201":
-		result := postResult{Location: location, Bucket: r.bucket, Key: r.key, ETag: quotedETag}
+		result := postResult{Location: location, Bucket: r.bucket, Key: echoedKey(r.key), ETag: quotedETag}
 		return r.sendXML(http.StatusCreated, xml.Name{Local: "PostResponse"}, result)
 	default:
 		r.sendStatus(http.StatusNoContent)

@@ -39,7 +39,7 @@ func (t exactText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) erro
 	var escaped strings.Builder
 	escaped.Grow(len(t))
 	for _, character := range t {
-		if character < ' ' || strings.ContainsRune("&<>\ufffe\uffff", character) {
+		if isForbiddenInXML(character) || strings.ContainsRune("&<>\t\n\r", character) {
 			fmt.Fprintf(&escaped, "&#x%X;", character)
 		} else {
 			escaped.WriteRune(character)
@@ -48,6 +48,21 @@ func (t exactText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) erro
 	return encoder.EncodeElement(struct {
 		Text string `xml:",innerxml"`
 	}{escaped.String()}, start)
+}
+
+// echoedKey repeats the key of the request. It is omitted if XML 1.0 cannot hold it, because most clients cannot parse
+// a document with the character references of exactText, and they need the rest of this one.
+type echoedKey string
+
+func (k echoedKey) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
+	if strings.ContainsFunc(string(k), isForbiddenInXML) {
+		return nil
+	}
+	return encoder.EncodeElement(string(k), start)
+}
+
+func isForbiddenInXML(character rune) bool {
+	return character < ' ' && !strings.ContainsRune("\t\n\r", character) || character == '\ufffe' || character == '\uffff'
 }
 
 // formatXMLTime has the precision of the Last-Modified header, so that clients that compare the two see no change.

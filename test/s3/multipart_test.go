@@ -262,3 +262,10 @@ func (s *s3Suite) TestListUploadsPaginates() {
 		s.Equal(expected, actual)
 	}
 }
+
+func (s *s3Suite) TestUploadResultNeverNamesAnotherKey() {
+	s.Equal("a\r\n<b>", *s.createUpload("a\r\n<b>", "", "").Key)
+	upload := s.createUpload("a\x01", "", "")
+	s.NotEmpty(upload.UploadId)
+	s.Nil(upload.Key)
+}
