@@ -16,6 +16,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/clustertest"
 	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/operator"
 	"github.com/zalvora/zalstore/internal/rpc/rpctest"
 )
 
@@ -216,5 +217,32 @@ func TestFailedSyncOfAVolumeLeavesTheOutcomeUnknown(t *testing.T) {
 		// The volume recovers the record at its next start, so a leader that has missed the abort commits it.
 		_, err := store.Put(t.Context(), bucket, "key", strings.NewReader("content"), nil)
 		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	})
+}
+
+// Without a follower and without most witnesses, the leader keeps its leadership but commits nothing (R17).
+func TestWritesEndWhileTheLeaderCannotCommit(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		time.Sleep(time.Minute)
+		admin := store.cluster.NewOperator()
+		defer admin.Close()
+		report, err := admin.GetReport(t.Context())
+		require.NoError(t, err)
+		witnesses := slices.DeleteFunc(report.Volumes, func(volume operator.VolumeReport) bool { return !volume.IsWitness })
+		isolateNode(store, store.findFollowers()[0])
+		for _, node := range store.cluster.Volumes {
+			if slices.ContainsFunc(witnesses[:len(witnesses)/2+1], func(witness operator.VolumeReport) bool { return witness.Address == node.Address }) {
+				isolateNode(store, node)
+			}
+		}
+
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		var deletion errgroup.Group
+		deletion.Go(func() error { return store.Delete(ctx, bucket, "other", nil) })
+		_, err = store.Put(ctx, bucket, "key", strings.NewReader("content"), nil)
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		require.ErrorIs(t, deletion.Wait(), client.ErrOutcomeUnknown)
+		require.NoError(t, ctx.Err())
 	})
 }

@@ -62,7 +62,7 @@ func (c *Client) mutate(ctx context.Context, fields identity, mutation *protocol
 	}
 	var backoff retry.Backoff
 	for {
-		outcome, err = routing.CallLeader(ctx, c.router, protocol.MethodMutate, mutation)
+		outcome, err = routing.CallLeaderWithTimeout(ctx, c.router, protocol.MethodMutate, mutation, chunkio.ComputeRequestTimeout(0))
 		if err == nil {
 			return outcome, getOutcomeError(outcome)
 		}

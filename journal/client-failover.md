@@ -43,3 +43,6 @@ paused replicas are covered by tests on a fake clock.
   while another is pending.
 - The first version aborted a put whenever the probes of its pending volumes were overdue. Behind a slow client link
   all probes are overdue, so an abort now also needs a much faster vote to compare with.
+- Only the caller's context bounded a call at a live leader. With one follower and 3 of 5 witnesses paused, the leader
+  answered polls but committed nothing: puts and deletes were still waiting after 30 s, and a gateway's request context
+  does not end when its client disconnects. Each call of a write now gives up after 15 s.

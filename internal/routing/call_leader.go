@@ -3,6 +3,8 @@ package routing
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/buffer"
@@ -18,6 +20,8 @@ const delayedCallTimeout = 50 * time.Millisecond
 // after it has lost its majority, and the call must still be refused within 5 s.
 const leaderSilenceTimeout = 2500 * time.Millisecond
 
+const noTimeout time.Duration = math.MaxInt64
+
 var errLeaderReplaced = errors.New("leader was replaced before it replied")
 
 // CallLeader calls method on the leader, and again as soon as any coordinator names a newer one. It gives up after
@@ -28,7 +32,15 @@ var errLeaderReplaced = errors.New("leader was replaced before it replied")
 func CallLeader[Request, Response rpc.Message](
 	ctx context.Context, router *Router, method rpc.Method[Request, Response], request Request,
 ) (Response, error) {
-	return callLeader(ctx, router, func(leader *leaderState, callback func(Response, *buffer.Buffer, error)) rpc.Call {
+	return CallLeaderWithTimeout(ctx, router, method, request, noTimeout)
+}
+
+// CallLeaderWithTimeout is CallLeader that also gives up after timeout on a live leader, which may be unable to commit.
+// Unlike a deadline of ctx, it costs a call that is answered promptly no timer and no allocation.
+func CallLeaderWithTimeout[Request, Response rpc.Message](
+	ctx context.Context, router *Router, method rpc.Method[Request, Response], request Request, timeout time.Duration,
+) (Response, error) {
+	return callLeader(ctx, router, timeout, func(leader *leaderState, callback func(Response, *buffer.Buffer, error)) rpc.Call {
 		return method.Start(leader.peer, request, nil, callback)
 	})
 }
@@ -58,13 +70,14 @@ type leaderReply[Response any] struct {
 type leaderCall struct {
 	router           *Router
 	startTime        time.Time
+	timeout          time.Duration
 	firstFailureTime time.Time
 	mayHaveExecuted  bool
 	backoff          retry.Backoff
 }
 
-func callLeader[Response any](ctx context.Context, router *Router, start startFunc[Response]) (Response, error) {
-	call := leaderCall{router: router, startTime: time.Now()}
+func callLeader[Response any](ctx context.Context, router *Router, timeout time.Duration, start startFunc[Response]) (Response, error) {
+	call := leaderCall{router: router, startTime: time.Now(), timeout: timeout}
 	for {
 		leader, err := call.waitForLeader(ctx)
 		if err == nil {
@@ -148,6 +161,9 @@ func waitWithPolls[Response any](
 		case <-time.After(call.getRemainingTime()):
 		}
 	}
+	if time.Since(call.startTime) >= call.timeout {
+		return reply, fmt.Errorf("leader did not reply within %v", call.timeout)
+	}
 	return reply, router.newNoLeaderError()
 }
 
@@ -155,9 +171,9 @@ func waitWithPolls[Response any](
 func (c *leaderCall) getRemainingTime() time.Duration {
 	remainingTime := UnavailableTimeout - time.Since(c.startTime)
 	if sample := c.router.clock.Load(); sample != nil {
-		return max(remainingTime, leaderSilenceTimeout-time.Since(sample.localTime))
+		remainingTime = max(remainingTime, leaderSilenceTimeout-time.Since(sample.localTime))
 	}
-	return remainingTime
+	return min(remainingTime, c.timeout-time.Since(c.startTime))
 }
 
 func (c *leaderCall) isRetryable(err error) bool {

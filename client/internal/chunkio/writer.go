@@ -136,7 +136,7 @@ func (w *chunkWrite) begin(ctx context.Context) (*protocol.BeginResponse, error)
 	for {
 		avoidedVolumeIDs := mergeVolumeIDs(w.writer.avoided.list(), w.failedVolumeIDs...)
 		request := &protocol.BeginRequest{Write: w.description, AvoidedVolumeIds: avoidedVolumeIDs, RetryCount: w.retryCount}
-		placement, err := routing.CallLeader(ctx, w.writer.router, protocol.MethodBegin, request)
+		placement, err := routing.CallLeaderWithTimeout(ctx, w.writer.router, protocol.MethodBegin, request, baseRequestTimeout)
 		if !w.shouldRepeatBegin(protocol.GetCode(err)) {
 			return placement, err
 		}
@@ -175,7 +175,7 @@ func (w *chunkWrite) runTransaction(ctx context.Context, placement *protocol.Beg
 
 func (w *chunkWrite) commit(ctx context.Context, request *protocol.Commit) (*protocol.Outcome, error) {
 	for {
-		outcome, err := routing.CallLeader(ctx, w.writer.router, protocol.MethodCommit, request)
+		outcome, err := routing.CallLeaderWithTimeout(ctx, w.writer.router, protocol.MethodCommit, request, baseRequestTimeout)
 		if outcome.GetCode() == protocol.Code_ABORTED || protocol.GetCode(err) == protocol.Code_ABORTED {
 			return nil, fmt.Errorf("%w: the leader aborted %s", errTransactionFailed, protocol.FormatTransactionID(request.TransactionId))
 		}
