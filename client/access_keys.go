@@ -15,6 +15,24 @@ const (
 	accessKeySecretLength = 40
 )
 
+// AccessKey is a credential for the S3 gateway.
+type AccessKey struct {
+	ID      string
+	Secret  string
+	Name    string
+	Grants  []Grant
+	Created time.Time
+}
+
+// AllBuckets is the Grant.Bucket that matches every bucket.
+const AllBuckets = "*"
+
+// Grant allows reading, and optionally writing, a bucket.
+type Grant struct {
+	Bucket   string
+	CanWrite bool
+}
+
 // CreateAccessKey generates and stores a credential for the S3 gateway. name is a label for operators.
 func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Grant) (AccessKey, error) {
 	key := &protocol.AccessKey{

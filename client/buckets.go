@@ -7,6 +7,14 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// BucketInfo describes a bucket.
+type BucketInfo struct {
+	Name    string
+	Created time.Time
+	// CORS is the value last given to SetBucketCORS.
+	CORS []byte
+}
+
 // CreateBucket creates an empty bucket, or fails with [ErrBucketExists]. The name follows S3's rules.
 func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
 	return c.mutateBucket(ctx, bucket, identity{"CreateBucket"}, &protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{

@@ -19,6 +19,9 @@ const (
 	DefaultBufferBytes = 1 << 30
 )
 
+// CacheDisabled is the Config.CacheBytes that disables the cache.
+const CacheDisabled = -1
+
 const minBufferBytes = 1 << 20
 
 // Config configures a [Client]. Only Coordinators and Secret are required.
@@ -28,7 +31,7 @@ type Config struct {
 	// Secret is the content of the cluster's secret file.
 	Secret string
 	// CacheBytes bounds the cache of object content, which never affects consistency. 0 selects DefaultCacheBytes,
-	// and a negative value disables the cache.
+	// and CacheDisabled no cache.
 	CacheBytes int64
 	// BufferBytes bounds the content that uploads in progress hold in memory, and separately that of downloads.
 	// 0 selects DefaultBufferBytes. The minimum is 1 MiB.

@@ -40,7 +40,7 @@ type fixture struct {
 func runWithCluster(t *testing.T, config clustertest.Config, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		store := newFixture(t, clustertest.StartForTest(t, config), clientHost, client.Config{CacheBytes: -1})
+		store := newFixture(t, clustertest.StartForTest(t, config), clientHost, client.Config{CacheBytes: client.CacheDisabled})
 		require.NoError(t, store.CreateBucket(t.Context(), bucket))
 		test(t, store)
 	})

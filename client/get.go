@@ -60,14 +60,14 @@ func newLookupRequest(bucket, key string, options GetOptions) (*protocol.LookupR
 	}, nil
 }
 
-// lookUp makes a linearizable lookup (R8).
-func (c *Client) lookUp(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+// lookUpObject makes a linearizable lookup (R8).
+func (c *Client) lookUpObject(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	response, err := routing.CallWithAffinity(ctx, c.router, protocol.MethodLookup, request, xxh3.HashString(request.Key))
 	return response, protocol.WithoutEffect(err)
 }
 
 func (c *Client) openObject(ctx context.Context, request *protocol.LookupRequest, options GetOptions) (*Object, error) {
-	response, err := c.lookUp(ctx, request)
+	response, err := c.lookUpObject(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -98,7 +98,7 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 }
 
 func (s *versionSource) findChunk(ctx context.Context, chunkOffset int64) (*protocol.Chunk, error) {
-	response, err := s.client.lookUp(ctx, &protocol.LookupRequest{Bucket: s.bucket, Key: s.key, Offset: chunkOffset, Length: 1})
+	response, err := s.client.lookUpObject(ctx, &protocol.LookupRequest{Bucket: s.bucket, Key: s.key, Offset: chunkOffset, Length: 1})
 	switch code := protocol.GetCode(err); {
 	case err == nil && response.Object.Version == s.version:
 		return response.Chunks[0], nil

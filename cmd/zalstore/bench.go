@@ -2,9 +2,6 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
-	"fmt"
-	"os"
 	"runtime"
 	"time"
 
@@ -130,18 +127,7 @@ func newBenchMergeCommand(output *printer) *cobra.Command {
 		Short: "Combine the --json reports of generators that ran at the same time",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, paths []string) error {
-			reports := make([]*bench.Report, len(paths))
-			for index, path := range paths {
-				content, err := os.ReadFile(path)
-				if err != nil {
-					return err
-				}
-				reports[index] = new(bench.Report)
-				if err := json.Unmarshal(content, reports[index]); err != nil {
-					return fmt.Errorf("parse report %s: %w", path, err)
-				}
-			}
-			merged, err := bench.MergeReports(reports)
+			merged, err := bench.MergeReportFiles(paths)
 			if err != nil {
 				return err
 			}

@@ -4,13 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
-	"net"
 	"path/filepath"
-	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -84,9 +79,6 @@ func (f *clusterFlags) loadAccess() (clusterAccess, error) {
 	return clusterAccess{coordinators: coordinators, secret: secret}, err
 }
 
-// disabledCacheBytes is the client.Config.CacheBytes that disables the cache.
-const disabledCacheBytes = -1
-
 type runFunction = func(command *cobra.Command, arguments []string) error
 
 // withStore adapts run to cobra, and gives it a client of the selected cluster.
@@ -96,7 +88,7 @@ func (f *clusterFlags) withStore(run func(ctx context.Context, store *client.Cli
 		if err != nil {
 			return err
 		}
-		store, err := client.New(client.Config{Coordinators: access.coordinators, Secret: access.secret.Encode(), CacheBytes: disabledCacheBytes})
+		store, err := client.New(client.Config{Coordinators: access.coordinators, Secret: access.secret.Encode(), CacheBytes: client.CacheDisabled})
 		if err != nil {
 			return err
 		}
@@ -120,29 +112,4 @@ func (f *clusterFlags) withOperator(run func(ctx context.Context, admin *operato
 		defer admin.Close()
 		return run(command.Context(), admin, arguments)
 	}
-}
-
-// parseAddress returns the canonical form of a host:port that a user typed. Nodes compare addresses as strings.
-func parseAddress(text string) (string, error) {
-	host, portText, err := net.SplitHostPort(strings.ToLower(strings.TrimSpace(text)))
-	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if err != nil || portErr != nil || port == 0 || host == "" || strings.ContainsAny(host, "/ ") {
-		return "", newUsageError("address %q must have the form host:port, with a port from 1 to 65535", text)
-	}
-	return net.JoinHostPort(host, strconv.FormatUint(port, 10)), nil
-}
-
-func parseCoordinatorAddresses(texts []string) ([]string, error) {
-	var addresses []string
-	for _, text := range texts {
-		address, err := parseAddress(text)
-		if err != nil {
-			return nil, fmt.Errorf("coordinator %w", err)
-		}
-		if slices.Contains(addresses, address) {
-			return nil, newUsageError("coordinator address %s is listed twice", address)
-		}
-		addresses = append(addresses, address)
-	}
-	return addresses, nil
 }

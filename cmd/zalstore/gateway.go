@@ -37,7 +37,7 @@ Every request needs an access key from 'zalstore key create'.`,
 	flags.Var((*byteSize)(&clientConfig.BufferBytes), "buffer-size", "memory for uploads in progress, and the same again for downloads")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) (err error) {
-			clientConfig.CacheBytes = cmp.Or(clientConfig.CacheBytes, disabledCacheBytes)
+			clientConfig.CacheBytes = cmp.Or(clientConfig.CacheBytes, client.CacheDisabled)
 			clientConfig.Coordinators, clientConfig.Secret = environment.coordinators, environment.secret.Encode()
 			clientConfig.Logger, clientConfig.Registerer = environment.logger, environment.monitor.Registry
 			if config.Client, err = client.New(clientConfig); err != nil {

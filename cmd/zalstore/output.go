@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -55,4 +56,13 @@ func quoteIfUnprintable(text string) string {
 
 func formatTime(instant time.Time) string {
 	return instant.UTC().Format(time.RFC3339)
+}
+
+var shellWordPattern = regexp.MustCompile(`^[\w./-]+$`)
+
+func quoteForShell(text string) string {
+	if shellWordPattern.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }

@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
 	"time"
 )
 
@@ -151,4 +153,20 @@ func MergeReports(reports []*Report) (*Report, error) {
 	merged.Workload.KeyCount *= len(reports)
 	merged.computeSummary()
 	return merged, nil
+}
+
+// MergeReportFiles is MergeReports for the JSON reports at paths.
+func MergeReportFiles(paths []string) (*Report, error) {
+	reports := make([]*Report, len(paths))
+	for index, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		reports[index] = new(Report)
+		if err := json.Unmarshal(content, reports[index]); err != nil {
+			return nil, fmt.Errorf("parse report %s: %w", path, err)
+		}
+	}
+	return MergeReports(reports)
 }

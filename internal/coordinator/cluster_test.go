@@ -49,7 +49,7 @@ func runWithCluster(t *testing.T, volumeCount int, test func(*testing.T, *testCl
 		c := &testCluster{Cluster: cluster, t: t, admin: cluster.NewOperator()}
 		defer c.admin.Close()
 		var err error
-		c.client, err = client.New(client.Config{Coordinators: c.CoordinatorAddresses, Dialer: c.NewNetwork("client"), CacheBytes: -1})
+		c.client, err = client.New(client.Config{Coordinators: c.CoordinatorAddresses, Dialer: c.NewNetwork("client"), CacheBytes: client.CacheDisabled})
 		require.NoError(t, err)
 		defer c.client.Close()
 		require.NoError(t, c.client.CreateBucket(t.Context(), testBucket))

@@ -108,7 +108,7 @@ func (l *launcher) checkNodeReady(nodeIndex int) error {
 
 // ensureAccessKey puts the access key of earlier runs into the manifest, or a new one if there is none or it was revoked.
 func (l *launcher) ensureAccessKey(ctx context.Context) error {
-	store, err := client.New(client.Config{Coordinators: l.cluster.Coordinators, Secret: l.secret.Encode(), CacheBytes: -1})
+	store, err := client.New(client.Config{Coordinators: l.cluster.Coordinators, Secret: l.secret.Encode(), CacheBytes: client.CacheDisabled})
 	if err != nil {
 		return err
 	}

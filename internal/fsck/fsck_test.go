@@ -31,7 +31,7 @@ func runWithCluster(t *testing.T, run func(*testing.T, *fixture)) {
 		cluster := clustertest.StartForTest(t, clustertest.Config{
 			CoordinatorCount: 1, VolumeCount: 3, ConfigureCoordinator: func(config *coordinator.Config) { config.DeletionGrace = time.Millisecond },
 		})
-		store, err := client.New(client.Config{Coordinators: cluster.CoordinatorAddresses, Dialer: cluster.NewNetwork("client"), CacheBytes: -1})
+		store, err := client.New(client.Config{Coordinators: cluster.CoordinatorAddresses, Dialer: cluster.NewNetwork("client"), CacheBytes: client.CacheDisabled})
 		require.NoError(t, err)
 		defer store.Close()
 		admin := cluster.NewOperator()

@@ -40,7 +40,7 @@ func (c *Client) AddCoordinator(ctx context.Context, address string, onProgress 
 	if _, err := routing.CallLeader(ctx, c.Router, protocol.MethodAddCoordinator, &protocol.CoordinatorRequest{Address: address}); err != nil {
 		return err
 	}
-	// Volumes learn of a member from the others, so removing those too early would strand them.
+	// Volumes learn of a member from the others, so removing those too early would leave them without a coordinator.
 	ctx, cancel = context.WithTimeoutCause(ctx, volumeContactTimeout, fmt.Errorf("%s was added, but is not ready to lead", address))
 	defer cancel()
 	return WaitUntil(ctx, func() error { return c.checkVolumesReach(ctx, address) })

@@ -86,7 +86,7 @@ func (s *scenario) newFaultyClient() *client.Client {
 	network, err := rpc.NewTLSNetwork(secret)
 	require.NoError(s.t, err)
 	goClient, err := client.New(client.Config{
-		Coordinators: s.Manifest.Coordinators, Dialer: s.getHost(goClientNode).WrapNetwork(network), CacheBytes: -1,
+		Coordinators: s.Manifest.Coordinators, Dialer: s.getHost(goClientNode).WrapNetwork(network), CacheBytes: client.CacheDisabled,
 	})
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { goClient.Close() })

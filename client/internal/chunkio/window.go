@@ -27,7 +27,7 @@ func newWindow() *window {
 }
 
 // runWrite calls write once the window has room for size bytes. If a write has timed out meanwhile, it fails instead,
-// so that those in the queue do not sit out their timeouts one after another.
+// so that the queued writes do not each wait for their own timeout in turn.
 func (w *window) runWrite(ctx context.Context, size int, write func() error) error {
 	if size <= memory.ExemptBytes {
 		return write()

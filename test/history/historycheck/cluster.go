@@ -47,7 +47,7 @@ func connectToCluster(ctx context.Context) (*cluster, error) {
 	}
 	coordinators := strings.Split(*coordinatorAddresses, ",")
 	c := &cluster{admin: operator.NewClient(network, coordinators), bucket: fmt.Sprint("history-", time.Now().UnixMilli())}
-	if c.goClient, err = client.New(client.Config{Coordinators: coordinators, Dialer: network, CacheBytes: -1}); err != nil {
+	if c.goClient, err = client.New(client.Config{Coordinators: coordinators, Dialer: network, CacheBytes: client.CacheDisabled}); err != nil {
 		return nil, err
 	}
 	if err := operator.WaitUntil(ctx, func() error { return c.admin.CheckWritable(ctx, protocol.ReplicaCount) }); err != nil {

@@ -1,17 +1,12 @@
 package main
 
 import (
-	"bufio"
-	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
-	"github.com/spf13/cobra"
 	"golang.org/x/term"
 )
 
@@ -70,41 +65,4 @@ func (d *progressDisplay) finish() {
 		_ = d.bar.Finish()
 		d.bar = nil
 	}
-}
-
-// confirmation guards a destructive step.
-type confirmation struct {
-	isGiven bool
-}
-
-func addYesFlag(command *cobra.Command) *confirmation {
-	var c confirmation
-	command.Flags().BoolVarP(&c.isGiven, "yes", "y", false, "proceed after the preview without asking")
-	return &c
-}
-
-// confirmPreview prints preview, and returns nil if --yes was given or the user at the terminal agrees.
-func (c *confirmation) confirmPreview(ctx context.Context, preview string) error {
-	progress.finish()
-	fmt.Fprintln(os.Stderr, preview)
-	if c.isGiven {
-		return nil
-	}
-	if !isTerminal(os.Stdin) {
-		return errors.New("nothing was changed; repeat the command with --yes to proceed")
-	}
-	fmt.Fprint(os.Stderr, "Proceed? [y/N] ")
-	answers := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
-		answers <- strings.ToLower(strings.TrimSpace(line))
-	}()
-	select {
-	case answer := <-answers:
-		if answer == "y" || answer == "yes" {
-			return nil
-		}
-	case <-ctx.Done():
-	}
-	return errors.New("not confirmed; nothing was changed")
 }

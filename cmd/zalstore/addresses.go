@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// parseAddress returns the canonical form of a host:port that a user typed. Nodes compare addresses as strings.
+func parseAddress(text string) (string, error) {
+	host, portText, err := net.SplitHostPort(strings.ToLower(strings.TrimSpace(text)))
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if err != nil || portErr != nil || port == 0 || host == "" || strings.ContainsAny(host, "/ ") {
+		return "", newUsageError("address %q must have the form host:port, with a port from 1 to 65535", text)
+	}
+	return net.JoinHostPort(host, strconv.FormatUint(port, 10)), nil
+}
+
+func parseCoordinatorAddresses(texts []string) ([]string, error) {
+	var addresses []string
+	for _, text := range texts {
+		address, err := parseAddress(text)
+		if err != nil {
+			return nil, fmt.Errorf("coordinator %w", err)
+		}
+		if slices.Contains(addresses, address) {
+			return nil, newUsageError("coordinator address %s is listed twice", address)
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
+}

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// confirmation guards a destructive step.
+type confirmation struct {
+	isGiven bool
+}
+
+func addYesFlag(command *cobra.Command) *confirmation {
+	var c confirmation
+	command.Flags().BoolVarP(&c.isGiven, "yes", "y", false, "proceed after the preview without asking")
+	return &c
+}
+
+// confirmPreview prints preview, and returns nil if --yes was given or the user at the terminal agrees.
+func (c *confirmation) confirmPreview(ctx context.Context, preview string) error {
+	progress.finish()
+	fmt.Fprintln(os.Stderr, preview)
+	if c.isGiven {
+		return nil
+	}
+	if !isTerminal(os.Stdin) {
+		return errors.New("nothing was changed; repeat the command with --yes to proceed")
+	}
+	fmt.Fprint(os.Stderr, "Proceed? [y/N] ")
+	answers := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		answers <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case answer := <-answers:
+		if answer == "y" || answer == "yes" {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errors.New("not confirmed; nothing was changed")
+}
