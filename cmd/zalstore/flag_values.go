@@ -2,13 +2,14 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // byteSize is a flag value such as 4096, 500MB or 2GiB.
@@ -67,7 +68,7 @@ func (id *clusterID) String() string {
 	if *id == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%016x", uint64(*id))
+	return protocol.FormatClusterID(uint64(*id))
 }
 
 func (*clusterID) Type() string { return "id" }

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const checkpointDirectory = "/"
@@ -37,7 +37,7 @@ func VerifyFile(ctx context.Context, path string, onProgress func(message string
 	if err != nil {
 		return nil, err
 	}
-	summary := &Summary{ClusterID: fmt.Sprintf("%016x", f.ClusterID), Created: f.Created, AppliedIndex: f.AppliedIndex, Size: f.size}
+	summary := &Summary{ClusterID: protocol.FormatClusterID(f.ClusterID), Created: f.Created, AppliedIndex: f.AppliedIndex, Size: f.size}
 	summary.ObjectCount, err = metadata.VerifyCheckpoint(fs, checkpointDirectory)
 	return summary, err
 }

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -63,16 +60,7 @@ func getSegmentPath(fs vfs.FS, directory string, segmentID uint32) string {
 
 // listSegmentIDs returns the segments in directory in ascending order.
 func listSegmentIDs(fs vfs.FS, directory string) ([]uint32, error) {
-	names, err := fs.List(directory)
-	var segmentIDs []uint32
-	for _, name := range names {
-		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
-		if segmentID, err := strconv.ParseUint(digits, 10, 32); isSegment && err == nil {
-			segmentIDs = append(segmentIDs, uint32(segmentID))
-		}
-	}
-	slices.Sort(segmentIDs)
-	return segmentIDs, err
+	return disk.ListNumberedFiles[uint32](fs, directory, "", segmentSuffix)
 }
 
 // openSegment opens or creates a segment and adds it to the store.

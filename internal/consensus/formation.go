@@ -68,7 +68,7 @@ func (n *Node) adoptCluster(cluster *consensuspb.Cluster) error {
 		return err
 	}
 	n.cluster.Store(cluster)
-	n.config.Logger.Info("recorded the cluster ID", "cluster_id", fmt.Sprintf("%016x", cluster.Id))
+	n.config.Logger.Info("recorded the cluster ID", "cluster_id", protocol.FormatClusterID(cluster.Id))
 	return nil
 }
 

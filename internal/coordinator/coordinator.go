@@ -18,6 +18,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/manifest"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -61,7 +62,7 @@ type coordinator struct {
 // requests in progress and returns nil.
 func Run(ctx context.Context, config Config) (err error) {
 	config = config.withDefaults()
-	lock, err := disk.LockDataDirectory(config.FS, config.DataDirectory, "coordinator")
+	lock, err := disk.LockDataDirectory(config.FS, config.DataDirectory, string(manifest.RoleCoordinator))
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -124,7 +123,7 @@ func (c *Client) probeCoordinators(ctx context.Context, addresses []string) ([]*
 func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) *Report {
 	repair := status.Repair
 	report := &Report{
-		ClusterID: fmt.Sprintf("%016x", status.ClusterId), AcceptsPuts: status.AcceptsPuts, Leader: status.LeaderAddress,
+		ClusterID: protocol.FormatClusterID(status.ClusterId), AcceptsPuts: status.AcceptsPuts, Leader: status.LeaderAddress,
 		Term: status.Term, AppliedIndex: status.AppliedIndex, InDoubtCount: status.InDoubtCount, Volumes: []VolumeReport{},
 		Repair: RepairReport{
 			UnderReplicatedCount: repair.GetUnderReplicatedCount(), BacklogCount: repair.GetBacklogCount(),

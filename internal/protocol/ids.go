@@ -26,6 +26,11 @@ const (
 	MaxTerm = 1<<(64-sequenceBits) - 1
 )
 
+// FormatClusterID returns id as the 16 hexadecimal digits that operators see.
+func FormatClusterID(id ClusterID) string {
+	return fmt.Sprintf("%016x", id)
+}
+
 // NewTransactionID packs term and sequence. It panics if either exceeds its maximum.
 func NewTransactionID(term, sequence uint64) TransactionID {
 	if term > MaxTerm || sequence > MaxSequence {

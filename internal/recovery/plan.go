@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // Plan describes a recovery and what it may lose. Its JSON form is the output of 'zalstore restore --json' and
@@ -30,7 +31,7 @@ type Plan struct {
 
 func newPlan(config Config, source *origin, clusterID uint64, predecessor consensus.PredecessorStatus) *Plan {
 	return &Plan{
-		ClusterID: fmt.Sprintf("%016x", clusterID), OldClusterID: fmt.Sprintf("%016x", source.cluster.Id), Coordinators: config.Coordinators,
+		ClusterID: protocol.FormatClusterID(clusterID), OldClusterID: protocol.FormatClusterID(source.cluster.Id), Coordinators: config.Coordinators,
 		BackupTime: source.backupTime, AppliedIndex: source.store.GetAppliedState().Index, LastKnownIndex: predecessor.LastIndex,
 		MayLoseWrites: !slices.Contains(predecessor.Voters, source.address) || predecessor.IsAhead || !predecessor.IsWitnessed,
 		InDoubtCount:  source.store.CountInDoubt(), IsFenced: !config.SkipsFence, predecessor: predecessor,

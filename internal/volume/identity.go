@@ -73,7 +73,7 @@ func ReadState(fs vfs.FS, dataDirectory string) (State, error) {
 	}
 	lastRetainedID, err := readRetention(fs, dataDirectory)
 	return State{
-		ClusterID: fmt.Sprintf("%016x", stored.ClusterID), VolumeID: stored.VolumeID, DiskID: fmt.Sprintf("%x", stored.DiskID),
+		ClusterID: protocol.FormatClusterID(stored.ClusterID), VolumeID: stored.VolumeID, DiskID: fmt.Sprintf("%x", stored.DiskID),
 		LastRetainedTransaction: protocol.FormatTransactionID(lastRetainedID),
 	}, err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/manifest"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -63,7 +64,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer listener.Close()
-	lock, err := disk.LockDataDirectory(config.FS, config.DataDirectory, "volume")
+	lock, err := disk.LockDataDirectory(config.FS, config.DataDirectory, string(manifest.RoleVolume))
 	if err != nil {
 		return err
 	}

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,16 +47,7 @@ func (s fileSet) getPath(number uint64) string {
 
 // listFiles returns the files' numbers in ascending order.
 func (s fileSet) listFiles() ([]uint64, error) {
-	names, err := s.fs.List(s.directory)
-	var numbers []uint64
-	for _, name := range names {
-		digits, isCheckpoint := strings.CutSuffix(name, fileSuffix)
-		if number, err := strconv.ParseUint(digits, 10, 64); isCheckpoint && err == nil {
-			numbers = append(numbers, number)
-		}
-	}
-	slices.Sort(numbers)
-	return numbers, err
+	return disk.ListNumberedFiles[uint64](s.fs, s.directory, "", fileSuffix)
 }
 
 func (s fileSet) writeFile(number uint64, header fileHeader, metadata []byte, changes, snapshot []Entry) error {
