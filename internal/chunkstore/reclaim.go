@@ -87,7 +87,7 @@ func (s *Store) reclaimSpace(ctx context.Context) (copiedBytes int64, err error)
 	return s.compactSegments(ctx, candidates)
 }
 
-// survey describes what is alive in a segment. Computing it from the index, instead of maintaining reference counts
+// survey describes the live records of a segment. Computing it from the index, instead of maintaining reference counts
 // for shared pages, costs no memory between passes and cannot drift.
 type survey struct {
 	segment *segment

@@ -1,10 +1,8 @@
 package chunkstore
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"sync/atomic"
 	"time"
 
@@ -16,10 +14,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const (
-	segmentSuffix   = ".segment"
-	scanWindowBytes = 32 << 20
-)
+const segmentSuffix = ".segment"
 
 // extent is a byte range of a segment that excludes end.
 type extent struct {
@@ -48,7 +43,7 @@ type segment struct {
 	// isActive is true while the writer may append. isSealRequested asks it to stop.
 	isActive, isSealRequested atomic.Bool
 
-	// garbage holds the extents that died and are not yet punched. They may overlap live records.
+	// garbage holds the extents of removed records that are not yet punched. They may overlap live records.
 	// isSparse means that the segment awaits compaction. Store.mutex guards both.
 	garbage  []extent
 	isSparse bool
@@ -105,31 +100,4 @@ func (g *segment) readExtent(target extent) (*buffer.Buffer, error) {
 	}
 	content.Trim(int(target.start-offset), int(target.end-offset))
 	return content, nil
-}
-
-// scanRecords calls visit for each record with a valid footer within target, in the order of their offsets. It skips
-// holes, padding and damage alike. The footer is valid only during the call.
-func scanRecords(file io.ReaderAt, codec footerCodec, target extent, visit func(entry index.Entry, f *footer, isIntact bool)) error {
-	storage := make([]byte, min(max(target.end-target.start, 0), protocol.MaxChunkBytes+scanWindowBytes+maxFooterBytes))
-	for windowStart := target.start; windowStart < target.end; windowStart += scanWindowBytes {
-		// The content includes the whole record of every footer that starts in the window.
-		contentOffset := max(target.start, windowStart-protocol.MaxChunkBytes)
-		content := storage[:min(target.end, windowStart+scanWindowBytes+maxFooterBytes)-contentOffset]
-		if _, err := file.ReadAt(content, contentOffset); err != nil {
-			return fmt.Errorf("scan segment %d at offset %d: %w", codec.segmentID, contentOffset, err)
-		}
-		for position := int(windowStart - contentOffset); ; position++ {
-			distance := bytes.Index(content[position:], codec.marker[:])
-			position += distance
-			offset := contentOffset + int64(position)
-			if distance < 0 || offset >= windowStart+scanWindowBytes {
-				break
-			}
-			if f, err := codec.decodeFooter(content[position:], offset); err == nil && f.payloadBytes <= position {
-				isIntact := f.verifyPayload(content[position-f.payloadBytes:position]) == nil
-				visit(f.newEntry(codec.segmentID, offset-int64(f.payloadBytes)), &f, isIntact)
-			}
-		}
-	}
-	return nil
 }

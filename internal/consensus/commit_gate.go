@@ -86,7 +86,7 @@ func (r *replica) stepThroughGate(message *raftpb.Message) {
 	r.step(message)
 }
 
-// releaseAcknowledgments shows Raft what has become safe, and turns to the witnesses for what has not.
+// releaseAcknowledgments passes the acknowledgments up to safeIndex to Raft, and starts a witness write for the rest.
 func (r *replica) releaseAcknowledgments() {
 	gate := &r.leader.gate
 	unanimousIndex := gate.getUnanimousIndex(r.configurations)
@@ -101,7 +101,7 @@ func (r *replica) releaseAcknowledgments() {
 	if majorityIndex <= gate.safeIndex || gate.isWriting {
 		return
 	}
-	// There is no point in waiting for a voter that still lacks what the witnesses recorded last time.
+	// lateMemberDelay is skipped while a voter still lacks witnessedIndex.
 	if gate.awaitedIndex <= gate.safeIndex && unanimousIndex >= gate.witnessedIndex {
 		gate.scheduleWrite(majorityIndex, lateMemberDelay)
 	} else if !time.Now().Before(gate.writeTime) {

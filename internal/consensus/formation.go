@@ -1,76 +1,16 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
-	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const (
-	// The identity file is a state file that holds a consensuspb.Identity.
-	identityFileName = "identity"
-	identityVersion  = 1
-	// formationDelay gives the volumes of an existing cluster time to name it before a new one is formed.
-	formationDelay = 2 * protocol.HeartbeatInterval
-)
-
-func (n *Node) getClusterID() uint64 {
-	return n.cluster.Load().Id
-}
-
-// ReadIdentity returns the identity in a node's directory.
-func ReadIdentity(fs vfs.FS, directory string) (*consensuspb.Identity, error) {
-	path := fs.PathJoin(directory, identityFileName)
-	content, err := disk.ReadStateFile(fs, path, identityVersion)
-	if err != nil {
-		return nil, err
-	}
-	identity := &consensuspb.Identity{}
-	if err := identity.UnmarshalVT(content); err != nil {
-		return nil, fmt.Errorf("decode %s: %w", path, err)
-	}
-	return identity, nil
-}
-
-func (n *Node) loadIdentity() error {
-	identity, err := ReadIdentity(n.config.FS, n.config.Directory)
-	if errors.Is(err, os.ErrNotExist) {
-		n.cluster.Store(&consensuspb.Cluster{InitialMembers: n.config.Peers})
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if identity.Address != n.config.Address {
-		return fmt.Errorf("%s belongs to the coordinator at %s, but this coordinator's address is %s", n.config.Directory, identity.Address, n.config.Address)
-	}
-	n.cluster.Store(identity.Cluster)
-	return nil
-}
-
-// adoptCluster durably makes the node a part of cluster.
-func (n *Node) adoptCluster(cluster *consensuspb.Cluster) error {
-	if cluster.Id == n.getClusterID() {
-		return nil
-	}
-	content, err := (&consensuspb.Identity{Cluster: cluster, Address: n.config.Address}).MarshalVT()
-	if err != nil {
-		return err
-	}
-	if err := disk.WriteStateFile(n.config.FS, n.getPath(identityFileName), identityVersion, content); err != nil {
-		return err
-	}
-	n.cluster.Store(cluster)
-	n.config.Logger.Info("recorded the cluster ID", "cluster_id", protocol.FormatClusterID(cluster.Id))
-	return nil
-}
+// formationDelay gives the volumes of an existing cluster time to name it before a new one is formed.
+const formationDelay = 2 * protocol.HeartbeatInterval
 
 // resolveCluster returns nil once the node belongs to a cluster that is known to be formed. A member is bound to its
 // cluster ID from its first term on. Until then it may exchange the ID, so an interrupted formation always resumes.

@@ -21,7 +21,7 @@ const (
 	witnessStartDelay = 2 * time.Second
 )
 
-// retryableError is an obstacle that other members can remove. Any other error while joining stops the node.
+// retryableError is an error that other members can resolve. Any other error while joining stops the node.
 type retryableError struct {
 	error
 }
@@ -59,7 +59,7 @@ func (f *floor) addReports(received reports) {
 	}
 }
 
-// joiner brings a node that distrusts its disk up to its floor (R16, R17). Afterwards the node is as good as one that
+// joiner brings a node that distrusts its disk up to its floor (R16, R17). Afterwards the node is equivalent to one that
 // never lost anything, so Raft needs no further rule.
 type joiner struct {
 	*Node

@@ -152,7 +152,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		err = nil
 	}
-	// The server may outlive the node, so its handlers are locked out for good.
+	// The server may outlive the node, so its handlers are locked out permanently.
 	n.logLock <- struct{}{}
 	n.storeLock <- struct{}{}
 	return errors.Join(err, n.log.Close())

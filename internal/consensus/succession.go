@@ -18,7 +18,7 @@ import (
 // clients prefer its leader. Safety does not depend on it.
 const successorTermGap = 1024
 
-// fenceTimeout exceeds the time for which a volume still defends the register of a leader that has just died.
+// fenceTimeout exceeds the time for which a volume refuses enrollment after it last heard of a leader.
 const fenceTimeout = 5 * time.Second
 
 // ReplayWholeLog applies to stateMachine every entry of the log in a stopped node's directory, and returns the node's

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/async"
-	"github.com/zalvora/zalstore/internal/buffer"
-	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 const pollInterval = 5 * time.Millisecond
@@ -43,40 +41,4 @@ func pollUntil(ctx context.Context, isDone func() (bool, error)) error {
 			return ctx.Err()
 		}
 	}
-}
-
-// gatherResponses starts one call per target and returns the successful responses once all calls have completed,
-// timeout has passed, ctx is done, or isEnough, which may be nil, accepts them.
-func gatherResponses[Target comparable, Response any](
-	ctx context.Context, timeout time.Duration, targets []Target,
-	start func(Target, func(Response, *buffer.Buffer, error)) rpc.Call,
-	isEnough func(map[Target]Response) bool,
-) map[Target]Response {
-	type result struct {
-		target   Target
-		response Response
-		err      error
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	results := make(chan result, len(targets))
-	for _, target := range targets {
-		call := start(target, func(response Response, _ *buffer.Buffer, err error) { results <- result{target, response, err} })
-		defer call.Cancel()
-	}
-	responses := make(map[Target]Response, len(targets))
-	for range targets {
-		if isEnough != nil && isEnough(responses) {
-			break
-		}
-		select {
-		case result := <-results:
-			if result.err == nil {
-				responses[result.target] = result.response
-			}
-		case <-ctx.Done():
-			return responses
-		}
-	}
-	return responses
 }

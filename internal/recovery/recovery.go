@@ -68,7 +68,7 @@ func foundCluster(ctx context.Context, config Config, load func(stagingDirectory
 	if err := errors.Join(err, source.store.Close()); err != nil {
 		return nil, err
 	}
-	// A coordinator refuses metadata without an identity, so it cannot start from half of this.
+	// A coordinator refuses metadata without an identity, so it cannot start after only the first rename.
 	for _, name := range contentNames {
 		err := fs.Rename(fs.PathJoin(stagingDirectory, name), fs.PathJoin(config.DataDirectory, name))
 		if err := errors.Join(err, disk.SyncDirectory(fs, config.DataDirectory)); err != nil {
