@@ -10,7 +10,8 @@ machine at a load average of 28 to 50, so variants ran side by side and only the
 
 ## Row cache
 
-The cache is a direct-mapped array of atomic pointers. I did not try a cache library: the hard part is a reader that inserts
+The cache began as a direct-mapped array of atomic pointers ([later replaced](coordinator-memory.md)).
+I did not try a cache library: the hard part is a reader that inserts
 a row after `Apply` has replaced it, and here one compare-and-swap settles that race. The hit ratio against a
 frequency-based policy was not measured.
 

@@ -42,5 +42,6 @@ sealed by count and dropped by an entry's log time, so neither depends on batchi
 A refusal such as a failed condition is stored too. Otherwise a delayed duplicate could succeed after its client had seen
 the request fail. A retry with a later deadline extends the stored outcome to that deadline.
 
-The outcome is still one of a put's two memtable insertions. One row per log entry would remove it, but needs an index in
+The outcome remained one of a put's two random memtable insertions ([later changed](apply-throughput.md)).
+One row per log entry would remove it, but needs an index in
 memory in place of the filter.
