@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -79,18 +78,6 @@ func (f *nodeFlags) listenForMetrics() (net.Listener, error) {
 	return listener, nil
 }
 
-// configureCollector returns an allocation that adds gcHeadroom to the heap target, because a percentage alone collects
-// a small heap far too often. It counts as live heap, but it is never touched, so it is neither scanned nor resident.
-func (f *nodeFlags) configureCollector() []byte {
-	// The heap of a coordinator or gateway is mostly caches of a fixed size, which Go's default of 100 would double.
-	const cacheGCPercent = 25
-	if f.role != manifest.RoleVolume && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(cacheGCPercent)
-		return make([]byte, f.gcHeadroom*100/cacheGCPercent)
-	}
-	return make([]byte, f.gcHeadroom)
-}
-
 // nodeEnvironment holds the dependencies that runNode constructs for a role.
 type nodeEnvironment struct {
 	clusterAccess
@@ -118,7 +105,7 @@ func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, n
 		return err
 	}
 	runtime.GOMAXPROCS(int(f.maxCoreCount)) // 0 changes nothing.
-	defer runtime.KeepAlive(f.configureCollector())
+	defer runtime.KeepAlive(configureHeap(f.role, f.gcHeadroom))
 
 	logger.Info("node starting", "role", f.role, "version", getVersion(), "pid", os.Getpid(),
 		"listen", f.listenAddress, "metrics_listen", listener.Addr().String())

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"os"
+	"runtime/debug"
+
+	"github.com/zalvora/zalstore/internal/manifest"
+)
+
+// configureHeap returns an allocation that adds gcHeadroom to the heap target, because a percentage alone collects a
+// small heap far too often. It counts as live heap, but it is never touched, so it is neither scanned nor resident.
+func configureHeap(role manifest.Role, gcHeadroom byteSize) []byte {
+	if role == manifest.RoleVolume {
+		return make([]byte, gcHeadroom)
+	}
+	defer requestHugePages()
+	if os.Getenv("GOGC") != "" {
+		return make([]byte, gcHeadroom)
+	}
+	// The heap of a coordinator or gateway is mostly caches of a fixed size, which Go's default of 100 would double.
+	const gcPercent = 25
+	debug.SetGCPercent(gcPercent)
+	return make([]byte, gcHeadroom*100/gcPercent)
+}

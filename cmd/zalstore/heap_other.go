@@ -1,0 +1,6 @@
+//go:build !linux
+
+package main
+
+// requestHugePages does nothing, because only Linux has transparent huge pages.
+func requestHugePages() {}
