@@ -73,10 +73,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer listener.Close()
 
+	server := rpc.NewServer(config.Logger)
 	c := &coordinator{
 		config:   config,
-		client:   rpc.NewClient(config.Network),
-		server:   rpc.NewServer(config.Logger),
+		client:   server.NewClient(config.Network),
+		server:   server,
 		liveness: liveness.NewTracker(config.Logger),
 	}
 	defer c.client.Close()

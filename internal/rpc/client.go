@@ -41,6 +41,7 @@ const (
 // Client holds the outgoing connections of a process. It dials on first use and again after a failure.
 type Client struct {
 	network Network
+	load    *callCounter
 	// pingPhase is a time at which all connections check their peers, so that they wake an idle process only once.
 	pingPhase time.Time
 	// endpoints maps an address to its *endpoint.
@@ -56,7 +57,7 @@ type Client struct {
 // NewClient returns a client that dials through network.
 func NewClient(network Network) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{network: network, pingPhase: time.Now(), ctx: ctx, cancel: cancel}
+	return &Client{network: network, load: new(callCounter), pingPhase: time.Now(), ctx: ctx, cancel: cancel}
 }
 
 // GetPeer returns the destination for calls to address. It does not dial.
@@ -132,7 +133,7 @@ func (e *endpoint) getConnection(class Class, transferBytes int) (*clientConnect
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, net.ErrClosed)
 	}
 	if slot.Load() == connection {
-		replacement := newClientConnection()
+		replacement := newClientConnection(e.client.load)
 		e.client.goroutines.Go(func() { replacement.run(e.client.ctx, e.client.network, e.address, e.client.pingPhase) })
 		slot.Store(replacement)
 	}

@@ -51,8 +51,8 @@ type clientConnection struct {
 	calls      map[uint64]pendingCall
 }
 
-func newClientConnection() *clientConnection {
-	return &clientConnection{writer: newFrameWriter(), calls: map[uint64]pendingCall{}}
+func newClientConnection(load *callCounter) *clientConnection {
+	return &clientConnection{writer: newFrameWriter(load), calls: map[uint64]pendingCall{}}
 }
 
 // startCall queues a request. A nil receiver makes it one-way.
@@ -68,6 +68,7 @@ func (c *clientConnection) startCall(methodID uint8, request Message, payload *b
 		return 0, err
 	}
 	c.calls[header.callID] = call
+	c.writer.load.Add(1)
 	c.outstandingBytes.Add(int64(call.transferBytes))
 	return header.callID, nil
 }
@@ -76,7 +77,11 @@ func (c *clientConnection) startCall(methodID uint8, request Message, payload *b
 func (c *clientConnection) removeCall(callID uint64) replyReceiver {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	call := c.calls[callID]
+	call, ok := c.calls[callID]
+	if !ok {
+		return nil
+	}
+	c.writer.load.Add(-1)
 	delete(c.calls, callID)
 	c.outstandingBytes.Add(-int64(call.transferBytes))
 	return call.receiver
@@ -108,6 +113,7 @@ func (c *clientConnection) failCalls(failure *connectionFailure) {
 	c.writer.close()
 	calls := c.calls
 	c.calls = nil
+	c.writer.load.Add(-int64(len(calls)))
 	c.outstandingBytes.Store(0)
 	c.mutex.Unlock()
 	for _, call := range calls {

@@ -166,3 +166,28 @@ func TestSendQueueIsBounded(t *testing.T) {
 		t.Fatal("800 MiB were queued for an unreachable peer")
 	})
 }
+
+func TestOnlyConcurrentCallsArePaced(t *testing.T) {
+	runOnFabric(t, func(t *testing.T, fabric *rpctest.Fabric, server *rpc.Server, peer rpc.Peer) {
+		measureSequentialCalls := func() time.Duration {
+			startTime := time.Now()
+			for range 100 {
+				_, err := methodEcho.Call(t.Context(), peer, &protocol.Header{})
+				require.NoError(t, err)
+			}
+			return time.Since(startTime)
+		}
+		methodControl.Handle(server, func(ctx context.Context, _ *protocol.Header) (*protocol.Empty, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		require.Zero(t, measureSequentialCalls())
+		for range 1000 {
+			methodControl.Start(peer, &protocol.Header{}, nil, func(*protocol.Empty, *buffer.Buffer, error) {})
+		}
+		require.Positive(t, measureSequentialCalls())
+		fabric.ResetConnections("client")
+		time.Sleep(time.Second)
+		require.Zero(t, measureSequentialCalls())
+	})
+}

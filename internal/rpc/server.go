@@ -29,6 +29,7 @@ type Server struct {
 	handlers           [256]atomic.Pointer[requestHandler]
 	activeCallCount    atomic.Int64
 	activeRequestBytes atomic.Int64
+	load               callCounter
 	goroutines         sync.WaitGroup
 }
 
@@ -64,7 +65,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 func (s *Server) serveConnection(ctx context.Context, connection net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	writer := newFrameWriter()
+	writer := newFrameWriter(&s.load)
 	context.AfterFunc(ctx, func() {
 		writer.close()
 		_ = connection.Close()
@@ -98,6 +99,7 @@ func (s *Server) dispatchFrame(ctx context.Context, reader frameReader, writer *
 		return fmt.Errorf("frame of kind %d is not a request", header.kind)
 	}
 	call := serverCall{server: s, writer: writer, header: header}
+	s.load.Add(1)
 	callCount := s.activeCallCount.Add(1)
 	requestBytes := s.activeRequestBytes.Add(call.getRequestBytes())
 	// Small requests are exempt from the byte limit, so that payload cannot crowd out control calls.

@@ -8,8 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/buffer"
 )
 
@@ -21,13 +20,6 @@ const (
 	// writeTimeout is the time in which the peer must accept writeSliceBytes.
 	writeTimeout    = 10 * time.Second
 	writeSliceBytes = 512 << 10
-
-	// A write costs both sides a system call and a wake-up, whatever its size. A connection that has used up
-	// smallWriteBurst therefore pauses after each small write, which gathers the next frames into one
-	// (journal/write-pacing.md).
-	maxSmallWriteBytes = 64 << 10
-	smallWriteBurst    = 64
-	smallWriteInterval = time.Millisecond
 )
 
 // batchWriter is implemented by connections that can combine several writes into one system call.
@@ -64,7 +56,8 @@ func (b *frameBatch) reset() int {
 
 // frameWriter is the send queue of one connection.
 type frameWriter struct {
-	wakeup chan struct{}
+	wakeup async.Signal
+	load   *callCounter
 	// writtenSliceCount rises while the peer accepts a large payload.
 	writtenSliceCount atomic.Uint64
 
@@ -74,9 +67,9 @@ type frameWriter struct {
 	isClosed    bool
 }
 
-func newFrameWriter() *frameWriter {
+func newFrameWriter(load *callCounter) *frameWriter {
 	preamble := appendPreamble(nil)
-	return &frameWriter{wakeup: make(chan struct{}, 1), pending: frameBatch{encoded: preamble}, queuedBytes: len(preamble)}
+	return &frameWriter{wakeup: async.NewSignal(), load: load, pending: frameBatch{encoded: preamble}, queuedBytes: len(preamble)}
 }
 
 // enqueue encodes message, retains payload and returns without blocking. A full queue refuses all frames but those
@@ -102,16 +95,9 @@ func (w *frameWriter) enqueue(header frameHeader, message Message, payload *buff
 	}
 	w.queuedBytes += len(encoded) - previousBytes + header.payloadBytes
 	if previousBytes == 0 {
-		w.signalWakeup()
+		w.wakeup.Notify()
 	}
 	return nil
-}
-
-func (w *frameWriter) signalWakeup() {
-	select {
-	case w.wakeup <- struct{}{}:
-	default:
-	}
 }
 
 // close drops the queued frames and makes run return.
@@ -120,14 +106,13 @@ func (w *frameWriter) close() {
 	defer w.mutex.Unlock()
 	w.isClosed = true
 	w.pending.reset()
-	w.signalWakeup()
+	w.wakeup.Notify()
 }
 
 // run writes frames to connection until a write fails or close is called.
 func (w *frameWriter) run(connection net.Conn) error {
 	var batch frameBatch
 	writtenBytes := 0
-	smallWrites := rate.NewLimiter(rate.Every(smallWriteInterval), smallWriteBurst)
 	for {
 		w.mutex.Lock()
 		w.queuedBytes -= writtenBytes
@@ -147,9 +132,7 @@ func (w *frameWriter) run(connection net.Conn) error {
 		if err != nil {
 			return err
 		}
-		if writtenBytes <= maxSmallWriteBytes {
-			time.Sleep(smallWrites.Reserve().Delay())
-		}
+		time.Sleep(w.load.computeWritePause(writtenBytes))
 	}
 }
 
