@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -39,6 +40,7 @@ var (
 	idleDuration = flag.Duration("idle", 3*time.Minute, "duration of the idle measurement")
 	flapDuration = flag.Duration("flap", time.Minute, "duration of the flapping under load")
 	flapRate     = flag.Int("flap-rate", 5000, "S3 requests per second during the flapping")
+	concurrency  = flag.Int("concurrency", 512, "requests in flight in TestPlacementAndDomainLoss")
 )
 
 func startFullCluster(t *testing.T) *testcluster.Cluster {
@@ -169,6 +171,8 @@ func TestPlacementAndDomainLoss(t *testing.T) {
 		_, err := store.Put(t.Context(), bucketName, key, bytes.NewReader([]byte(key)), nil)
 		return err
 	})
+	// A put is a Prepare and a Commit, unless its client abandons a slow volume.
+	t.Logf("%.3f commands per put", readMetric(t, cluster.WaitForLeader(), "zalstore_metadata_commands_total")/placedKeyCount)
 	verifyPlacement(t, listVolumes(t, cluster))
 
 	lostDomain := cluster.Volumes[0].FailureDomain
@@ -190,7 +194,7 @@ func TestPlacementAndDomainLoss(t *testing.T) {
 func visitPlacedKeys(t *testing.T, action string, visit func(key string) error) {
 	startTime := time.Now()
 	calls, ctx := errgroup.WithContext(t.Context())
-	calls.SetLimit(512)
+	calls.SetLimit(*concurrency)
 	for number := uint64(0); number < placedKeyCount && ctx.Err() == nil; number++ {
 		calls.Go(func() error { return visit(new(library).describePhoto(number).Write.Owner.Key) })
 	}
@@ -207,7 +211,7 @@ func verifyPlacement(t *testing.T, volumes []*protocol.VolumeStatus) {
 	for _, status := range volumes {
 		weight := status.Volume.Weight
 		deviation := float64(status.ReplicaCount)/(placedKeyCount*protocol.ReplicaCount*weight/totalWeight) - 1
-		require.LessOrEqual(t, math.Abs(deviation), maxPlacementDeviation, "deviation of %s from its share", status.Volume.Name)
+		assert.LessOrEqual(t, math.Abs(deviation), maxPlacementDeviation, "deviation of %s from its share", status.Volume.Name)
 		deviationsByWeight[weight] = append(deviationsByWeight[weight], 100*deviation)
 	}
 	require.Len(t, deviationsByWeight, 2)
