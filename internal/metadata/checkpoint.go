@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,21 +23,13 @@ func (o *Options) getDatabasePath(number uint64) string {
 // findDatabases returns the number of the current Pebble directory, which a new store has yet to create, and those of
 // its predecessors.
 func findDatabases(options *Options) (current uint64, obsolete []uint64, err error) {
-	names, err := options.FS.List(options.Directory)
+	numbers, err := disk.ListNumberedFiles[uint64](options.FS, options.Directory, databaseNamePrefix, "")
 	if err != nil {
 		return 0, nil, fmt.Errorf("list metadata directory: %w", err)
-	}
-	var numbers []uint64
-	for _, name := range names {
-		suffix, hasPrefix := strings.CutPrefix(name, databaseNamePrefix)
-		if number, err := strconv.ParseUint(suffix, 10, 64); hasPrefix && err == nil {
-			numbers = append(numbers, number)
-		}
 	}
 	if len(numbers) == 0 {
 		return 1, nil, nil
 	}
-	slices.Sort(numbers)
 	return numbers[len(numbers)-1], numbers[:len(numbers)-1], nil
 }
 

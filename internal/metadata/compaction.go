@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/zalvora/zalstore/internal/async"
 )
 
 const (
@@ -34,7 +36,7 @@ func (d *database) compactIfSparse(r *reader, bounds keyRange) {
 	if r.iterator.Valid() {
 		bounds.end = append(bytes.Clone(r.iterator.Key()), 0)
 	}
-	trySend(d.compactionQueue, bounds)
+	async.TrySend(d.compactionQueue, bounds)
 }
 
 func (d *database) runCompactions(ctx context.Context) {
@@ -46,10 +48,7 @@ func (d *database) runCompactions(ctx context.Context) {
 			startTime := time.Now()
 			// A storage error also reaches the failure latch, as a background error.
 			_ = d.pebble.Compact(ctx, bounds.start, bounds.end, false)
-			select {
-			case <-ctx.Done():
-			case <-time.After(compactionPauseFactor * time.Since(startTime)):
-			}
+			async.Sleep(ctx, compactionPauseFactor*time.Since(startTime))
 		}
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/async"
 )
 
 const (
@@ -34,7 +36,7 @@ type database struct {
 
 	flushedIndex atomic.Uint64
 	// flushEnded wakes trackFlushes, and flushedIndexRose wakes throttleWrites.
-	flushEnded, flushedIndexRose chan struct{}
+	flushEnded, flushedIndexRose async.Signal
 	throttle                     writeThrottle
 
 	prefetchQueue   chan []rowKey
@@ -104,13 +106,13 @@ func openDatabase(options *Options, directory string, failure *failureLatch) (*d
 	d := &database{
 		failure:          failure,
 		rowCache:         newRowCache(options.getRowCacheBytes()),
-		flushEnded:       make(chan struct{}, 1),
-		flushedIndexRose: make(chan struct{}, 1),
+		flushEnded:       async.NewSignal(),
+		flushedIndexRose: async.NewSignal(),
 		prefetchQueue:    make(chan []rowKey, prefetchQueueLength),
 		compactionQueue:  make(chan keyRange, 1),
 	}
 	pebbleOptions := newPebbleOptions(options, failure)
-	pebbleOptions.EventListener.FlushEnd = func(pebble.FlushInfo) { trySend(d.flushEnded, struct{}{}) }
+	pebbleOptions.EventListener.FlushEnd = func(pebble.FlushInfo) { d.flushEnded.Notify() }
 	d.throttle.memtableBytes = int(pebbleOptions.MemTableSize)
 	err := removeUnusedLogs(options.FS, directory)
 	if err != nil {
@@ -172,12 +174,4 @@ func inspectDirectory(options *Options, directory string, inspect func(*reader))
 		return fmt.Errorf("read metadata in %s: %w", directory, err)
 	}
 	return nil
-}
-
-// trySend sends value unless queue is full.
-func trySend[T any](queue chan<- T, value T) {
-	select {
-	case queue <- value:
-	default:
-	}
 }

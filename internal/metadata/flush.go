@@ -72,7 +72,7 @@ func (d *database) trackFlushes(ctx context.Context) {
 func (d *database) raiseFlushedIndex(index uint64) {
 	for d.failure.get() == nil {
 		if previous := d.flushedIndex.Load(); index <= previous || d.flushedIndex.CompareAndSwap(previous, index) {
-			trySend(d.flushedIndexRose, struct{}{})
+			d.flushedIndexRose.Notify()
 			return
 		}
 	}

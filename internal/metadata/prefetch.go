@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -18,7 +19,7 @@ const (
 // prefetchRows takes ownership of keys. It drops them if the workers are too far behind.
 func (d *database) prefetchRows(keys []rowKey) {
 	for group := range slices.Chunk(keys, prefetchGroupSize) {
-		trySend(d.prefetchQueue, group)
+		async.TrySend(d.prefetchQueue, group)
 	}
 }
 
