@@ -22,3 +22,16 @@ few puts first.
 - **A coordinator held 16,384 lookups,** fewer than arrive during an election at peak load. By calculation, not
   measurement, the limit is now 131,072.
 - **Overload:** see [client-admission.md](client-admission.md).
+
+## Put latency while a follower restarts
+
+The put p99 rose from 6.9 to 13.3 ms, against a target of 20%. The guess was the 10 ms that a commit waits for a late
+voter before it turns to the witnesses. It was wrong. One run each, all four at once on 8 cores each and one disk:
+
+| Wait | Restarted: p99 in ms without, with the fault | Rebuilt: the same |
+|---|---|---|
+| 10 ms (kept) | 9.6, 14.9 | 9.3, 15.5 |
+| 2 ms | 9.7, 15.2 | 10.4, 16.8 |
+
+The likely cause is the witness write itself (R17), a second sync in series for both commits of a put, which
+[about doubles a commit](coordinator-start-and-witnesses.md). It lasts until the follower is back, 0.6 to 1.4 s here.
