@@ -43,7 +43,7 @@ func handleOnLeader[Request, Response rpc.Message](
 		if leader := c.leadership.Load(); leader != nil {
 			handler(leader, request, reply)
 		} else {
-			reply.Fail(proposer.NewNotLeaderError(c.node))
+			reply.Fail(protocol.NewNotLeaderError())
 		}
 	})
 }
@@ -55,10 +55,10 @@ func handleAdmin[Request, Response rpc.Message](
 	method.Handle(c.server, func(ctx context.Context, request Request) (response Response, err error) {
 		leader := c.leadership.Load()
 		if leader == nil {
-			return response, proposer.NewNotLeaderError(c.node)
+			return response, protocol.NewNotLeaderError()
 		}
 		response, err = handler(leader.admin, ctx, request)
-		return response, proposer.ConvertError(c.node, err)
+		return response, proposer.ConvertError(err)
 	})
 }
 

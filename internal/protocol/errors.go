@@ -12,9 +12,9 @@ func Errorf(code Code, format string, arguments ...any) error {
 	return &rpc.Error{Code: int32(code), Message: fmt.Sprintf(format, arguments...)}
 }
 
-// NewNotLeaderError returns a Code_NOT_LEADER error that redirects to leaderAddress, which is empty if unknown.
-func NewNotLeaderError(leaderAddress string) error {
-	return &rpc.Error{Code: int32(Code_NOT_LEADER), Message: "coordinator is not the leader", Redirect: leaderAddress}
+// NewNotLeaderError returns the error that makes a caller look for the leader.
+func NewNotLeaderError() error {
+	return Errorf(Code_NOT_LEADER, "coordinator is not the leader")
 }
 
 // GetCode classifies err. A call that was never sent is Code_UNAVAILABLE. Any other error without a code, such as a
@@ -34,14 +34,6 @@ func GetCode(err error) Code {
 	default:
 		return Code_OUTCOME_UNKNOWN
 	}
-}
-
-// GetLeaderAddress returns the address to which a Code_NOT_LEADER error redirects, or "".
-func GetLeaderAddress(err error) string {
-	if coded, ok := errors.AsType[*rpc.Error](err); ok {
-		return coded.Redirect
-	}
-	return ""
 }
 
 // WithCode returns an error that has the message of cause and wraps it, but for which GetCode returns code.

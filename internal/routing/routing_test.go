@@ -57,7 +57,7 @@ func (g *fakeGroup) startCoordinator(t *testing.T, address string) {
 	})
 	protocol.MethodMutate.Handle(server, func(context.Context, *protocol.Mutation) (*protocol.Outcome, error) {
 		if leaderAddress := g.view.Load().LeaderAddress; leaderAddress != address {
-			return nil, protocol.NewNotLeaderError(leaderAddress)
+			return nil, protocol.NewNotLeaderError()
 		}
 		if len(g.failures) > 0 {
 			return nil, <-g.failures

@@ -17,8 +17,6 @@ var (
 type Error struct {
 	Code    int32
 	Message string
-	// Redirect is the address at which the caller should retry, or "".
-	Redirect string
 }
 
 // CodeInternal is the only code that this package assigns. The application defines the others.
@@ -28,37 +26,32 @@ func (e *Error) Error() string {
 	return e.Message
 }
 
-// errorMessage encodes an Error as: code uint32 | redirect size uint32 | redirect | message.
+// errorMessage encodes an Error as: code uint32 | message.
 type errorMessage Error
 
-const errorPrefixBytes = 8
+const errorPrefixBytes = 4
 
 func newErrorMessage(err error) *errorMessage {
 	message := &errorMessage{Code: CodeInternal, Message: err.Error()}
 	if coded, ok := errors.AsType[*Error](err); ok {
-		message.Code, message.Redirect = coded.Code, coded.Redirect
+		message.Code = coded.Code
 	}
 	return message
 }
 
 func (m *errorMessage) SizeVT() int {
-	return errorPrefixBytes + len(m.Redirect) + len(m.Message)
+	return errorPrefixBytes + len(m.Message)
 }
 
 func (m *errorMessage) MarshalToSizedBufferVT(destination []byte) (int, error) {
 	encoded := binary.LittleEndian.AppendUint32(destination[:0], uint32(m.Code))
-	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(m.Redirect)))
-	return len(append(append(encoded, m.Redirect...), m.Message...)), nil
+	return len(append(encoded, m.Message...)), nil
 }
 
 func (m *errorMessage) UnmarshalVT(encoded []byte) error {
 	if len(encoded) < errorPrefixBytes {
 		return fmt.Errorf("error frame has %d bytes, expected at least %d", len(encoded), errorPrefixBytes)
 	}
-	redirectBytes, text := int(binary.LittleEndian.Uint32(encoded[4:])), string(encoded[errorPrefixBytes:])
-	if redirectBytes > len(text) {
-		return fmt.Errorf("error frame has a redirect of %d bytes in %d bytes of text", redirectBytes, len(text))
-	}
-	m.Code, m.Redirect, m.Message = int32(binary.LittleEndian.Uint32(encoded)), text[:redirectBytes], text[redirectBytes:]
+	m.Code, m.Message = int32(binary.LittleEndian.Uint32(encoded)), string(encoded[errorPrefixBytes:])
 	return nil
 }

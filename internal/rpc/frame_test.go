@@ -17,7 +17,7 @@ func (m rawMessage) UnmarshalVT([]byte) error                        { return ni
 
 // FuzzFrameReader checks that every accepted frame encodes to the bytes from which it was decoded.
 func FuzzFrameReader(f *testing.F) {
-	seed, err := appendFrame(nil, frameHeader{kind: kindError, callID: 7, payloadBytes: 3}, &errorMessage{Code: 3, Message: "m", Redirect: "r"})
+	seed, err := appendFrame(nil, frameHeader{kind: kindError, callID: 7, payloadBytes: 3}, &errorMessage{Code: 3, Message: "m"})
 	require.NoError(f, err)
 	f.Add(append(seed, "abc"...))
 	f.Add(bytes.Repeat([]byte{1}, headerBytes))

@@ -93,17 +93,17 @@ func TestWrongSecretIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, rpc.ErrNotSent)
 }
 
-func TestErrorKeepsCodeAndRedirect(t *testing.T) {
+func TestErrorKeepsCodeAndMessage(t *testing.T) {
 	runOnFabric(t, func(t *testing.T, _ *rpctest.Fabric, server *rpc.Server, peer rpc.Peer) {
 		_, err := methodControl.Call(t.Context(), peer, &protocol.Header{})
 		require.ErrorContains(t, err, "does not serve method 201")
 
 		methodControl.Handle(server, func(context.Context, *protocol.Header) (*protocol.Empty, error) {
-			return nil, fmt.Errorf("begin: %w", protocol.NewNotLeaderError("leader:1"))
+			return nil, fmt.Errorf("begin: %w", protocol.NewNotLeaderError())
 		})
 		_, err = methodControl.Call(t.Context(), peer, &protocol.Header{})
 		require.Equal(t, protocol.Code_NOT_LEADER, protocol.GetCode(err))
-		require.Equal(t, "leader:1", protocol.GetLeaderAddress(err))
+		require.ErrorContains(t, err, "begin: coordinator is not the leader")
 	})
 }
 

@@ -48,7 +48,7 @@ type proposal struct {
 
 func (p *proposal) OnApplied(result any, err error) {
 	if err != nil {
-		p.callback(nil, ConvertError(p.proposer.node, err))
+		p.callback(nil, ConvertError(err))
 		return
 	}
 	p.callback(result.(*protocol.Outcome), nil)
@@ -61,7 +61,7 @@ func (p *Proposer) Start(command *protocol.Command, callback Callback) error {
 	if err != nil {
 		return fmt.Errorf("encode command: %w", err)
 	}
-	return ConvertError(p.node, p.node.Propose(p.term, encoded, &proposal{proposer: p, callback: callback}))
+	return ConvertError(p.node.Propose(p.term, encoded, &proposal{proposer: p, callback: callback}))
 }
 
 // Submit is Start that reports a refusal through callback.
@@ -105,12 +105,12 @@ func RequireSuccess(outcome *protocol.Outcome, err error) error {
 }
 
 // ConvertError gives an error of package consensus its protocol code. It returns any other err unchanged.
-func ConvertError(node Node, err error) error {
+func ConvertError(err error) error {
 	switch {
 	case err == nil:
 		return nil
 	case errors.Is(err, consensus.ErrNotLeader):
-		return NewNotLeaderError(node)
+		return protocol.NewNotLeaderError()
 	case errors.Is(err, consensus.ErrOutcomeUnknown):
 		return protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "%v", err)
 	case errors.Is(err, consensus.ErrOverloaded):
@@ -124,14 +124,4 @@ func ConvertError(node Node, err error) error {
 	default:
 		return err
 	}
-}
-
-// NewNotLeaderError returns an error that redirects to the leader that node knows. A node that leads Raft but has not
-// started or has ended its duties names no leader, so that the caller backs off instead of retrying at once.
-func NewNotLeaderError(node Node) error {
-	status := node.GetStatus()
-	if status.IsLeader {
-		return protocol.NewNotLeaderError("")
-	}
-	return protocol.NewNotLeaderError(status.LeaderAddress)
 }
