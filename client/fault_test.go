@@ -124,6 +124,40 @@ func TestGetNeedsOnlyOneReplica(t *testing.T) {
 	})
 }
 
+func TestGetIsRefusedPromptlyWhenNoVolumeAnswers(t *testing.T) {
+	runWithEachFault(t, clustertest.Config{}, func(t *testing.T, store *fixture, fault nodeFault) {
+		store.putContent("video", generateContent(videoBytes))
+		for _, volume := range store.findVolumes("video") {
+			fault(store, volume)
+		}
+		for _, reader := range []*fixture{store, store.connect(client.Config{})} { // With and without open connections.
+			var err error
+			require.Less(t, measureDuration(func() { _, err = reader.readContent("video", nil) }), maxRefusalLatency)
+			require.ErrorIs(t, err, client.ErrUnreadable)
+		}
+	})
+}
+
+func TestGetWaitsForSlowDisksOfVolumesThatAnswer(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		const readLatency = 2 * maxRefusalLatency
+		content := generateContent(1 << 20)
+		store.putContent("key", content)
+		for _, volume := range store.cluster.Volumes {
+			fs := volume.FS.(*disktest.FS)
+			defer fs.SetInjector(nil)
+			endTime := time.Now().Add(readLatency)
+			fs.SetInjector(func(operation disktest.Operation) error {
+				if operation.Kind == disktest.Read && strings.HasSuffix(operation.Path, ".segment") {
+					time.Sleep(time.Until(endTime))
+				}
+				return nil
+			})
+		}
+		require.GreaterOrEqual(t, measureDuration(func() { store.requireContent("key", content) }), readLatency)
+	})
+}
+
 func TestLargePutSurvivesLeaderAndVolumeFaults(t *testing.T) {
 	runWithEachFault(t, clustertest.Config{}, func(t *testing.T, store *fixture, fault nodeFault) {
 		store.putContent("video", []byte("reveals the placement"))

@@ -14,6 +14,9 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 )
 
+// minSilenceTimeout is the time that volumes get to answer a read which starts near or after routing.UnavailableTimeout.
+const minSilenceTimeout = time.Second
+
 // errVersionReclaimed makes Get start over, or ends a download that has already returned bytes.
 var errVersionReclaimed = newErrorf(ErrUnreadable, "the version was replaced or deleted and is no longer readable")
 
@@ -78,7 +81,8 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 	blocks.Start, blocks.End = selection.alignToBlocks()
 	var backoff retry.Backoff
 	for startTime := time.Now(); ; {
-		payload, readError := s.client.reader.Read(ctx, blocks)
+		silenceTimeout := max(routing.UnavailableTimeout-time.Since(startTime), minSilenceTimeout)
+		payload, readError := s.client.reader.Read(ctx, blocks, silenceTimeout)
 		if readError == nil || ctx.Err() != nil || protocol.GetCode(readError) == protocol.Code_OVERLOADED {
 			return payload, readError
 		}

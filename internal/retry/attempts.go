@@ -101,6 +101,16 @@ func (s attemptSet) areUnresponsive() bool {
 	return areAll
 }
 
+// areSilent reports whether every target has been called, and no pending one has answered a probe within duration.
+func (s attemptSet) areSilent(duration time.Duration) bool {
+	for index, candidate := range s.attempts {
+		if candidate.startTime.IsZero() || candidate.isPending && !s.targets[index].isSilent(duration) {
+			return false
+		}
+	}
+	return true
+}
+
 // judgeTargets suspects the targets that were called before the one whose reply was accepted, and are still pending.
 func (s attemptSet) judgeTargets(acceptedIndex int, wasPrompt bool) {
 	s.targets[acceptedIndex].RecordReply()

@@ -20,6 +20,8 @@ type Health struct {
 	suspicionEnd atomic.Pointer[time.Time]
 	// probeStart is nil unless a probe is outstanding.
 	probeStart atomic.Pointer[time.Time]
+	// lastProbeSuccess is nil until a probe has succeeded.
+	lastProbeSuccess atomic.Pointer[time.Time]
 }
 
 // NewHealth returns the health of a trusted node whose suspicions last at least suspicionDuration.
@@ -66,16 +68,26 @@ func (h *Health) IsUnresponsive() bool {
 	return false
 }
 
+// isSilent reports whether no probe has succeeded within duration, and starts one if none is outstanding.
+func (h *Health) isSilent(duration time.Duration) bool {
+	h.startProbe()
+	successTime := h.lastProbeSuccess.Load()
+	return successTime == nil || time.Since(*successTime) >= duration
+}
+
 func (h *Health) startProbe() {
 	if h.probeStart.Load() != nil || !h.probeStart.CompareAndSwap(nil, new(time.Now())) {
 		return
 	}
 	h.probe(func(err error) {
+		defer h.probeStart.Store(nil)
 		if err != nil {
 			h.Suspect()
-		} else if end := h.suspicionEnd.Load(); end != nil && !time.Now().Before(*end) {
+			return
+		}
+		h.lastProbeSuccess.Store(new(time.Now()))
+		if end := h.suspicionEnd.Load(); end != nil && !time.Now().Before(*end) {
 			h.suspicionEnd.CompareAndSwap(end, nil)
 		}
-		h.probeStart.Store(nil)
 	})
 }

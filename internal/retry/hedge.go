@@ -58,6 +58,8 @@ type HedgedCall[Response any] struct {
 	// TransferTime is added to the hedge delay, for a large reply.
 	TransferTime time.Duration
 	Timeout      time.Duration
+	// SilenceTimeout, if not 0, replaces Timeout while no target answers probes, which tells an outage from a slow transfer.
+	SilenceTimeout time.Duration
 	// Start calls a target, with the contract of rpc.Method.Start.
 	Start func(targetIndex int, callback func(Response, *buffer.Buffer, error)) rpc.Call
 	// Verify runs on the caller's goroutine. It returns nil to accept a reply, or the reason to try another target.
@@ -67,7 +69,7 @@ type HedgedCall[Response any] struct {
 }
 
 // Run returns the first accepted reply, whose payload the caller releases. It calls the next target when one fails
-// or is slow. It fails when all targets have, after Timeout, or when ctx ends.
+// or is slow. It fails when all targets have, after a timeout, or when ctx ends.
 func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[Response], error) {
 	attempts := newAttemptSet(c.Targets, c.Affinity)
 	defer attempts.cancelPending()
@@ -89,8 +91,8 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 			attempts.recordFailure(reply.TargetIndex, err, c.IsPermanent != nil && c.IsPermanent(err))
 			c.startAttempt(attempts, attempts.findUncalled(), replies)
 		case <-ticker.C:
-			if time.Since(startTime) >= c.Timeout {
-				return Reply[Response]{}, appendError(attempts.joinFailures(), fmt.Errorf("no reply within %v", c.Timeout))
+			if err := c.checkTimeouts(attempts, time.Since(startTime)); err != nil {
+				return Reply[Response]{}, appendError(attempts.joinFailures(), err)
 			}
 			index := attempts.findHedgeTarget()
 			if len(replies) == 0 && index >= 0 && (attempts.areUnresponsive() || hedger.budget.TryRetry()) {
@@ -102,6 +104,18 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 		}
 	}
 	return Reply[Response]{}, attempts.joinFailures()
+}
+
+func (c *HedgedCall[Response]) checkTimeouts(attempts attemptSet, elapsed time.Duration) error {
+	if elapsed >= c.Timeout {
+		return fmt.Errorf("no reply within %v", c.Timeout)
+	}
+	// areSilent starts the probes, which then have half of SilenceTimeout to succeed.
+	isSilent := c.SilenceTimeout > 0 && elapsed >= c.SilenceTimeout/2 && attempts.areSilent(c.SilenceTimeout)
+	if isSilent && elapsed >= c.SilenceTimeout {
+		return fmt.Errorf("no reply to calls or probes within %v", c.SilenceTimeout)
+	}
+	return nil
 }
 
 // startAttempt does nothing if index is -1.

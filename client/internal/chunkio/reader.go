@@ -64,8 +64,9 @@ type BlockRange struct {
 	Start, End int
 }
 
-// Read returns the verified bytes of blocks (R10), which the caller releases. It tries each replica at most once.
-func (r *Reader) Read(ctx context.Context, blocks BlockRange) (*buffer.Buffer, error) {
+// Read returns the verified bytes of blocks (R10), which the caller releases. It tries each replica at most once,
+// and fails after silenceTimeout if their volumes do not even answer probes.
+func (r *Reader) Read(ctx context.Context, blocks BlockRange, silenceTimeout time.Duration) (*buffer.Buffer, error) {
 	replicas, size, damagedCount := blocks.Chunk.Replicas, blocks.End-blocks.Start, 0
 	healths := make([]*retry.Health, len(replicas))
 	for index, replica := range replicas {
@@ -74,9 +75,10 @@ func (r *Reader) Read(ctx context.Context, blocks BlockRange) (*buffer.Buffer, e
 	call := retry.HedgedCall[*protocol.ReadResponse]{
 		Targets: healths,
 		// The same blocks prefer the same replica's page cache, and consecutive ranges use all replicas.
-		Affinity:     uint64(blocks.Chunk.Checksum) + uint64(blocks.Start),
-		TransferTime: computeTransferTime(size, expectedBytesPerSecond),
-		Timeout:      readTimeout + computeTransferTime(size, minBytesPerSecond),
+		Affinity:       uint64(blocks.Chunk.Checksum) + uint64(blocks.Start),
+		TransferTime:   computeTransferTime(size, expectedBytesPerSecond),
+		Timeout:        readTimeout + computeTransferTime(size, minBytesPerSecond),
+		SilenceTimeout: silenceTimeout,
 		Start: func(index int, callback func(*protocol.ReadResponse, *buffer.Buffer, error)) rpc.Call {
 			return r.startRead(blocks, replicas[index], callback)
 		},
