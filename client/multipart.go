@@ -40,11 +40,12 @@ func (c *Client) createUpload(ctx context.Context, fields identity, upload *prot
 // PutPart stores body as the part of upload with the given number, from 1 to MaxPartCount, and atomically replaces an
 // earlier part of that number. Parts may be uploaded concurrently and in any order.
 func (c *Client) PutPart(ctx context.Context, upload Upload, number int, body io.Reader, options *PutOptions) (Part, error) {
-	part, err := c.putPart(ctx, upload, number, body, getOptions(options))
+	part, err := c.putPart(ctx, nil, upload, number, body, getOptions(options))
 	return part, exportError(err)
 }
 
-func (c *Client) putPart(ctx context.Context, upload Upload, number int, reader io.Reader, options PutOptions) (Part, error) {
+// putPart identifies the request by its content if fields is nil.
+func (c *Client) putPart(ctx context.Context, fields identity, upload Upload, number int, reader io.Reader, options PutOptions) (Part, error) {
 	reference, err := encodeUpload(upload)
 	if err = cmp.Or(validatePartNumber(number), err); err != nil {
 		return Part{}, err
@@ -64,14 +65,18 @@ func (c *Client) putPart(ctx context.Context, upload Upload, number int, reader 
 	var outcome *protocol.Outcome
 	part := partWriter{client: c, upload: reference, number: uint32(number), body: body}
 	if err = part.write(ctx, first); err == nil {
-		outcome, err = part.finish(ctx, identity{"PutPart", upload.ID, strconv.Itoa(number), string(body.digests.Md5)})
+		if fields == nil {
+			fields = identity{"PutPart", upload.ID, strconv.Itoa(number), string(body.digests.Md5)}
+		}
+		outcome, err = part.finish(ctx, fields)
 	}
 	if err != nil {
 		part.abort(ctx)
 		return Part{}, err
 	}
+	stored := cmp.Or(outcome.Object, &protocol.Object{Size: uint64(body.size), Digests: body.digests})
 	return decodePart(&protocol.Part{
-		Number: part.number, Size: uint64(body.size), Digests: body.digests, ModifiedUnixMs: outcome.ModifiedUnixMs,
+		Number: part.number, Size: stored.Size, Digests: stored.Digests, ModifiedUnixMs: outcome.ModifiedUnixMs,
 	}), nil
 }
 

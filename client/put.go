@@ -15,7 +15,7 @@ import (
 // Put stores body, up to its io.EOF, as the new version of key. The version becomes visible atomically, and only if
 // the whole body has been read and verified. An error of body is returned wrapped. A nil body is empty.
 func (c *Client) Put(ctx context.Context, bucket, key string, body io.Reader, options *PutOptions) (ObjectInfo, error) {
-	info, err := c.put(ctx, bucket, key, body, getOptions(options))
+	info, err := c.put(ctx, nil, bucket, key, body, getOptions(options))
 	return info, exportError(err)
 }
 
@@ -26,9 +26,11 @@ type objectPut struct {
 	headers     []*protocol.Header
 	condition   *protocol.Condition
 	body        *putBody
+	// copyIdentity is nil unless the body is the source of a copy.
+	copyIdentity identity
 }
 
-func (c *Client) put(ctx context.Context, bucket, key string, reader io.Reader, options PutOptions) (ObjectInfo, error) {
+func (c *Client) put(ctx context.Context, copyIdentity identity, bucket, key string, reader io.Reader, options PutOptions) (ObjectInfo, error) {
 	headers, err := encodeHeaders(options.Headers)
 	if err = cmp.Or(validateObjectName(bucket, key), err); err != nil {
 		return ObjectInfo{}, err
@@ -38,10 +40,15 @@ func (c *Client) put(ctx context.Context, bucket, key string, reader io.Reader, 
 		return ObjectInfo{}, err
 	}
 	defer body.close()
-	put := objectPut{client: c, bucket: bucket, key: key, headers: headers, condition: encodeCondition(options.Condition), body: body}
+	put := objectPut{
+		client: c, bucket: bucket, key: key, headers: headers, condition: encodeCondition(options.Condition), body: body, copyIdentity: copyIdentity,
+	}
 	outcome, err := put.run(ctx)
 	if err != nil {
 		return ObjectInfo{}, err
+	}
+	if outcome.Object != nil {
+		return decodeObject(key, outcome.Object), nil
 	}
 	return ObjectInfo{
 		Key: key, Size: body.size, ETag: protocol.FormatETag(body.digests.Md5, 0),
@@ -69,12 +76,16 @@ func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
 
 // getIdentity does not depend on how the body was divided into chunks, which may differ in a repetition.
 func (p *objectPut) getIdentity() identity {
+	if p.copyIdentity != nil {
+		return p.copyIdentity
+	}
 	return identity{"Put", p.bucket, p.key, string(p.body.digests.Md5)}
 }
 
 func (p *objectPut) writeSingleChunk(ctx context.Context, payload *buffer.Buffer) (*protocol.Outcome, error) {
 	outcome, chunk, err := p.client.writeChunk(ctx, p.getIdentity(), &protocol.ChunkWrite{
 		Owner: &protocol.Owner{Bucket: p.bucket, Key: p.key}, Headers: p.headers, Condition: p.condition, Digests: p.body.digests,
+		DescribesObject: p.copyIdentity != nil,
 	}, payload)
 	if err == nil {
 		p.client.cache.Add(chunk, payload) // New photos are the likeliest to be read.

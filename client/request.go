@@ -19,8 +19,14 @@ type idempotencyTokenKey struct{}
 // WithIdempotencyToken returns a context under which mutations with the same token, operation, key and content are
 // one request: a repetition, through any Client, returns the first result and changes nothing. This makes it safe to
 // retry after [ErrOutcomeUnknown]. Results are kept for 15 minutes. Use a new token for each intended change.
+// For a copy, the name and range of its source take the place of the content.
 func WithIdempotencyToken(ctx context.Context, token string) context.Context {
 	return context.WithValue(ctx, idempotencyTokenKey{}, token)
+}
+
+func getIdempotencyToken(ctx context.Context) string {
+	token, _ := ctx.Value(idempotencyTokenKey{}).(string)
+	return token
 }
 
 // identity holds the operation name and the arguments that distinguish mutations under one idempotency token. It is
@@ -43,7 +49,7 @@ func (c *Client) newRequest(ctx context.Context, fields identity, payloadBytes i
 		return nil, protocol.WithoutEffect(err)
 	}
 	request := &protocol.Request{DeadlineLogTime: logTime + chunkio.ComputeRequestTimeout(payloadBytes).Milliseconds()}
-	if token, _ := ctx.Value(idempotencyTokenKey{}).(string); token != "" && fields != nil {
+	if token := getIdempotencyToken(ctx); token != "" && fields != nil {
 		request.Id, request.HasIdempotencyToken = fields.deriveRequestID(token), true
 	} else {
 		request.Id = make([]byte, protocol.RequestIDBytes)

@@ -119,6 +119,8 @@ func (m *machine) executeMutation(mutation *protocol.Mutation) *protocol.Outcome
 		return m.createAccessKey(operation.CreateAccessKey.AccessKey)
 	case *protocol.Mutation_RevokeAccessKey:
 		return m.revokeAccessKey(operation.RevokeAccessKey.Id)
+	case *protocol.Mutation_RefuseRequest:
+		return newRefusal(operation.RefuseRequest.Code, "%s", operation.RefuseRequest.Message)
 	default:
 		return newRefusal(protocol.Code_INVALID_ARGUMENT, "mutation has no known operation")
 	}

@@ -114,6 +114,9 @@ func (m *machine) putInlineObject(prepare *protocol.Prepare) *protocol.Outcome {
 	if refusal := m.replaceObject(name, &object, write.Condition, prepare.TransactionId); refusal != nil {
 		return refusal
 	}
+	if write.DescribesObject {
+		return newContentOutcome(uint64(write.Size), m.unixMillis, write.Digests)
+	}
 	return &protocol.Outcome{ModifiedUnixMs: m.unixMillis}
 }
 
@@ -123,7 +126,14 @@ func (m *machine) putEmptyObject(put *protocol.PutEmptyObject) *protocol.Outcome
 	if refusal := m.replaceObject(objectName{put.Bucket, put.Key}, &object, put.Condition, afterAllTransactions); refusal != nil {
 		return refusal
 	}
-	return &protocol.Outcome{ModifiedUnixMs: m.unixMillis}
+	return newContentOutcome(0, m.unixMillis, put.Digests)
+}
+
+// newContentOutcome returns an outcome that tells a repeated request which content the first one stored.
+func newContentOutcome(size uint64, modifiedUnixMillis int64, digests *protocol.Digests) *protocol.Outcome {
+	return &protocol.Outcome{
+		ModifiedUnixMs: modifiedUnixMillis, Object: &protocol.Object{Size: size, ModifiedUnixMs: modifiedUnixMillis, Digests: digests},
+	}
 }
 
 func (m *machine) deleteObject(deletion *protocol.DeleteObject) *protocol.Outcome {

@@ -157,7 +157,7 @@ func (m *machine) finishPart(finish *protocol.FinishPart) *protocol.Outcome {
 		part.IsFinished, description.Digests, description.ModifiedUnixMs = true, finish.Digests, m.unixMillis
 		m.renewPart(upload, part)
 	}
-	return &protocol.Outcome{ModifiedUnixMs: description.ModifiedUnixMs}
+	return newContentOutcome(description.Size, description.ModifiedUnixMs, description.Digests)
 }
 
 func (m *machine) abortPart(abort *protocol.AbortPart) *protocol.Outcome {

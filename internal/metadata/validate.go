@@ -107,6 +107,11 @@ func validateMutation(mutation *protocol.Mutation) error {
 			validateDigests(operation.CompleteUpload.Digests))
 	case *protocol.Mutation_CreateAccessKey:
 		return validateAccessKey(operation.CreateAccessKey.AccessKey)
+	case *protocol.Mutation_RefuseRequest:
+		if operation.RefuseRequest.Code == protocol.Code_OK {
+			return errors.New("refusal has the code OK")
+		}
+		return validateRange("length of the refusal's message", len(operation.RefuseRequest.Message), 0, maxNameBytes)
 	default:
 		return nil
 	}

@@ -256,11 +256,13 @@ type ChunkWrite struct {
 	Size     uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum uint32                 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The remaining fields apply only if the owner is an object row.
-	Headers       []*Header  `protobuf:"bytes,5,rep,name=headers,proto3" json:"headers,omitempty"`
-	Condition     *Condition `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
-	Digests       *Digests   `protobuf:"bytes,7,opt,name=digests,proto3" json:"digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Headers   []*Header  `protobuf:"bytes,5,rep,name=headers,proto3" json:"headers,omitempty"`
+	Condition *Condition `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
+	Digests   *Digests   `protobuf:"bytes,7,opt,name=digests,proto3" json:"digests,omitempty"`
+	// Sets Outcome.object, for a request whose repetition may carry other content.
+	DescribesObject bool `protobuf:"varint,8,opt,name=describes_object,json=describesObject,proto3" json:"describes_object,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChunkWrite) Reset() {
@@ -340,6 +342,13 @@ func (x *ChunkWrite) GetDigests() *Digests {
 		return x.Digests
 	}
 	return nil
+}
+
+func (x *ChunkWrite) GetDescribesObject() bool {
+	if x != nil {
+		return x.DescribesObject
+	}
+	return false
 }
 
 // Prepare makes a transaction in doubt and fixes its placement (R1). Whatever can reject the client's request is
@@ -928,7 +937,7 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x06expire\x18\n" +
 	" \x01(\v2\x13.zalstore.v1.ExpireH\x00R\x06expire\x12M\n" +
 	"\x13set_repair_settings\x18\x0f \x01(\v2\x1b.zalstore.v1.RepairSettingsH\x00R\x11setRepairSettingsB\v\n" +
-	"\toperation\"\xab\x02\n" +
+	"\toperation\"\xd6\x02\n" +
 	"\n" +
 	"ChunkWrite\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12(\n" +
@@ -937,7 +946,8 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12-\n" +
 	"\aheaders\x18\x05 \x03(\v2\x13.zalstore.v1.HeaderR\aheaders\x124\n" +
 	"\tcondition\x18\x06 \x01(\v2\x16.zalstore.v1.ConditionR\tcondition\x12.\n" +
-	"\adigests\x18\a \x01(\v2\x14.zalstore.v1.DigestsR\adigests\"\xb0\x01\n" +
+	"\adigests\x18\a \x01(\v2\x14.zalstore.v1.DigestsR\adigests\x12)\n" +
+	"\x10describes_object\x18\b \x01(\bR\x0fdescribesObject\"\xb0\x01\n" +
 	"\aPrepare\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12-\n" +
 	"\x05write\x18\x02 \x01(\v2\x17.zalstore.v1.ChunkWriteR\x05write\x12\x1d\n" +

@@ -150,6 +150,7 @@ func (m *ChunkWrite) CloneVT() *ChunkWrite {
 	r.Checksum = m.Checksum
 	r.Condition = m.Condition.CloneVT()
 	r.Digests = m.Digests.CloneVT()
+	r.DescribesObject = m.DescribesObject
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([]*Header, len(rhs))
 		for k, v := range rhs {
@@ -708,6 +709,9 @@ func (this *ChunkWrite) EqualVT(that *ChunkWrite) bool {
 	if !this.Digests.EqualVT(that.Digests) {
 		return false
 	}
+	if this.DescribesObject != that.DescribesObject {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1260,6 +1264,16 @@ func (m *ChunkWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DescribesObject {
+		i--
+		if m.DescribesObject {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Digests != nil {
 		size, err := m.Digests.MarshalToSizedBufferVT(dAtA[:i])
@@ -2012,6 +2026,9 @@ func (m *ChunkWrite) SizeVT() (n int) {
 	if m.Digests != nil {
 		l = m.Digests.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DescribesObject {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2947,6 +2964,26 @@ func (m *ChunkWrite) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DescribesObject", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DescribesObject = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

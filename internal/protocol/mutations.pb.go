@@ -41,6 +41,7 @@ type Mutation struct {
 	//	*Mutation_AbortUpload
 	//	*Mutation_CreateAccessKey
 	//	*Mutation_RevokeAccessKey
+	//	*Mutation_RefuseRequest
 	Operation     isMutation_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -216,6 +217,15 @@ func (x *Mutation) GetRevokeAccessKey() *RevokeAccessKey {
 	return nil
 }
 
+func (x *Mutation) GetRefuseRequest() *RefuseRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_RefuseRequest); ok {
+			return x.RefuseRequest
+		}
+	}
+	return nil
+}
+
 type isMutation_Operation interface {
 	isMutation_Operation()
 }
@@ -276,6 +286,10 @@ type Mutation_RevokeAccessKey struct {
 	RevokeAccessKey *RevokeAccessKey `protobuf:"bytes,15,opt,name=revoke_access_key,json=revokeAccessKey,proto3,oneof"`
 }
 
+type Mutation_RefuseRequest struct {
+	RefuseRequest *RefuseRequest `protobuf:"bytes,16,opt,name=refuse_request,json=refuseRequest,proto3,oneof"`
+}
+
 func (*Mutation_CreateBucket) isMutation_Operation() {}
 
 func (*Mutation_DeleteBucket) isMutation_Operation() {}
@@ -304,6 +318,8 @@ func (*Mutation_CreateAccessKey) isMutation_Operation() {}
 
 func (*Mutation_RevokeAccessKey) isMutation_Operation() {}
 
+func (*Mutation_RefuseRequest) isMutation_Operation() {}
+
 // Outcome is the result of applying a command. A repeated request gets its first outcome.
 type Outcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +331,8 @@ type Outcome struct {
 	UploadId uint64 `protobuf:"varint,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// Set by BeginPart.
 	PartId uint64 `protobuf:"varint,5,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
-	// Set by CompleteUpload, without headers.
+	// Set without headers by CompleteUpload. PutEmptyObject, FinishPart and a commit with
+	// ChunkWrite.describes_object set only its size, time and digests.
 	Object *Object `protobuf:"bytes,6,opt,name=object,proto3" json:"object,omitempty"`
 	// Set by RegisterVolume and SetVolumeState.
 	Volume        *Volume `protobuf:"bytes,7,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -1220,11 +1237,64 @@ func (x *RevokeAccessKey) GetId() string {
 	return ""
 }
 
+// RefuseRequest makes a refusal the outcome of a request that has none yet, so that no other attempt of it can apply.
+type RefuseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Code          Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=zalstore.v1.Code" json:"code,omitempty"`
+	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefuseRequest) Reset() {
+	*x = RefuseRequest{}
+	mi := &file_internal_protocol_mutations_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefuseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefuseRequest) ProtoMessage() {}
+
+func (x *RefuseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_mutations_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefuseRequest.ProtoReflect.Descriptor instead.
+func (*RefuseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_mutations_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RefuseRequest) GetCode() Code {
+	if x != nil {
+		return x.Code
+	}
+	return Code_OK
+}
+
+func (x *RefuseRequest) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 var File_internal_protocol_mutations_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/mutations.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"\xe7\a\n" +
+	"!internal/protocol/mutations.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"\xac\b\n" +
 	"\bMutation\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12@\n" +
 	"\rcreate_bucket\x18\x02 \x01(\v2\x19.zalstore.v1.CreateBucketH\x00R\fcreateBucket\x12@\n" +
@@ -1245,7 +1315,8 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\x0fcomplete_upload\x18\f \x01(\v2\x1b.zalstore.v1.CompleteUploadH\x00R\x0ecompleteUpload\x12=\n" +
 	"\fabort_upload\x18\r \x01(\v2\x18.zalstore.v1.AbortUploadH\x00R\vabortUpload\x12J\n" +
 	"\x11create_access_key\x18\x0e \x01(\v2\x1c.zalstore.v1.CreateAccessKeyH\x00R\x0fcreateAccessKey\x12J\n" +
-	"\x11revoke_access_key\x18\x0f \x01(\v2\x1c.zalstore.v1.RevokeAccessKeyH\x00R\x0frevokeAccessKeyB\v\n" +
+	"\x11revoke_access_key\x18\x0f \x01(\v2\x1c.zalstore.v1.RevokeAccessKeyH\x00R\x0frevokeAccessKey\x12C\n" +
+	"\x0erefuse_request\x18\x10 \x01(\v2\x1a.zalstore.v1.RefuseRequestH\x00R\rrefuseRequestB\v\n" +
 	"\toperation\"\x84\x02\n" +
 	"\aOutcome\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.zalstore.v1.CodeR\x04code\x12\x18\n" +
@@ -1305,7 +1376,10 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\n" +
 	"access_key\x18\x01 \x01(\v2\x16.zalstore.v1.AccessKeyR\taccessKey\"!\n" +
 	"\x0fRevokeAccessKey\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02idB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\x02id\x18\x01 \x01(\tR\x02id\"P\n" +
+	"\rRefuseRequest\x12%\n" +
+	"\x04code\x18\x01 \x01(\x0e2\x11.zalstore.v1.CodeR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessageB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_mutations_proto_rawDescOnce sync.Once
@@ -1319,7 +1393,7 @@ func file_internal_protocol_mutations_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_mutations_proto_rawDescData
 }
 
-var file_internal_protocol_mutations_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_protocol_mutations_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_protocol_mutations_proto_goTypes = []any{
 	(*Mutation)(nil),        // 0: zalstore.v1.Mutation
 	(*Outcome)(nil),         // 1: zalstore.v1.Outcome
@@ -1338,18 +1412,19 @@ var file_internal_protocol_mutations_proto_goTypes = []any{
 	(*AbortUpload)(nil),     // 14: zalstore.v1.AbortUpload
 	(*CreateAccessKey)(nil), // 15: zalstore.v1.CreateAccessKey
 	(*RevokeAccessKey)(nil), // 16: zalstore.v1.RevokeAccessKey
-	(*Request)(nil),         // 17: zalstore.v1.Request
-	(Code)(0),               // 18: zalstore.v1.Code
-	(*Object)(nil),          // 19: zalstore.v1.Object
-	(*Volume)(nil),          // 20: zalstore.v1.Volume
-	(*Digests)(nil),         // 21: zalstore.v1.Digests
-	(*Header)(nil),          // 22: zalstore.v1.Header
-	(*Condition)(nil),       // 23: zalstore.v1.Condition
-	(*Upload)(nil),          // 24: zalstore.v1.Upload
-	(*AccessKey)(nil),       // 25: zalstore.v1.AccessKey
+	(*RefuseRequest)(nil),   // 17: zalstore.v1.RefuseRequest
+	(*Request)(nil),         // 18: zalstore.v1.Request
+	(Code)(0),               // 19: zalstore.v1.Code
+	(*Object)(nil),          // 20: zalstore.v1.Object
+	(*Volume)(nil),          // 21: zalstore.v1.Volume
+	(*Digests)(nil),         // 22: zalstore.v1.Digests
+	(*Header)(nil),          // 23: zalstore.v1.Header
+	(*Condition)(nil),       // 24: zalstore.v1.Condition
+	(*Upload)(nil),          // 25: zalstore.v1.Upload
+	(*AccessKey)(nil),       // 26: zalstore.v1.AccessKey
 }
 var file_internal_protocol_mutations_proto_depIdxs = []int32{
-	17, // 0: zalstore.v1.Mutation.request:type_name -> zalstore.v1.Request
+	18, // 0: zalstore.v1.Mutation.request:type_name -> zalstore.v1.Request
 	2,  // 1: zalstore.v1.Mutation.create_bucket:type_name -> zalstore.v1.CreateBucket
 	3,  // 2: zalstore.v1.Mutation.delete_bucket:type_name -> zalstore.v1.DeleteBucket
 	4,  // 3: zalstore.v1.Mutation.set_bucket_cors:type_name -> zalstore.v1.SetBucketCORS
@@ -1364,29 +1439,31 @@ var file_internal_protocol_mutations_proto_depIdxs = []int32{
 	14, // 12: zalstore.v1.Mutation.abort_upload:type_name -> zalstore.v1.AbortUpload
 	15, // 13: zalstore.v1.Mutation.create_access_key:type_name -> zalstore.v1.CreateAccessKey
 	16, // 14: zalstore.v1.Mutation.revoke_access_key:type_name -> zalstore.v1.RevokeAccessKey
-	18, // 15: zalstore.v1.Outcome.code:type_name -> zalstore.v1.Code
-	19, // 16: zalstore.v1.Outcome.object:type_name -> zalstore.v1.Object
-	20, // 17: zalstore.v1.Outcome.volume:type_name -> zalstore.v1.Volume
-	21, // 18: zalstore.v1.PutEmptyObject.digests:type_name -> zalstore.v1.Digests
-	22, // 19: zalstore.v1.PutEmptyObject.headers:type_name -> zalstore.v1.Header
-	23, // 20: zalstore.v1.PutEmptyObject.condition:type_name -> zalstore.v1.Condition
-	23, // 21: zalstore.v1.DeleteObject.condition:type_name -> zalstore.v1.Condition
-	24, // 22: zalstore.v1.CreateUpload.upload:type_name -> zalstore.v1.Upload
-	7,  // 23: zalstore.v1.BeginPart.upload:type_name -> zalstore.v1.UploadReference
-	7,  // 24: zalstore.v1.RenewLease.upload:type_name -> zalstore.v1.UploadReference
-	7,  // 25: zalstore.v1.FinishPart.upload:type_name -> zalstore.v1.UploadReference
-	21, // 26: zalstore.v1.FinishPart.digests:type_name -> zalstore.v1.Digests
-	7,  // 27: zalstore.v1.AbortPart.upload:type_name -> zalstore.v1.UploadReference
-	7,  // 28: zalstore.v1.CompleteUpload.upload:type_name -> zalstore.v1.UploadReference
-	21, // 29: zalstore.v1.CompleteUpload.digests:type_name -> zalstore.v1.Digests
-	23, // 30: zalstore.v1.CompleteUpload.condition:type_name -> zalstore.v1.Condition
-	7,  // 31: zalstore.v1.AbortUpload.upload:type_name -> zalstore.v1.UploadReference
-	25, // 32: zalstore.v1.CreateAccessKey.access_key:type_name -> zalstore.v1.AccessKey
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	17, // 15: zalstore.v1.Mutation.refuse_request:type_name -> zalstore.v1.RefuseRequest
+	19, // 16: zalstore.v1.Outcome.code:type_name -> zalstore.v1.Code
+	20, // 17: zalstore.v1.Outcome.object:type_name -> zalstore.v1.Object
+	21, // 18: zalstore.v1.Outcome.volume:type_name -> zalstore.v1.Volume
+	22, // 19: zalstore.v1.PutEmptyObject.digests:type_name -> zalstore.v1.Digests
+	23, // 20: zalstore.v1.PutEmptyObject.headers:type_name -> zalstore.v1.Header
+	24, // 21: zalstore.v1.PutEmptyObject.condition:type_name -> zalstore.v1.Condition
+	24, // 22: zalstore.v1.DeleteObject.condition:type_name -> zalstore.v1.Condition
+	25, // 23: zalstore.v1.CreateUpload.upload:type_name -> zalstore.v1.Upload
+	7,  // 24: zalstore.v1.BeginPart.upload:type_name -> zalstore.v1.UploadReference
+	7,  // 25: zalstore.v1.RenewLease.upload:type_name -> zalstore.v1.UploadReference
+	7,  // 26: zalstore.v1.FinishPart.upload:type_name -> zalstore.v1.UploadReference
+	22, // 27: zalstore.v1.FinishPart.digests:type_name -> zalstore.v1.Digests
+	7,  // 28: zalstore.v1.AbortPart.upload:type_name -> zalstore.v1.UploadReference
+	7,  // 29: zalstore.v1.CompleteUpload.upload:type_name -> zalstore.v1.UploadReference
+	22, // 30: zalstore.v1.CompleteUpload.digests:type_name -> zalstore.v1.Digests
+	24, // 31: zalstore.v1.CompleteUpload.condition:type_name -> zalstore.v1.Condition
+	7,  // 32: zalstore.v1.AbortUpload.upload:type_name -> zalstore.v1.UploadReference
+	26, // 33: zalstore.v1.CreateAccessKey.access_key:type_name -> zalstore.v1.AccessKey
+	19, // 34: zalstore.v1.RefuseRequest.code:type_name -> zalstore.v1.Code
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_mutations_proto_init() }
@@ -1410,6 +1487,7 @@ func file_internal_protocol_mutations_proto_init() {
 		(*Mutation_AbortUpload)(nil),
 		(*Mutation_CreateAccessKey)(nil),
 		(*Mutation_RevokeAccessKey)(nil),
+		(*Mutation_RefuseRequest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1417,7 +1495,7 @@ func file_internal_protocol_mutations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_mutations_proto_rawDesc), len(file_internal_protocol_mutations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
