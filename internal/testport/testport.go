@@ -3,28 +3,44 @@ package testport
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
+	"os"
 )
 
-// The ports lie below the ephemeral ranges of Linux and macOS, so no outgoing connection can take the port of a node
-// that is restarting. They are divided into blocks, and a process owns a block while it listens on the block's lock port.
+// The ports lie outside the ephemeral range, so no outgoing connection can take the port of a node that is starting.
+// They are divided into blocks, and a process owns a block while it listens on the block's lock port.
 const (
-	firstLockPort = 27_000
-	firstPort     = 27_200
-	blockPorts    = 32
-	blockCount    = (32_768 - firstPort) / blockPorts
+	// defaultFirstLockPort puts all ports below the default ephemeral ranges of Linux and macOS.
+	defaultFirstLockPort = 27_000
+	lockPortCount        = 200
+	blockPorts           = 32
+	blockCount           = 174
+	totalPortCount       = lockPortCount + blockCount*blockPorts
 )
+
+// findFirstLockPort moves the ports above a Linux ephemeral range that overlaps the default ones, if they fit there.
+func findFirstLockPort() int {
+	content, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Without the file, parsing fails.
+	var lowest, highest int
+	_, err := fmt.Sscan(string(content), &lowest, &highest)
+	if err == nil && lowest < defaultFirstLockPort+totalPortCount && highest+totalPortCount <= math.MaxUint16 {
+		return max(highest+1, defaultFirstLockPort)
+	}
+	return defaultFirstLockPort
+}
 
 // Reserve returns the first of count consecutive free ports. No other caller gets them until release is called or
 // this process exits.
 func Reserve(count int) (port int, release func(), err error) {
+	firstLockPort := findFirstLockPort()
 	neededBlocks := (count + blockPorts - 1) / blockPorts
 	for _, firstBlock := range rand.Perm(blockCount - neededBlocks + 1) {
 		if release, err = listenOnRange(firstLockPort+firstBlock, neededBlocks); err != nil {
 			continue
 		}
-		port = firstPort + firstBlock*blockPorts
+		port = firstLockPort + lockPortCount + firstBlock*blockPorts
 		var closeProbes func()
 		if closeProbes, err = listenOnRange(port, count); err == nil {
 			closeProbes()
