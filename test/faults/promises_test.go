@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/test/history"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
@@ -131,8 +132,8 @@ func (s *scenario) verifyPromises(destroyed ...*node) {
 // waitForLargeWrites waits until the history has a successful multi-chunk put and a successful multipart upload.
 func (s *scenario) waitForLargeWrites() {
 	s.t.Helper()
-	for _, kind := range []history.Kind{history.KindPut, history.KindComplete} {
-		isLarge := func(o history.Operation) bool { return o.Kind == kind && o.Content.Size > client.MinPartBytes }
+	for kind, maxSingleBytes := range map[history.Kind]int64{history.KindPut: protocol.MaxChunkBytes, history.KindComplete: client.MinPartBytes} {
+		isLarge := func(o history.Operation) bool { return o.Kind == kind && o.Content.Size > maxSingleBytes }
 		testcluster.WaitUntil(s.t, func() error {
 			if len(s.selectOperations(0, selectSuccesses(isLarge))) == 0 {
 				return fmt.Errorf("no large %s has succeeded", kind)

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 )
 
 // Classes of the errors that the checks return.
@@ -30,19 +33,35 @@ func Check(operations []Operation) error {
 }
 
 // checkResponses checks the properties that do not depend on the order of operations.
-func checkResponses(operations []Operation) (violations []error) {
+func checkResponses(operations []Operation) []error {
 	writes := make(map[Entry]*Operation)
 	for index, operation := range operations {
 		if operation.Kind == KindPut || operation.Kind == KindComplete {
 			writes[Entry{Key: operation.Key, ETag: operation.ETag}] = &operations[index]
 		}
 	}
-	for _, operation := range operations {
+	return checkInParallel(operations, func(operation Operation) error {
 		if err := checkResponse(operation, writes[Entry{Key: operation.Key, ETag: operation.ETag}]); err != nil {
-			violations = append(violations, fmt.Errorf("%w: %v", err, operation))
+			return fmt.Errorf("%w: %v", err, operation)
 		}
+		return nil
+	})
+}
+
+// checkInParallel returns the errors of check in the order of items.
+func checkInParallel[Item any](items []Item, check func(Item) error) []error {
+	results := make([]error, len(items))
+	var nextIndex atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < int64(len(items)); index = nextIndex.Add(1) - 1 {
+				results[index] = check(items[index])
+			}
+		})
 	}
-	return violations
+	workers.Wait()
+	return slices.DeleteFunc(results, func(err error) bool { return err == nil })
 }
 
 // checkResponse takes the write of the version that operation names, or nil if there is none.

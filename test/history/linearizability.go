@@ -17,15 +17,10 @@ const (
 	reportedNeighborCount = 12
 )
 
-func checkLinearizability(operations []Operation) (violations []error) {
+func checkLinearizability(operations []Operation) []error {
 	keys := listKeys(operations)
 	histories := partitionByKey(operations, keys)
-	for _, key := range keys {
-		if err := checkKey(key, histories[key]); err != nil {
-			violations = append(violations, err)
-		}
-	}
-	return violations
+	return checkInParallel(keys, func(key string) error { return checkKey(key, histories[key]) })
 }
 
 // partitionByKey drops the operations that neither observed nor may have changed a key. A listing becomes one read

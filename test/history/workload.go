@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -22,9 +23,10 @@ const (
 	coldKeysPerDirectory = 16
 	recentColdKeyCount   = 32
 
-	maxSmallSizeBits = 17
-	// largeBytes is the least size of a large object, which has several chunks or parts.
-	largeBytes = client.MinPartBytes + 1
+	maxSmallSizeBits   = 17
+	minPhotoBytes      = 350_000
+	minMultipartBytes  = client.MinPartBytes + 1
+	minMultiChunkBytes = protocol.MaxChunkBytes + 1
 
 	requestTimeout     = 30 * time.Second
 	maxAbandonmentTime = 10 * time.Millisecond
@@ -40,7 +42,7 @@ type Workload struct {
 	Seed   uint64
 	// ThinkTime is a worker's mean delay between requests. It must be positive.
 	ThinkTime time.Duration
-	// LargeWriteInterval is the time between writes of about 5 MiB, over all workers. 0 disables them.
+	// LargeWriteInterval is the time between writes of 5 to 8 MiB, over all workers. 0 disables them.
 	LargeWriteInterval time.Duration
 	// MinOperationsPerLargeWrite keeps large writes from displacing all other requests on a slow machine.
 	MinOperationsPerLargeWrite int
@@ -78,27 +80,30 @@ func (w worker) sendRequest(ctx context.Context) Operation {
 	}
 	recorder, store := w.Recorder, w.store
 	switch percentile := w.random.IntN(100); {
-	case percentile < 20:
+	case percentile < 1:
+		// Volumes write a photo with direct I/O, between the buffered writes of smaller objects.
+		return recorder.Put(ctx, store, w.newWrite(w.drawWritableKey()), w.drawContent(minPhotoBytes))
+	case percentile < 21:
 		return recorder.Put(ctx, store, w.newWrite(w.allocateColdKey()), w.drawContent(0))
-	case percentile < 25:
+	case percentile < 26:
 		return recorder.Delete(ctx, store, w.newWrite(w.drawColdKey()))
-	case percentile < 40:
+	case percentile < 41:
 		return recorder.Get(ctx, store, w.drawColdKey(), Range{})
-	case percentile < 44:
+	case percentile < 45:
 		return w.readRange(ctx, w.drawColdKey())
-	case percentile < 46:
+	case percentile < 47:
 		return recorder.List(ctx, store, path.Dir(w.drawColdKey())+"/")
-	case percentile < 58:
+	case percentile < 59:
 		return recorder.Put(ctx, store, w.newWrite(w.drawHotKey()), w.drawContent(0))
-	case percentile < 60:
+	case percentile < 61:
 		ctx, cancel := context.WithTimeout(ctx, w.drawDuration(maxAbandonmentTime))
 		defer cancel()
 		return recorder.Put(ctx, store, Write{Key: w.drawWritableKey()}, w.drawContent(0))
-	case percentile < 70:
+	case percentile < 71:
 		return w.writeConditionally(ctx)
-	case percentile < 75:
+	case percentile < 76:
 		return recorder.Delete(ctx, store, w.newWrite(w.drawHotKey()))
-	case percentile < 78:
+	case percentile < 79:
 		return recorder.List(ctx, store, path.Dir(w.drawHotKey())+"/")
 	default:
 		return recorder.Get(ctx, store, w.drawHotKey(), Range{})
@@ -137,10 +142,10 @@ func (w worker) claimLargeWrite() bool {
 // writeLargeObject alternates between a multipart upload, a multi-chunk put, and an upload whose completion races
 // with an abort.
 func (w worker) writeLargeObject(ctx context.Context) Operation {
-	write, content, variant := w.newWrite(w.drawWritableKey()), w.drawContent(largeBytes), w.largeWriteCount.Add(1)%3
+	write, variant := w.newWrite(w.drawWritableKey()), w.largeWriteCount.Add(1)%3
 	if variant == 2 {
-		w.Recorder.Put(ctx, w.store, write, content)
-	} else if upload, err := UploadParts(ctx, w.store, write.Key, content); err == nil {
+		w.Recorder.Put(ctx, w.store, write, w.drawContent(minMultiChunkBytes))
+	} else if upload, err := UploadParts(ctx, w.store, write.Key, w.drawContent(minMultipartBytes)); err == nil {
 		w.finishUpload(ctx, write, upload, variant == 0)
 	}
 	return w.readRange(ctx, write.Key)

@@ -82,7 +82,7 @@ func (c *cluster) runWorkload(ctx context.Context, recorder *history.Recorder) {
 	defer stopSignals()
 	ctx, cancel := context.WithTimeout(ctx, *duration)
 	defer cancel()
-	log.Printf("workload started in bucket %s", c.bucket)
+	log.Printf("workload started in bucket %s; the history's times count from %s", c.bucket, time.Now().Add(-recorder.GetTime()).Format(time.RFC3339Nano))
 	workload := &history.Workload{Recorder: recorder, Seed: *seed, ThinkTime: *thinkTime, LargeWriteInterval: *largeWriteInterval}
 	var workers sync.WaitGroup
 	for index := range *workerCount {
