@@ -318,20 +318,26 @@ func TestRestartDoesNotScanCheckpointedSegments(t *testing.T) {
 		store.mustStage(checkpointedCount+1, 10)
 		firstTailPath, _ := store.locateByte(checkpointedCount, 0)
 		oldestPath, _ := store.locateByte(1, 0)
-		require.Less(t, oldestPath, firstTailPath)
+		lastUnreadPath, _ := store.locateByte(checkpointedCount/2, 0)
+		require.Less(t, oldestPath, lastUnreadPath)
+		require.Less(t, lastUnreadPath, firstTailPath)
 
-		var readCount atomic.Int64
+		var readCount, oldReadCount atomic.Int64
 		fs = fs.Crash(nil)
 		fs.SetInjector(func(operation disktest.Operation) error {
 			if operation.Kind == disktest.Read && strings.HasSuffix(operation.Path, segmentSuffix) && operation.Path < firstTailPath {
 				readCount.Add(1)
+				if operation.Path <= lastUnreadPath {
+					oldReadCount.Add(1)
+				}
 			}
 			return nil
 		})
 		recovered := openStore(t, fs)
 		recovered.requireReplica(checkpointedCount+1, 10)
-		require.LessOrEqual(t, readCount.Swap(0), int64(recentSegmentCount), "reads of segments before the tail")
+		require.LessOrEqual(t, readCount.Load(), int64(recentSegmentCount), "reads of segments before the tail")
+		require.Zero(t, oldReadCount.Load(), "reads of the older half of the segments")
 		recovered.requireReplica(1, 100_000)
-		require.Positive(t, readCount.Load())
+		require.Positive(t, oldReadCount.Load())
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -44,8 +43,10 @@ var dataLossFaults = []nodeFault{
 // A seed determines the faults, their targets and their spacing, but not how the processes are scheduled.
 func TestMixtures(t *testing.T) {
 	t.Parallel()
-	// A mixture costs as much as several other scenarios, so a machine with 2 cores runs only the first seed.
-	mixturesPerBatch := uint64(min(max(runtime.GOMAXPROCS(0)/2, 1), 3))
+	mixturesPerBatch := uint64(3)
+	if isReducedSuite() {
+		mixturesPerBatch = 1 // A mixture costs as much as several other scenarios.
+	}
 	deadline := time.Now().Add(*soakDuration)
 	for batchSeed := *firstSeed; batchSeed == *firstSeed || time.Now().Before(deadline) && !t.Failed(); batchSeed += mixturesPerBatch {
 		t.Run("batch", func(t *testing.T) {

@@ -95,9 +95,9 @@ func (s *scenario) newFaultyClient() *client.Client {
 
 func (s *scenario) startWorkload(seed uint64, onStopped func()) {
 	s.recorder = history.NewRecorder()
-	workload := &history.Workload{
-		Recorder: s.recorder, Seed: seed, ThinkTime: 25 * time.Millisecond,
-		LargeWriteInterval: 1500 * time.Millisecond, MinOperationsPerLargeWrite: 300,
+	workload := &history.Workload{Recorder: s.recorder, Seed: seed, ThinkTime: 25 * time.Millisecond, LargeWriteInterval: 1500 * time.Millisecond}
+	if isReducedSuite() {
+		workload.MinOperationsPerLargeWrite = 300
 	}
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var workers sync.WaitGroup

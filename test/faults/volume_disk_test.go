@@ -15,19 +15,27 @@ import (
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
-// putKeyAndFindVolumes writes a key that the workload does not use, and returns the volumes of its replicas.
+// locatedKey is a key that the workload does not use.
+const locatedKey = "located"
+
+// putKeyAndFindVolumes writes locatedKey, and returns the volumes of its replicas.
 func (s *scenario) putKeyAndFindVolumes() []*node {
 	s.t.Helper()
-	put := s.recorder.Put(s.t.Context(), s.directStore, history.Write{Key: "located"}, history.Content{Size: 400_000})
+	put := s.recorder.Put(s.t.Context(), s.directStore, history.Write{Key: locatedKey}, history.Content{Size: 400_000})
 	require.Equal(s.t, history.OutcomeOK, put.Outcome, put.Error)
 	return s.findVolumes(bucket, put.Key)
 }
 
-func (s *scenario) findVolumes(bucket, key string) (volumes []*node) {
+func (s *scenario) listReplicas(bucket, key string) []*fsck.ReplicaReport {
 	s.t.Helper()
 	object, err := fsck.InspectObject(s.t.Context(), s.admin, bucket, key)
 	require.NoError(s.t, err)
-	for _, replica := range object.Chunks[0].Replicas {
+	return object.Chunks[0].Replicas
+}
+
+func (s *scenario) findVolumes(bucket, key string) (volumes []*node) {
+	s.t.Helper()
+	for _, replica := range s.listReplicas(bucket, key) {
 		volumes = append(volumes, s.FindNode(replica.Address))
 	}
 	return volumes
@@ -78,6 +86,7 @@ func TestCorruptVolumes(t *testing.T) {
 	s := startScenario(t, scenarioOptions{volumeCount: 4})
 	s.waitForLargeWrites()
 	volumes := s.putKeyAndFindVolumes()
+	corruptReplicas := s.listReplicas(bucket, locatedKey)[:2]
 	s.corruptFiles(volumes[0], segmentPattern, strideBytes)
 	volumes[1].Kill()
 	s.corruptFiles(volumes[1], segmentPattern, strideBytes)
@@ -89,6 +98,16 @@ func TestCorruptVolumes(t *testing.T) {
 	_, err := fsck.CheckCluster(t.Context(), s.admin, fsck.Options{IsDeep: true, RequestsRepair: true, OnProgress: func(string) {}})
 	require.NoError(t, err)
 	s.waitForReport("damaged replicas are replaced", func(report *operator.Report) bool { return report.Repair.CopiedCount > 0 })
+	testcluster.WaitUntil(t, func() error {
+		for _, replica := range s.listReplicas(bucket, locatedKey) {
+			for _, corrupt := range corruptReplicas {
+				if replica.VolumeID == corrupt.VolumeID && replica.Transaction == corrupt.Transaction {
+					return fmt.Errorf("the corrupt replica on %s has not been replaced", corrupt.VolumeName)
+				}
+			}
+		}
+		return nil
+	})
 	s.verifyPromises()
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -65,13 +66,14 @@ func (f *volatileFile) Close() error {
 	return errors.Join(f.flushPages(), f.SparseFile.Close())
 }
 
-// flushPages writes runs of pages in the random order of a map, so a kill during a sync leaves an arbitrary subset.
+// flushPages writes runs of random length in the random order of a map, so a kill during a sync leaves an arbitrary subset.
 func (f *volatileFile) flushPages() error {
-	const maxRunPages = 256
+	const maxRunPagesLog2 = 8
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for start := range f.dirtyPages {
 		var run [][]byte
+		maxRunPages := 1 << rand.IntN(maxRunPagesLog2+1)
 		for offset := start; f.dirtyPages[offset] != nil && len(run) < maxRunPages; offset += disk.PageBytes {
 			run = append(run, f.dirtyPages[offset])
 			delete(f.dirtyPages, offset)
