@@ -16,12 +16,23 @@ side by side on the same 12 overloaded cores, so only CPU time and bytes are com
 |---|---|---|---|
 | before | 72, 77 | 773 | |
 | row cache without pointers | 71, 72, 74 | 752 to 773 | kept for [memory](coordinator-memory.md) |
-| a helper goroutine decodes ahead | 77, 79 | 752 | kept |
+| a helper goroutine decodes ahead | 77, 79 | 752 | removed; see below |
 | object rows sorted before insertion | 77, 77, 79 | 752 to 773 | no gain; dropped |
 | outcome rows keyed by position | 57, 58, 61 | 373 to 436 | kept |
 
-The decoding helper costs about 5% more CPU time, and with no idle core it was slower in wall time too. It stays because it
-moves work off the one goroutine that cannot be parallelized: decoding fell from 13% to 6% of that goroutine's profile.
+I first kept the decoding helper (commit e8dee03), because decoding fell from 13% to 6% of the apply goroutine's profile and I
+blamed its worse wall time on the lack of idle cores. That was wrong. Alternating runs on an idle machine, with 50,000 loaded
+keys and 200,000 puts, show that the hand-off costs more than it saves:
+
+| variant | `Apply`, µs per put |
+|---|---|
+| before | 20.4, 20.0, 16.3 |
+| row cache without pointers | 20.1, 18.6 |
+| a helper goroutine decodes ahead | 23.8, 23.5 |
+| outcome rows keyed by position, and [larger filters](metadata-on-disk.md) | 21.4, 18.5 |
+
+Most of the original shortfall was the machine: threads waited for a core twice as long as they ran. The same code reached
+10,000 to 20,000 commits/s then, and 58,000 once the other work had ended.
 
 ## Finding an outcome that is keyed by position
 
