@@ -64,6 +64,7 @@ func New(config Config) (*Client, error) {
 
 // Close fails the requests in progress and closes all connections. It always returns nil.
 func (c *Client) Close() error {
+	defer c.cache.Clear()
 	c.router.Close()
 	c.writer.Close()
 	c.rpcClient.Close()

@@ -17,7 +17,7 @@ const (
 	// The default key count is defaultPreloadBytes of objects, up to maxDefaultKeyCount.
 	defaultPreloadBytes = 1e9
 	maxDefaultKeyCount  = 50_000
-	benchGCHeadroom     = 512 << 20
+	benchGCHeadroom     = 1536 << 20
 )
 
 type benchFlags struct {

@@ -23,7 +23,7 @@ Every request needs an access key from 'zalstore key create'.`,
     --tls-cert fullchain.pem --tls-key privkey.pem --domain s3.example.com`,
 		Args: cobra.NoArgs,
 	}
-	node := addNodeFlags(command, "127.0.0.1:9000", 64<<20)
+	node := addNodeFlags(command, "127.0.0.1:9000", 512<<20)
 	config := gateway.Config{IdleTimeout: gateway.DefaultIdleTimeout}
 	clientConfig := client.Config{CacheBytes: defaultGatewayCacheBytes, BufferBytes: client.DefaultBufferBytes}
 	flags := command.Flags()

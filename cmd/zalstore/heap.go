@@ -18,7 +18,7 @@ func configureHeap(role manifest.Role, gcHeadroom byteSize) []byte {
 		return make([]byte, gcHeadroom)
 	}
 	// The heap of a coordinator or gateway is mostly caches of a fixed size, which Go's default of 100 would double.
-	const gcPercent = 25
+	gcPercent := map[manifest.Role]int{manifest.RoleCoordinator: 25, manifest.RoleGateway: 50}[role]
 	debug.SetGCPercent(gcPercent)
-	return make([]byte, gcHeadroom*100/gcPercent)
+	return make([]byte, gcHeadroom*100/byteSize(gcPercent))
 }

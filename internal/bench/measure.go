@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -36,6 +37,7 @@ type Load struct {
 
 // Measure applies load and returns after the last operation has ended.
 func (g *Generator) Measure(ctx context.Context, load Load) (*Report, error) {
+	runtime.GC() // A collection during the measurement would count as the store's latency.
 	warmupStartTime := time.Now()
 	startTime := warmupStartTime.Add(load.Warmup)
 	run := &measurement{generator: g, recorder: newRecorder(startTime), endTime: startTime.Add(load.Duration)}

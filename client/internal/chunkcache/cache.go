@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/VictoriaMetrics/fastcache"
 	"github.com/maypok86/otter/v2"
 
 	"github.com/zalvora/zalstore/internal/buffer"
@@ -49,6 +50,7 @@ func (e *entry) releasePayload() {
 // Cache is bounded by bytes and evicts by frequency and recency. A nil *Cache stores nothing.
 type Cache struct {
 	entries *otter.Cache[key, *entry]
+	small   smallCache
 	// loads maps the key of each load in progress to a channel that is closed when it ends.
 	loads               sync.Map
 	hitCount, missCount atomic.Uint64
@@ -64,7 +66,12 @@ func New(capacity int64) *Cache {
 	if capacity <= 0 {
 		return nil
 	}
-	return &Cache{entries: otter.Must(&otter.Options[key, *entry]{
+	var small smallCache
+	if smallBytes := capacity / smallShareDivisor; smallBytes >= minSmallCacheBytes {
+		small.chunks = fastcache.New(int(smallBytes))
+		capacity -= smallBytes
+	}
+	return &Cache{small: small, entries: otter.Must(&otter.Options[key, *entry]{
 		MaximumWeight:    uint64(capacity),
 		Weigher:          func(_ key, value *entry) uint32 { return value.weight },
 		OnAtomicDeletion: func(event otter.DeletionEvent[key, *entry]) { event.Value.releasePayload() },
@@ -76,20 +83,34 @@ func (c *Cache) Get(chunk *protocol.Chunk) *buffer.Buffer {
 	if c == nil {
 		return nil
 	}
-	if found, ok := c.entries.GetIfPresent(newKey(chunk)); ok {
-		if payload := found.retainPayload(); payload != nil {
-			c.hitCount.Add(1)
-			return payload
-		}
+	payload := c.findPayload(newKey(chunk))
+	if payload != nil {
+		c.hitCount.Add(1)
+	} else {
+		c.missCount.Add(1)
 	}
-	c.missCount.Add(1)
+	return payload
+}
+
+func (c *Cache) findPayload(chunkKey key) *buffer.Buffer {
+	if c.small.acceptsChunk(chunkKey) {
+		return c.small.getPayload(chunkKey)
+	}
+	if found, ok := c.entries.GetIfPresent(chunkKey); ok {
+		return found.retainPayload()
+	}
 	return nil
 }
 
-// Add takes its own reference to payload, which must be the whole of chunk.
+// Add copies or retains payload, which must be the whole of chunk.
 func (c *Cache) Add(chunk *protocol.Chunk, payload *buffer.Buffer) {
-	if c != nil {
-		c.entries.Set(newKey(chunk), &entry{payload: payload.Retain(), weight: uint32(payload.Cap() + entryOverheadBytes)})
+	if c == nil {
+		return
+	}
+	if chunkKey := newKey(chunk); c.small.acceptsChunk(chunkKey) {
+		c.small.addPayload(chunkKey, payload.Bytes())
+	} else {
+		c.entries.Set(chunkKey, &entry{payload: payload.Retain(), weight: uint32(payload.Cap() + entryOverheadBytes)})
 	}
 }
 
@@ -128,5 +149,5 @@ func (c *Cache) GetStatistics() Statistics {
 	if c == nil {
 		return Statistics{}
 	}
-	return Statistics{HitCount: c.hitCount.Load(), MissCount: c.missCount.Load(), UsedBytes: c.entries.WeightedSize()}
+	return Statistics{HitCount: c.hitCount.Load(), MissCount: c.missCount.Load(), UsedBytes: c.entries.WeightedSize() + c.small.getUsedBytes()}
 }
