@@ -151,13 +151,14 @@ func (g *group) auditVolume() time.Duration {
 	defer v.isWritable.Store(true)
 	v.registration.RequestsAudit = true
 	g.registerVolume(v)
-	testcluster.WaitUntil(g.t, func() error {
+	// The duration grows with the store, so only the test's own timeout bounds it.
+	require.NoError(g.t, operator.WaitUntil(g.t.Context(), func() error {
 		status, err := routing.CallLeader(g.t.Context(), g.admin.Router, protocol.MethodGetStatus, &protocol.Empty{})
 		if err == nil && status.Volumes[0].Volume.NeedsAudit {
 			return errors.New("audit is still running")
 		}
 		return err
-	})
+	}))
 	require.Equal(g.t, v.committedCount.Load(), v.auditedCount.Load(), "replicas that the scan found")
 	return time.Since(startTime)
 }
