@@ -16,3 +16,16 @@ implementation of the ranking.
 
 Distinct domains take priority over weights. With exactly three domains, each holds a third of the replicas whatever its
 total weight.
+
+## Evenness under overload
+
+700,000 puts on 300 real volumes that shared one disk left a volume 6.3% below its share, although sampling explains about 3%.
+The suspect was the clients' avoidance of a volume for a second after a slow vote.
+
+| puts in flight | commands per put, where an abandoned transaction adds 2 | worst deviation |
+|---|---|---|
+| 512 | not recorded; 2.002 | -6.3% or worse; -5.0% |
+| 64 | 2.000 | -3.3% |
+
+So the ranking is even, and the skew appears with abandoned transactions. The avoidance stays, because it is what keeps a
+stalled disk from delaying puts. The test still defaults to 512 and 5%, and can fail on such a disk.
