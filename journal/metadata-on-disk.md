@@ -26,6 +26,12 @@ A worker took 16 lookups per wake-up, which suits answers from memory. On disk t
 other workers slept. Always taking one would multiply the wake-ups at peak load, so the batch size now follows the duration
 of recent reads and aims at 1 ms per batch. On a fake clock with 2 ms reads, 64 lookups finish in 2 ms instead of 32 ms.
 
+## Scans: not solved
+
+A repair scan reads every block with 8 goroutines and no pacing. At 25,000 commits/s it raised the commit p99 from 35 ms to
+395 ms with 60 million keys and to 1,139 ms with 200 million. On 8 cores, commits fell 15 s behind. Pacing the scan would trade
+that for slower repair, and has not been tried.
+
 ## Loading the test data
 
 | method | rate |
