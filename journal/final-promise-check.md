@@ -1,0 +1,38 @@
+# Checking the promises again, and checking the checks
+
+Several fault tests had been changed by their own authors, and the documents had come to promise more than
+`docs/guarantees.md` listed. Both were reviewed independently of the code's authors, before a long run on separate machines.
+
+## Were the changed tests as strict as before?
+
+| change | verdict | action |
+|---|---|---|
+| The Porcupine model prunes | as strict: it only rejects more steps, so it cannot accept more histories | none |
+| Hot keys scale with the workers | as strict for the suite's 10 workers, which still share 3 keys | none |
+| The rebalance test rebalances first | as strict: the assertions are unchanged and their premise now holds | none |
+| The simulation cancels completions and leftover drains, and waits for reclamation without delays | as strict: no check or fault bound changed | none |
+| The corruption test expects repair copies | any one copy satisfied it | it names the two replicas that must be replaced |
+| The restart test allows 4 reads of old segments | they could be in any segment | the older half must stay unread |
+| On 2 cores, one mixture and fewer large writes | weaker: CI ran no mixture with 5 coordinators | CI passes `-full`; a plain `go test` on 2 cores stays reduced, and took 287 s |
+| Unsynced pages are flushed in runs of 256 | weaker: a kill could no longer leave any subset | runs have random lengths |
+
+One gap was older than these changes. The workload's "multi-chunk" put had 5 MiB, but a body is normally divided only above
+8 MiB, so no history from real processes contained one. Nor did any contain a put of photo size. The workload now sends both.
+
+One run of the suite failed because two paused volumes had disappeared. The cause was outside the system: the shell that
+had started the test in the background exited, and its stopped descendants received SIGHUP. `sleep` reproduced that.
+
+## Two defects
+
+**A retried copy was a new request if its source had changed,** because the request ID contained the content's MD5. A
+create-only copy then got a false 412. Naming the source in the ID was not enough, for three reasons:
+
+- The retry reported the ETag of what it had just read. The stored outcome now describes the content. A put of one
+  chunk does not ask for that, so its outcome row is no larger.
+- After a delete of the source, the retry got a false 404 without reaching the log. A read of the stored outcome would
+  miss a first attempt that is still under way, so the refusal is a mutation, which also prevents that attempt.
+- A copy onto itself starts over after a conflict, which is a stored outcome. The ID contains the attempt's number.
+
+**A get from paused volumes took 17 s to fail,** because its timeout allows for a transfer at 64 KiB/s. A shorter timeout
+would fail slow reads, so the read ends early only while no volume answers probes. With all 7 volumes paused, two gateways
+answered 503 after 3.5 and 4.1 s.
