@@ -29,10 +29,24 @@ of the 400 KB mix, direct I/O for large transfers gave 4,560 operations per seco
 The chunk store alone, one run each: staging 400 KB took 294 µs of CPU buffered and 199 µs direct, and reading it with a
 cold cache 496 µs and 333 µs, at 0.86 to 1.1 GB/s in all four cases.
 
+Those numbers favoured buffered I/O, because photos are read soon after they are written. An idle machine reversed that.
+
+## Measurements on an idle machine
+
+| S3, 400 KB, closed loop, 3 rounds | 12% puts, ops/s | put p99, ms | ops per core-second | puts only, MB/s to disk |
+|---|---|---|---|---|
+| buffered | 4,752; 8,275; 9,926 | 383; 243; 206 | 284; 415; 468 | 1,904; 2,344; 2,337 |
+| direct | 7,679; 8,588; 8,536 | 142; 144; 141 | 443; 491; 496 | 2,375; 2,607; 2,544 |
+| direct for large writes only | 10,445; 10,987; 11,207 | 92; 94; 93 | 474; 507; 511 | 2,259; 2,366; 2,459 |
+
 ## Decision
 
-Buffered. Direct I/O does save CPU on bytes that must cross the disk anyway. But photos are read soon after they are
-written, and after a direct write those reads go to the disk: 230 to 500 MB/s in the 400 KB mix, against none, and they
-compete with the writes. Put p99 in that closed loop was 590 to 1,400 ms against 160 to 310 ms.
+Writes of 128 KiB or more are direct; small writes and all reads are buffered. A gateway cache of 2 GiB instead of 256 MiB
+then raised 442 ops per core-second to 526, in one run each.
 
-Not measured: runs long enough to exceed the page cache, and cold gets end to end.
+## A collapse that was the disk's
+
+At 8,000 ops/s, writes fell from 1.15 GB/s to 0.38 GB/s after 9 s. `dd` from `/dev/zero` held 2 GB/s for 28 GB, so
+fragmented buffers were suspected. Huge pages for the buffers did not help, nor did direct reads, and buffered I/O
+collapsed at the same second. With random data `dd` also fell to 0.45 GB/s, after 26 GB. The virtual disk evidently absorbs a burst in
+its host's cache. Whether direct writes also win on a disk that sustains its rate is not measured.

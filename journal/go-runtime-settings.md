@@ -40,3 +40,18 @@ Three alternating runs of 5 s at 5,000 operations/s with 4 KB objects, summed pe
 **Wrong guess.** Fewer collections were expected to save CPU time, but at this rate any saving is below the noise. The
 headroom stays because its cost is bounded and the number of collections grows with the request rate. Its effect at
 peak load is not measured.
+
+## Later: cores for every local node, and huge pages
+
+On a saturated 8-core machine a gateway needed 75 µs per 4 KB request, and on 32 cores 150 µs: 12 processes that each
+assume the whole machine keep waking idle threads. `dev` now gives each role half of the cores, divided among its nodes.
+
+| 4 KB closed loop, 1,024 in flight | ops/s | ops per server core-second |
+|---|---|---|
+| all cores for every node | 100,223; 100,866; 100,343 | 4,643; 4,657; 4,608 |
+| shared cores (kept) | 85,375; 94,693; 96,278 | 5,013; 5,376; 5,447 |
+| and huge pages for the heap (kept for gateways and coordinators) | 90,493; 99,163; 101,375 | 5,297; 5,743; 5,820 |
+| shared cores, each node pinned to its own | 104,081; 105,687; 100,582 | 6,097; 6,133; 5,805 |
+
+Pinning was not kept: two local clusters would collide, and the other stores are not pinned. The gateways' headroom has
+since changed ([gateway-garbage-collection.md](gateway-garbage-collection.md)).

@@ -1,0 +1,20 @@
+# Garbage collection set the p99
+
+A closed loop reached 106,000 ops/s at 4 KB, but three searches for the highest rate within the p99 limits ended at 38,103,
+38,103 and 42,168. Tuning with closed loops alone had hidden this.
+
+Collector traces showed a gateway marking for 32 to 57 ms every second. The heap grew by only 2 MB meanwhile: each
+connection's goroutine has to assist at its first allocation, so a collection is nearly a pause. Each cached chunk was
+four heap objects. The generator also stalled for 64 ms, which counts as the store's latency.
+
+| change | get p99, ms |
+|---|---|
+| 64 MiB between collections, at 85,000 ops/s | 46; 53; 50 |
+| 512 MiB for every node, and nothing else | 61; 65; 52 |
+| 64 MiB, at 60,000 ops/s on a second machine (one run) | 89 |
+| chunks up to 32 KiB in fastcache, 256 MiB for gateways and fewer collections in the generator (one run) | 22 |
+| and 16 MiB memtables instead of 64 MiB (one run; not kept) | 26 |
+
+More headroom alone was the first guess and gained nothing. The three kept changes were measured only together. With
+512 MiB for gateways, 70,000 ops/s passes in two runs of three, and 85,000 still has a get p99 of 26 to 68 ms. The next
+step is to allocate less than the present 4 KB or so per request.
