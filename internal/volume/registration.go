@@ -92,6 +92,9 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 		return false, err
 	}
 	next.identity, next.epoch, next.needsAudit = assigned, response.Volume.GetEpoch(), response.Volume.GetNeedsAudit()
+	if next.needsAudit {
+		v.requestSweep()
+	}
 	store.StartEpoch(next.epoch, position)
 	v.setStatus(next)
 	v.logger.Info("volume registered", "volume", next.VolumeID, "epoch", next.epoch, "log_position", position.Sequence, "needs_audit", next.needsAudit)

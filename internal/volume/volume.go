@@ -43,6 +43,7 @@ type volume struct {
 	// lastRetainedID is the content of the retention file.
 	lastRetainedID    atomic.Uint64
 	isEndingRetention atomic.Bool
+	isSweepDue        atomic.Bool
 
 	// leaderHeardTime is when a coordinator last named a leader.
 	leaderHeardTime   atomic.Pointer[time.Time]
@@ -155,6 +156,7 @@ func (v *volume) runStore(ctx context.Context) error {
 	services.Go(func() error { return store.Run(ctx) })
 	services.Go(func() error { return v.maintainRegistration(ctx) })
 	startService(ctx, services, v.runResolver)
+	startService(ctx, services, v.runSweeper)
 	startService(ctx, services, func(ctx context.Context) { v.runScrubber(ctx, recoveredUsage) })
 	for range readWorkerCount {
 		startService(ctx, services, v.runReadWorker)

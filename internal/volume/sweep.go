@@ -1,0 +1,77 @@
+package volume
+
+import (
+	"context"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// An old disk holds replicas whose deletion the volume has already confirmed, and the scrubber can take a week to reach
+// them. An audited volume therefore sweeps: it resolves every replica, reading only the footers.
+//
+// The sweep file is an empty state file that exists while a sweep is due.
+const (
+	sweepFileName      = "sweep"
+	sweepFormatVersion = 1
+
+	sweepPollInterval  = 2 * time.Second
+	sweepBatchReplicas = 1000
+	sweepBatchPause    = 100 * time.Millisecond
+)
+
+func (v *volume) getSweepPath() string {
+	return v.config.FS.PathJoin(v.config.DataDirectory, sweepFileName)
+}
+
+// requestSweep tolerates a failed write, because a volume with a full disk must still start.
+func (v *volume) requestSweep() {
+	if err := disk.WriteStateFile(v.config.FS, v.getSweepPath(), sweepFormatVersion, nil); err != nil {
+		v.logger.Warn("sweep was not recorded", "error", err)
+	}
+	v.isSweepDue.Store(true)
+}
+
+func (v *volume) runSweeper(ctx context.Context) {
+	if _, err := v.config.FS.Stat(v.getSweepPath()); err == nil {
+		v.isSweepDue.Store(true)
+	}
+	async.RunPeriodically(ctx, sweepPollInterval, func() {
+		if !v.canCallCoordinators() || !v.isSweepDue.Swap(false) {
+			return
+		}
+		orphanCount := v.sweepReplicas(ctx)
+		if ctx.Err() == nil && v.store.Load().Sync(ctx) == nil && !v.isSweepDue.Load() {
+			_ = v.config.FS.Remove(v.getSweepPath()) // If the file stays, the next start repeats the sweep.
+			v.logger.Info("sweep finished", "orphan_count", orphanCount)
+		}
+	})
+}
+
+// sweepReplicas resolves all replicas unless ctx ends first.
+func (v *volume) sweepReplicas(ctx context.Context) (orphanCount int) {
+	var firstID protocol.TransactionID
+	for delay := sweepBatchPause; async.Sleep(ctx, delay); {
+		var ids []protocol.TransactionID
+		for entry := range v.store.Load().IterateReplicas(firstID) {
+			if ids = append(ids, entry.TransactionID); len(ids) == sweepBatchReplicas {
+				break
+			}
+		}
+		replicas, err := v.readOwners(ctx, ids)
+		if err != nil || len(ids) == 0 {
+			break
+		}
+		resolved, err := v.resolveReplicas(ctx, replicas)
+		if err != nil {
+			v.logger.Warn("sweeping failed", "error", err)
+			delay = sweepPollInterval
+			continue
+		}
+		orphanCount += len(resolved[protocol.Resolution_RESOLUTION_DEAD])
+		firstID, delay = ids[len(ids)-1]+1, sweepBatchPause
+	}
+	return orphanCount
+}
