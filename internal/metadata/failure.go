@@ -55,7 +55,7 @@ func (l *failureLatch) attach(options *pebble.Options, logger *slog.Logger) {
 	getConcurrencyRange := options.CompactionConcurrencyRange
 	options.CompactionConcurrencyRange = func() (lower, upper int) {
 		if l.ctx.Err() != nil {
-			return 0, 0
+			return 0, 1 // Pebble divides by the upper bound.
 		}
 		return getConcurrencyRange()
 	}
