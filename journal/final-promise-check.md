@@ -36,3 +36,36 @@ create-only copy then got a false 412. Naming the source in the ID was not enoug
 **A get from paused volumes took 17 s to fail,** because its timeout allows for a transfer at 64 KiB/s. A shorter timeout
 would fail slow reads, so the read ends early only while no volume answers probes. With all 7 volumes paused, two gateways
 answered 503 after 3.5 and 4.1 s.
+
+## 30 minutes of mixed faults
+
+One run of commit bc0379c: 3 coordinators, 7 volumes and 2 gateways on virtual machines with 2 cores each, and
+`historycheck` with 48 workers on another. Volumes were lost after 10 s, and the deletion grace was 5 s. Faults were drawn
+at random, about 4 s apart with one gap of a minute, and overlapped. A disk was lost only while the cluster was healthy.
+
+| fault | count |
+|---|---|
+| power loss of all nodes; all coordinators; all volumes; one node | 18; 4; 4; 19 |
+| a node killed or stopped; paused | 69; 76 |
+| partitions of 6 to 12 s, also one-way | 61 |
+| empty and old disks of coordinators; of volumes | 9 and 6; 19 and 18 |
+| all clocks redrawn, up to a year off (gateways 5 minutes) | 25 |
+
+| promise | result |
+|---|---|
+| linearizable keys, right bytes, nothing lost or resurrected, retries apply once | held in 1,223,894 operations, with 337,797 acknowledged puts and 18,385 with an unknown outcome |
+| a put is synced on 3 volumes | no volume needed an audit except after an old disk |
+| no write without a majority | none succeeded in 13 such partitions |
+| no write with 2 live volumes | no put succeeded in 10 such partitions; 18 deletes did, all before the volumes counted as down after 2 s |
+| service resumes | the longest time without an acknowledged put was 10.3 s, faults included; no node logged an error or panicked |
+| nothing stays in doubt or staged | held |
+| no other replicas remain | **failed:** 5,008 orphans, and 4,466 at the last check within 5 minutes |
+
+The listed orphans were on a volume that had returned with an old disk, which held replicas whose deletion it had
+already confirmed. Only the scrubber found those, and after its first GiB it takes up to a week. Every earlier test had less
+than that GiB. A volume that needs an audit now resolves all its replicas from their footers, and a file makes that survive a
+restart. Started by hand on the same volume, the sweep checked 107,111 replicas and freed the remaining 4,088 in 18 s.
+
+The whole run was not repeated after this fix. These power losses keep direct writes, which are those of 128 KiB and more.
+The abort won all 139 races with a completion. An old disk that lacks no committed vote causes no audit, so its orphans
+still wait for the scrubber.
