@@ -65,6 +65,7 @@ The listed orphans were on a volume that had returned with an old disk, which he
 already confirmed. Only the scrubber found those, and after its first GiB it takes up to a week. Every earlier test had less
 than that GiB. A volume that needs an audit now resolves all its replicas from their footers, and a file makes that survive a
 restart. Started by hand on the same volume, the sweep checked 107,111 replicas and freed the remaining 4,088 in 18 s.
+A deep `fsck` then found exactly 3 intact replicas of each of the 164,031 chunks, and no others.
 
 The whole run was not repeated after this fix. These power losses keep direct writes, which are those of 128 KiB and more.
 The abort won all 139 races with a completion. An old disk that lacks no committed vote causes no audit, so its orphans
