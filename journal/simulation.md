@@ -94,3 +94,13 @@ checks in 25 CPU seconds, for 21 simulated seconds.
 
 The race detector reported nothing in about 26 seeds at commit 4d78183. It made a seed about 15 times as expensive, and
 those batches ran into their timeout.
+
+## An open hang
+
+Two later runs, of 18,000 and 11,400 seeds, each had one seed that never ended (16976 and 12694); the other batches passed.
+In both, a coordinator was stopping while Pebble started one compaction after another, so the fake clock could not
+advance. The likely cause is a compaction that fails before it creates a file, which Pebble retries at once. Six more
+runs of seed 16976 passed.
+
+Lowering `CompactionConcurrencyRange` after a failure was the wrong fix: (0, 0) made Pebble divide by zero, and the second
+hang occurred with (0, 1). Both are removed.

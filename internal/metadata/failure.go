@@ -51,14 +51,6 @@ func (l *failureLatch) attach(options *pebble.Options, logger *slog.Logger) {
 			_ = l.set(err)
 		}
 	}
-	// Pebble retries a failed compaction at once, so one that fails before it creates a file would spin until Close.
-	getConcurrencyRange := options.CompactionConcurrencyRange
-	options.CompactionConcurrencyRange = func() (lower, upper int) {
-		if l.ctx.Err() != nil {
-			return 0, 1 // Pebble divides by the upper bound.
-		}
-		return getConcurrencyRange()
-	}
 	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if l.ctx.Err() == nil || operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			return nil
