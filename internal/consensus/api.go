@@ -51,12 +51,23 @@ type AppliedState struct {
 	Group []byte
 }
 
+// Scope identifies the part of the state that a read depends on or that a command can change. Different parts may
+// share a value, so it can be a hash.
+type Scope uint64
+
+// WholeState is the scope that overlaps all others.
+const WholeState Scope = 0
+
 // StateMachine is the replicated state. An error stops the node, unless it comes from CreateCheckpoint or wraps
 // ErrInvalidCheckpoint.
 type StateMachine interface {
 	// Apply applies consecutive entries atomically with state, and returns one result per command. The effect is
 	// visible to readers on return, but need not be durable.
 	Apply(entries []Entry, state AppliedState) (results []any, err error)
+	// GetWriteScope returns the scope that a committed command can change, or false if it affects only reads of
+	// WholeState. It is called in log order ahead of Apply and concurrently with it, except for the commands that a
+	// node applies while it catches up. It must not block.
+	GetWriteScope(command []byte) (scope Scope, isWrite bool)
 	// GetAppliedState returns the state of the last Apply or RestoreCheckpoint, or the zero value for a new store.
 	GetAppliedState() AppliedState
 	// GetFlushedIndex returns an applied index that survives a crash (R15). It is concurrent with Apply.

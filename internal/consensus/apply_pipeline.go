@@ -40,6 +40,8 @@ func (r *replica) enqueueCommittedEntries(message *raftpb.Message) {
 	task.entries = append(task.entries, message.Entries...)
 	task.responses = append(task.responses, message.Responses...)
 	task.proposals = append(task.proposals, proposals...)
+	r.stop(r.unapplied.addEntries(message.Entries, r.node.config.StateMachine))
+	r.releaseReads()
 }
 
 func (r *replica) startApply() {
@@ -110,6 +112,7 @@ func (r *replica) completeApply(task *applyTask) error {
 		r.step(response)
 	}
 	r.tail.trimEntries(r.appliedIndex, r.node.getTailBytes())
+	r.unapplied.removeApplied(r.appliedIndex)
 	r.releaseReads()
 	return nil
 }
@@ -123,6 +126,7 @@ func (r *replica) applyConfiguration(entry *raftpb.Entry) error {
 		"voters", configuration.Voters, "learners", configuration.Learners, "witness_count", len(configuration.Witnesses))
 	r.raft.ApplyConfChange(change)
 	r.setConfigurations(r.configurations[1:])
+	r.publishMemberState()
 	// Storing the commit index now keeps a restart from depending on the previous configuration's quorums.
 	r.appends.next.needsWrite = true
 	if !slices.Contains(r.configurations.listMembers(), r.node.config.Address) {

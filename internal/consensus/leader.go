@@ -32,7 +32,7 @@ type leaderState struct {
 	// contactTicks holds the tickCount at each member's last message.
 	contactTicks map[uint64]int
 	// probeTriggers holds, until the next tick, the last heartbeat response of each member that is being probed. Raft
-	// answers every such response with a full append message, and every read round causes one.
+	// answers every such response with a full append message, and many arrive at once when a partition ends.
 	probeTriggers map[uint64]*raftpb.Message
 	// isTransferring holds proposals back, because Raft would drop them.
 	isTransferring bool

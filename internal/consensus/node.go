@@ -45,18 +45,20 @@ type Node struct {
 	lastSender atomic.Pointer[string]
 	// isSuperseded is set once the witnesses have shown that a restored cluster replaces this one.
 	isSuperseded atomic.Bool
-	// raftState is nil while no replica is running.
-	raftState atomic.Pointer[raftState]
+	// raftState and memberState are nil while no replica is running.
+	raftState   atomic.Pointer[raftState]
+	memberState atomic.Pointer[consensuspb.MemberState]
 
 	// logLock is held for a write to log. A replica holds it for as long as it runs.
 	logLock lock
 	// storeLock is held for Flush, CreateCheckpoint, RestoreCheckpoint and log compaction.
 	storeLock lock
 
-	// The running replica receives from inbox, wakeup and actions.
-	inbox   chan incomingMessage
-	wakeup  async.Signal
-	actions chan func(*replica)
+	// The running replica receives from inbox, readIndexReplies, wakeup and actions.
+	inbox            chan incomingMessage
+	readIndexReplies chan *consensuspb.ReadIndexReply
+	wakeup           async.Signal
+	actions          chan func(*replica)
 	// failures carries a handler's disk error to Run.
 	failures chan error
 }
@@ -69,9 +71,10 @@ func Open(config Config) (*Node, error) {
 	}
 	node := &Node{
 		config: config, logLock: newLock(), storeLock: newLock(),
-		inbox:   make(chan incomingMessage, maxQueuedMessages),
-		wakeup:  async.NewSignal(),
-		actions: make(chan func(*replica)), failures: make(chan error, 1),
+		inbox:            make(chan incomingMessage, maxQueuedMessages),
+		readIndexReplies: make(chan *consensuspb.ReadIndexReply, maxPendingRounds*maxMemberCount),
+		wakeup:           async.NewSignal(),
+		actions:          make(chan func(*replica)), failures: make(chan error, 1),
 	}
 	if err := node.recoverState(); err != nil {
 		return nil, err
@@ -80,6 +83,8 @@ func Open(config Config) (*Node, error) {
 	node.publishRoster(configurations{node.getAppliedConfiguration()}, nil)
 	node.metrics = newMetrics(node)
 	consensuspb.MethodRaft.HandleInline(config.Server, node.handleRaftMessage)
+	consensuspb.MethodReadIndex.HandleInline(config.Server, node.handleReadIndex)
+	consensuspb.MethodReadIndexReply.HandleInline(config.Server, node.handleReadIndexReply)
 	consensuspb.MethodReport.Handle(config.Server, node.handleReport)
 	consensuspb.MethodFetchEntries.HandleWithPayload(config.Server, node.handleFetchEntries)
 	consensuspb.MethodOpenCheckpoint.Handle(config.Server, node.handleOpenCheckpoint)

@@ -41,6 +41,7 @@ type replica struct {
 
 	state          raftState
 	leaderID       uint64
+	commitIndex    uint64
 	appliedIndex   uint64
 	configurations configurations
 	addresses      map[uint64]string
@@ -48,10 +49,11 @@ type replica struct {
 	// tickCommitIndex is the commit index at the previous tick. Whatever has reached it counts as caught up.
 	tickCommitIndex uint64
 
-	appends  appendPipeline
-	applies  applyPipeline
-	reads    readRounds
-	election electionTimer
+	appends   appendPipeline
+	applies   applyPipeline
+	reads     readRounds
+	unapplied unappliedWrites
+	election  electionTimer
 	// leader is nil unless the replica is the leader.
 	leader *leaderState
 
@@ -77,11 +79,13 @@ func (n *Node) runReplica(ctx context.Context) error {
 		<-n.inbox
 	}
 	n.raftState.Store(new(r.state))
+	r.publishMemberState()
 	n.config.Logger.Info("joined the Raft group", "term", r.state.term, "last_index", r.state.lastIndex)
 
 	err := r.runLoop()
 
 	n.raftState.Store(nil)
+	n.memberState.Store(nil)
 	r.refuseReads(errJoining)
 	r.endLeadership()
 	cancel()
@@ -102,6 +106,7 @@ func (r *replica) loadState() (err error) {
 	logState := r.node.log.GetState()
 	r.state = raftState{term: logState.Term, lastIndex: logState.LastIndex, lastTerm: logState.LastTerm}
 	r.appliedIndex = r.node.applier.getState().index
+	r.unapplied = unappliedWrites{lastIndex: r.appliedIndex, indexes: map[Scope]uint64{}}
 	r.appends.hardState = r.tail.initialHardState
 	r.election = newElectionTimer()
 	r.raft, err = raft.NewRawNode(&raft.Config{
@@ -125,6 +130,8 @@ func (r *replica) runLoop() error {
 			r.handleTick()
 		case incoming := <-r.node.inbox:
 			r.receiveMessage(incoming)
+		case reply := <-r.node.readIndexReplies:
+			r.receiveMemberState(reply)
 		case complete := <-r.completions:
 			r.stop(complete())
 		case action := <-r.node.actions:
@@ -202,6 +209,9 @@ func (r *replica) handleReady(ready raft.Ready) {
 	}
 	r.setConfigurations(active)
 	r.updateState(ready)
+	if ready.HardState != nil || ready.SoftState != nil {
+		r.publishMemberState()
+	}
 	for _, message := range ready.Messages {
 		switch message.GetType() {
 		case raftpb.MsgStorageAppend:
@@ -213,15 +223,12 @@ func (r *replica) handleReady(ready raft.Ready) {
 		}
 	}
 	r.requestVotes()
-	for _, readState := range ready.ReadStates {
-		r.confirmReadRound(readState)
-	}
 }
 
 func (r *replica) updateState(ready raft.Ready) {
 	previous := r.state
 	if ready.HardState != nil {
-		r.state.term = ready.GetTerm()
+		r.state.term, r.commitIndex = ready.GetTerm(), ready.GetCommit()
 	}
 	if ready.SoftState != nil {
 		r.leaderID = ready.Lead

@@ -214,7 +214,7 @@ func TestReadsDoNotMultiplyProbes(t *testing.T) {
 		for range 500 {
 			require.NoError(t, c.readWithin(leader, time.Second))
 		}
-		// The former leader now answers 500 heartbeats before it has synced, and so answered, the first probe.
+		// The former leader now answers every queued heartbeat before it has synced, and so answered, the first probe.
 		for _, m := range c.members {
 			delaySyncs(m.fs, 10*time.Millisecond)
 		}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -63,6 +65,8 @@ type listState struct {
 type listMachine struct {
 	fs      vfs.FS
 	history *history
+	// applyDelay is the time.Duration that each Apply takes.
+	applyDelay atomic.Int64
 
 	mutex        sync.Mutex
 	state        listState
@@ -100,6 +104,7 @@ func (m *listMachine) getState() listState {
 }
 
 func (m *listMachine) Apply(entries []consensus.Entry, applied consensus.AppliedState) (results []any, err error) {
+	time.Sleep(time.Duration(m.applyDelay.Load()))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, entry := range entries {
@@ -118,6 +123,11 @@ func (m *listMachine) Apply(entries []consensus.Entry, applied consensus.Applied
 	}
 	m.state.Applied = applied
 	return results, nil
+}
+
+// GetWriteScope gives each command the scope of its first character.
+func (m *listMachine) GetWriteScope(command []byte) (consensus.Scope, bool) {
+	return consensus.Scope(command[0]), true
 }
 
 func (m *listMachine) GetAppliedState() consensus.AppliedState {

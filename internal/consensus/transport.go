@@ -38,8 +38,7 @@ func (r *replica) receiveMessage(incoming incomingMessage) {
 	if message.GetTo() != r.id {
 		return
 	}
-	// A read request that a follower has forwarded names its origin, not its sender.
-	if id := message.GetFrom(); r.addresses[id] == "" && id == getMemberID(incoming.sender) {
+	if id := message.GetFrom(); r.addresses[id] == "" {
 		r.addresses[id] = incoming.sender
 	}
 	kind := message.GetType()

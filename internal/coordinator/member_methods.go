@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -40,7 +41,7 @@ func handleRead[Request, Response rpc.Message](
 	method.HandleInline(server, func(_ context.Context, request Request, payload *buffer.Buffer, reply rpc.Reply[Response]) {
 		payload.Release()
 		arrivalTime := time.Now()
-		pool.start(func(err error) {
+		pool.start(metadata.GetReadScope(request), func(err error) {
 			if err != nil {
 				reply.Fail(err)
 				return

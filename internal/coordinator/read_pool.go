@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -29,7 +30,7 @@ var (
 
 // readBarrier is the part of *consensus.Node that makes a read linearizable (R8).
 type readBarrier interface {
-	StartRead(callback func(error))
+	StartRead(scope consensus.Scope, callback func(error))
 }
 
 // readPool runs linearizable reads on a fixed set of goroutines. A ReadIndex round releases many reads at once on a
@@ -53,9 +54,9 @@ func newReadPool(barrier readBarrier, limits readPoolLimits) *readPool {
 	return &readPool{barrier: barrier, limits: limits, wakeup: async.NewSignal()}
 }
 
-// start calls read(nil) on a worker once the store reflects everything that was acknowledged before this call, or
+// start calls read(nil) on a worker once scope reflects everything that was acknowledged before this call, or
 // calls read with the reason why it cannot; that call must not block. start itself does not block.
-func (p *readPool) start(read func(error)) {
+func (p *readPool) start(scope consensus.Scope, read func(error)) {
 	count := p.activeCount.Add(1)
 	switch {
 	case count > p.limits.maxActiveCount:
@@ -63,7 +64,7 @@ func (p *readPool) start(read func(error)) {
 	case p.isStopping.Load():
 		p.finish(read, protocol.Errorf(protocol.Code_UNAVAILABLE, "coordinator is stopping"))
 	default:
-		p.barrier.StartRead(func(err error) {
+		p.barrier.StartRead(scope, func(err error) {
 			if err != nil {
 				p.finish(read, protocol.Errorf(protocol.Code_UNAVAILABLE, "%v", err))
 				return

@@ -17,7 +17,7 @@ type manualBarrier struct {
 	callbacks []func(error)
 }
 
-func (b *manualBarrier) StartRead(callback func(error)) {
+func (b *manualBarrier) StartRead(_ consensus.Scope, callback func(error)) {
 	b.callbacks = append(b.callbacks, callback)
 }
 
@@ -37,7 +37,7 @@ func TestReadPoolWaitsForBarrierAndNeverBlocksIt(t *testing.T) {
 		var startedCount atomic.Int32
 		diskResponse := make(chan struct{})
 		for range 100 {
-			pool.start(func(error) {
+			pool.start(consensus.WholeState, func(error) {
 				startedCount.Add(1)
 				<-diskResponse
 			})
@@ -65,7 +65,7 @@ func TestReadPoolSpreadsSlowReadsOverWorkers(t *testing.T) {
 			startTime := time.Now()
 			for range lookupPoolLimits.workerCount {
 				reads.Add(1)
-				pool.start(func(error) {
+				pool.start(consensus.WholeState, func(error) {
 					time.Sleep(diskLatency)
 					reads.Done()
 				})
@@ -86,11 +86,11 @@ func TestReadPoolRefusals(t *testing.T) {
 		pool := newReadPool(barrier, readPoolLimits{maxActiveCount: 1})
 		var codes []protocol.Code
 		recordCode := func(err error) { codes = append(codes, protocol.GetCode(err)) }
-		pool.start(recordCode)
-		pool.start(recordCode)
+		pool.start(consensus.WholeState, recordCode)
+		pool.start(consensus.WholeState, recordCode)
 		barrier.releaseReads(consensus.ErrUnavailable)
 		pool.stopAccepting()
-		pool.start(recordCode)
+		pool.start(consensus.WholeState, recordCode)
 		require.Equal(t, []protocol.Code{protocol.Code_OVERLOADED, protocol.Code_UNAVAILABLE, protocol.Code_UNAVAILABLE}, codes)
 		require.True(t, pool.isIdle())
 	})

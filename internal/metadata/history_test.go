@@ -119,7 +119,7 @@ func newHistory(t *rapid.T) *history {
 }
 
 func (h *history) run(command *protocol.Command) *protocol.Outcome {
-	outcome := h.apply(command)
+	outcome := h.applyWithinScope(command)
 	index := uint64(len(h.log))
 	h.outcomes[index], h.digests[index] = outcome, h.getDigest()
 	for _, prepare := range h.effects.Prepared {

@@ -58,9 +58,10 @@ func (o *Options) getRowCacheBytes() int64 {
 // Store is the metadata of one coordinator. Its read methods are safe for concurrent use. A read sees every Apply that
 // returned before the read began, and all or nothing of a concurrent one; the caller makes it linearizable (R8).
 type Store struct {
-	options Options
-	failure *failureLatch
-	metrics *metrics
+	options           Options
+	failure           *failureLatch
+	metrics           *metrics
+	transactionScopes transactionScopes
 	// directoryNumber identifies the subdirectory that holds current.
 	directoryNumber uint64
 

@@ -23,7 +23,7 @@ func TestVoteBeforeSyncIsDetected(t *testing.T) {
 }
 
 func TestLookupWithoutReadIndexIsDetected(t *testing.T) {
-	const signature = "func (n *Node) StartRead(callback func(error)) {"
+	const signature = "func (n *Node) StartRead(scope Scope, callback func(error)) {"
 	s := startScenario(t, scenarioOptions{bug: plantedBug{"-no-read-index", []substitution{
 		{"internal/consensus/reads.go", signature, signature + "callback(nil); return;"},
 	}}})

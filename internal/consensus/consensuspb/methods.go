@@ -10,6 +10,8 @@ var (
 	MethodFetchEntries   = rpc.NewMethod[FetchEntriesRequest, FetchEntriesResponse](98, "FetchEntries", rpc.Bulk)
 	MethodOpenCheckpoint = rpc.NewMethod[OpenCheckpointRequest, Checkpoint](99, "OpenCheckpoint", rpc.Bulk)
 	MethodReadCheckpoint = rpc.NewMethod[ReadCheckpointRequest, ReadCheckpointResponse](100, "ReadCheckpoint", rpc.Bulk)
+	MethodReadIndex      = rpc.NewMethod[ReadIndexRequest, Empty](108, "ReadIndex", rpc.Control)
+	MethodReadIndexReply = rpc.NewMethod[ReadIndexReply, Empty](109, "ReadIndexReply", rpc.Control)
 )
 
 // Methods that every volume serves. Both reply with the durable register.
