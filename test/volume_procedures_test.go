@@ -19,6 +19,15 @@ func listVolumeNames(cluster *testcluster.Cluster, key string) (names []string) 
 	return names
 }
 
+// getPlacement returns the volume names of each key of contents.
+func getPlacement(cluster *testcluster.Cluster, contents map[string][]byte) map[string][]string {
+	placement := make(map[string][]string)
+	for key := range contents {
+		placement[key] = listVolumeNames(cluster, key)
+	}
+	return placement
+}
+
 func TestDrainAndRemoveVolumeUnderLoad(t *testing.T) {
 	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
 	contents := putObjects(t, cluster, 50)
@@ -67,24 +76,23 @@ func TestAddVolumeAndRebalanceUnderLoad(t *testing.T) {
 	contents := putObjects(t, cluster, 40)
 	// A put that avoided a slow volume is not on its highest-ranked volumes.
 	cluster.MustRun("rebalance", "--yes")
-	oldNames := make(map[string][]string)
-	for key := range contents {
-		oldNames[key] = listVolumeNames(cluster, key)
-	}
+	oldPlacement, oldCopiedCount := getPlacement(cluster, contents), getReport(cluster).Repair.CopiedCount
 	load := cluster.StartLoad()
 	added := cluster.AddNode(manifest.RoleVolume)
 	added.WaitUntilReady()
 	waitUntilHealthy(cluster)
 
 	requireFailure(t, cluster.Run("rebalance"), exitFailure, "This moves")
-	require.Zero(t, getReport(cluster).Repair.CopiedCount)
+	require.Equal(t, oldPlacement, getPlacement(cluster, contents))
+	// An election resets the count.
+	require.LessOrEqual(t, getReport(cluster).Repair.CopiedCount, oldCopiedCount)
 	cluster.MustRun("rebalance", "--yes")
 	load.StopAndVerify()
 
 	movedCount := 0
-	for key := range contents {
-		for _, name := range listVolumeNames(cluster, key) {
-			if !slices.Contains(oldNames[key], name) {
+	for key, names := range getPlacement(cluster, contents) {
+		for _, name := range names {
+			if !slices.Contains(oldPlacement[key], name) {
 				require.Equal(t, added.Name, name, "%s moved between old volumes", key)
 				movedCount++
 			}
