@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -21,27 +20,13 @@ import (
 	"github.com/zalvora/zalstore/internal/devcluster"
 )
 
-// buildDirectory holds the executable. Main creates and removes it.
-var buildDirectory string
-
-// Main must be the TestMain of every package that uses this one.
-func Main(m *testing.M) {
-	var err error
-	if buildDirectory, err = os.MkdirTemp("", "zalstore-test-"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(buildDirectory)
-	os.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	m.Run()
-}
-
 var findModuleRoot = sync.OnceValues(func() (string, error) {
 	output, err := exec.Command("go", "env", "GOMOD").Output()
 	return filepath.Dir(strings.TrimSpace(string(output))), err
 })
 
 var buildExecutable = sync.OnceValues(func() (string, error) {
-	if buildDirectory == "" {
+	if temporaryDirectory == "" {
 		return "", errors.New("TestMain must call testcluster.Main")
 	}
 	root, err := findModuleRoot()
@@ -54,7 +39,7 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	path := filepath.Join(buildDirectory, "zalstore")
+	path := filepath.Join(temporaryDirectory, "zalstore")
 	if output, err := exec.Command("go", "build", "-C", root, "-o", path, "./cmd/zalstore").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build zalstore: %w\n%s", err, output)
 	}
