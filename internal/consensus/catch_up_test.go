@@ -109,11 +109,11 @@ func TestCheckpointTransferResumesAfterARestart(t *testing.T) {
 		c.overflowLog()
 		var readCount atomic.Int32
 		observeCheckpointReads(followers[1], func(*disktest.FS, string) {
-			readCount.Add(1)
-			time.Sleep(time.Second)
+			time.Sleep(time.Duration(readCount.Add(1)) * time.Second)
 		})
 		c.restartOn(followers[0], disktest.New())
-		c.waitUntil("the last file is in transit", func() bool { return int(readCount.Load()) == len(checkpointFileNames) })
+		c.waitUntil("all files are in transit", func() bool { return int(readCount.Load()) == len(checkpointFileNames) })
+		time.Sleep(2500 * time.Millisecond) // Only the last file is incomplete.
 		c.restartOn(followers[0], followers[0].fs.Clone())
 		c.waitForConvergence()
 		require.Equal(t, len(checkpointFileNames)+1, int(readCount.Load()))

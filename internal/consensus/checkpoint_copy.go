@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/buffer"
@@ -17,10 +18,15 @@ import (
 )
 
 const (
-	// incomingDirectoryName holds the file in transit, and a directory that is named after the checkpoint's ID and
+	// incomingDirectoryName holds the files in transit, and a directory that is named after the checkpoint's ID and
 	// holds its complete, synced files. A transfer therefore resumes even after a restart.
 	incomingDirectoryName = "checkpoint-in"
-	partialFileName       = "partial"
+	partialFilePrefix     = "partial-"
+
+	// concurrentFileCount keeps the network busy while some files wait for a round trip or for either disk.
+	concurrentFileCount = 6
+	// maxUnsyncedFileBytes keeps a large write-back from delaying other logs on the same disk.
+	maxUnsyncedFileBytes = 2 << 20
 
 	openCheckpointTimeout = 30 * time.Second
 	// A part of a file is requested for up to partRetryTimeout before another source is tried.
@@ -40,15 +46,8 @@ func (j *joiner) copyCheckpoint(ctx context.Context, source string) error {
 			return err
 		}
 	}
-	for fileIndex, file := range checkpoint.Files {
-		path := fs.PathJoin(directory, file.Name)
-		if info, err := fs.Stat(path); err == nil && info.Size() == file.Size {
-			continue
-		}
-		request := &consensuspb.ReadCheckpointRequest{CheckpointId: checkpoint.Id, FileIndex: uint32(fileIndex)}
-		if err := j.copyFile(ctx, source, request, file.Size, path); err != nil {
-			return err
-		}
+	if err := j.copyMissingFiles(ctx, source, checkpoint, directory); err != nil {
+		return err
 	}
 	if err := disk.SyncDirectory(fs, directory); err != nil {
 		return err
@@ -80,14 +79,33 @@ func (j *joiner) openCheckpoint(ctx context.Context, source string) (*consensusp
 	return checkpoint, nil
 }
 
+func (j *joiner) copyMissingFiles(ctx context.Context, source string, checkpoint *consensuspb.Checkpoint, directory string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentFileCount)
+	for fileIndex, file := range checkpoint.Files {
+		path := j.config.FS.PathJoin(directory, file.Name)
+		if info, err := j.config.FS.Stat(path); err == nil && info.Size() == file.Size {
+			continue
+		}
+		request := &consensuspb.ReadCheckpointRequest{CheckpointId: checkpoint.Id, FileIndex: uint32(fileIndex)}
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return j.copyFile(ctx, source, request, file.Size, path)
+		})
+	}
+	return group.Wait()
+}
+
 func (j *joiner) copyFile(ctx context.Context, source string, request *consensuspb.ReadCheckpointRequest, size int64, path string) error {
-	partialPath := j.getPath(incomingDirectoryName, partialFileName)
+	partialPath := j.getPath(incomingDirectoryName, fmt.Sprint(partialFilePrefix, request.FileIndex))
 	file, err := j.config.FS.Create(partialPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	for request.Offset < size {
+	for syncedOffset := int64(0); request.Offset < size; {
 		part, err := j.fetchPart(ctx, source, request)
 		if err != nil {
 			return err
@@ -95,9 +113,12 @@ func (j *joiner) copyFile(ctx context.Context, source string, request *consensus
 		request.Offset += int64(part.Len())
 		_, err = file.Write(part.Bytes())
 		part.Release()
-		// Small syncs keep a large write-back from delaying other logs on the same disk.
-		if err := errors.Join(err, file.SyncData()); err != nil {
-			return fmt.Errorf("write %s: %w", partialPath, err)
+		if err == nil && request.Offset >= min(syncedOffset+maxUnsyncedFileBytes, size) {
+			syncedOffset, err = request.Offset, file.SyncData()
+		}
+		if err != nil {
+			// Another file's retryable error must not hide this one (R11).
+			return j.reportFailure(fmt.Errorf("write %s: %w", partialPath, err))
 		}
 	}
 	return j.config.FS.Rename(partialPath, path)

@@ -16,6 +16,8 @@ import (
 
 const (
 	outgoingDirectoryName = "checkpoint-out"
+	// checkpointPartBytes, times concurrentFileCount, bounds the bytes that can queue ahead of the source's other traffic.
+	checkpointPartBytes = 512 << 10
 	// checkpointIdleTimeout is how long an unused checkpoint is kept, and so how long a transfer can be interrupted.
 	checkpointIdleTimeout = time.Minute
 	// A backup does not replace a checkpoint that was used within checkpointBusyDuration.
@@ -143,7 +145,7 @@ func (n *Node) handleReadCheckpoint(
 	if n.checkpoints.renew(request.CheckpointId, 0) == nil {
 		return nil, nil, fmt.Errorf("checkpoint %016x has expired", request.CheckpointId)
 	}
-	payload := buffer.Get(int(min(copyBatchBytes, description.Size-request.Offset)))
+	payload := buffer.Get(int(min(checkpointPartBytes, description.Size-request.Offset)))
 	if count, err := file.ReadAt(payload.Bytes(), request.Offset); count < payload.Len() {
 		payload.Release()
 		return nil, nil, fmt.Errorf("read checkpoint file %s: %w", description.Name, err)

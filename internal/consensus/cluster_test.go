@@ -54,6 +54,8 @@ type member struct {
 	process
 	peers   []string
 	current atomic.Pointer[incarnation]
+	// commandDuration applies from the next start.
+	commandDuration time.Duration
 }
 
 func (m *member) getNode() *incarnation {
@@ -170,6 +172,7 @@ func (c *cluster) start(members ...*member) {
 		c.startProcess(&m.process, func(client *rpc.Client, server *rpc.Server) func(context.Context) error {
 			machine, err := openListMachine(m.fs, &c.history)
 			require.NoError(c.t, err)
+			machine.commandDuration = m.commandDuration
 			node := &incarnation{machine: machine, registry: prometheus.NewRegistry()}
 			node.Node, err = consensus.Open(consensus.Config{
 				FS: m.fs, Directory: "/raft", Address: m.name, Peers: m.peers, Client: client, Server: server,

@@ -3,9 +3,11 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,12 +20,28 @@ import (
 )
 
 const (
-	// copyBatchBytes is the size of one read of the log or of a checkpoint file.
+	// copyBatchBytes is the size of one read of the log.
 	copyBatchBytes = 2 << 20
 	// copyBytesPerSecond keeps a member that catches up from saturating the disk and network of its source.
 	copyBytesPerSecond = 128 << 20
 	copyCallTimeout    = 5 * time.Second
 )
+
+var (
+	errSourceCompacted = errors.New("the source no longer holds the requested entries")
+	errSourceBehind    = errors.New("the log of the source is behind the local one")
+)
+
+// entryBatch is a part of a source's log, with the state of that log.
+type entryBatch struct {
+	*consensuspb.FetchEntriesResponse
+	entries []*raftpb.Entry
+}
+
+func (b entryBatch) getEndPosition() *consensuspb.Position {
+	last := b.entries[len(b.entries)-1]
+	return &consensuspb.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+}
 
 func newCopyLimiter() *rate.Limiter {
 	return rate.NewLimiter(copyBytesPerSecond, rpc.MaxPayloadBytes)
@@ -101,47 +119,94 @@ func (j *joiner) copyThrough(ctx context.Context, received reports, target *cons
 
 // copyLog makes the local log equal to that of source, uncommitted entries included, and applies what is committed.
 func (j *joiner) copyLog(ctx context.Context, source string) error {
-	previous := j.applier.getState().getPosition()
 	for {
-		response, entries, err := j.fetchEntries(ctx, source, previous)
-		switch {
-		case err != nil:
-			return err
-		case response.Last.IsBehind(getLastPosition(j.log.GetState())):
-			// Only a log that would win an election against the local one may overwrite it.
-			return nil
-		case response.IsCompacted:
-			if err := j.copyCheckpoint(ctx, source); err != nil {
-				return err
-			}
-			previous = j.applier.getState().getPosition()
-			continue
-		case len(entries) == 0:
-			return nil
-		}
-		last := entries[len(entries)-1]
-		previous = &consensuspb.Position{Term: last.GetTerm(), Index: last.GetIndex()}
-		if err := j.storeEntries(ctx, entries, response.Last.GetTerm(), min(response.CommitIndex, previous.Index)); err != nil {
+		if err := j.copyEntries(ctx, source); !errors.Is(err, errSourceCompacted) {
 			return err
 		}
-		if err := j.replayLog(ctx); err != nil || previous.Index >= response.Last.GetIndex() {
+		if err := j.copyCheckpoint(ctx, source); err != nil {
 			return err
 		}
 	}
 }
 
-func (j *joiner) fetchEntries(ctx context.Context, source string, previous *consensuspb.Position) (*consensuspb.FetchEntriesResponse, []*raftpb.Entry, error) {
+// copyEntries is copyLog without checkpoints. It fetches one batch, syncs another and applies a third at the same time,
+// because a member under load gains on its source only by the rate at which it exceeds the leader's.
+func (j *joiner) copyEntries(ctx context.Context, source string) error {
+	stageContext, stopStages := context.WithCancel(ctx)
+	fetched, stored := make(chan entryBatch), make(chan struct{})
+	var fetchError, storeError, applyError error
+	var stages sync.WaitGroup
+	stages.Go(func() {
+		defer close(fetched)
+		fetchError = j.fetchBatches(stageContext, source, fetched)
+	})
+	stages.Go(func() {
+		defer close(stored)
+		storeError = j.storeBatches(stageContext, fetched, stored)
+	})
+	for range stored {
+		if applyError = j.replayLog(ctx); applyError != nil {
+			break
+		}
+	}
+	stopStages()
+	stages.Wait()
+	// A stage that ends early cancels its predecessors, so the error of the last stage is the cause.
+	if err := cmp.Or(applyError, storeError, fetchError); !errors.Is(err, errSourceBehind) {
+		return err
+	}
+	return nil
+}
+
+// fetchBatches sends the entries that follow the applied one to fetched, until it reaches the end of the log of source.
+func (j *joiner) fetchBatches(ctx context.Context, source string, fetched chan<- entryBatch) error {
+	for previous := j.applier.getState().getPosition(); ; {
+		batch, err := j.fetchBatch(ctx, source, previous)
+		if err != nil {
+			return err
+		}
+		if err := send(ctx, fetched, batch); err != nil || len(batch.entries) == 0 {
+			return err
+		}
+		if previous = batch.getEndPosition(); previous.Index >= batch.Last.GetIndex() {
+			return nil
+		}
+	}
+}
+
+func (j *joiner) storeBatches(ctx context.Context, fetched <-chan entryBatch, stored chan<- struct{}) error {
+	for batch := range fetched {
+		switch {
+		case batch.Last.IsBehind(getLastPosition(j.log.GetState())):
+			// Only a log that would win an election against the local one may overwrite it.
+			return errSourceBehind
+		case batch.IsCompacted:
+			return errSourceCompacted
+		case len(batch.entries) == 0:
+			return nil
+		}
+		if err := j.storeEntries(ctx, batch.entries, batch.Last.GetTerm(), min(batch.CommitIndex, batch.getEndPosition().Index)); err != nil {
+			return err
+		}
+		if err := send(ctx, stored, struct{}{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *joiner) fetchBatch(ctx context.Context, source string, previous *consensuspb.Position) (entryBatch, error) {
 	request := &consensuspb.FetchEntriesRequest{ClusterId: j.getClusterID(), Previous: previous, CheckpointId: j.checkpointID}
 	response, payload, err := fetchPayload(ctx, j, consensuspb.MethodFetchEntries, source, request)
 	if err != nil {
-		return nil, nil, err
+		return entryBatch{}, err
 	}
 	defer payload.Release()
 	var message raftpb.Message
 	if err := proto.Unmarshal(payload.Bytes(), &message); err != nil {
-		return nil, nil, newRetryableError("decode entries from %s: %w", source, err)
+		return entryBatch{}, newRetryableError("decode entries from %s: %w", source, err)
 	}
-	return response, message.Entries, nil
+	return entryBatch{response, message.Entries}, nil
 }
 
 // storeEntries has the effect of an append message from the leader of term.

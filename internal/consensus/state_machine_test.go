@@ -67,6 +67,8 @@ type listMachine struct {
 	history *history
 	// applyDelay is the time.Duration that each Apply takes.
 	applyDelay atomic.Int64
+	// commandDuration is the time that Apply takes for each command.
+	commandDuration time.Duration
 
 	mutex        sync.Mutex
 	state        listState
@@ -105,6 +107,9 @@ func (m *listMachine) getState() listState {
 
 func (m *listMachine) Apply(entries []consensus.Entry, applied consensus.AppliedState) (results []any, err error) {
 	time.Sleep(time.Duration(m.applyDelay.Load()))
+	for _, entry := range entries {
+		time.Sleep(time.Duration(len(entry.Commands)) * m.commandDuration)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, entry := range entries {

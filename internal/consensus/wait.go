@@ -31,6 +31,16 @@ func (l lock) release() {
 	<-l
 }
 
+// send waits until channel accepts value or ctx is done.
+func send[Value any](ctx context.Context, channel chan<- Value, value Value) error {
+	select {
+	case channel <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // pollUntil calls isDone until it returns true or an error. It suits rare, administrative operations.
 func pollUntil(ctx context.Context, isDone func() (bool, error)) error {
 	for {
