@@ -85,7 +85,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		return fmt.Errorf("open metadata: %w", err)
 	}
 	defer func() { err = errors.Join(err, c.store.Close()) }()
-	if err := c.openNode(); err != nil {
+	// Raft batches by itself, so its messages bypass c.client, whose writes pause under the server's load.
+	raftClient := rpc.NewClient(config.Network)
+	defer raftClient.Close()
+	if err := c.openNode(raftClient); err != nil {
 		return fmt.Errorf("open consensus: %w", err)
 	}
 	c.lookups, c.queries = newReadPool(c.node, lookupPoolLimits), newReadPool(c.node, queryPoolLimits)
@@ -111,13 +114,13 @@ func (c *coordinator) openStore() (err error) {
 	return err
 }
 
-func (c *coordinator) openNode() (err error) {
+func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 	c.node, err = consensus.Open(consensus.Config{
 		FS:                 c.config.FS,
 		Directory:          c.config.FS.PathJoin(c.config.DataDirectory, ConsensusDirectoryName),
 		Address:            c.config.AdvertiseAddress,
 		Peers:              c.config.Peers,
-		Client:             c.client,
+		Client:             raftClient,
 		Server:             c.server,
 		StateMachine:       c.store,
 		OnLeadership:       c.changeLeadership,
