@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 
 	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/metadata"
 )
 
 // configureHeap returns an allocation that adds gcHeadroom to the heap target, because a percentage alone collects a
@@ -13,7 +14,7 @@ func configureHeap(role manifest.Role, gcHeadroom byteSize) []byte {
 	if role == manifest.RoleVolume {
 		return make([]byte, gcHeadroom)
 	}
-	defer requestHugePages()
+	defer requestHugePages(map[manifest.Role]int64{manifest.RoleCoordinator: 2 * metadata.DefaultCacheBytes, manifest.RoleGateway: 512 << 20}[role])
 	if os.Getenv("GOGC") != "" {
 		return make([]byte, gcHeadroom)
 	}

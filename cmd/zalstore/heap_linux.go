@@ -6,11 +6,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// requestHugePages marks the next addresses of the heap for transparent huge pages, which many kernels grant only on
-// request (journal/go-runtime-settings.md). The allocation is never touched, and its addresses keep the mark when the
-// runtime reuses them.
-func requestHugePages() {
-	const markedBytes = 512 << 20
-	_ = unix.Madvise(make([]byte, markedBytes), unix.MADV_HUGEPAGE) // A kernel without huge pages refuses.
+// requestHugePages marks the next byteCount addresses of the heap for transparent huge pages, which many kernels grant
+// only on request (journal/go-runtime-settings.md). The allocations are never touched, and their addresses keep the mark
+// when the runtime reuses them.
+func requestHugePages(byteCount int64) {
+	// The kernel refuses a single mapping that is larger than the machine's memory.
+	const allocationBytes = 256 << 20
+	allocations := make([][]byte, byteCount/allocationBytes)
+	for index := range allocations {
+		allocations[index] = make([]byte, allocationBytes)
+		_ = unix.Madvise(allocations[index], unix.MADV_HUGEPAGE) // A kernel without huge pages refuses.
+	}
+	runtime.KeepAlive(allocations)
 	runtime.GC()
 }

@@ -3,4 +3,4 @@
 package main
 
 // requestHugePages does nothing, because only Linux has transparent huge pages.
-func requestHugePages() {}
+func requestHugePages(int64) {}
