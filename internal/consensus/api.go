@@ -64,6 +64,9 @@ type StateMachine interface {
 	// Apply applies consecutive entries atomically with state, and returns one result per command. The effect is
 	// visible to readers on return, but need not be durable.
 	Apply(entries []Entry, state AppliedState) (results []any, err error)
+	// Prefetch announces an entry that has reached the log but may never commit. It is only a hint: Apply also receives
+	// entries without it. It must not block, and is concurrent with Apply.
+	Prefetch(entry Entry)
 	// GetWriteScope returns the scope that a committed command can change, or false if it affects only reads of
 	// WholeState. It is called in log order ahead of Apply and concurrently with it, except for the commands that a
 	// node applies while it catches up. It must not block.

@@ -62,6 +62,7 @@ func (r *replica) startAppend() {
 	}
 	r.appends.isBusy = true
 	startTask(r, func() error {
+		r.node.applier.prefetchEntries(batch.entries)
 		startTime := time.Now()
 		err := r.node.log.Append(hardState, batch.entries)
 		r.node.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())

@@ -77,6 +77,16 @@ func (g appliedGroup) encode() (AppliedState, error) {
 	return AppliedState{Index: g.index, Term: g.term, Group: group}, err
 }
 
+func (a *applier) prefetchEntries(logEntries []*raftpb.Entry) {
+	for _, logEntry := range logEntries {
+		entry := Entry{Index: logEntry.GetIndex(), Term: logEntry.GetTerm()}
+		// applyEntries reports a malformed entry.
+		if logEntry.GetType() == raftpb.EntryNormal && decodeCommands(&entry, logEntry.Data) == nil {
+			a.stateMachine.Prefetch(entry)
+		}
+	}
+}
+
 // applyEntries applies the committed entries that follow the applied index, and returns one result per command.
 func (a *applier) applyEntries(logEntries []*raftpb.Entry) ([]any, error) {
 	state := a.getState()

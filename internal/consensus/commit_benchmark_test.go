@@ -35,9 +35,11 @@ func (m *discardingMachine) Apply(entries []consensus.Entry, state consensus.App
 	return make([]any, commandCount), nil
 }
 
-func (m *discardingMachine) GetAppliedState() consensus.AppliedState { return consensus.AppliedState{} }
-func (m *discardingMachine) GetFlushedIndex() uint64                 { return m.appliedIndex.Load() }
-func (m *discardingMachine) Flush() error                            { return nil }
+func (m *discardingMachine) GetAppliedState() consensus.AppliedState      { return consensus.AppliedState{} }
+func (m *discardingMachine) GetFlushedIndex() uint64                      { return m.appliedIndex.Load() }
+func (m *discardingMachine) Prefetch(consensus.Entry)                     {}
+func (m *discardingMachine) GetWriteScope([]byte) (consensus.Scope, bool) { return 0, false }
+func (m *discardingMachine) Flush() error                                 { return nil }
 
 // loopbackServer is a process on real sockets.
 type loopbackServer struct {

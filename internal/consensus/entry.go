@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -26,8 +27,11 @@ const (
 
 // appendCommand adds command to the data of an entry, which is nil for the first command.
 func appendCommand(data, command []byte) []byte {
-	if data == nil {
-		data = make([]byte, entryHeaderBytes, entryHeaderBytes+protowire.SizeBytes(len(command)))
+	if addedBytes := protowire.SizeBytes(len(command)); data == nil {
+		data = make([]byte, entryHeaderBytes, entryHeaderBytes+addedBytes)
+	} else if len(data)+addedBytes > cap(data) {
+		// append alone grows a large slice by a quarter, which allocates five times the final size.
+		data = slices.Grow(data, cap(data)+addedBytes)
 	}
 	return protowire.AppendBytes(data, command)
 }

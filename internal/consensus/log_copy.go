@@ -214,6 +214,7 @@ func (j *joiner) storeEntries(ctx context.Context, entries []*raftpb.Entry, term
 	for len(entries) > 0 && j.log.HasEntry(entries[0].GetIndex(), entries[0].GetTerm()) {
 		entries = entries[1:]
 	}
+	j.applier.prefetchEntries(entries)
 	return j.logLock.run(ctx, func() error {
 		stored := j.log.GetState().HardState
 		state := withMinTerm(stored, term)

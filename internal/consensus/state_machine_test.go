@@ -135,6 +135,8 @@ func (m *listMachine) GetWriteScope(command []byte) (consensus.Scope, bool) {
 	return consensus.Scope(command[0]), true
 }
 
+func (m *listMachine) Prefetch(consensus.Entry) {}
+
 func (m *listMachine) GetAppliedState() consensus.AppliedState {
 	return m.getState().Applied
 }

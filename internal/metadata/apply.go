@@ -27,14 +27,14 @@ func (s *Store) Apply(entries []consensus.Entry, state consensus.AppliedState) (
 }
 
 func (d *database) apply(entries []consensus.Entry, state consensus.AppliedState) ([]any, *Effects, error) {
-	commands := d.decodeCommands(entries)
-	results := make([]any, 0, len(commands))
+	commands, commandCount := d.takeCommands(entries)
+	results := make([]any, 0, commandCount)
 	m := d.machine
-	m.beginBatch(newBatch(d.pebble))
-	for _, entry := range entries {
+	m.beginBatch(newBatch(d.pebble), commandCount)
+	for entryIndex, entry := range entries {
 		m.beginEntry(entry)
-		for range entry.Commands {
-			results = append(results, m.applyCommand(&commands[len(results)]))
+		for index := range commands[entryIndex] {
+			results = append(results, m.applyCommand(&commands[entryIndex][index]))
 		}
 	}
 	byteCount, err := m.commitBatch(state)
@@ -43,30 +43,6 @@ func (d *database) apply(entries []consensus.Entry, state consensus.AppliedState
 	}
 	d.summary.update(m, m.effects, m.changedVolumes)
 	return results, m.effects, d.throttleWrites(byteCount, state.Index)
-}
-
-// decodeCommands decodes the commands of entries and starts to load their rows. A malformed command has no operation.
-func (d *database) decodeCommands(entries []consensus.Entry) []protocol.Command {
-	commandCount := 0
-	for _, entry := range entries {
-		commandCount += len(entry.Commands)
-	}
-	commands := make([]protocol.Command, 0, commandCount)
-	keys := make([]rowKey, 0, commandCount)
-	for _, entry := range entries {
-		for _, encoded := range entry.Commands {
-			commands = commands[:len(commands)+1]
-			command := &commands[len(commands)-1]
-			if command.UnmarshalVT(encoded) != nil {
-				command.Operation = nil
-			}
-			if key := getPrefetchKey(command); key != nil {
-				keys = append(keys, key)
-			}
-		}
-	}
-	d.prefetchRows(keys)
-	return commands
 }
 
 func (m *machine) applyCommand(command *protocol.Command) *protocol.Outcome {

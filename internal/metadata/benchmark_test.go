@@ -32,7 +32,8 @@ func BenchmarkApply(b *testing.B) {
 			w.generateEntries(b.N, traffic, func(entry consensus.Entry) { entries = append(entries, entry) })
 			before := w.getPebbleMetrics()
 			measureCPU(b, func() {
-				for _, entry := range entries {
+				for index, entry := range entries {
+					w.Prefetch(entries[min(index+replicatingEntryCount, len(entries)-1)])
 					w.applyEntry(entry)
 				}
 			})

@@ -19,6 +19,8 @@ const (
 	putsPerMillisecond = 25
 	// inDoubtCount is the number of puts that are prepared between a put's Prepare and its Commit.
 	inDoubtCount = 500
+	// replicatingEntryCount is the number of entries by which the log is ahead of Apply.
+	replicatingEntryCount = 2
 )
 
 // workload generates the log of photo uploads for a store on the real disk, with default options.

@@ -39,7 +39,8 @@ type database struct {
 	flushEnded, flushedIndexRose async.Signal
 	throttle                     writeThrottle
 
-	prefetchQueue   chan []rowKey
+	upcoming        upcomingEntries
+	prefetchQueue   chan func()
 	compactionQueue chan keyRange
 
 	stopWorkers context.CancelFunc
@@ -108,7 +109,8 @@ func openDatabase(options *Options, directory string, failure *failureLatch) (*d
 		rowCache:         newRowCache(options.getRowCacheBytes()),
 		flushEnded:       async.NewSignal(),
 		flushedIndexRose: async.NewSignal(),
-		prefetchQueue:    make(chan []rowKey, prefetchQueueLength),
+		upcoming:         upcomingEntries{byIndex: map[uint64]upcomingEntry{}},
+		prefetchQueue:    make(chan func(), prefetchQueueLength),
 		compactionQueue:  make(chan keyRange, 1),
 	}
 	pebbleOptions := newPebbleOptions(options, failure)

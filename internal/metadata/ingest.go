@@ -82,7 +82,7 @@ func writeObjectTable(fs vfs.FS, path string, options sstable.WriterOptions, run
 
 func (d *database) addIngestedCounts(bucketName string, replicaCountsByRun [][]uint64) error {
 	m := d.machine
-	m.beginBatch(newBatch(d.pebble))
+	m.beginBatch(newBatch(d.pebble), 0)
 	var totalCount uint64
 	for _, replicaCounts := range replicaCountsByRun {
 		for index, count := range replicaCounts {

@@ -88,8 +88,10 @@ func toAppliedState(state *metadatapb.State) consensus.AppliedState {
 	return consensus.AppliedState{Index: state.AppliedIndex, Term: state.AppliedTerm, Group: state.Group}
 }
 
-func (m *machine) beginBatch(b *batch) {
-	m.batch, m.effects, m.changedObjects = b, &Effects{}, map[objectName]changedRow{}
+func (m *machine) beginBatch(b *batch, commandCount int) {
+	putCount := commandCount / 2 // An estimate, since a put has two commands.
+	m.batch, m.changedObjects = b, make(map[objectName]changedRow, putCount)
+	m.effects = &Effects{Prepared: make([]*protocol.Prepare, 0, putCount), Decided: make([]Decision, 0, putCount)}
 	clear(m.changedBuckets)
 	m.changedVolumes = m.changedVolumes[:0]
 }

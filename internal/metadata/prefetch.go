@@ -3,24 +3,100 @@ package metadata
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
 	// prefetchWorkerCount is the number of concurrent disk reads on behalf of Apply.
 	prefetchWorkerCount = 16
-	prefetchQueueLength = 1024
+	prefetchQueueLength = 4096
 	// prefetchGroupSize is the number of keys that share an iterator and a goroutine wake-up.
 	prefetchGroupSize = 16
+	// maxUpcomingCommandCount bounds the memory of decoded commands, about 40 MiB, while Apply is behind the log.
+	maxUpcomingCommandCount = 1 << 16
 )
 
-// prefetchRows takes ownership of keys. It drops them if the workers are too far behind.
-func (d *database) prefetchRows(keys []rowKey) {
-	for group := range slices.Chunk(keys, prefetchGroupSize) {
-		async.TrySend(d.prefetchQueue, group)
+// upcomingEntry is an entry that Prefetch has announced.
+type upcomingEntry struct {
+	term         uint64
+	commandCount int
+	// getCommands decodes the commands once, on a worker unless Apply needs them first.
+	getCommands func() []protocol.Command
+}
+
+type upcomingEntries struct {
+	mutex        sync.Mutex
+	byIndex      map[uint64]upcomingEntry
+	commandCount int
+	// takenIndex is the last index that Apply has asked for.
+	takenIndex uint64
+}
+
+func (u *upcomingEntries) tryAdd(index uint64, entry upcomingEntry) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if index <= u.takenIndex || u.commandCount >= maxUpcomingCommandCount {
+		return false
 	}
+	u.commandCount += entry.commandCount - u.byIndex[index].commandCount
+	u.byIndex[index] = entry
+	return true
+}
+
+func (u *upcomingEntries) take(index uint64) (entry upcomingEntry, ok bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	entry, ok = u.byIndex[index]
+	delete(u.byIndex, index)
+	u.commandCount, u.takenIndex = u.commandCount-entry.commandCount, index
+	return entry, ok
+}
+
+// Prefetch starts to decode entry and to load its rows, so that both overlap its replication and the Apply of earlier
+// entries. It does nothing if the workers or Apply are too far behind.
+func (s *Store) Prefetch(entry consensus.Entry) {
+	d := s.current.Load()
+	getCommands := sync.OnceValue(func() []protocol.Command { return d.decodeCommands(entry.Commands) })
+	if d.upcoming.tryAdd(entry.Index, upcomingEntry{entry.Term, len(entry.Commands), getCommands}) {
+		async.TrySend(d.prefetchQueue, func() { getCommands() })
+	}
+}
+
+// takeCommands returns the decoded commands of each entry, and their total number.
+func (d *database) takeCommands(entries []consensus.Entry) (commands [][]protocol.Command, commandCount int) {
+	commands = make([][]protocol.Command, len(entries))
+	for index, entry := range entries {
+		// An announced entry of another term has been overwritten.
+		if upcoming, ok := d.upcoming.take(entry.Index); ok && upcoming.term == entry.Term {
+			commands[index] = upcoming.getCommands()
+		} else {
+			commands[index] = d.decodeCommands(entry.Commands)
+		}
+		commandCount += len(entry.Commands)
+	}
+	return commands, commandCount
+}
+
+// decodeCommands also starts to load the commands' rows. A malformed command has no operation.
+func (d *database) decodeCommands(encoded [][]byte) []protocol.Command {
+	commands, keys := make([]protocol.Command, len(encoded)), make([]rowKey, 0, len(encoded))
+	for index := range commands {
+		command := &commands[index]
+		if command.UnmarshalVT(encoded[index]) != nil {
+			command.Operation = nil
+		}
+		if key := getPrefetchKey(command); key != nil {
+			keys = append(keys, key)
+		}
+	}
+	for group := range slices.Chunk(keys, prefetchGroupSize) {
+		async.TrySend(d.prefetchQueue, func() { d.loadRows(group) })
+	}
+	return commands
 }
 
 // getPrefetchKey returns the key of the possibly cold row that command or its commit will read, or nil.
@@ -43,8 +119,8 @@ func (d *database) runPrefetches(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case keys := <-d.prefetchQueue:
-			d.loadRows(keys)
+		case prefetch := <-d.prefetchQueue:
+			prefetch()
 		}
 	}
 }

@@ -6,6 +6,9 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// preparedOutcome is shared by all accepted Prepares.
+var preparedOutcome = &protocol.Outcome{}
+
 // getLockName returns the key on whose lock a transaction queues. Copies and the chunks of uploads take no lock.
 func getLockName(prepare *protocol.Prepare) (name objectName, takesLock bool) {
 	owner := prepare.Write.Owner
@@ -68,7 +71,7 @@ func (m *machine) prepareTransaction(prepare *protocol.Prepare) *protocol.Outcom
 	}
 	m.addTransaction(prepare)
 	m.effects.Prepared = append(m.effects.Prepared, prepare)
-	return &protocol.Outcome{}
+	return preparedOutcome
 }
 
 // abortTransaction succeeds on a decided transaction too. Only Effects tells what the decision was.
