@@ -48,11 +48,12 @@ func encodeHeaders(headers map[string]string) ([]*protocol.Header, error) {
 	return encoded, classifyError(ErrInvalidHeaders, protocol.ValidateHeaders(encoded))
 }
 
-func decodeHeaders(encoded []*protocol.Header) map[string]string {
-	if len(encoded) == 0 {
-		return nil
+// decodeHeadersInto overwrites headers, or allocates a map if that is nil and encoded is not empty.
+func decodeHeadersInto(headers map[string]string, encoded []*protocol.Header) map[string]string {
+	if headers == nil && len(encoded) > 0 {
+		headers = make(map[string]string, len(encoded))
 	}
-	headers := make(map[string]string, len(encoded))
+	clear(headers)
 	for _, header := range encoded {
 		headers[header.Name] = header.Value
 	}
@@ -82,12 +83,16 @@ func decodeChecksum(digests *protocol.Digests) Checksum {
 }
 
 func decodeObject(key string, object *protocol.Object) ObjectInfo {
+	return decodeObjectInto(nil, key, object)
+}
+
+func decodeObjectInto(headers map[string]string, key string, object *protocol.Object) ObjectInfo {
 	return ObjectInfo{
 		Key:       key,
 		Size:      int64(object.GetSize()),
 		ETag:      protocol.FormatETag(object.GetDigests().GetMd5(), object.GetPartCount()),
 		Modified:  time.UnixMilli(object.GetModifiedUnixMs()),
-		Headers:   decodeHeaders(object.GetHeaders()),
+		Headers:   decodeHeadersInto(headers, object.GetHeaders()),
 		Checksum:  decodeChecksum(object.GetDigests()),
 		PartCount: int(object.GetPartCount()),
 	}

@@ -60,8 +60,8 @@ type download struct {
 	lastReturnTime time.Time
 }
 
-func newDownload(ctx context.Context, client *Client, request *protocol.LookupRequest, response *protocol.LookupResponse) *download {
-	return &download{
+func newDownload(ctx context.Context, client *Client, request *protocol.LookupRequest, response *protocol.LookupResponse) download {
+	return download{
 		ctx: ctx,
 		source: versionSource{
 			client: client, bucket: request.Bucket, key: request.Key, version: response.Object.Version,

@@ -71,8 +71,12 @@ func (c *Client) openObject(ctx context.Context, request *protocol.LookupRequest
 	if err != nil {
 		return nil, err
 	}
-	object := &Object{
-		ObjectInfo: decodeObject(request.Key, response.Object),
+	object := options.Reuse
+	if object == nil {
+		object = &Object{}
+	}
+	*object = Object{
+		ObjectInfo: decodeObjectInto(object.Headers, request.Key, response.Object),
 		Offset:     int64(response.RangeOffset), Length: int64(response.RangeLength), Parts: convertSlice(response.Parts, decodePart),
 	}
 	if options.Check != nil {

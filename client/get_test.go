@@ -140,3 +140,22 @@ func TestStalledDownloadsDoNotStarveOthers(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrClosed)
 	})
 }
+
+func TestReusedObjectKeepsNothingOfEarlierGet(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		var reused client.Object
+		for index, headers := range []map[string]string{{"first": "1"}, {"second": "2"}, {}} {
+			expected := generateContent(2000 - 1000*index)
+			_, err := store.Put(t.Context(), bucket, "key", bytes.NewReader(expected), &client.PutOptions{Headers: headers})
+			require.NoError(t, err)
+			object, err := store.Get(t.Context(), bucket, "key", &client.GetOptions{Reuse: &reused})
+			require.NoError(t, err)
+			require.Same(t, &reused, object)
+			require.Equal(t, headers, object.Headers)
+			actual, err := io.ReadAll(object)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+			require.NoError(t, object.Close())
+		}
+	})
+}

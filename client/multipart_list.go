@@ -59,7 +59,7 @@ func decodeUpload(upload *protocol.Upload) UploadInfo {
 	return UploadInfo{
 		Upload: Upload{Bucket: upload.Bucket, Key: upload.Key, ID: formatUploadID(upload.UploadId)},
 		UploadOptions: UploadOptions{
-			Headers: decodeHeaders(upload.Headers), ChecksumAlgorithm: upload.ChecksumAlgorithm, ChecksumIsComposite: upload.ChecksumIsComposite,
+			Headers: decodeHeadersInto(nil, upload.Headers), ChecksumAlgorithm: upload.ChecksumAlgorithm, ChecksumIsComposite: upload.ChecksumIsComposite,
 		},
 		Created: time.UnixMilli(upload.CreatedUnixMs),
 	}

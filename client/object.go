@@ -12,8 +12,8 @@ type Object struct {
 	// Parts holds all parts of a multipart object, in order, if GetOptions.IncludeParts is set.
 	Parts []Part
 
-	// download is nil if there is nothing to read.
-	download *download
+	// download is the zero value if there is nothing to read.
+	download download
 	current  segment
 	// err is returned by every read once it is set.
 	err error
@@ -59,7 +59,7 @@ func (o *Object) advance() error {
 	if o.err != nil || len(o.current.data) > 0 {
 		return o.err
 	}
-	if o.download == nil || o.download.isComplete() {
+	if o.download.isComplete() {
 		o.stop(io.EOF)
 		return o.err
 	}
@@ -73,8 +73,6 @@ func (o *Object) advance() error {
 
 func (o *Object) stop(err error) {
 	o.current.release()
-	if o.download != nil {
-		o.download.close()
-	}
-	o.download, o.current, o.err = nil, segment{}, err
+	o.download.close()
+	o.download, o.current, o.err = download{}, segment{}, err
 }

@@ -89,6 +89,9 @@ type GetOptions struct {
 	// Check, if not nil, sees the current version before the range is validated and content is read. Its error ends
 	// the get and is returned wrapped. It runs again if the get has to switch to a newer version.
 	Check func(ObjectInfo) error
+	// Reuse, if not nil, is a zero or closed Object that the get overwrites and returns instead of allocating one. Its
+	// Headers map is overwritten too, also by a get that fails.
+	Reuse *Object
 }
 
 // DeleteOptions configures [Client.Delete].
