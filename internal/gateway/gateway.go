@@ -70,8 +70,7 @@ func Run(ctx context.Context, config Config) error {
 	handler := newHandler(&config)
 	defer handler.corsCache.StopAllGoroutines()
 	server := &http1.Server{
-		Handler:              handler,
-		NewConnectionContext: withSocket,
+		Handler: handler,
 		// Longer than the idle timeouts of common connection pools, so that the client is the side that closes.
 		IdleTimeout:     2 * config.IdleTimeout,
 		HeaderTimeout:   config.IdleTimeout,
@@ -115,17 +114,4 @@ func openListener(ctx context.Context, config *Config) (net.Listener, error) {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	return listener, nil
-}
-
-type socketContextKey struct{}
-
-func withSocket(ctx context.Context, conn net.Conn) context.Context {
-	if tlsConn, ok := conn.(*tls.Conn); ok {
-		conn = tlsConn.NetConn()
-	}
-	return context.WithValue(ctx, socketContextKey{}, conn)
-}
-
-func getSocket(ctx context.Context) *socket.Conn {
-	return ctx.Value(socketContextKey{}).(*socket.Conn)
 }

@@ -41,6 +41,7 @@ func newHandler(config *Config) *handler {
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	r := newRequest(writer, httpRequest)
+	defer r.release()
 	h.metrics.activeRequests.Inc()
 	defer h.metrics.finishRequest(r)
 	if err := h.serveRequest(r); err != nil {

@@ -106,7 +106,7 @@ func (h *handler) getObject(r *request) error {
 func (h *handler) openObject(r *request, selection objectSelection) (*client.Object, error) {
 	options := client.GetOptions{
 		Offset: selection.byteRange.offset, Length: selection.byteRange.length, PartNumber: selection.partNumber,
-		OmitContent: selection.omitsContent, IncludeParts: selection.includesParts,
+		OmitContent: selection.omitsContent, IncludeParts: selection.includesParts, Reuse: r.object,
 	}
 	if selection != (objectSelection{}) {
 		options.Check = selection.checkObject
@@ -160,9 +160,7 @@ func (r *request) sendObjectHeaders(object *client.Object, isPartial, selectsPar
 
 // sendContent sends the response headers and the first piece of content in one system call.
 func (h *handler) sendContent(r *request, object *client.Object) error {
-	conn := getSocket(r.ctx)
-	conn.BeginBatch()
 	sentBytes, err := object.WriteTo(r.writer)
 	h.metrics.sentBytes.Add(float64(sentBytes))
-	return errors.Join(err, http.NewResponseController(r.writer).Flush(), conn.EndBatch())
+	return errors.Join(err, http.NewResponseController(r.writer).Flush())
 }

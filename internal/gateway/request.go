@@ -6,9 +6,11 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/http1"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 )
@@ -35,16 +37,22 @@ type request struct {
 	hasSentStatus bool
 	// awaitsDocument means that sendKeepalives has begun the response, and the root element is still to come.
 	awaitsDocument bool
-	// headerValues is the storage of the first response header values, which saves an allocation for each.
-	headerValues     [8]string
-	headerValueCount int
+	// object is the memory of the result of handler.openObject.
+	object *client.Object
 }
 
+var requestPool = sync.Pool{New: func() any { return &request{object: &client.Object{}} }}
+
 func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request {
-	return &request{
-		Request: httpRequest, ctx: httpRequest.Context(), startTime: time.Now(), body: bodyReader{source: httpRequest.Body},
-		operation: unknownOperation, writer: writer,
-	}
+	r := requestPool.Get().(*request)
+	r.Request, r.ctx, r.body.source = httpRequest, httpRequest.Context(), httpRequest.Body
+	r.startTime, r.operation, r.writer = time.Now(), unknownOperation, writer
+	return r
+}
+
+func (r *request) release() {
+	*r = request{object: r.object}
+	requestPool.Put(r)
 }
 
 // parseTarget sets the bucket, the key and the query. The path is not normalized, because every byte is part of the key.
@@ -108,13 +116,7 @@ func parseCount(name string, getValue func(name string) string, defaultValue int
 
 // setHeader sets a response header. name is sent in its given letter case.
 func (r *request) setHeader(name, value string) {
-	var values []string
-	if index := r.headerValueCount; index < len(r.headerValues) {
-		values = r.headerValues[index : index : index+1]
-		r.headerValueCount++
-	}
-	values = append(values, value)
-	r.writer.Header()[name] = values
+	http1.SetHeader(r.writer, name, value)
 }
 
 func (r *request) sendStatus(status int) {

@@ -27,11 +27,10 @@ type connection struct {
 	socket   net.Conn
 	tlsState *tls.ConnectionState
 	// reader reads from limiter, which bounds the size of a request's header and reads from input.
-	input    timedReader
-	limiter  io.LimitedReader
-	reader   *bufio.Reader
-	writer   *bufio.Writer
-	response response
+	input   timedReader
+	limiter io.LimitedReader
+	reader  *bufio.Reader
+	output  output
 	// Whoever clears isIdle decides whether the connection serves another request or is closed by a shutdown.
 	isIdle     atomic.Bool
 	isStopping atomic.Bool
@@ -48,15 +47,15 @@ func (e *requestError) Error() string {
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, socket: socket, input: timedReader{socket: socket}, writer: bufio.NewWriter(socket)}
+	c := &connection{server: server, socket: socket, input: timedReader{socket: socket}, output: output{socket: socket}}
 	c.limiter.R = &c.input
-	c.reader, c.response.header = bufio.NewReader(&c.limiter), http.Header{}
+	c.reader = bufio.NewReader(&c.limiter)
 	return c
 }
 
 // serveRequests starts no request after acceptContext has ended, and closes the socket when ctx does.
 func (c *connection) serveRequests(acceptContext, ctx context.Context) {
-	ctx, cancel := context.WithCancel(c.server.NewConnectionContext(ctx, c.socket))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer c.socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = c.socket.Close() })()
@@ -72,21 +71,31 @@ func (c *connection) serveRequests(acceptContext, ctx context.Context) {
 	}()
 
 	for timeout := c.server.HeaderTimeout; c.waitForRequest(timeout); timeout = c.server.IdleTimeout {
-		request, err := c.readRequest()
-		if refusal, ok := errors.AsType[*requestError](err); ok {
-			sendRefusal(c.socket, refusal)
-		}
-		if err != nil {
-			return
-		}
-		*request = *request.WithContext(ctx) // Overwriting keeps the copy off the heap.
-		c.response.begin(c, request)
-		c.server.Handler.ServeHTTP(&c.response, request)
-		if !c.response.finish() {
-			closeGracefully(c.socket)
+		if !c.serveRequest(ctx) {
 			return
 		}
 	}
+}
+
+// serveRequest reports whether the connection can serve another request.
+func (c *connection) serveRequest(ctx context.Context) bool {
+	exchange := acquireExchange()
+	defer exchange.release()
+	request, err := c.readRequest(&exchange.plainRequest)
+	if refusal, ok := errors.AsType[*requestError](err); ok {
+		sendRefusal(c.socket, refusal)
+	}
+	if err != nil {
+		return false
+	}
+	*request = *request.WithContext(ctx) // Overwriting keeps the copy off the heap.
+	exchange.response.begin(c, request)
+	c.server.Handler.ServeHTTP(&exchange.response, request)
+	isReusable := exchange.response.finish()
+	if !isReusable {
+		closeGracefully(c.socket)
+	}
+	return isReusable
 }
 
 // waitForRequest reports whether the first byte of a request has arrived.
@@ -115,9 +124,9 @@ func (c *connection) skipEmptyLines() error {
 }
 
 // readRequest adds the checks that http.ReadRequest leaves to a server.
-func (c *connection) readRequest() (*http.Request, error) {
+func (c *connection) readRequest(plain *plainRequest) (*http.Request, error) {
 	c.input.setTotalTimeout(c.server.HeaderTimeout)
-	request, err := http.ReadRequest(c.reader)
+	request, err := parseRequest(c.reader, plain)
 	_, isNetworkError := errors.AsType[*net.OpError](err)
 	switch {
 	case c.limiter.N == 0:
@@ -133,11 +142,6 @@ func (c *connection) readRequest() (*http.Request, error) {
 	case len(request.Header["Expect"]) > 0 && request.ProtoMinor > 0 && !expectsContinue(request):
 		return nil, &requestError{http.StatusExpectationFailed, "Expect header must be 100-continue"}
 	}
-	for name := range request.Header {
-		if !httpguts.ValidHeaderFieldName(name) {
-			return nil, &requestError{http.StatusBadRequest, fmt.Sprintf("header name %q is malformed", name)}
-		}
-	}
 	c.limiter.N = math.MaxInt64
 	if session, ok := c.socket.(*tls.Conn); ok && c.tlsState == nil {
 		c.tlsState = new(session.ConnectionState())
@@ -150,6 +154,22 @@ func (c *connection) readRequest() (*http.Request, error) {
 		err = c.sendContinue()
 	}
 	return request, err
+}
+
+func parseRequest(reader *bufio.Reader, plain *plainRequest) (*http.Request, error) {
+	if request := plain.readBuffered(reader); request != nil {
+		return request, nil
+	}
+	request, err := http.ReadRequest(reader)
+	if err != nil {
+		return nil, err
+	}
+	for name := range request.Header {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return nil, fmt.Errorf("header name %q is malformed", name)
+		}
+	}
+	return request, nil
 }
 
 func (c *connection) sendContinue() error {

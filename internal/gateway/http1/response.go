@@ -5,7 +5,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httputil"
+	"net/textproto"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -13,16 +15,19 @@ import (
 
 const unknownLength = -1
 
+var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
+
 // response is the http.ResponseWriter of the request in progress. Its header is sent by the first Write or flush, or
 // when the handler returns; the request's body cannot be read after that. It never guesses a Content-Type.
-//
-// Writes to connection.writer are not checked, because bufio.Writer repeats its first error in Write and Flush.
 type response struct {
 	connection *connection
 	request    *http.Request
 	body       requestBody
 	header     http.Header
-	statusCode int
+	// headerValues is the storage of the first values of SetHeader.
+	headerValues     [10]string
+	headerValueCount int
+	statusCode       int
 	// content is nil until the header has been sent.
 	content        io.Writer
 	chunkedWriter  io.WriteCloser
@@ -31,13 +36,24 @@ type response struct {
 }
 
 func (r *response) begin(c *connection, request *http.Request) {
-	clear(r.header)
-	*r = response{connection: c, request: request, body: newRequestBody(c, request), header: r.header, remainingBytes: unknownLength}
+	r.connection, r.request, r.body, r.remainingBytes = c, request, newRequestBody(c, request), unknownLength
 	request.Body = &r.body
 }
 
 func (r *response) Header() http.Header {
 	return r.header
+}
+
+// SetHeader sets a response header, whose name is sent in its given letter case. It saves an allocation if writer
+// belongs to a Server.
+func SetHeader(writer http.ResponseWriter, name, value string) {
+	var values []string
+	if r, ok := writer.(*response); ok && r.headerValueCount < len(r.headerValues) {
+		values = r.headerValues[r.headerValueCount:][:0:1]
+		r.headerValueCount++
+	}
+	values = append(values, value)
+	writer.Header()[name] = values
 }
 
 func (r *response) WriteHeader(statusCode int) {
@@ -58,17 +74,17 @@ func (r *response) Write(data []byte) (int, error) {
 // FlushError is called by http.ResponseController.
 func (r *response) FlushError() error {
 	r.sendHeader(true)
-	return r.connection.writer.Flush()
+	return r.connection.output.flush()
 }
 
 // finish completes the response and reports whether the connection can serve another request.
 func (r *response) finish() bool {
 	r.sendHeader(false)
 	if r.chunkedWriter != nil {
-		_ = r.chunkedWriter.Close()
-		_, _ = r.connection.writer.WriteString("\r\n")
+		_ = r.chunkedWriter.Close() // The flush repeats any error.
+		_, _ = io.WriteString(&r.connection.output, lineEnd)
 	}
-	return r.connection.writer.Flush() == nil && r.isReusable && r.remainingBytes <= 0
+	return r.connection.output.flush() == nil && r.isReusable && r.remainingBytes <= 0
 }
 
 func (r *response) sendHeader(mayHaveContent bool) {
@@ -82,19 +98,30 @@ func (r *response) sendHeader(mayHaveContent bool) {
 		r.header.Set("Connection", "close")
 	}
 	r.selectFraming(mayHaveContent)
+	r.connection.output.pending = r.appendHeader(r.connection.output.getPending())
+}
 
-	writer := r.connection.writer
-	lines := strconv.AppendInt(append(writer.AvailableBuffer(), "HTTP/1.1 "...), int64(r.statusCode), 10)
-	lines = append(append(append(lines, ' '), http.StatusText(r.statusCode)...), "\r\nDate: "...)
-	_, _ = writer.Write(append(time.Now().UTC().AppendFormat(lines, http.TimeFormat), "\r\n"...))
-	_ = r.header.Write(writer) // It drops malformed names and replaces line breaks in values.
-	_, _ = writer.WriteString("\r\n")
+// appendHeader drops malformed names and replaces line breaks in values, as http.Header.Write does, but does not sort.
+func (r *response) appendHeader(lines []byte) []byte {
+	lines = strconv.AppendInt(append(lines, "HTTP/1.1 "...), int64(r.statusCode), 10)
+	lines = append(append(append(lines, ' '), http.StatusText(r.statusCode)...), lineEnd+"Date: "...)
+	lines = time.Now().UTC().AppendFormat(lines, http.TimeFormat)
+	for name, values := range r.header {
+		if !httpguts.ValidHeaderFieldName(name) {
+			continue
+		}
+		for _, value := range values {
+			lines = append(append(append(lines, lineEnd...), name...), ": "...)
+			lines = append(lines, textproto.TrimString(lineBreakReplacer.Replace(value))...)
+		}
+	}
+	return append(lines, lineEnd+lineEnd...)
 }
 
 // selectFraming decides how the client finds the end of the content. For HTTP/1.0 without a length, that is the end of
 // the connection.
 func (r *response) selectFraming(mayHaveContent bool) {
-	r.content = r.connection.writer
+	r.content = &r.connection.output
 	switch declared := r.header["Content-Length"]; {
 	case r.request.Method == http.MethodHead || r.statusCode == http.StatusNoContent || r.statusCode == http.StatusNotModified:
 		r.content = io.Discard

@@ -1,7 +1,7 @@
-// Package http1 serves an http.Handler over HTTP/1.1 with one goroutine per connection. Package net/http parses the
-// requests and their bodies. Its server is not used, because it starts a second goroutine and makes an additional read
-// for each request, only to notice a disconnected client (journal/http-server.md). Here a handler notices that when it
-// reads or writes, and its context ends only when the server stops.
+// Package http1 serves an http.Handler over HTTP/1.1 with one goroutine per connection. The server of net/http is not
+// used, because it starts a second goroutine and makes an additional read for each request, only to notice a
+// disconnected client (journal/http-server.md). Here a handler notices that when it reads or writes, and its context
+// ends only when the server stops. After it has returned, a handler may keep the strings of a request, but nothing else.
 package http1
 
 import (
@@ -19,8 +19,6 @@ const acceptRetryDelay = 100 * time.Millisecond
 // Server is the configuration of Serve. All fields are required.
 type Server struct {
 	Handler http.Handler
-	// NewConnectionContext derives the context of a connection's requests.
-	NewConnectionContext func(context.Context, net.Conn) context.Context
 	// IdleTimeout bounds the wait for the first byte of a request, and HeaderTimeout the rest of its header.
 	IdleTimeout   time.Duration
 	HeaderTimeout time.Duration

@@ -52,8 +52,7 @@ func serveTestRequest(writer http.ResponseWriter, request *http.Request) {
 func serveWithPackage(ctx context.Context, listener net.Listener) {
 	(&Server{
 		Handler: http.HandlerFunc(serveTestRequest), Logger: slog.New(slog.DiscardHandler), MaxHeaderBytes: testMaxHeaderBytes,
-		NewConnectionContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx },
-		IdleTimeout:          time.Hour, HeaderTimeout: time.Minute, BodyIdleTimeout: time.Minute, ShutdownTimeout: 10 * time.Second,
+		IdleTimeout: time.Hour, HeaderTimeout: time.Minute, BodyIdleTimeout: time.Minute, ShutdownTimeout: 10 * time.Second,
 	}).Serve(ctx, listener)
 }
 
@@ -63,8 +62,8 @@ func serveWithStandardLibrary(ctx context.Context, listener net.Listener) {
 	_ = server.Serve(listener)
 }
 
-// exchange sends input on one connection and describes each response until the server closes it.
-func exchange(ctx context.Context, t *testing.T, serve func(context.Context, net.Listener), input string) (responses []string) {
+// sendInput sends input on one connection and describes each response until the server closes it.
+func sendInput(ctx context.Context, t *testing.T, serve func(context.Context, net.Listener), input string) (responses []string) {
 	host := rpctest.NewFabric().NewHost("host")
 	listener, err := host.Listen("server")
 	require.NoError(t, err)
@@ -123,9 +122,9 @@ func TestResponsesMatchStandardLibrary(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				expected := exchange(t.Context(), t, serveWithStandardLibrary, input+nextRequest)
+				expected := sendInput(t.Context(), t, serveWithStandardLibrary, input+nextRequest)
 				require.NotEmpty(t, expected)
-				require.Equal(t, expected, exchange(t.Context(), t, serveWithPackage, input+nextRequest))
+				require.Equal(t, expected, sendInput(t.Context(), t, serveWithPackage, input+nextRequest))
 			})
 		})
 	}
@@ -134,7 +133,7 @@ func TestResponsesMatchStandardLibrary(t *testing.T) {
 func TestIncompleteHeaderTimesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime := time.Now()
-		require.Empty(t, exchange(t.Context(), t, serveWithPackage, "GET / HTTP/1.1\r\n"))
+		require.Empty(t, sendInput(t.Context(), t, serveWithPackage, "GET / HTTP/1.1\r\n"))
 		require.Equal(t, time.Minute, time.Since(startTime))
 	})
 }
@@ -146,7 +145,7 @@ func TestShutdownWaitsOnlyForRequestsInProgress(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), stopDelay)
 			defer cancel()
 			startTime := time.Now()
-			responses := exchange(ctx, t, serveWithPackage, "GET "+path+" HTTP/1.1\r\nHost: h\r\n\r\n")
+			responses := sendInput(ctx, t, serveWithPackage, "GET "+path+" HTTP/1.1\r\nHost: h\r\n\r\n")
 			require.Equal(t, expected, time.Since(startTime), path)
 			require.True(t, path == "/stalled" || len(responses) == 1, path)
 		})
@@ -155,7 +154,7 @@ func TestShutdownWaitsOnlyForRequestsInProgress(t *testing.T) {
 
 func TestEmptyBodyGetsContinue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		actual := exchange(t.Context(), t, serveWithPackage, "PUT /echo HTTP/1.1\r\nHost: h\r\nExpect: 100-continue\r\nContent-Length: 0\r\n\r\n")
+		actual := sendInput(t.Context(), t, serveWithPackage, "PUT /echo HTTP/1.1\r\nHost: h\r\nExpect: 100-continue\r\nContent-Length: 0\r\n\r\n")
 		require.Equal(t, []string{`100 "" "" <nil>`, `200 "" "" <nil>`}, actual)
 	})
 }

@@ -1,5 +1,5 @@
 // Package socket provides TCP connections for an HTTP server whose writes time out when they stall, however long they
-// take in total, and can be coalesced. It sits below TLS, which cannot resume a write after a timeout.
+// take in total. It sits below TLS, which cannot resume a write after a timeout.
 package socket
 
 import (
@@ -11,13 +11,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/zalvora/zalstore/internal/buffer"
 )
 
 const (
-	// maxBatchBytes holds one TLS record. Larger writes are not copied.
-	maxBatchBytes = 20 << 10
 	// The kernel wakes a blocked writer only after a large fraction of the send buffer has drained. Smaller progress
 	// shows only in a new attempt, so the idle timeout is divided among several.
 	attemptsPerTimeout = 4
@@ -64,60 +60,27 @@ type Conn struct {
 
 	// writeMutex serializes writes: TLS also writes from the goroutine that reads.
 	writeMutex sync.Mutex
-	isBatching bool
-	batch      *buffer.Buffer
-	batchBytes int
 	// vector and its storage are fields so that a write does not allocate.
 	vector        net.Buffers
 	vectorStorage [2][]byte
 }
 
-// BeginBatch defers small writes until a large write or EndBatch. The server flushes after the first 4 KiB of every
-// response, which would otherwise cost a second system call and a second packet.
-func (c *Conn) BeginBatch() {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	c.isBatching = true
-}
-
-// EndBatch sends the deferred writes.
-func (c *Conn) EndBatch() error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	c.isBatching = false
-	if c.batch == nil {
-		return nil
-	}
-	_, err := c.sendBatch(nil)
-	return err
-}
-
 func (c *Conn) Write(data []byte) (int, error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	if !c.isBatching || c.batchBytes+len(data) > maxBatchBytes {
-		return c.sendBatch(data)
-	}
-	if c.batch == nil {
-		c.batch = buffer.Get(maxBatchBytes)
-	}
-	c.batchBytes += copy(c.batch.Bytes()[c.batchBytes:], data)
-	return len(data), nil
+	return c.WriteWithPrefix(nil, data)
 }
 
-// sendBatch sends the deferred writes followed by data, and returns how many bytes of data it sent.
-func (c *Conn) sendBatch(data []byte) (int, error) {
+// WriteWithPrefix sends prefix and data in one system call, and returns how many bytes of data it sent.
+func (c *Conn) WriteWithPrefix(prefix, data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	c.vector = c.vectorStorage[:0]
-	if c.batchBytes > 0 {
-		c.vector = append(c.vector, c.batch.Bytes()[:c.batchBytes])
+	if len(prefix) > 0 {
+		c.vector = append(c.vector, prefix)
 	}
-	if len(data) > 0 {
-		c.vector = append(c.vector, data)
-	}
+	c.vector = append(c.vector, data)
 	sentBytes, err := c.sendVector()
-	sentBytes = max(0, sentBytes-c.batchBytes)
-	c.batch.Release()
-	c.batch, c.batchBytes, c.vectorStorage = nil, 0, [2][]byte{}
+	sentBytes = max(0, sentBytes-len(prefix))
+	clear(c.vectorStorage[:])
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrWriteFailed, err)
 	}

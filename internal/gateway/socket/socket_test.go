@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"bytes"
 	"io"
 	"net"
 	"os"
@@ -36,30 +35,16 @@ func TestWriteTimesOutOnlyWhenIdle(t *testing.T) {
 	})
 }
 
-func TestBatchPreservesContent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		conn, peer := newPipe(t)
-		conn.BeginBatch()
-		// The pipe has no buffer and no reader yet, so this write returns only because it is deferred.
-		expected := []byte("header")
-		_, err := conn.Write(expected)
-		require.NoError(t, err)
-
-		received := make(chan []byte)
-		go func() {
-			content, _ := io.ReadAll(peer)
-			received <- content
-		}()
-		for index, size := range []int{4096, maxBatchBytes, maxBatchBytes, 1, 1 << 20, 0, 7} {
-			data := bytes.Repeat([]byte{byte(index)}, size)
-			expected = append(expected, data...)
-			sentBytes, err := conn.Write(data)
-			require.NoError(t, err)
-			require.Equal(t, size, sentBytes)
-			clear(data)
-		}
-		require.NoError(t, conn.EndBatch())
-		require.NoError(t, conn.Close())
-		require.True(t, bytes.Equal(expected, <-received))
-	})
+func TestPrefixIsSentButNotCounted(t *testing.T) {
+	conn, peer := newPipe(t)
+	received := make(chan []byte)
+	go func() {
+		content, _ := io.ReadAll(peer)
+		received <- content
+	}()
+	sentBytes, err := conn.WriteWithPrefix([]byte("long header "), []byte("content"))
+	require.NoError(t, err)
+	require.Equal(t, len("content"), sentBytes)
+	require.NoError(t, conn.Close())
+	require.Equal(t, "long header content", string(<-received))
 }
