@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -21,7 +22,10 @@ import (
 // setupConcurrency is the number of concurrent requests outside a measurement.
 const setupConcurrency = 64
 
-var errWrongAnswer = errors.New("wrong answer")
+var (
+	errWrongAnswer = errors.New("wrong answer")
+	zeroBytes      [8 << 10]byte
+)
 
 // Generator drives a workload on keys of its own, so any number of generators can share a bucket.
 type Generator struct {
@@ -93,7 +97,19 @@ func (g *Generator) formatKey(key *keyHistory) string {
 	var block [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(block[:], key.sequence)
 	g.cipher.Encrypt(block[:], block[:])
-	return "photos/" + hex.EncodeToString(block[:4]) + "-" + hex.EncodeToString(block[4:]) + ".jpg"
+	digits := hex.AppendEncode(make([]byte, 0, 2*aes.BlockSize), block[:])
+	return "photos/" + string(digits[:8]) + "-" + string(digits[8:]) + ".jpg"
+}
+
+// generateContent only writes to content. Reading a new page first would make the kernel map it twice, and interrupt
+// every core of the process the second time.
+func (g *Generator) generateContent(content []byte, sequence uint64) {
+	var counter [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[:], sequence)
+	stream := cipher.NewCTR(g.cipher, counter[:])
+	for piece := range slices.Chunk(content, len(zeroBytes)) {
+		stream.XORKeyStream(piece, zeroBytes[:len(piece)])
+	}
 }
 
 func (g *Generator) selectStore() Store {
@@ -153,9 +169,7 @@ func (w *worker) executeOperation(ctx context.Context, operation Operation) (int
 func (w *worker) putKey(ctx context.Context, key *keyHistory, sequence uint64) (int64, error) {
 	content := buffer.Get(w.workload.computeSize(sequence))
 	defer content.Release()
-	var counter [aes.BlockSize]byte
-	binary.BigEndian.PutUint64(counter[:], sequence)
-	cipher.NewCTR(w.cipher, counter[:]).XORKeyStream(content.Bytes(), content.Bytes())
+	w.generateContent(content.Bytes(), sequence)
 
 	size := int64(content.Len())
 	w.writtenBytes.Add(size)

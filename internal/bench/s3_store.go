@@ -1,16 +1,12 @@
 package bench
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"crypto/sha256"
-	"crypto/tls"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -18,18 +14,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 )
 
-const (
-	requestTimeout = 30 * time.Second
-	// maxIdleTime is shorter than servers' idle timeouts, because requests are never retried.
-	maxIdleTime       = 4 * time.Second
-	maxErrorBodyBytes = 2 << 10
-	readBufferBytes   = 16 << 10
-	copyBufferBytes   = 256 << 10
-)
+// maxIdleTime is shorter than servers' idle timeouts, because requests are never retried.
+const maxIdleTime = 4 * time.Second
 
 // S3Config describes one S3 endpoint, which is addressed in path style.
 type S3Config struct {
@@ -42,8 +31,6 @@ type S3Config struct {
 	SignsPayload bool
 }
 
-// s3Store sends HTTP/1.1 requests on the calling goroutine. http.Transport adds two goroutine switches to each
-// request, which would take cores from a server on the same machine.
 type s3Store struct {
 	config   S3Config
 	endpoint *url.URL
@@ -51,24 +38,6 @@ type s3Store struct {
 
 	mutex           sync.Mutex
 	idleConnections []*httpConnection
-}
-
-type httpConnection struct {
-	socket      net.Conn
-	reader      *bufio.Reader
-	header      []byte
-	lastUseTime time.Time
-}
-
-type statusError struct {
-	statusCode int
-	body       string
-}
-
-func (e *statusError) Error() string {
-	_, code, _ := strings.Cut(e.body, "<Code>")
-	code, _, _ = strings.Cut(code, "</Code>")
-	return fmt.Sprintf("HTTP status %d %s", e.statusCode, code)
 }
 
 // NewS3Store returns a Store that uses the S3 API.
@@ -86,18 +55,18 @@ func hasErrorCode(err error, code string) bool {
 }
 
 func (s *s3Store) CreateBucket(ctx context.Context) error {
-	if err := s.sendRequest(ctx, http.MethodPut, "", nil, io.Discard); !hasErrorCode(err, "BucketAlready") {
+	if err := s.sendRequest(ctx, http.MethodPut, "/"+s.config.Bucket, nil, io.Discard); !hasErrorCode(err, "BucketAlready") {
 		return err
 	}
 	return nil
 }
 
 func (s *s3Store) Put(ctx context.Context, key string, content []byte) error {
-	return s.sendRequest(ctx, http.MethodPut, "/"+key, content, io.Discard)
+	return s.sendRequest(ctx, http.MethodPut, s.formatPath(key), content, io.Discard)
 }
 
 func (s *s3Store) Get(ctx context.Context, key string, output io.Writer) (bool, error) {
-	err := s.sendRequest(ctx, http.MethodGet, "/"+key, nil, output)
+	err := s.sendRequest(ctx, http.MethodGet, s.formatPath(key), nil, output)
 	if hasErrorCode(err, "NoSuchKey") {
 		return false, nil
 	}
@@ -105,7 +74,7 @@ func (s *s3Store) Get(ctx context.Context, key string, output io.Writer) (bool, 
 }
 
 func (s *s3Store) Delete(ctx context.Context, key string) error {
-	return s.sendRequest(ctx, http.MethodDelete, "/"+key, nil, io.Discard)
+	return s.sendRequest(ctx, http.MethodDelete, s.formatPath(key), nil, io.Discard)
 }
 
 func (s *s3Store) Close() error {
@@ -115,43 +84,29 @@ func (s *s3Store) Close() error {
 	return nil
 }
 
-func (s *s3Store) sendRequest(ctx context.Context, method, keyPath string, body []byte, output io.Writer) error {
+func (s *s3Store) formatPath(key string) string {
+	return "/" + s.config.Bucket + "/" + key
+}
+
+func (s *s3Store) sendRequest(ctx context.Context, method, path string, body []byte, output io.Writer) error {
 	connection, err := s.acquireConnection(ctx)
 	if err != nil {
 		return err
 	}
-	isReusable := false
-	defer func() { s.releaseConnection(connection, isReusable) }()
 	connection.lastUseTime = time.Now()
-	if err := connection.socket.SetDeadline(connection.lastUseTime.Add(requestTimeout)); err != nil {
-		return err
-	}
-	connection.header = s.appendRequestHeader(connection.header[:0], method, keyPath, body, connection.lastUseTime)
-	// A server may refuse a request before it has read the body. Its response then says more than the write error.
-	_, writeErr := (&net.Buffers{connection.header, body}).WriteTo(connection.socket)
-	response, err := http.ReadResponse(connection.reader, nil) //nolint:bodyclose // It is read to EOF, or its socket is closed.
-	if err != nil {
-		return cmp.Or(writeErr, err)
-	}
-	if response.StatusCode >= http.StatusMultipleChoices {
-		text, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
-		isReusable = writeErr == nil && err == nil && len(text) < maxErrorBodyBytes && !response.Close
-		return &statusError{statusCode: response.StatusCode, body: string(text)}
-	}
-	copyBuffer := buffer.Get(copyBufferBytes)
-	defer copyBuffer.Release()
-	_, err = io.CopyBuffer(output, response.Body, copyBuffer.Bytes())
-	isReusable = writeErr == nil && err == nil && !response.Close
-	return cmp.Or(writeErr, err)
+	connection.header = s.appendRequestHeader(connection.header[:0], method, path, body, connection.lastUseTime)
+	isReusable, err := connection.sendRequest(body, output)
+	s.releaseConnection(connection, isReusable)
+	return err
 }
 
-func (s *s3Store) appendRequestHeader(header []byte, method, keyPath string, body []byte, now time.Time) []byte {
+func (s *s3Store) appendRequestHeader(header []byte, method, path string, body []byte, now time.Time) []byte {
 	payloadHash := sigv4.UnsignedPayload
 	if s.config.SignsPayload {
 		digest := sha256.Sum256(body)
 		payloadHash = hex.EncodeToString(digest[:])
 	}
-	path := sigv4.EncodePath("/" + s.config.Bucket + keyPath)
+	path = sigv4.EncodePath(path)
 	for _, text := range [...]string{method, " ", path, " HTTP/1.1\r\n"} {
 		header = append(header, text...)
 	}
@@ -169,16 +124,7 @@ func (s *s3Store) acquireConnection(ctx context.Context) (*httpConnection, error
 		}
 		_ = connection.socket.Close()
 	}
-	dialer := &net.Dialer{Timeout: requestTimeout}
-	dial := dialer.DialContext
-	if s.endpoint.Scheme == "https" {
-		dial = (&tls.Dialer{NetDialer: dialer}).DialContext
-	}
-	socket, err := dial(ctx, "tcp", net.JoinHostPort(s.endpoint.Hostname(), cmp.Or(s.endpoint.Port(), s.endpoint.Scheme)))
-	if err != nil {
-		return nil, err
-	}
-	return &httpConnection{socket: socket, reader: bufio.NewReaderSize(socket, readBufferBytes)}, nil
+	return dialEndpoint(ctx, s.endpoint)
 }
 
 func (s *s3Store) popIdleConnection() *httpConnection {
