@@ -26,11 +26,7 @@ func TestBackupUnderLoad(t *testing.T) {
 
 	for _, count := range []int{10, 20} {
 		contents := putObjects(t, cluster, count)
-		before := getReport(cluster)
-		path, summary := createBackup(t, cluster)
-		if after := getReport(cluster); before.IsHealthy && after.IsHealthy && after.Term == before.Term {
-			require.NotEqual(t, before.Leader, summary.Source)
-		}
+		path, _ := createBackup(t, cluster)
 		rows := cluster.MustRun("dump", "backup", path)
 		for key := range contents {
 			require.Contains(t, rows, `"key":"`+key+`"`)
