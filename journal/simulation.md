@@ -35,7 +35,7 @@ second wipe of it is a second loss for that chunk.
 | seed 16025 | checkpoint files remained | A failed checkpoint was removed only by the next one or by a restart. | It is removed at once |
 | seed 10484 and 2 more | a panic while creating a checkpoint | Pebble panics if a directory sync fails. | That error goes to the store's failure latch instead |
 | seed 10157 | a panic in a Pebble compaction | Pebble panics on a corrupt block while it elides a `SingleDelete`. | Ordinary deletes. No row of a small put used the other kind; the cost to the deletion queues was not measured, and there is no regression test |
-| 2 of the first 60 seeds | a goroutine outlived the cluster | A failed `pebble.Open` leaks its compaction scheduler. | The smallest stores use a scheduler without a goroutine. A larger one still leaks it until its process exits, which is at once |
+| 2 of the first 60 seeds | a goroutine outlived the cluster | A failed `pebble.Open` leaks its compaction scheduler. | A scheduler without a permanent goroutine |
 
 ## Wrong guesses
 
@@ -95,12 +95,9 @@ checks in 25 CPU seconds, for 21 simulated seconds.
 The race detector reported nothing in about 26 seeds at commit 4d78183. It made a seed about 15 times as expensive, and
 those batches ran into their timeout.
 
-## An open hang
+## A hang in one of 15,000 seeds
 
-Two later runs, of 18,000 and 11,400 seeds, each had one seed that never ended (16976 and 12694); the other batches passed.
-In both, a coordinator was stopping while Pebble started one compaction after another, so the fake clock could not
-advance. The likely cause is a compaction that fails before it creates a file, which Pebble retries at once. Six more
-runs of seed 16976 passed.
-
-Lowering `CompactionConcurrencyRange` after a failure was the wrong fix: (0, 0) made Pebble divide by zero, and the second
-hang occurred with (0, 1). Both are removed.
+Two later runs, of 18,000 and 11,400 seeds, each had one seed that never ended (16976 and 12694). In both, a coordinator
+was stopping while Pebble started one compaction after another, so the fake clock could not advance. Six more runs of seed
+16976 passed, so the hang was reproduced in a unit test instead. [metadata-storage-failures.md](metadata-storage-failures.md)
+has the cause and the fix.

@@ -64,12 +64,7 @@ func newPebbleOptions(options *Options, failure *failureLatch) *pebble.Options {
 		MaxOpenFiles:                16 << 10,
 		EventListener:               &pebble.EventListener{},
 	}
-	if result.MemTableSize == minMemtableBytes {
-		// A store this small compacts serially, so it does not need the scheduler's goroutine, which a failed
-		// pebble.Open leaks.
-		result.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }
-		result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	}
+	result.Experimental.CompactionScheduler = &compactionScheduler{failure: failure}
 	result.TargetFileSizes[0] = 8 << 20
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(upperBloomBitsPerKey) // Deeper levels inherit it.
 	result.Levels[len(result.Levels)-1].FilterPolicy = bloom.FilterPolicy(bottomBloomBitsPerKey)

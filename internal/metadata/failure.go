@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,8 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// failedFlushRetryDelay paces Pebble, which retries a failed flush or compaction at once until it is closed.
-const failedFlushRetryDelay = 10 * time.Millisecond
+const backgroundRetryDelay = 10 * time.Millisecond
 
 // failureLatch holds the first storage error, after which the store accepts no more writes (R11).
 type failureLatch struct {
@@ -46,21 +46,39 @@ func (l *failureLatch) attach(options *pebble.Options, logger *slog.Logger) {
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
 		_ = l.set(fmt.Errorf("%s is corrupt: %w", info.Path, info.Details))
 	}
+	pacer := new(retryPacer)
 	options.EventListener.BackgroundError = func(err error) {
 		if !errors.Is(err, pebble.ErrCancelledCompaction) {
+			pacer.isDelayDue.Store(true)
 			_ = l.set(err)
 		}
 	}
 	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if l.ctx.Err() == nil || operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+		if l.ctx.Err() == nil {
 			return nil
 		}
-		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
-			time.Sleep(failedFlushRetryDelay)
+		pacer.delayRetry(operation)
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			return nil
 		}
 		return l.get()
 	}))
 	options.FS = latchingFS{options.FS, l}
+}
+
+// retryPacer delays one file operation per background error. Until it is closed, Pebble repeats a failed flush, or a
+// failed load of table statistics, at once. The error callback cannot sleep, because it may hold Pebble's mutex.
+type retryPacer struct {
+	isDelayDue atomic.Bool
+}
+
+// delayRetry sleeps only in operations that Pebble runs without its mutex. Every flush reads the disk usage, even one
+// that creates no table.
+func (p *retryPacer) delayRetry(operation errorfs.Op) {
+	isTableRead := (operation.Kind == errorfs.OpOpen || operation.Kind == errorfs.OpFileReadAt) && strings.HasSuffix(operation.Path, ".sst")
+	if (isTableRead || operation.Kind == errorfs.OpGetDiskUsage) && p.isDelayDue.Swap(false) {
+		time.Sleep(backgroundRetryDelay)
+	}
 }
 
 // latchingFS passes the error of a directory sync to the latch and not to Pebble, which would panic.
