@@ -8,6 +8,9 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// slowApplyDuration is the p99 limit of a put.
+const slowApplyDuration = 100 * time.Millisecond
+
 // Apply executes the commands of entries and commits their writes together with state. It returns a *protocol.Outcome
 // for each command, which must not be modified. An invalid command is an outcome; an error is a storage failure, after
 // which every Apply fails.
@@ -23,6 +26,11 @@ func (s *Store) Apply(entries []consensus.Entry, state consensus.AppliedState) (
 	s.metrics.commands.Add(float64(len(results)))
 	s.metrics.applySeconds.Add(time.Since(startTime).Seconds())
 	s.options.OnEffects(effects)
+	duration := time.Since(startTime)
+	s.congestion.recordApply(duration)
+	if duration >= slowApplyDuration {
+		s.options.Logger.Info("applying commands was slow", "duration", duration, "command_count", len(results), "index", state.Index)
+	}
 	return results, nil
 }
 

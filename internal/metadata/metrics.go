@@ -30,6 +30,10 @@ func newMetrics(s *Store) *metrics {
 		func() uint64 { return s.getPebbleMetrics().Compact.EstimatedDebt })
 	addGauge("read_amplification", "Sorted runs that a read may consult.",
 		func() uint64 { return uint64(s.getPebbleMetrics().ReadAmp()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "apply_congestion_ratio",
+		Help: "Share of recent time spent on batches of commands that took 5 ms or more. Above a third, repair and scans slow down.",
+	}, s.GetCongestion)
 	factory.NewCounterFunc(
 		prometheus.CounterOpts{Name: metricPrefix + "write_stalls_total", Help: "Times that applying commands waited for a flush."},
 		func() float64 { return float64(s.current.Load().throttle.stallCount.Load()) })

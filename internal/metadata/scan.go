@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -15,6 +17,10 @@ const (
 	scanPageRows = 8192
 	// rangesPerWorker evens out the work, since ranges differ in size.
 	rangesPerWorker = 8
+	// congestedIdleRatio is how much longer than it has read a worker pauses while Apply is congested.
+	congestedIdleRatio = 4
+	// minLoggedScanDuration keeps the scans of a small store out of the log.
+	minLoggedScanDuration = 500 * time.Millisecond
 )
 
 type ownedChunk struct {
@@ -26,11 +32,13 @@ type ownedChunk struct {
 // wantsVolume selects. visit may block and may retain its arguments; the owner always has bucket and key set.
 //
 // The scan uses no snapshot. It visits once every chunk that qualifies from its start to its end, in some state that
-// the row had in between. It skips the chunks of removed uploads, which are about to be freed.
+// the row had in between. It skips the chunks of removed uploads, which are about to be freed. It slows down
+// while Apply is congested.
 func (s *Store) ScanChunks(
 	ctx context.Context, parallelism int, wantsVolume func(protocol.VolumeID) bool,
 	visit func(*protocol.Owner, *protocol.Chunk) error,
 ) error {
+	defer s.logScan(time.Now())
 	parallelism = max(parallelism, 1)
 	ranges, err := readStore(s, func(d *database, _ *reader) ([]keyRange, error) {
 		return d.splitOwnerTables(parallelism * rangesPerWorker)
@@ -44,6 +52,12 @@ func (s *Store) ScanChunks(
 		group.Go(func() error { return s.scanChunksInRange(ctx, bounds, wantsVolume, visit) })
 	}
 	return group.Wait()
+}
+
+func (s *Store) logScan(startTime time.Time) {
+	if duration := time.Since(startTime); duration >= minLoggedScanDuration {
+		s.options.Logger.Info("metadata scan ended", "duration", duration)
+	}
 }
 
 // splitOwnerTables covers each table of owner rows with up to about rangeCount ranges that span equally many files.
@@ -83,12 +97,16 @@ func (s *Store) scanChunksInRange(
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		startTime := time.Now()
 		page, err := readStore(s, func(_ *database, r *reader) (page []ownedChunk, _ error) {
 			page, bounds.start = r.readChunkPage(bounds, wantsVolume)
 			return page, nil
 		})
 		if err != nil {
 			return err
+		}
+		if s.GetCongestion() > TargetCongestion && !async.Sleep(ctx, congestedIdleRatio*time.Since(startTime)) {
+			return ctx.Err()
 		}
 		for _, match := range page {
 			if err := visit(match.owner, match.chunk); err != nil {

@@ -62,6 +62,7 @@ type Store struct {
 	failure           *failureLatch
 	metrics           *metrics
 	transactionScopes transactionScopes
+	congestion        congestionMeter
 	// directoryNumber identifies the subdirectory that holds current.
 	directoryNumber uint64
 

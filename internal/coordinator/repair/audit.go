@@ -63,7 +63,7 @@ func (m *Manager) runAuditPass(ctx context.Context) (hasProgressed bool) {
 		audits[volume.VolumeId] = &volumeAudit{volume: volume, ctx: auditContext, fail: fail, batch: auditBatch{}}
 	}
 	isAudited := func(id protocol.VolumeID) bool { return audits[id] != nil }
-	err := m.config.Store.ScanChunks(ctx, scanParallelism, isAudited, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
+	err := m.config.Store.ScanChunks(ctx, getScanParallelism(), isAudited, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
 		for _, replica := range chunk.Replicas {
 			if audit := audits[replica.VolumeId]; audit != nil {
 				m.checkBatch(audit, audit.addReplica(replica.TransactionId, owner))

@@ -32,8 +32,8 @@ type deficit struct {
 	// unreadableIDs holds the volumes that have replicas and do not serve them.
 	unreadableIDs map[protocol.VolumeID]bool
 	// replicaCount adds up those replicas and the damaged ones. minChunkCount is a lower bound of the affected chunks.
-	replicaCount, minChunkCount uint64
-	totalChunkCount             uint64
+	replicaCount, minChunkCount   uint64
+	damagedCount, totalChunkCount uint64
 }
 
 type overlapScan struct {
@@ -49,7 +49,10 @@ func countChunks(replicaCount uint64) uint64 {
 
 func (c *Counter) getDeficit() deficit {
 	damagedCount := c.Store.CountDamaged()
-	result := deficit{unreadableIDs: map[protocol.VolumeID]bool{}, replicaCount: damagedCount, minChunkCount: countChunks(damagedCount)}
+	result := deficit{
+		unreadableIDs: map[protocol.VolumeID]bool{},
+		replicaCount:  damagedCount, minChunkCount: countChunks(damagedCount), damagedCount: damagedCount,
+	}
 	var totalReplicaCount uint64
 	for _, volume := range c.Liveness.GetSnapshot().Volumes {
 		count := c.Store.GetReplicaCount(volume.VolumeId)
@@ -80,7 +83,7 @@ func (c *Counter) Run(ctx context.Context) {
 	async.RunPeriodically(ctx, recountInterval, func() {
 		current, startTime := c.getDeficit(), time.Now()
 		isStable := maps.Equal(previous.unreadableIDs, current.unreadableIDs)
-		if previous = current; !isStable || startTime.Before(nextScanTime) || c.isScanned(current) {
+		if previous = current; !isStable || startTime.Before(nextScanTime) || c.lastScan.Load().isValidFor(current) {
 			return
 		}
 		if overlapCount, err := c.measureOverlap(ctx, current); err == nil {
@@ -92,9 +95,14 @@ func (c *Counter) Run(ctx context.Context) {
 	})
 }
 
-func (c *Counter) isScanned(current deficit) bool {
-	scan := c.lastScan.Load()
-	return scan != nil && scan.replicaCount == current.replicaCount && maps.Equal(scan.unreadableIDs, current.unreadableIDs)
+// isValidFor reports whether another scan would measure the same overlap. s may be nil.
+func (s *overlapScan) isValidFor(current deficit) bool {
+	if s == nil || !maps.Equal(s.unreadableIDs, current.unreadableIDs) {
+		return false
+	}
+	// Repair cannot create an overlap, so the loss of one failure domain takes a single scan.
+	hasOnlyShrunk := current.damagedCount == 0 && current.replicaCount < s.replicaCount
+	return current.replicaCount == s.replicaCount || s.overlapCount == 0 && hasOnlyShrunk
 }
 
 func (c *Counter) measureOverlap(ctx context.Context, current deficit) (uint64, error) {
@@ -108,7 +116,7 @@ func (c *Counter) measureOverlap(ctx context.Context, current deficit) (uint64, 
 		return err
 	})
 	if err == nil && len(current.unreadableIDs) > 1 {
-		err = c.Store.ScanChunks(ctx, scanParallelism, isUnreadable, func(_ *protocol.Owner, chunk *protocol.Chunk) error {
+		err = c.Store.ScanChunks(ctx, getScanParallelism(), isUnreadable, func(_ *protocol.Owner, chunk *protocol.Chunk) error {
 			missing := slices.DeleteFunc(chunk.Replicas, func(replica *protocol.Replica) bool { return !isUnreadable(replica.VolumeId) })
 			overlapCount.Add(uint64(len(missing) - 1))
 			return nil

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,9 +32,13 @@ const (
 
 	// pollInterval is how often an idle duty checks for work. The checks read only memory.
 	pollInterval = 250 * time.Millisecond
-	// scanParallelism is the number of goroutines of one metadata scan.
-	scanParallelism = 8
 )
+
+// getScanParallelism returns the number of goroutines of one metadata scan. Each occupies a core, and the Go runtime
+// polls the network only every 10 ms while no core is idle.
+func getScanParallelism() int {
+	return min(max(runtime.GOMAXPROCS(0)/4, 1), 8)
+}
 
 // Config holds the dependencies of a Manager.
 type Config struct {

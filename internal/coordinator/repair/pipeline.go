@@ -1,21 +1,28 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
+	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// pipelineDepth is the number of chunks that one pass moves at a time. It sustains 17,000 copies per second at 240 ms
-// per copy, and it bounds memory, because a scan waits while the pipeline is full.
-const pipelineDepth = 4096
+const (
+	// pipelineDepth is the number of chunks that one pass moves at a time. It sustains 34,000 copies per second at 240 ms
+	// per copy, and it bounds memory, because a scan waits while the pipeline is full.
+	pipelineDepth = 8192
+	// A batch of copies to one volume starts when its cost reaches fullBatchCostBytes, or after maxBatchDelay.
+	fullBatchCostBytes = 32 * minCopyCostBytes
+	maxBatchDelay      = 250 * time.Millisecond
+)
 
 var (
 	errNoSource      = errors.New("no replica is on a live volume")
@@ -38,49 +45,176 @@ type passResult struct {
 	isComplete bool
 }
 
-// runPipeline moves the chunks that produce submits, and waits for them. A failed chunk is left to the next pass.
-func (m *mover) runPipeline(ctx context.Context, reason string, produce func(submitFunc) error) passResult {
-	var movedCount, failedCount atomic.Uint64
-	var chunks errgroup.Group
-	chunks.SetLimit(pipelineDepth)
-	err := produce(func(owner *protocol.Owner, chunk *protocol.Chunk, plan planner) {
-		if len(plan(m.config.Liveness.GetSnapshot(), owner, chunk)) == 0 {
-			return
-		}
-		chunks.Go(func() error {
-			if err := m.moveChunk(ctx, owner, chunk, plan); err != nil {
-				failedCount.Add(1)
-				return fmt.Errorf("bucket %q, key %q: %w", owner.Bucket, owner.Key, err)
-			}
-			movedCount.Add(1)
-			return nil
-		})
-	})
-	err = errors.Join(err, chunks.Wait())
-	if movedCount.Load() > 0 {
-		m.config.Logger.Info("moved replicas", "reason", reason, "chunk_count", movedCount.Load())
-	}
-	m.logFailure(ctx, err, "replicas were not moved", "reason", reason, "chunk_count", failedCount.Load())
-	return passResult{movedCount: movedCount.Load(), isComplete: err == nil}
+// chunkTask is a chunk in the pipeline. Its replicas are copied one at a time.
+type chunkTask struct {
+	owner *protocol.Owner
+	chunk *protocol.Chunk
+	plan  planner
+	// moves is the result of plan for chunk.
+	moves []move
 }
 
-// moveChunk copies one replica at a time until plan requires no more.
-func (m *mover) moveChunk(ctx context.Context, owner *protocol.Owner, chunk *protocol.Chunk, plan planner) error {
-	for {
-		moves := plan(m.config.Liveness.GetSnapshot(), owner, chunk)
-		if len(moves) == 0 {
-			return nil
+// copyBatch holds copies to one volume. copies[i] performs the first move of tasks[i].
+type copyBatch struct {
+	destinationID protocol.VolumeID
+	tasks         []chunkTask
+	copies        []txn.Copy
+	costBytes     int
+	// sealed is closed when the batch takes no further copy.
+	sealed chan struct{}
+}
+
+// pipeline groups the copies of one pass by destination.
+type pipeline struct {
+	*mover
+	slots   *semaphore.Weighted
+	batches sync.WaitGroup
+	// inputEnded is closed after the last submission, when no batch can expect to fill.
+	inputEnded chan struct{}
+
+	mutex                   sync.Mutex
+	openBatches             map[protocol.VolumeID]*copyBatch
+	movedCount, failedCount uint64
+	firstErr                error
+}
+
+// runPipeline moves the chunks that produce submits, and waits for them. A failed chunk is left to the next pass.
+func (m *mover) runPipeline(ctx context.Context, reason string, produce func(submitFunc) error) passResult {
+	p := &pipeline{
+		mover: m, slots: semaphore.NewWeighted(pipelineDepth), inputEnded: make(chan struct{}),
+		openBatches: map[protocol.VolumeID]*copyBatch{},
+	}
+	startTime := time.Now()
+	err := produce(func(owner *protocol.Owner, chunk *protocol.Chunk, plan planner) {
+		if task := p.planTask(owner, chunk, plan); len(task.moves) > 0 && p.slots.Acquire(ctx, 1) == nil {
+			p.startTask(ctx, task)
 		}
-		copyError := m.copyReplica(ctx, owner, chunk, moves[0])
-		current, err := readChunk(m.config.Store, owner)
-		if err != nil || current == nil {
-			return err
+	})
+	close(p.inputEnded)
+	p.batches.Wait()
+	err = errors.Join(err, p.firstErr, ctx.Err())
+	if p.movedCount > 0 {
+		m.config.Logger.Info("moved replicas", "reason", reason, "chunk_count", p.movedCount, "duration", time.Since(startTime))
+	}
+	m.logFailure(ctx, err, "replicas were not moved", "reason", reason, "chunk_count", p.failedCount)
+	return passResult{movedCount: p.movedCount, isComplete: err == nil}
+}
+
+func (p *pipeline) planTask(owner *protocol.Owner, chunk *protocol.Chunk, plan planner) chunkTask {
+	return chunkTask{owner: owner, chunk: chunk, plan: plan, moves: plan(p.config.Liveness.GetSnapshot(), owner, chunk)}
+}
+
+// startTask adds the first move of task to a batch, or finishes task if there is none or it is impossible.
+func (p *pipeline) startTask(ctx context.Context, task chunkTask) {
+	if len(task.moves) == 0 {
+		p.finishTask(task, nil)
+		return
+	}
+	volumes, step := p.config.Liveness.GetSnapshot(), task.moves[0]
+	sources := listSources(volumes, task.chunk, step.replica)
+	switch destination := selectDestination(volumes, task.owner, task.chunk, step); {
+	case len(sources) == 0:
+		p.finishTask(task, errNoSource)
+	case destination == nil:
+		p.finishTask(task, errNoDestination)
+	default:
+		p.addCopy(ctx, destination.VolumeId, task, txn.Copy{Owner: task.owner, Chunk: task.chunk, Replaces: step.replica, Sources: sources})
+	}
+}
+
+func (p *pipeline) finishTask(task chunkTask, err error) {
+	p.slots.Release(1)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err == nil {
+		p.movedCount++
+		return
+	}
+	p.failedCount++
+	p.firstErr = cmp.Or(p.firstErr, fmt.Errorf("bucket %q, key %q: %w", task.owner.Bucket, task.owner.Key, err))
+}
+
+func (p *pipeline) addCopy(ctx context.Context, destinationID protocol.VolumeID, task chunkTask, job txn.Copy) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	batch := p.openBatches[destinationID]
+	if batch == nil {
+		batch = &copyBatch{destinationID: destinationID, sealed: make(chan struct{})}
+		p.openBatches[destinationID] = batch
+		p.batches.Go(func() { p.runBatch(ctx, batch) })
+	}
+	batch.tasks, batch.copies = append(batch.tasks, task), append(batch.copies, job)
+	if batch.costBytes += computeCostBytes(job); batch.costBytes >= fullBatchCostBytes {
+		p.sealBatch(batch)
+	}
+}
+
+// sealBatch requires the mutex. It is idempotent.
+func (p *pipeline) sealBatch(batch *copyBatch) {
+	if p.openBatches[batch.destinationID] == batch {
+		delete(p.openBatches, batch.destinationID)
+		close(batch.sealed)
+	}
+}
+
+func (p *pipeline) waitUntilSealed(batch *copyBatch) {
+	select {
+	case <-batch.sealed:
+	case <-p.inputEnded:
+	case <-time.After(maxBatchDelay):
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sealBatch(batch)
+}
+
+func (p *pipeline) runBatch(ctx context.Context, batch *copyBatch) {
+	p.waitUntilSealed(batch)
+	err := p.throttle.runCopies(ctx, batch.destinationID, batch.copies, func() error {
+		// The copies that queued for a volume before it went down must not each wait for a timeout.
+		destination := p.config.Liveness.GetSnapshot().GetVolume(batch.destinationID)
+		if !destination.IsWritable {
+			return errNoDestination
 		}
+		for index, err := range p.config.Transactions.RunCopies(ctx, destination.Route, batch.copies) {
+			p.countCopy(batch.tasks[index], err)
+			p.continueTask(ctx, batch.tasks[index], err)
+		}
+		return nil
+	})
+	if err != nil {
+		for _, task := range batch.tasks {
+			p.finishTask(task, err)
+		}
+	}
+}
+
+func (p *pipeline) countCopy(task chunkTask, copyErr error) {
+	if copyErr != nil {
+		p.failedCopyCount.Add(1)
+		return
+	}
+	p.copiedCount.Add(1)
+	p.copiedBytes.Add(uint64(task.chunk.Size))
+	if isRebalance := task.moves[0].destinationID != 0; isRebalance {
+		p.rebalanceRemaining.Add(-1)
+	}
+}
+
+// continueTask plans again from the current row, unless the copy that has just ended was the last move of task.
+func (p *pipeline) continueTask(ctx context.Context, task chunkTask, copyErr error) {
+	if copyErr == nil && len(task.moves) == 1 {
+		p.finishTask(task, nil)
+		return
+	}
+	switch current, err := readChunk(p.config.Store, task.owner); {
+	case current == nil:
+		p.finishTask(task, err)
+	case current.EqualVT(task.chunk):
+		p.finishTask(task, copyErr)
+	default:
 		// A copy that lost to an overwrite or to another copy has not failed.
-		if current.EqualVT(chunk) {
-			return copyError
-		}
-		chunk = current
+		p.startTask(ctx, p.planTask(task.owner, current, task.plan))
 	}
 }
 
@@ -91,33 +225,4 @@ func readChunk(store *metadata.Store, owner *protocol.Owner) (*protocol.Chunk, e
 		return nil, nil
 	}
 	return chunk, err
-}
-
-func (m *mover) copyReplica(ctx context.Context, owner *protocol.Owner, chunk *protocol.Chunk, step move) error {
-	volumes := m.config.Liveness.GetSnapshot()
-	sources := listSources(volumes, chunk, step.replica)
-	if len(sources) == 0 {
-		return errNoSource
-	}
-	destination := selectDestination(volumes, owner, chunk, step)
-	if destination == nil {
-		return errNoDestination
-	}
-	return m.throttle.runCopy(ctx, sources[0].Replica.VolumeId, destination.VolumeId, int(chunk.Size), func() error {
-		// The copies that queued for a volume before it went down must not each wait for a timeout.
-		if !m.config.Liveness.GetSnapshot().GetVolume(destination.VolumeId).IsWritable {
-			return errNoDestination
-		}
-		job := txn.Copy{Owner: owner, Chunk: chunk, Replaces: step.replica, Destination: destination.Route, Sources: sources}
-		if err := m.config.Transactions.RunCopy(ctx, job); err != nil {
-			m.failedCopyCount.Add(1)
-			return err
-		}
-		m.copiedCount.Add(1)
-		m.copiedBytes.Add(uint64(chunk.Size))
-		if isRebalance := step.destinationID != 0; isRebalance {
-			m.rebalanceRemaining.Add(-1)
-		}
-		return nil
-	})
 }

@@ -24,7 +24,7 @@ func (m *Manager) PreviewRebalance(ctx context.Context) (*protocol.RebalancePrev
 		return movesByVolume[id]
 	}
 	isScanned := func(protocol.VolumeID) bool { return true }
-	err := m.config.Store.ScanChunks(ctx, scanParallelism, isScanned, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
+	err := m.config.Store.ScanChunks(ctx, getScanParallelism(), isScanned, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
 		moves := planRebalance(volumes, owner, chunk)
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -53,7 +53,7 @@ func (m *mover) scanVolumes(ctx context.Context, reason string, isSelected func(
 	}
 	return m.runPipeline(ctx, reason, func(submit submitFunc) error {
 		isScanned := func(id protocol.VolumeID) bool { return ids[id] }
-		return m.config.Store.ScanChunks(ctx, scanParallelism, isScanned, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
+		return m.config.Store.ScanChunks(ctx, getScanParallelism(), isScanned, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
 			submit(owner, chunk, plan)
 			return ctx.Err()
 		})

@@ -85,7 +85,7 @@ func (m *Manager) superviseCopies(ctx context.Context) {
 func (m *Manager) copyUntilGoalChanges(ctx context.Context, goal copyGoal) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	mover := &mover{Manager: m, throttle: newThrottle(getVolumeBytesPerSecond(goal.settings))}
+	mover := &mover{Manager: m, throttle: newThrottle(getVolumeBytesPerSecond(goal.settings), m.config.Store.GetCongestion)}
 	var passes sync.WaitGroup
 	passes.Go(func() { m.repeatPass(ctx, mover.countScanBacklog, mover.runScanPass) })
 	passes.Go(func() { m.repeatPass(ctx, m.config.Store.CountDamaged, mover.runDamagePass) })

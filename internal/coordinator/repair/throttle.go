@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -16,7 +17,7 @@ const (
 	// A volume receives at most windowBytes at a time, a quarter of what the transaction manager admits for it, in at
 	// most maxIncomingCopies copies.
 	windowBytes       = 64 << 20
-	maxIncomingCopies = 64
+	maxIncomingCopies = 128
 )
 
 type volumeLimits struct {
@@ -25,16 +26,18 @@ type volumeLimits struct {
 	outgoingBytes  *rate.Limiter
 }
 
-// throttle limits the copy traffic of each volume, so total repair throughput grows with the cluster.
+// throttle limits the copy traffic of each volume, so total repair throughput grows with the cluster until pacer
+// limits it.
 type throttle struct {
 	bytesPerSecond uint64
+	pacer          *pacer
 
 	mutex  sync.Mutex
 	limits map[protocol.VolumeID]*volumeLimits
 }
 
-func newThrottle(bytesPerSecond uint64) *throttle {
-	return &throttle{bytesPerSecond: bytesPerSecond, limits: map[protocol.VolumeID]*volumeLimits{}}
+func newThrottle(bytesPerSecond uint64, getCongestion func() float64) *throttle {
+	return &throttle{bytesPerSecond: bytesPerSecond, pacer: newPacer(getCongestion), limits: map[protocol.VolumeID]*volumeLimits{}}
 }
 
 func (t *throttle) getLimits(id protocol.VolumeID) *volumeLimits {
@@ -52,21 +55,42 @@ func (t *throttle) getLimits(id protocol.VolumeID) *volumeLimits {
 	return t.limits[id]
 }
 
-// runCopy calls copyChunk once both volumes' limits allow a copy of sizeBytes.
-func (t *throttle) runCopy(ctx context.Context, sourceID, destinationID protocol.VolumeID, sizeBytes int, copyChunk func() error) error {
-	source, destination := t.getLimits(sourceID), t.getLimits(destinationID)
-	weight := int64(max(sizeBytes, windowBytes/maxIncomingCopies))
+func computeCostBytes(job txn.Copy) int {
+	return max(int(job.Chunk.Size), minCopyCostBytes)
+}
+
+// runCopies calls run once the limits of the destination, of each copy's first source and of the leader allow copies.
+func (t *throttle) runCopies(ctx context.Context, destinationID protocol.VolumeID, copies []txn.Copy, run func() error) error {
+	destination := t.getLimits(destinationID)
+	var weight int64
+	for _, job := range copies {
+		weight += max(int64(job.Chunk.Size), windowBytes/maxIncomingCopies)
+	}
 	if err := destination.incomingWindow.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	defer destination.incomingWindow.Release(weight)
-	burstBytes := source.outgoingBytes.Burst()
-	for remaining := max(sizeBytes, minCopyCostBytes); remaining > 0; remaining -= burstBytes {
-		for _, limiter := range []*rate.Limiter{source.outgoingBytes, destination.incomingBytes} {
+	for _, job := range copies {
+		source := t.getLimits(job.Sources[0].Replica.VolumeId)
+		if err := waitForBytes(ctx, computeCostBytes(job), source.outgoingBytes, destination.incomingBytes); err != nil {
+			return err
+		}
+	}
+	if err := t.pacer.admitCopies(ctx, len(copies)); err != nil {
+		return err
+	}
+	return run()
+}
+
+// waitForBytes takes byteCount tokens from each of limiters, which have the same burst.
+func waitForBytes(ctx context.Context, byteCount int, limiters ...*rate.Limiter) error {
+	burstBytes := limiters[0].Burst()
+	for remaining := byteCount; remaining > 0; remaining -= burstBytes {
+		for _, limiter := range limiters {
 			if err := limiter.WaitN(ctx, min(remaining, burstBytes)); err != nil {
 				return err
 			}
 		}
 	}
-	return copyChunk()
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -15,7 +16,7 @@ func TestThrottleLimitsEachVolume(t *testing.T) {
 	const copyCount, bytesPerSecond = 320, 1 << 20
 	for name, test := range map[string]struct {
 		sourceCount, destinationCount protocol.VolumeID
-		sizeBytes                     int
+		sizeBytes                     uint32
 		expected                      time.Duration
 	}{
 		"one source":      {1, 10, 1 << 20, 320 * time.Second},
@@ -25,11 +26,13 @@ func TestThrottleLimitsEachVolume(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				limits, startTime := newThrottle(bytesPerSecond), time.Now()
+				limits, startTime := newThrottle(bytesPerSecond, func() float64 { return 0 }), time.Now()
 				var copies errgroup.Group
 				for index := range protocol.VolumeID(copyCount) {
 					copies.Go(func() error {
-						return limits.runCopy(t.Context(), index%test.sourceCount, index%test.destinationCount, test.sizeBytes, func() error { return nil })
+						source := &protocol.CopySource{Replica: &protocol.Replica{VolumeId: index % test.sourceCount}}
+						job := txn.Copy{Chunk: &protocol.Chunk{Size: test.sizeBytes}, Sources: []*protocol.CopySource{source}}
+						return limits.runCopies(t.Context(), index%test.destinationCount, []txn.Copy{job}, func() error { return nil })
 					})
 				}
 				require.NoError(t, copies.Wait())

@@ -3,72 +3,136 @@ package txn
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// copyTimeout bounds the time in which a destination must read, stage and vote on one chunk.
+// copyTimeout bounds the time in which a destination must read, stage and vote on one batch of copies.
 const copyTimeout = 15 * time.Second
 
 // Copy describes the replacement of one replica (R13).
 type Copy struct {
-	Owner       *protocol.Owner
-	Chunk       *protocol.Chunk
-	Replaces    *protocol.Replica
-	Destination *protocol.VolumeRoute
+	Owner    *protocol.Owner
+	Chunk    *protocol.Chunk
+	Replaces *protocol.Replica
 	// Sources are tried in order.
 	Sources []*protocol.CopySource
 }
 
-// RunCopy runs a copy transaction to its end. It blocks. After an error the swap may or may not take effect.
-func (m *Manager) RunCopy(ctx context.Context, job Copy) error {
-	txn := &transaction{prepare: &protocol.Prepare{
-		Write:     &protocol.ChunkWrite{Owner: job.Owner, Size: job.Chunk.Size, Checksum: job.Chunk.Checksum},
-		VolumeIds: []protocol.VolumeID{job.Destination.VolumeId},
-		Replaces:  job.Replaces,
-	}}
-	// The leader itself waits for the vote, which takes the place of keepalives.
-	txn.activeStepCount.Add(1)
-	defer txn.activeStepCount.Add(-1)
+// RunCopies runs one transaction per copy to its end, and returns their errors by index. It blocks. After an error the
+// swap may or may not take effect.
+//
+// The transactions take each step together, so they share log entries, network writes, syncs and goroutine wake-ups.
+func (m *Manager) RunCopies(ctx context.Context, destination *protocol.VolumeRoute, copies []Copy) []error {
+	transactions, errs := make([]transaction, len(copies)), make([]error, len(copies))
+	for index, job := range copies {
+		transactions[index].prepare = &protocol.Prepare{
+			Write:     &protocol.ChunkWrite{Owner: job.Owner, Size: job.Chunk.Size, Checksum: job.Chunk.Checksum},
+			VolumeIds: []protocol.VolumeID{destination.VolumeId},
+			Replaces:  job.Replaces,
+		}
+		// The leader itself waits for the vote, which takes the place of keepalives.
+		transactions[index].activeStepCount.Add(1)
+	}
+	defer func() {
+		for index := range transactions {
+			transactions[index].activeStepCount.Add(-1)
+		}
+	}()
 
-	_, err := proposer.WaitForOutcome(ctx, func(onPrepared proposer.Callback) error {
+	errs = proposeAll(ctx, errs, func(index int, onPrepared proposer.Callback) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		return m.proposePrepare(txn, onPrepared)
+		if err := m.proposePrepare(&transactions[index], onPrepared); err != nil {
+			onPrepared(nil, err)
+		}
 	})
-	if err != nil {
-		return fmt.Errorf("prepare copy: %w", err)
-	}
-	id := txn.prepare.TransactionId
-	vote, err := m.stageCopy(ctx, id, job)
-	if err != nil {
-		m.Abort(&protocol.Abort{TransactionId: id}, ignoreOutcome)
-		return fmt.Errorf("stage copy %s: %w", protocol.FormatTransactionID(id), err)
-	}
-	_, err = proposer.WaitForOutcome(ctx, func(onApplied proposer.Callback) error {
-		m.Commit(&protocol.Commit{TransactionId: id, Votes: []*protocol.Vote{vote}}, onApplied)
-		return nil
+	votes, errs := m.stageCopies(ctx, destination, copies, transactions, errs)
+	return proposeAll(ctx, errs, func(index int, onApplied proposer.Callback) {
+		m.Commit(&protocol.Commit{TransactionId: transactions[index].prepare.TransactionId, Votes: votes[index : index+1]}, onApplied)
 	})
-	if err != nil {
-		return fmt.Errorf("commit copy %s: %w", protocol.FormatTransactionID(id), err)
-	}
-	return nil
 }
 
-func (m *Manager) stageCopy(ctx context.Context, id protocol.TransactionID, job Copy) (*protocol.Vote, error) {
+// stageCopies collects the votes of the copies that have no error in prepareErrs, and aborts those that get none.
+func (m *Manager) stageCopies(
+	ctx context.Context, destination *protocol.VolumeRoute, copies []Copy, transactions []transaction, prepareErrs []error,
+) ([]*protocol.Vote, []error) {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	return protocol.MethodCopy.Call(ctx, m.config.Client.GetPeer(job.Destination.Address), &protocol.CopyRequest{
+	peer := m.config.Client.GetPeer(destination.Address)
+	votes, calls := make([]*protocol.Vote, len(copies)), make([]rpc.Call, len(copies))
+	errs := runStep(ctx, prepareErrs, func(index int, finish func(error)) {
+		request := m.newCopyRequest(transactions[index].prepare, copies[index].Sources)
+		calls[index] = protocol.MethodCopy.Start(peer, request, nil, func(vote *protocol.Vote, _ *buffer.Buffer, err error) {
+			votes[index] = vote
+			finish(err)
+		})
+	})
+	for index, err := range errs {
+		if err != nil && prepareErrs[index] == nil {
+			id := transactions[index].prepare.TransactionId
+			calls[index].Cancel()
+			m.Abort(&protocol.Abort{TransactionId: id}, ignoreOutcome)
+			errs[index] = fmt.Errorf("stage copy %s on volume %d: %w", protocol.FormatTransactionID(id), destination.VolumeId, err)
+		}
+	}
+	return votes, errs
+}
+
+func (m *Manager) newCopyRequest(prepare *protocol.Prepare, sources []*protocol.CopySource) *protocol.CopyRequest {
+	return &protocol.CopyRequest{
 		Stage: &protocol.StageRequest{
 			ClusterId:     m.config.ClusterID,
-			VolumeId:      job.Destination.VolumeId,
-			TransactionId: id,
-			Owner:         job.Owner,
-			Checksum:      job.Chunk.Checksum,
+			VolumeId:      prepare.VolumeIds[0],
+			TransactionId: prepare.TransactionId,
+			Owner:         prepare.Write.Owner,
+			Checksum:      prepare.Write.Checksum,
 		},
-		Size:    job.Chunk.Size,
-		Sources: job.Sources,
+		Size:    prepare.Write.Size,
+		Sources: sources,
+	}
+}
+
+// proposeAll is runStep for commands. An outcome other than Code_OK is an error.
+func proposeAll(ctx context.Context, previousErrs []error, propose func(index int, callback proposer.Callback)) []error {
+	return runStep(ctx, previousErrs, func(index int, finish func(error)) {
+		propose(index, func(outcome *protocol.Outcome, err error) { finish(proposer.RequireSuccess(outcome, err)) })
 	})
+}
+
+var errStepUnfinished = protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "copy timed out or was cancelled")
+
+// runStep calls start for each index that has no error in previousErrs, and waits until each has called finish or ctx
+// is done. It returns previousErrs merged with the errors of this step.
+func runStep(ctx context.Context, previousErrs []error, start func(index int, finish func(error))) []error {
+	var mutex sync.Mutex
+	errs, pendingCount, done := slices.Repeat([]error{errStepUnfinished}, len(previousErrs)), len(previousErrs), make(chan struct{})
+	for index, previousErr := range previousErrs {
+		finish := func(err error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			errs[index] = err
+			if pendingCount--; pendingCount == 0 {
+				close(done)
+			}
+		}
+		if previousErr != nil {
+			finish(previousErr)
+		} else {
+			start(index, finish)
+		}
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	return slices.Clone(errs)
 }
