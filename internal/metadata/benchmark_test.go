@@ -48,6 +48,21 @@ func BenchmarkApply(b *testing.B) {
 	run("hot-key", traffic{putsPerEntry: 8, hasOneKey: true})
 }
 
+// BenchmarkApplyCopy measures one copy, in the order of a repair scan. The count must be below a twentieth of -keys.
+func BenchmarkApplyCopy(b *testing.B) {
+	w := newLoadedWorkload(b)
+	w.reopen()
+	w.generateEntries(50_000, traffic{putsPerEntry: 64}, w.applyEntry) // A store under load has a memtable.
+	b.Run("batch=16", func(b *testing.B) {
+		entries := w.generateCopyEntries(b.N, 16)
+		measureCPU(b, func() {
+			for _, entry := range entries {
+				w.applyEntry(entry)
+			}
+		})
+	})
+}
+
 func BenchmarkRead(b *testing.B) {
 	w := newLoadedWorkload(b)
 	w.reopen()

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -135,6 +136,35 @@ func (w *workload) generateEntries(putCount int, traffic traffic, consume func(c
 		}
 	}
 	consume(w.newEntry(append(commands, commits...)))
+}
+
+// generateCopyEntries returns the entries that move copyCount replicas off the first twentieth of the volumes.
+func (w *workload) generateCopyEntries(copyCount, copiesPerEntry int) (entries []consensus.Entry) {
+	const lostCount = benchmarkVolumeCount / 20
+	isLost := func(id protocol.VolumeID) bool { return id <= lostCount }
+	var commands, commits []*protocol.Command
+	require.NoError(w.b, w.ScanChunks(w.b.Context(), 1, isLost, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
+		if copyCount--; copyCount < 0 {
+			return nil
+		}
+		w.putCount++
+		lost := chunk.Replicas[slices.IndexFunc(chunk.Replicas, func(replica *protocol.Replica) bool { return isLost(replica.VolumeId) })]
+		id, destinationID := protocol.NewTransactionID(1, w.putCount), lost.VolumeId+lostCount*(1+w.random.Uint32N(19))
+		commands = append(commands, wrapPrepare(&protocol.Prepare{
+			TransactionId: id, Write: &protocol.ChunkWrite{Owner: owner, Size: chunk.Size, Checksum: chunk.Checksum},
+			VolumeIds: []protocol.VolumeID{destinationID}, Replaces: lost,
+		}))
+		vote := &protocol.Vote{VolumeId: destinationID, Epoch: 1, LogPosition: w.putCount << 12, Checksum: chunk.Checksum}
+		if commits = append(commits, wrapCommit(&protocol.Commit{TransactionId: id, Votes: []*protocol.Vote{vote}})); len(commits) > inDoubtCount {
+			commands, commits = append(commands, commits[0]), commits[1:]
+		}
+		return nil
+	}))
+	require.LessOrEqual(w.b, copyCount, 0, "the store has too few keys")
+	for group := range slices.Chunk(append(commands, commits...), 2*copiesPerEntry) {
+		entries = append(entries, w.newEntry(group))
+	}
+	return entries
 }
 
 // loadEntries applies the entries of generate while it produces the next ones.

@@ -39,7 +39,7 @@ type group struct {
 
 func startGroup(t *testing.T, coordinatorCount int) *group {
 	config := devcluster.Config{Directory: t.TempDir(), Executable: getExecutable(t)}
-	config.NodeFlags = map[manifest.Role]map[string]string{manifest.RoleCoordinator: {"max-cores": "0"}}
+	config.NodeFlags = map[manifest.Role]map[string]string{manifest.RoleCoordinator: {"max-cores": *coordinatorCores}}
 	secret := rpc.GenerateSecret()
 	require.NoError(t, os.WriteFile(filepath.Join(config.Directory, manifest.SecretFileName), []byte(secret.Encode()), 0o600))
 	network, err := rpc.NewTLSNetwork(secret)
@@ -66,7 +66,9 @@ func startGroup(t *testing.T, coordinatorCount int) *group {
 func (g *group) addCoordinator(description manifest.Node) {
 	require.NoError(g.t, os.MkdirAll(filepath.Dir(description.LogFile), 0o700))
 	node := testcluster.NewNode(g.t, description)
-	node.Argv = limitMemory(g.t, *cgroupDirectory, *memoryMebibytes*mebibyte, node.Argv)
+	if *cgroupDirectory != "" {
+		node.Argv = limitMemory(g.t, *cgroupDirectory, *memoryMebibytes*mebibyte, node.Argv)
+	}
 	g.t.Cleanup(func() {
 		if node.Kill(); g.t.Failed() {
 			testcluster.PrintLog(g.t, node.LogFile)

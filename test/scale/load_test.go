@@ -153,11 +153,8 @@ func (g *group) runTransaction(write *protocol.ChunkWrite) (isCommitted bool, er
 		return false, err
 	}
 	commit := &protocol.Commit{TransactionId: begun.TransactionId, Request: write.Request}
-	_, sequence := protocol.SplitTransactionID(begun.TransactionId)
 	for _, route := range begun.Volumes {
-		commit.Votes = append(commit.Votes, &protocol.Vote{
-			VolumeId: route.VolumeId, Epoch: g.volumes[route.VolumeId-1].epoch.Load(), LogPosition: sequence, Checksum: write.Checksum,
-		})
+		commit.Votes = append(commit.Votes, g.volumes[route.VolumeId-1].newVote(begun.TransactionId, write.Checksum))
 	}
 	outcome, err := routing.CallLeader(ctx, g.admin.Router, protocol.MethodCommit, commit)
 	if err != nil || outcome.Code == protocol.Code_ABORTED {

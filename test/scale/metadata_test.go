@@ -32,6 +32,7 @@ var (
 	cgroupDirectory  = flag.String("cgroup", "", "memory cgroup in which the test may create children (required by TestMetadata)")
 	memoryMebibytes  = flag.Int64("memory-mib", 2560, "memory limit of each coordinator, page cache included")
 	coordinatorCount = flag.Int("coordinators", 3, "number of coordinators")
+	coordinatorCores = flag.String("coordinator-cores", "0", "--max-cores of each coordinator")
 	stepMillions     = flag.String("million-keys", "10,30,60", "sizes to measure after the first million keys")
 	lookupRate       = flag.Int("lookup-rate", 10_000, "lookups per second that accompany the commits")
 	phaseDuration    = flag.Duration("phase", 15*time.Second, "duration of each warm-up and measurement")
@@ -43,11 +44,7 @@ func TestMetadata(t *testing.T) {
 		t.Skip("-cgroup is not set")
 	}
 	g := startGroup(t, *coordinatorCount)
-	load := g.startLoad(unlimitedRate, 0)
-	for load.nextNumber.Load() < committedPhotoCount {
-		load.takeInterval(10 * time.Millisecond)
-	}
-	load.stop()
+	g.commitFirstPhotos()
 	results := resultTable{t: t, fileName: fmt.Sprintf("metadata-growth-%d.csv", *coordinatorCount)}
 	results.addRow(g.measureStep())
 	for field := range strings.SplitSeq(*stepMillions, ",") {
@@ -59,6 +56,22 @@ func TestMetadata(t *testing.T) {
 	if *sustainDuration > 0 {
 		g.sustainPeak()
 	}
+}
+
+// commitFirstPhotos returns the number of commits per second.
+func (g *group) commitFirstPhotos() float64 {
+	load, startTime := g.startLoad(unlimitedRate, 0), time.Now()
+	for load.nextNumber.Load() < committedPhotoCount {
+		load.takeInterval(10 * time.Millisecond)
+	}
+	load.stop()
+	return float64(g.photoCount) / time.Since(startTime).Seconds()
+}
+
+func (g *group) findLeaderIndex() int {
+	return slices.IndexFunc(g.coordinators, func(node *testcluster.Node) bool {
+		return readMetric(g.t, node, "zalstore_raft_is_leader") == 1
+	})
 }
 
 func (g *group) readMaxMetric(name string) float64 {
@@ -109,9 +122,7 @@ func (g *group) sustainPeak() {
 	load := g.startLoad(peakCommitRate, *lookupRate)
 	load.takeInterval(*phaseDuration)
 	total, term := newInterval(), g.readMaxMetric("zalstore_raft_term")
-	leaderIndex := slices.IndexFunc(g.coordinators, func(node *testcluster.Node) bool {
-		return readMetric(g.t, node, "zalstore_raft_is_leader") == 1
-	})
+	leaderIndex := g.findLeaderIndex()
 	leader, follower := g.coordinators[leaderIndex:leaderIndex+1], g.coordinators[(leaderIndex+1)%len(g.coordinators)]
 	previous, isWiped := readUsage(g.t, leader), false
 	for total.duration < *sustainDuration {

@@ -32,6 +32,7 @@ type stubVolume struct {
 	epoch        atomic.Uint64
 	// committedCount and auditedCount are the replicas that the volume has been given, and that audits have asked for.
 	committedCount, auditedCount atomic.Uint64
+	copiedCount                  atomic.Uint64
 	isWritable                   atomic.Bool
 }
 
@@ -67,10 +68,20 @@ func (g *group) registerVolume(v *stubVolume) *protocol.RegisterResponse {
 	return response
 }
 
+func (v *stubVolume) newVote(id protocol.TransactionID, checksum uint32) *protocol.Vote {
+	_, sequence := protocol.SplitTransactionID(id)
+	return &protocol.Vote{VolumeId: v.id, Epoch: v.epoch.Load(), LogPosition: sequence, Checksum: checksum}
+}
+
 func (v *stubVolume) addHandlers(server *rpc.Server) {
 	protocol.MethodApplyDecisions.HandleInline(server,
 		func(_ context.Context, _ *protocol.DecisionsRequest, _ *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
 			reply.Send(&protocol.Empty{}, nil)
+		})
+	protocol.MethodCopy.HandleInline(server,
+		func(_ context.Context, request *protocol.CopyRequest, _ *buffer.Buffer, reply rpc.Reply[*protocol.Vote]) {
+			v.copiedCount.Add(1)
+			reply.Send(v.newVote(request.Stage.TransactionId, request.Stage.Checksum), nil)
 		})
 	protocol.MethodCheckReplicas.Handle(server,
 		func(_ context.Context, request *protocol.CheckReplicasRequest) (*protocol.CheckReplicasResponse, error) {

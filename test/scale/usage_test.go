@@ -13,7 +13,7 @@ import (
 
 // usage is the sum of some processes' resources. maxPeakBytes is the highest RSS that any one of them has had.
 type usage struct {
-	cpuSeconds, residentBytes, maxPeakBytes, diskReadBytes, diskWrittenBytes float64
+	cpuSeconds, residentBytes, maxPeakBytes, diskReadBytes, diskWrittenBytes, writeCallCount float64
 }
 
 func readUsage(t *testing.T, nodes []*testcluster.Node) (total usage) {
@@ -29,6 +29,7 @@ func readUsage(t *testing.T, nodes []*testcluster.Node) (total usage) {
 		total.cpuSeconds += stat.CPUTime()
 		total.residentBytes += float64(status.VmRSS)
 		total.maxPeakBytes = max(total.maxPeakBytes, float64(status.VmHWM))
+		total.writeCallCount += float64(io.SyscW)
 		total.diskReadBytes += float64(io.ReadBytes)
 		total.diskWrittenBytes += float64(io.WriteBytes)
 	}
