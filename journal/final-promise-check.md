@@ -68,5 +68,5 @@ restart. Started by hand on the same volume, the sweep checked 107,111 replicas 
 A deep `fsck` then found exactly 3 intact replicas of each of the 164,031 chunks, and no others.
 
 The whole run was not repeated after this fix. These power losses keep direct writes, which are those of 128 KiB and more.
-The abort won all 139 races with a completion. An old disk that lacks no committed vote causes no audit, so its orphans
-still wait for the scrubber.
+The abort won all 139 races with a completion. An old disk that lacks no committed vote causes no audit;
+[old-disk-deletions.md](old-disk-deletions.md) covers that case.

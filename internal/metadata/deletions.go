@@ -15,7 +15,7 @@ const (
 	queueImmediate queueKind = iota
 	// queueAfterGrace holds replicas that a download in progress may still need.
 	queueAfterGrace
-	queueKindCount
+	queueKindCount = protocol.DeletionQueueCount
 )
 
 // queueBounds delimits the positions [head, tail) of a queue's rows, so that no read walks their tombstones. A row
@@ -81,23 +81,27 @@ func (m *machine) dropDeletionQueues(id protocol.VolumeID) {
 	m.batch.deletePrefix(newKey(tableQueuedReplica).addUint32(id))
 }
 
+// DueDeletions is a prefix, possibly empty, of each deletion queue of a volume.
+type DueDeletions struct {
+	TransactionIDs []protocol.TransactionID
+	QueueRanges    []*protocol.QueueRange
+	// A DeletionsDone with Cursor removes the entries from the queues.
+	Cursor []byte
+}
+
 // ListDueDeletions returns up to limit replicas that the volume may delete: those that were never visible, and those
-// that left their row at least grace before nowLogTime. A DeletionsDone with cursor removes them from the queues.
-func (s *Store) ListDueDeletions(
-	volumeID protocol.VolumeID, nowLogTime int64, grace time.Duration, limit int,
-) (ids []protocol.TransactionID, cursor []byte, err error) {
+// that left their row at least grace before nowLogTime.
+func (s *Store) ListDueDeletions(volumeID protocol.VolumeID, nowLogTime int64, grace time.Duration, limit int) (DueDeletions, error) {
 	queues, limit := s.getCounters(volumeID).queues, min(limit, MaxReplicasPerCommand)
-	due := deletionCursor{volumeID: volumeID}
-	due.runs, err = readStore(s, func(_ *database, r *reader) ([queueKindCount]queueRun, error) {
-		return r.scanDeletionQueues(volumeID, queues, nowLogTime-grace.Milliseconds(), limit), nil
+	return readStore(s, func(_ *database, r *reader) (DueDeletions, error) {
+		cursor := deletionCursor{volumeID, r.scanDeletionQueues(volumeID, queues, nowLogTime-grace.Milliseconds(), limit)}
+		due := DueDeletions{Cursor: cursor.encode()}
+		for _, run := range cursor.runs {
+			due.TransactionIDs = append(due.TransactionIDs, run.ids...)
+			due.QueueRanges = append(due.QueueRanges, &protocol.QueueRange{Start: run.start, End: run.getEnd()})
+		}
+		return due, nil
 	})
-	for _, run := range due.runs {
-		ids = append(ids, run.ids...)
-	}
-	if err != nil || len(ids) == 0 {
-		return nil, nil, err
-	}
-	return ids, due.encode(), nil
 }
 
 // scanDeletionQueues returns up to limit entries. Those of queueAfterGrace were queued by maxQueuedLogTime.
@@ -105,7 +109,7 @@ func (r *reader) scanDeletionQueues(
 	volumeID protocol.VolumeID, queues [queueKindCount]queueBounds, maxQueuedLogTime int64, limit int,
 ) (runs [queueKindCount]queueRun) {
 	for index, queue := range queues {
-		if queue.head == queue.tail {
+		if runs[index].start = queue.head; queue.head == queue.tail {
 			continue
 		}
 		kind := queueKind(index)

@@ -17,10 +17,10 @@ func TestDeletionQueueScanSkipsDeliveredEntries(t *testing.T) {
 	for range deliveredCount {
 		f.putObject("key")
 	}
-	ids, cursor, err := f.ListDueDeletions(volumeID, math.MaxInt64, 0, deliveredCount)
+	due, err := f.ListDueDeletions(volumeID, math.MaxInt64, 0, deliveredCount)
 	require.NoError(t, err)
-	require.Len(t, ids, deliveredCount)
-	f.mustSucceed(f.apply(newDeletionsDone(volumeID, cursor)))
+	require.Len(t, due.TransactionIDs, deliveredCount)
+	f.mustSucceed(f.apply(newDeletionsDone(volumeID, due.Cursor)))
 	f.putObject("key")
 
 	queues := f.getCounters(volumeID).queues

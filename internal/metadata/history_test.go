@@ -145,13 +145,13 @@ func (h *history) removeReplica(name replicaName) {
 }
 
 func (h *history) deliverDeletions(volumeID protocol.VolumeID, limit int) {
-	ids, cursor, err := h.ListDueDeletions(volumeID, h.logTime, historyGrace, limit)
+	due, err := h.ListDueDeletions(volumeID, h.logTime, historyGrace, limit)
 	require.NoError(h.t, err)
-	for _, id := range ids {
+	for _, id := range due.TransactionIDs {
 		h.removeReplica(replicaName{volumeID, id})
 	}
-	if len(ids) > 0 {
-		h.mustSucceed(h.run(newDeletionsDone(volumeID, cursor)))
+	if len(due.TransactionIDs) > 0 {
+		h.mustSucceed(h.run(newDeletionsDone(volumeID, due.Cursor)))
 	}
 }
 

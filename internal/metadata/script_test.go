@@ -126,9 +126,9 @@ func (s *script) runListStep(step *datadriven.TestData) (items []string, err err
 		resolutions, err := s.Resolve(replica.VolumeId, []*protocol.OwnedReplica{{TransactionId: replica.TransactionId, Owner: s.parseOwner(step)}})
 		return strings.Fields(strings.Trim(fmt.Sprint(resolutions), "[]")), err
 	case "deletions":
-		ids, cursor, err := s.ListDueDeletions(volumeID, s.logTime, 10*time.Minute, limit)
-		for _, id := range ids {
-			items, s.deletionsDone = append(items, protocol.FormatTransactionID(id)), newDeletionsDone(volumeID, cursor)
+		due, err := s.ListDueDeletions(volumeID, s.logTime, 10*time.Minute, limit)
+		for _, id := range due.TransactionIDs {
+			items, s.deletionsDone = append(items, protocol.FormatTransactionID(id)), newDeletionsDone(volumeID, due.Cursor)
 		}
 		return items, err
 	case "damaged":

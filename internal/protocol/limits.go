@@ -17,6 +17,8 @@ const (
 	MaxPartCount   = 10_000
 	MaxObjectBytes = 100 << 30
 	MaxListEntries = 1000
+	// DeletionQueueCount is the number of deletion queues per volume.
+	DeletionQueueCount = 2
 )
 
 // Durations in log time.

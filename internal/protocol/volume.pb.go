@@ -401,8 +401,10 @@ type DeleteReplicasRequest struct {
 	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	VolumeId       uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	TransactionIds []uint64               `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The positions of transaction_ids in each of the volume's queues. The volume has confirmed all earlier ones.
+	QueueRanges   []*QueueRange `protobuf:"bytes,4,rep,name=queue_ranges,json=queueRanges,proto3" json:"queue_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteReplicasRequest) Reset() {
@@ -456,6 +458,66 @@ func (x *DeleteReplicasRequest) GetTransactionIds() []uint64 {
 	return nil
 }
 
+func (x *DeleteReplicasRequest) GetQueueRanges() []*QueueRange {
+	if x != nil {
+		return x.QueueRanges
+	}
+	return nil
+}
+
+// QueueRange is the positions [start, end) of a deletion queue.
+type QueueRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueRange) Reset() {
+	*x = QueueRange{}
+	mi := &file_internal_protocol_volume_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueRange) ProtoMessage() {}
+
+func (x *QueueRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_volume_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueRange.ProtoReflect.Descriptor instead.
+func (*QueueRange) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *QueueRange) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *QueueRange) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 type CopySource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -466,7 +528,7 @@ type CopySource struct {
 
 func (x *CopySource) Reset() {
 	*x = CopySource{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[7]
+	mi := &file_internal_protocol_volume_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +540,7 @@ func (x *CopySource) String() string {
 func (*CopySource) ProtoMessage() {}
 
 func (x *CopySource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[7]
+	mi := &file_internal_protocol_volume_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +553,7 @@ func (x *CopySource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopySource.ProtoReflect.Descriptor instead.
 func (*CopySource) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CopySource) GetAddress() string {
@@ -520,7 +582,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[8]
+	mi := &file_internal_protocol_volume_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +594,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[8]
+	mi := &file_internal_protocol_volume_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +607,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CopyRequest) GetStage() *StageRequest {
@@ -583,7 +645,7 @@ type CheckReplicasRequest struct {
 
 func (x *CheckReplicasRequest) Reset() {
 	*x = CheckReplicasRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[9]
+	mi := &file_internal_protocol_volume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +657,7 @@ func (x *CheckReplicasRequest) String() string {
 func (*CheckReplicasRequest) ProtoMessage() {}
 
 func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[9]
+	mi := &file_internal_protocol_volume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +670,7 @@ func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckReplicasRequest) GetClusterId() uint64 {
@@ -650,7 +712,7 @@ type CheckReplicasResponse struct {
 
 func (x *CheckReplicasResponse) Reset() {
 	*x = CheckReplicasResponse{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[10]
+	mi := &file_internal_protocol_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +724,7 @@ func (x *CheckReplicasResponse) String() string {
 func (*CheckReplicasResponse) ProtoMessage() {}
 
 func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[10]
+	mi := &file_internal_protocol_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +737,7 @@ func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CheckReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckReplicasResponse) GetEpoch() uint64 {
@@ -705,7 +767,7 @@ type ListReplicasRequest struct {
 
 func (x *ListReplicasRequest) Reset() {
 	*x = ListReplicasRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[11]
+	mi := &file_internal_protocol_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +779,7 @@ func (x *ListReplicasRequest) String() string {
 func (*ListReplicasRequest) ProtoMessage() {}
 
 func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[11]
+	mi := &file_internal_protocol_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +792,7 @@ func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListReplicasRequest) GetClusterId() uint64 {
@@ -775,7 +837,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[12]
+	mi := &file_internal_protocol_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +849,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[12]
+	mi := &file_internal_protocol_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +862,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListReplicasResponse) GetReplicas() []*OwnedReplica {
@@ -835,7 +897,7 @@ type EndRetentionRequest struct {
 
 func (x *EndRetentionRequest) Reset() {
 	*x = EndRetentionRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[13]
+	mi := &file_internal_protocol_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +909,7 @@ func (x *EndRetentionRequest) String() string {
 func (*EndRetentionRequest) ProtoMessage() {}
 
 func (x *EndRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[13]
+	mi := &file_internal_protocol_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +922,7 @@ func (x *EndRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRetentionRequest.ProtoReflect.Descriptor instead.
 func (*EndRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EndRetentionRequest) GetClusterId() uint64 {
@@ -916,12 +978,17 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x126\n" +
 	"\x17publish_transaction_ids\x18\x03 \x03(\x06R\x15publishTransactionIds\x126\n" +
-	"\x17discard_transaction_ids\x18\x04 \x03(\x06R\x15discardTransactionIds\"|\n" +
+	"\x17discard_transaction_ids\x18\x04 \x03(\x06R\x15discardTransactionIds\"\xb8\x01\n" +
 	"\x15DeleteReplicasRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12'\n" +
-	"\x0ftransaction_ids\x18\x03 \x03(\x06R\x0etransactionIds\"V\n" +
+	"\x0ftransaction_ids\x18\x03 \x03(\x06R\x0etransactionIds\x12:\n" +
+	"\fqueue_ranges\x18\x04 \x03(\v2\x17.zalstore.v1.QueueRangeR\vqueueRanges\"4\n" +
+	"\n" +
+	"QueueRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"V\n" +
 	"\n" +
 	"CopySource\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12.\n" +
@@ -969,7 +1036,7 @@ func file_internal_protocol_volume_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_volume_proto_rawDescData
 }
 
-var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_volume_proto_goTypes = []any{
 	(*StageRequest)(nil),          // 0: zalstore.v1.StageRequest
 	(*ReadRequest)(nil),           // 1: zalstore.v1.ReadRequest
@@ -978,34 +1045,36 @@ var file_internal_protocol_volume_proto_goTypes = []any{
 	(*PollVotesResponse)(nil),     // 4: zalstore.v1.PollVotesResponse
 	(*DecisionsRequest)(nil),      // 5: zalstore.v1.DecisionsRequest
 	(*DeleteReplicasRequest)(nil), // 6: zalstore.v1.DeleteReplicasRequest
-	(*CopySource)(nil),            // 7: zalstore.v1.CopySource
-	(*CopyRequest)(nil),           // 8: zalstore.v1.CopyRequest
-	(*CheckReplicasRequest)(nil),  // 9: zalstore.v1.CheckReplicasRequest
-	(*CheckReplicasResponse)(nil), // 10: zalstore.v1.CheckReplicasResponse
-	(*ListReplicasRequest)(nil),   // 11: zalstore.v1.ListReplicasRequest
-	(*ListReplicasResponse)(nil),  // 12: zalstore.v1.ListReplicasResponse
-	(*EndRetentionRequest)(nil),   // 13: zalstore.v1.EndRetentionRequest
-	nil,                           // 14: zalstore.v1.PollVotesResponse.VotesEntry
-	nil,                           // 15: zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	(*Owner)(nil),                 // 16: zalstore.v1.Owner
-	(*Replica)(nil),               // 17: zalstore.v1.Replica
-	(*OwnedReplica)(nil),          // 18: zalstore.v1.OwnedReplica
-	(*Vote)(nil),                  // 19: zalstore.v1.Vote
+	(*QueueRange)(nil),            // 7: zalstore.v1.QueueRange
+	(*CopySource)(nil),            // 8: zalstore.v1.CopySource
+	(*CopyRequest)(nil),           // 9: zalstore.v1.CopyRequest
+	(*CheckReplicasRequest)(nil),  // 10: zalstore.v1.CheckReplicasRequest
+	(*CheckReplicasResponse)(nil), // 11: zalstore.v1.CheckReplicasResponse
+	(*ListReplicasRequest)(nil),   // 12: zalstore.v1.ListReplicasRequest
+	(*ListReplicasResponse)(nil),  // 13: zalstore.v1.ListReplicasResponse
+	(*EndRetentionRequest)(nil),   // 14: zalstore.v1.EndRetentionRequest
+	nil,                           // 15: zalstore.v1.PollVotesResponse.VotesEntry
+	nil,                           // 16: zalstore.v1.ListReplicasResponse.RetainedSizesEntry
+	(*Owner)(nil),                 // 17: zalstore.v1.Owner
+	(*Replica)(nil),               // 18: zalstore.v1.Replica
+	(*OwnedReplica)(nil),          // 19: zalstore.v1.OwnedReplica
+	(*Vote)(nil),                  // 20: zalstore.v1.Vote
 }
 var file_internal_protocol_volume_proto_depIdxs = []int32{
-	16, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
-	14, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
-	17, // 2: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
-	0,  // 3: zalstore.v1.CopyRequest.stage:type_name -> zalstore.v1.StageRequest
-	7,  // 4: zalstore.v1.CopyRequest.sources:type_name -> zalstore.v1.CopySource
-	18, // 5: zalstore.v1.ListReplicasResponse.replicas:type_name -> zalstore.v1.OwnedReplica
-	15, // 6: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	19, // 7: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	17, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
+	15, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
+	7,  // 2: zalstore.v1.DeleteReplicasRequest.queue_ranges:type_name -> zalstore.v1.QueueRange
+	18, // 3: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
+	0,  // 4: zalstore.v1.CopyRequest.stage:type_name -> zalstore.v1.StageRequest
+	8,  // 5: zalstore.v1.CopyRequest.sources:type_name -> zalstore.v1.CopySource
+	19, // 6: zalstore.v1.ListReplicasResponse.replicas:type_name -> zalstore.v1.OwnedReplica
+	16, // 7: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
+	20, // 8: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_volume_proto_init() }
@@ -1020,7 +1089,7 @@ func file_internal_protocol_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_volume_proto_rawDesc), len(file_internal_protocol_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,7 +39,10 @@ func (v *volume) handleDeleteReplicas(ctx context.Context, request *protocol.Del
 		return nil, err
 	}
 	v.removeReplicas(request.TransactionIds)
-	return &protocol.Empty{}, store.Sync(ctx)
+	if err := store.Sync(ctx); err != nil {
+		return nil, err
+	}
+	return &protocol.Empty{}, v.recordDeletions(ctx, request)
 }
 
 // runResolver settles the staged replicas whose decision was lost, or arrived before their payload (R6).

@@ -63,6 +63,8 @@ type State struct {
 	DiskID    string            `json:"disk_id"`
 	// LastRetainedTransaction is "0.0" if the volume retains nothing.
 	LastRetainedTransaction string `json:"last_retained_transaction"`
+	// DeletionQueuePositions counts the confirmed entries of each deletion queue.
+	DeletionQueuePositions []uint64 `json:"deletion_queue_positions"`
 }
 
 // ReadState reads the state files in dataDirectory.
@@ -72,8 +74,12 @@ func ReadState(fs vfs.FS, dataDirectory string) (State, error) {
 		return State{}, err
 	}
 	lastRetainedID, err := readRetention(fs, dataDirectory)
+	if err != nil {
+		return State{}, err
+	}
+	deletions, err := readDeletionProgress(fs, dataDirectory)
 	return State{
 		ClusterID: protocol.FormatClusterID(stored.ClusterID), VolumeID: stored.VolumeID, DiskID: fmt.Sprintf("%x", stored.DiskID),
-		LastRetainedTransaction: protocol.FormatTransactionID(lastRetainedID),
+		LastRetainedTransaction: protocol.FormatTransactionID(lastRetainedID), DeletionQueuePositions: deletions.QueuePositions[:],
 	}, err
 }

@@ -93,7 +93,7 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 	}
 	next.identity, next.epoch, next.needsAudit = assigned, response.Volume.GetEpoch(), response.Volume.GetNeedsAudit()
 	if next.needsAudit {
-		v.requestSweep()
+		v.requestSweep(ctx)
 	}
 	store.StartEpoch(next.epoch, position)
 	v.setStatus(next)

@@ -10,7 +10,8 @@ import (
 )
 
 // An old disk holds replicas whose deletion the volume has already confirmed, and the scrubber can take a week to reach
-// them. An audited volume therefore sweeps: it resolves every replica, reading only the footers.
+// them. A volume that is audited, or finds a gap in its deletionProgress, therefore sweeps: it resolves every replica,
+// reading only the footers.
 //
 // The sweep file is an empty state file that exists while a sweep is due.
 const (
@@ -26,12 +27,29 @@ func (v *volume) getSweepPath() string {
 	return v.config.FS.PathJoin(v.config.DataDirectory, sweepFileName)
 }
 
-// requestSweep tolerates a failed write, because a volume with a full disk must still start.
-func (v *volume) requestSweep() {
-	if err := disk.WriteStateFile(v.config.FS, v.getSweepPath(), sweepFormatVersion, nil); err != nil {
+// requestSweep reports whether the request survives a restart. The sweep also runs if the disk is too full for that.
+func (v *volume) requestSweep(ctx context.Context) (isRecorded bool) {
+	if v.sweepLock.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer v.sweepLock.Release(1)
+	v.isSweepDue.Store(true)
+	err := disk.WriteStateFile(v.config.FS, v.getSweepPath(), sweepFormatVersion, nil)
+	if err != nil {
 		v.logger.Warn("sweep was not recorded", "error", err)
 	}
-	v.isSweepDue.Store(true)
+	return err == nil
+}
+
+// removeSweepFile keeps the file if another sweep is due.
+func (v *volume) removeSweepFile(ctx context.Context) {
+	if v.sweepLock.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer v.sweepLock.Release(1)
+	if !v.isSweepDue.Load() {
+		_ = v.config.FS.Remove(v.getSweepPath()) // If the file stays, the next start repeats the sweep.
+	}
 }
 
 func (v *volume) runSweeper(ctx context.Context) {
@@ -43,8 +61,8 @@ func (v *volume) runSweeper(ctx context.Context) {
 			return
 		}
 		orphanCount := v.sweepReplicas(ctx)
-		if ctx.Err() == nil && v.store.Load().Sync(ctx) == nil && !v.isSweepDue.Load() {
-			_ = v.config.FS.Remove(v.getSweepPath()) // If the file stays, the next start repeats the sweep.
+		if ctx.Err() == nil && v.store.Load().Sync(ctx) == nil {
+			v.removeSweepFile(ctx)
 			v.logger.Info("sweep finished", "orphan_count", orphanCount)
 		}
 	})

@@ -28,3 +28,28 @@ func TestAuditedVolumeFreesOrphansBeforeTheScrubberAlsoAfterARestart(t *testing.
 		require.Equal(t, []protocol.TransactionID{orphanID}, v.findDamaged(false, orphanID-1, orphanID))
 	})
 }
+
+func TestOnlyAGapInTheDeletionQueuesCausesASweep(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, coordinator *fakeCoordinator, v *testVolume) {
+		causesSweep := func(start, end uint64) bool {
+			_, err := protocol.MethodDeleteReplicas.Call(t.Context(), v.peer, &protocol.DeleteReplicasRequest{
+				ClusterId: testClusterID, VolumeId: v.id, QueueRanges: []*protocol.QueueRange{{End: 100}, {Start: start, End: end}},
+			})
+			require.NoError(t, err)
+			_, err = v.fs.Crash(nil).Stat(dataDirectory + "/sweep")
+			return err == nil
+		}
+		require.False(t, causesSweep(0, 5))
+		require.False(t, causesSweep(0, 3), "a delayed request")
+		v = coordinator.startVolume(1, v.losePower())
+		require.False(t, causesSweep(5, 6), "the next request after a restart")
+		require.True(t, causesSweep(7, 7))
+
+		time.Sleep(5 * time.Second)
+		require.False(t, causesSweep(7, 8), "the next request after the sweep")
+		fs := v.losePower()
+		require.NoError(t, fs.FlipBit(dataDirectory+"/deletions", 20))
+		v = coordinator.startVolume(1, fs)
+		require.True(t, causesSweep(8, 8), "the progress is corrupt")
+	})
+}

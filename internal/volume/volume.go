@@ -44,6 +44,11 @@ type volume struct {
 	lastRetainedID    atomic.Uint64
 	isEndingRetention atomic.Bool
 	isSweepDue        atomic.Bool
+	// sweepLock guards the sweep file.
+	sweepLock *semaphore.Weighted
+	// deletionsLock guards deletions and their file.
+	deletionsLock *semaphore.Weighted
+	deletions     deletionProgress
 
 	// leaderHeardTime is when a coordinator last named a leader.
 	leaderHeardTime   atomic.Pointer[time.Time]
@@ -82,9 +87,14 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	deletions, err := readDeletionProgress(config.FS, config.DataDirectory)
+	if err != nil {
+		return err
+	}
 
 	v := newVolume(config, storedIdentity.withMove(config.MoveToClusterID))
 	v.lastRetainedID.Store(lastRetainedID)
+	v.deletions = deletions
 	register.CheckEnrollment = v.checkEnrollment
 	server := rpc.NewServer(v.logger)
 	register.Serve(server)
@@ -112,6 +122,8 @@ func newVolume(config Config, storedIdentity identity) *volume {
 		config:            config,
 		logger:            config.Logger,
 		rpcClient:         rpc.NewClient(config.Network),
+		sweepLock:         semaphore.NewWeighted(1),
+		deletionsLock:     semaphore.NewWeighted(1),
 		heartbeatRequests: async.NewSignal(),
 		loggedStates:      make(chan *protocol.Volume, maxQueuedHeartbeatReplies),
 		readJobs:          make(chan func(), maxQueuedReads),

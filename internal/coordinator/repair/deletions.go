@@ -3,10 +3,12 @@ package repair
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -17,50 +19,64 @@ const (
 	batchCallTimeout = 30 * time.Second
 )
 
+// deletionDelivery is the state of the deliveries to one volume.
+type deletionDelivery struct {
+	isRunning atomic.Bool
+	// confirmedEpoch is the volume's epoch at its last confirmation.
+	confirmedEpoch uint64
+}
+
 // deliverDeletions empties the due part of every live volume's deletion queue. An entry stays queued until the volume
 // has confirmed its removal, so a volume may return after any delay. A slow volume delays no other.
 func (m *Manager) deliverDeletions(ctx context.Context) {
-	var deliveries sync.WaitGroup
-	var busyVolumeIDs sync.Map
+	var running sync.WaitGroup
+	deliveries := map[protocol.VolumeID]*deletionDelivery{}
 	async.RunPeriodically(ctx, deletionInterval, func() {
 		for _, volume := range m.config.Liveness.GetSnapshot().Volumes {
-			if !volume.IsServing {
+			if deliveries[volume.VolumeId] == nil {
+				deliveries[volume.VolumeId] = &deletionDelivery{}
+			}
+			delivery := deliveries[volume.VolumeId]
+			if !volume.IsServing || delivery.isRunning.Swap(true) {
 				continue
 			}
-			if _, isBusy := busyVolumeIDs.LoadOrStore(volume.VolumeId, true); isBusy {
-				continue
-			}
-			deliveries.Go(func() {
-				defer busyVolumeIDs.Delete(volume.VolumeId)
-				m.logFailure(ctx, m.deliverVolumeDeletions(ctx, volume), "deletions were not delivered", "volume_id", volume.VolumeId)
+			running.Go(func() {
+				defer delivery.isRunning.Store(false)
+				m.logFailure(ctx, m.deliverVolumeDeletions(ctx, volume, delivery), "deletions were not delivered", "volume_id", volume.VolumeId)
 			})
 		}
 	})
-	deliveries.Wait()
+	running.Wait()
 }
 
-func (m *Manager) deliverVolumeDeletions(ctx context.Context, volume *liveness.Volume) error {
+// deliverVolumeDeletions sends at least one request per epoch, even an empty one. Its queue positions tell the volume
+// whether it has restarted on a disk that lacks confirmed deletions.
+func (m *Manager) deliverVolumeDeletions(ctx context.Context, volume *liveness.Volume, delivery *deletionDelivery) error {
 	for {
-		ids, cursor, err := m.config.Store.ListDueDeletions(
-			volume.VolumeId, m.config.Proposer.GetLogTime(), m.config.DeletionGrace, deletionBatchSize)
-		if err != nil || len(ids) == 0 {
+		due, err := m.config.Store.ListDueDeletions(volume.VolumeId, m.config.Proposer.GetLogTime(), m.config.DeletionGrace, deletionBatchSize)
+		dueCount := len(due.TransactionIDs)
+		if err != nil || dueCount == 0 && delivery.confirmedEpoch == volume.Epoch {
 			return err
 		}
-		if err := m.deleteReplicas(ctx, volume, ids); err != nil {
+		if err := m.deleteReplicas(ctx, volume, due); err != nil {
 			return err
 		}
-		done := &protocol.DeletionsDone{VolumeId: volume.VolumeId, Cursor: cursor}
+		if delivery.confirmedEpoch = volume.Epoch; dueCount == 0 {
+			return nil
+		}
+		done := &protocol.DeletionsDone{VolumeId: volume.VolumeId, Cursor: due.Cursor}
 		_, err = m.config.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_DeletionsDone{DeletionsDone: done}})
-		if err != nil || len(ids) < deletionBatchSize {
+		if err != nil || dueCount < deletionBatchSize {
 			return err
 		}
 	}
 }
 
-func (m *Manager) deleteReplicas(ctx context.Context, volume *liveness.Volume, ids []protocol.TransactionID) error {
+func (m *Manager) deleteReplicas(ctx context.Context, volume *liveness.Volume, due metadata.DueDeletions) error {
 	ctx, cancel := context.WithTimeout(ctx, batchCallTimeout)
 	defer cancel()
-	request := &protocol.DeleteReplicasRequest{ClusterId: m.config.ClusterID, VolumeId: volume.VolumeId, TransactionIds: ids}
-	_, err := protocol.MethodDeleteReplicas.Call(ctx, m.config.Client.GetPeer(volume.Address), request)
+	_, err := protocol.MethodDeleteReplicas.Call(ctx, m.config.Client.GetPeer(volume.Address), &protocol.DeleteReplicasRequest{
+		ClusterId: m.config.ClusterID, VolumeId: volume.VolumeId, TransactionIds: due.TransactionIDs, QueueRanges: due.QueueRanges,
+	})
 	return err
 }

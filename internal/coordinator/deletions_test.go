@@ -1,0 +1,37 @@
+package coordinator_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/disk/disktest"
+)
+
+func TestOldDiskThatLacksOnlyDeletionsIsSwept(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
+		const videoBytes = 80 << 20 // The scrubber needs 7 s to pass it.
+		_, err := c.client.Put(t.Context(), testBucket, "video", bytes.NewReader(make([]byte, videoBytes)), nil)
+		require.NoError(t, err)
+		c.putPhotos(1)
+		time.Sleep(10 * time.Second) // A checkpoint makes the publications durable.
+		node := c.Volumes[0]
+		oldDisk := node.FS.(*disktest.FS).Clone()
+		require.NoError(t, c.client.Delete(t.Context(), testBucket, c.keys[0], nil))
+		time.Sleep(2 * deletionGrace)
+		before := findVolume(c.getStatus(), node)
+		require.EqualValues(t, videoBytes, before.LiveBytes)
+
+		node.Kill()
+		node.FS = oldDisk
+		node.Start()
+		time.Sleep(5 * time.Second)
+
+		after := findVolume(c.getStatus(), node)
+		require.True(t, after.IsLive)
+		require.Greater(t, after.Volume.Epoch, before.Volume.Epoch)
+		require.EqualValues(t, videoBytes, after.LiveBytes+after.StagedBytes)
+	})
+}

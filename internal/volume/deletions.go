@@ -1,0 +1,77 @@
+package volume
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// The deletions file is a state file that holds deletionProgress in little-endian byte order.
+const (
+	deletionsFileName      = "deletions"
+	deletionsFormatVersion = 1
+)
+
+// deletionProgress shows whether a disk is older than a deletion that its volume has confirmed. Deletions do not advance
+// the log position, so such a disk may need no audit. Progress that is lost costs only a sweep.
+type deletionProgress struct {
+	ClusterID protocol.ClusterID
+	// Every entry of a deletion queue below its position is durably removed from this disk, or left to a recorded sweep.
+	QueuePositions [protocol.DeletionQueueCount]uint64
+}
+
+// readDeletionProgress returns the zero value if the file is missing or corrupt.
+func readDeletionProgress(fs vfs.FS, directory string) (progress deletionProgress, err error) {
+	content, err := disk.ReadStateFile(fs, fs.PathJoin(directory, deletionsFileName), deletionsFormatVersion)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
+		return progress, nil
+	}
+	if err == nil {
+		_, err = binary.Decode(content, binary.LittleEndian, &progress)
+	}
+	return progress, err
+}
+
+func writeDeletionProgress(fs vfs.FS, directory string, progress deletionProgress) error {
+	content, err := binary.Append(nil, binary.LittleEndian, progress)
+	if err != nil {
+		return err
+	}
+	return disk.WriteStateFile(fs, fs.PathJoin(directory, deletionsFileName), deletionsFormatVersion, content)
+}
+
+// addRequest returns the progress after request, and whether the disk has missed entries before it.
+func (p deletionProgress) addRequest(request *protocol.DeleteReplicasRequest) (next deletionProgress, hasGap bool) {
+	if p.ClusterID != request.ClusterId {
+		p = deletionProgress{ClusterID: request.ClusterId} // A restore rewinds the queues.
+	}
+	for queue, entries := range request.QueueRanges[:min(len(request.QueueRanges), len(p.QueuePositions))] {
+		hasGap = hasGap || entries.Start > p.QueuePositions[queue]
+		p.QueuePositions[queue] = max(p.QueuePositions[queue], entries.End)
+	}
+	return p, hasGap
+}
+
+// recordDeletions advances the progress past request, whose removals are durable. It tolerates failed writes, because
+// a full disk must still confirm deletions.
+func (v *volume) recordDeletions(ctx context.Context, request *protocol.DeleteReplicasRequest) error {
+	if err := v.deletionsLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer v.deletionsLock.Release(1)
+	next, hasGap := v.deletions.addRequest(request)
+	if next == v.deletions || hasGap && !v.requestSweep(ctx) {
+		return ctx.Err()
+	}
+	v.deletions = next
+	if err := writeDeletionProgress(v.config.FS, v.config.DataDirectory, next); err != nil {
+		v.logger.Warn("deletion progress was not recorded", "error", err)
+	}
+	return nil
+}
