@@ -61,9 +61,13 @@ const WholeState Scope = 0
 // StateMachine is the replicated state. An error stops the node, unless it comes from CreateCheckpoint or wraps
 // ErrInvalidCheckpoint.
 type StateMachine interface {
-	// Apply applies consecutive entries atomically with state, and returns one result per command. The effect is
-	// visible to readers on return, but need not be durable.
-	Apply(entries []Entry, state AppliedState) (results []any, err error)
+	// StartApply and the finish that it returns are the two stages of one Apply. It applies consecutive entries
+	// atomically with state, and has one result per command. The effect is visible to readers when finish returns, but
+	// need not be durable.
+	//
+	// Every finish is called, in order. One may be concurrent with the next StartApply, which may wait for it, but it
+	// returns before the StartApply after that. Once one has failed, the later ones must fail too.
+	StartApply(entries []Entry, state AppliedState) (finish func() (results []any, err error))
 	// Prefetch announces an entry that has reached the log but may never commit. It is only a hint: Apply also receives
 	// entries without it. It must not block, and is concurrent with Apply.
 	Prefetch(entry Entry)
@@ -106,7 +110,8 @@ type Config struct {
 	Server       *rpc.Server
 	StateMachine StateMachine
 	// OnLeadership is called with true after an entry of the node's own term has been applied, and with false when
-	// that term's leadership has ended. Calls alternate and are serialized with Apply. It may be nil.
+	// that term's leadership has ended. Calls alternate and are serialized with the finish of Apply.
+	// It may be nil.
 	OnLeadership func(term uint64, isLeader bool)
 	// GetVolumeClusterID returns a cluster ID that some volume has named, or 0. It may be nil.
 	GetVolumeClusterID func() uint64

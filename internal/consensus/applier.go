@@ -35,13 +35,18 @@ func (c *leaderClock) getLogTime() int64 {
 	return c.startLogTime + time.Since(c.startTime).Milliseconds()
 }
 
-// applier drives the state machine. One goroutine at a time may use it, but any may load state and clock.
+// applier drives the state machine. Each stage of Apply has one goroutine at a time, but any may load state and clock.
 type applier struct {
 	stateMachine StateMachine
 	onLeadership func(term uint64, isLeader bool)
 	state        atomic.Pointer[appliedGroup]
 	// clock is set between the two OnLeadership calls of a term.
 	clock atomic.Pointer[leaderClock]
+
+	// startedState includes the entries of an Apply that has not finished.
+	startedState appliedGroup
+	// decodeError fails all later entries too.
+	decodeError error
 }
 
 func newApplier(stateMachine StateMachine, onLeadership func(uint64, bool)) (*applier, error) {
@@ -56,6 +61,7 @@ func (a *applier) getState() appliedGroup {
 func (a *applier) loadState() error {
 	state, err := decodeAppliedState(a.stateMachine.GetAppliedState())
 	if err == nil {
+		a.startedState = *state
 		a.state.Store(state)
 	}
 	return err
@@ -87,36 +93,54 @@ func (a *applier) prefetchEntries(logEntries []*raftpb.Entry) {
 	}
 }
 
-// applyEntries applies the committed entries that follow the applied index, and returns one result per command.
-func (a *applier) applyEntries(logEntries []*raftpb.Entry) ([]any, error) {
-	state := a.getState()
+// startEntries is StateMachine.StartApply for the committed entries that follow those of its last call.
+func (a *applier) startEntries(logEntries []*raftpb.Entry) (finish func() ([]any, error)) {
+	var entries []Entry
+	var applied AppliedState
+	if a.decodeError == nil {
+		entries, applied, a.decodeError = a.startedState.advance(logEntries)
+	}
+	if err := a.decodeError; err != nil {
+		return func() ([]any, error) { return nil, err }
+	}
+	state, finishApply := a.startedState, a.stateMachine.StartApply(entries, applied)
+	return func() ([]any, error) {
+		results, err := finishApply()
+		if err != nil {
+			return nil, fmt.Errorf("apply entries up to index %d: %w", state.index, err)
+		}
+		a.state.Store(&state)
+		return results, nil
+	}
+}
+
+// applyEntries runs both stages of an Apply whose results nobody waits for.
+func (a *applier) applyEntries(logEntries []*raftpb.Entry) error {
+	_, err := a.startEntries(logEntries)()
+	return err
+}
+
+// advance decodes logEntries and moves g past them.
+func (g *appliedGroup) advance(logEntries []*raftpb.Entry) ([]Entry, AppliedState, error) {
 	entries := make([]Entry, len(logEntries))
 	for i, logEntry := range logEntries {
-		if logEntry.GetIndex() != state.index+1 {
-			panic(fmt.Sprintf("consensus: entry %d follows applied index %d", logEntry.GetIndex(), state.index))
+		if logEntry.GetIndex() != g.index+1 {
+			panic(fmt.Sprintf("consensus: entry %d follows applied index %d", logEntry.GetIndex(), g.index))
 		}
-		entries[i] = Entry{Index: logEntry.GetIndex(), Term: logEntry.GetTerm(), LogTime: state.logTime}
+		entries[i] = Entry{Index: logEntry.GetIndex(), Term: logEntry.GetTerm(), LogTime: g.logTime}
 		var err error
 		if logEntry.GetType() == raftpb.EntryConfChange {
-			_, state.configuration, err = decodeConfigurationEntry(logEntry)
+			_, g.configuration, err = decodeConfigurationEntry(logEntry)
 		} else {
 			err = decodeCommands(&entries[i], logEntry.Data)
 		}
 		if err != nil {
-			return nil, err
+			return nil, AppliedState{}, err
 		}
-		state.index, state.term, state.logTime = entries[i].Index, entries[i].Term, entries[i].LogTime
+		g.index, g.term, g.logTime = entries[i].Index, entries[i].Term, entries[i].LogTime
 	}
-	applied, err := state.encode()
-	if err != nil {
-		return nil, err
-	}
-	results, err := a.stateMachine.Apply(entries, applied)
-	if err != nil {
-		return nil, fmt.Errorf("apply entries up to index %d: %w", state.index, err)
-	}
-	a.state.Store(&state)
-	return results, nil
+	applied, err := g.encode()
+	return entries, applied, err
 }
 
 // announceLeadership reports a change of leadership. leaderTerm is the term that the node leads, or 0.

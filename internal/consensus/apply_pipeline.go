@@ -6,6 +6,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// applyStageCount is the number of tasks that run at once.
+const applyStageCount = 2
+
 // applyTask is either committed entries or the end of a term's leadership.
 type applyTask struct {
 	// leaderTerm is the term that the replica led when the entries committed, or 0.
@@ -17,13 +20,22 @@ type applyTask struct {
 	proposals []Proposal
 	// dropped never entered the log.
 	dropped []Proposal
+	// err is set when the task has finished.
+	err error
 }
 
-// applyPipeline runs tasks in order, so that Apply, OnApplied and OnLeadership are serialized. MaxCommittedSizePerReady
-// bounds it.
+// applyProgress holds a channel for each stage of a task, which is closed when that stage has ended.
+type applyProgress struct {
+	started, finished chan struct{}
+}
+
+// applyPipeline starts one task while it finishes the previous one. Tasks finish in order, so that their effects,
+// OnApplied and OnLeadership are serialized. MaxCommittedSizePerReady bounds it.
 type applyPipeline struct {
 	worker
-	queue []*applyTask
+	queue, running []*applyTask
+	// lastProgress belongs to the last task that left queue. It is the zero value before the first.
+	lastProgress applyProgress
 }
 
 func (r *replica) enqueueCommittedEntries(message *raftpb.Message) {
@@ -45,26 +57,43 @@ func (r *replica) enqueueCommittedEntries(message *raftpb.Message) {
 }
 
 func (r *replica) startApply() {
-	if r.applies.isBusy || len(r.applies.queue) == 0 {
+	p := &r.applies
+	if len(p.running) == applyStageCount || len(p.queue) == 0 {
 		return
 	}
-	task := r.applies.queue[0]
-	r.applies.queue, r.applies.isBusy = slices.Delete(r.applies.queue, 0, 1), true
-	startTask(r, func() error { return r.node.reportFailure(task.run(r.node.applier)) }, func(err error) error {
-		if err != nil {
-			return err
-		}
-		return r.completeApply(task)
-	})
+	task, previous, progress := p.queue[0], p.lastProgress, applyProgress{make(chan struct{}), make(chan struct{})}
+	p.queue, p.running, p.lastProgress, p.isBusy = slices.Delete(p.queue, 0, 1), append(p.running, task), progress, true
+	// The completions of two tasks can arrive in either order, so each one stands for the oldest.
+	startTask(r, func() error {
+		return r.node.reportFailure(task.run(r.node.applier, previous, progress))
+	}, func(error) error { return r.completeOldestApply() })
 }
 
-func (t *applyTask) run(applier *applier) error {
+func (t *applyTask) run(applier *applier, previous, progress applyProgress) error {
+	waitForStage := func(ended chan struct{}) {
+		if ended != nil {
+			<-ended
+		}
+	}
+	defer close(progress.finished)
+	waitForStage(previous.started)
+	var finishApply func() ([]any, error)
+	if len(t.entries) > 0 {
+		finishApply = applier.startEntries(t.entries)
+	}
+	close(progress.started)
+	waitForStage(previous.finished)
+	t.err = t.finish(applier, finishApply)
+	return t.err
+}
+
+func (t *applyTask) finish(applier *applier, finishApply func() ([]any, error)) error {
 	if len(t.entries) == 0 {
 		t.failProposals()
 		applier.announceLeadership(0)
 		return nil
 	}
-	results, err := applier.applyEntries(t.entries)
+	results, err := finishApply()
 	if err != nil {
 		t.failProposals()
 		return err
@@ -98,8 +127,13 @@ func (r *replica) abandonApplyTasks() {
 	r.node.applier.announceLeadership(0)
 }
 
-func (r *replica) completeApply(task *applyTask) error {
-	r.applies.worker = worker{}
+func (r *replica) completeOldestApply() error {
+	task := r.applies.running[0]
+	if task.err != nil {
+		return task.err
+	}
+	r.applies.running = slices.Delete(r.applies.running, 0, 1)
+	r.applies.worker = worker{isBusy: len(r.applies.running) > 0}
 	for _, entry := range task.entries {
 		r.appliedIndex = entry.GetIndex()
 		if entry.GetType() == raftpb.EntryConfChange {

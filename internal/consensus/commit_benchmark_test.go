@@ -26,13 +26,13 @@ type discardingMachine struct {
 	appliedIndex atomic.Uint64
 }
 
-func (m *discardingMachine) Apply(entries []consensus.Entry, state consensus.AppliedState) ([]any, error) {
+func (m *discardingMachine) StartApply(entries []consensus.Entry, state consensus.AppliedState) func() ([]any, error) {
 	commandCount := 0
 	for _, entry := range entries {
 		commandCount += len(entry.Commands)
 	}
 	m.appliedIndex.Store(state.Index)
-	return make([]any, commandCount), nil
+	return func() ([]any, error) { return make([]any, commandCount), nil }
 }
 
 func (m *discardingMachine) GetAppliedState() consensus.AppliedState      { return consensus.AppliedState{} }

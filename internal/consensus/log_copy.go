@@ -237,8 +237,7 @@ func (j *joiner) replayLog(ctx context.Context) error {
 		})
 	}
 	return j.scanLog(applied.index+1, j.log.GetState().Commit, func(entries []*raftpb.Entry) error {
-		_, err := j.applier.applyEntries(entries)
-		return cmp.Or(err, ctx.Err())
+		return cmp.Or(j.applier.applyEntries(entries), ctx.Err())
 	})
 }
 

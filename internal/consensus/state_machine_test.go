@@ -105,7 +105,11 @@ func (m *listMachine) getState() listState {
 	return m.state
 }
 
-func (m *listMachine) Apply(entries []consensus.Entry, applied consensus.AppliedState) (results []any, err error) {
+func (m *listMachine) StartApply(entries []consensus.Entry, applied consensus.AppliedState) func() ([]any, error) {
+	return func() ([]any, error) { return m.applyEntries(entries, applied) }
+}
+
+func (m *listMachine) applyEntries(entries []consensus.Entry, applied consensus.AppliedState) (results []any, err error) {
 	time.Sleep(time.Duration(m.applyDelay.Load()))
 	for _, entry := range entries {
 		time.Sleep(time.Duration(len(entry.Commands)) * m.commandDuration)

@@ -37,8 +37,7 @@ func ReplayWholeLog(fs vfs.FS, directory string, stateMachine StateMachine) (*co
 		if applied := n.applier.getState(); !n.log.HasEntry(applied.index, applied.term) {
 			return nil
 		}
-		_, err := n.applier.applyEntries(entries)
-		return err
+		return n.applier.applyEntries(entries)
 	})
 	return identity, errors.Join(err, n.log.Close())
 }

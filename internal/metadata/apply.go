@@ -11,46 +11,65 @@ import (
 // slowApplyDuration is the p99 limit of a put.
 const slowApplyDuration = 100 * time.Millisecond
 
-// Apply executes the commands of entries and commits their writes together with state. It returns a *protocol.Outcome
-// for each command, which must not be modified. An invalid command is an outcome; an error is a storage failure, after
-// which every Apply fails.
-func (s *Store) Apply(entries []consensus.Entry, state consensus.AppliedState) ([]any, error) {
+// StartApply executes the commands of entries, and finish commits their writes together with state. finish returns a
+// *protocol.Outcome for each command, which must not be modified. An invalid command is an outcome; an error is a storage
+// failure, after which every Apply fails. consensus.StateMachine has the order of the calls.
+func (s *Store) StartApply(entries []consensus.Entry, state consensus.AppliedState) (finish func() ([]any, error)) {
 	if err := s.failure.get(); err != nil {
-		return nil, err
+		return func() ([]any, error) { return nil, err }
 	}
-	startTime := time.Now()
-	results, effects, err := s.current.Load().apply(entries, state)
-	if err != nil {
-		return nil, s.failure.set(fmt.Errorf("apply entries up to index %d: %w", state.Index, err))
+	d, executionStartTime := s.current.Load(), time.Now()
+	results := d.executeEntries(entries)
+	executed := d.machine.endBatch(state)
+	executionDuration := time.Since(executionStartTime)
+	return func() ([]any, error) {
+		commitStartTime := time.Now()
+		if err := d.commitBatch(executed); err != nil {
+			return nil, s.failure.set(fmt.Errorf("apply entries up to index %d: %w", state.Index, err))
+		}
+		s.options.OnEffects(executed.change.effects)
+		s.recordApply(len(results), executionDuration, time.Since(commitStartTime))
+		return results, nil
 	}
-	s.metrics.commands.Add(float64(len(results)))
-	s.metrics.applySeconds.Add(time.Since(startTime).Seconds())
-	s.options.OnEffects(effects)
-	duration := time.Since(startTime)
-	s.congestion.recordApply(duration)
-	if duration >= slowApplyDuration {
-		s.options.Logger.Info("applying commands was slow", "duration", duration, "command_count", len(results), "index", state.Index)
-	}
-	return results, nil
 }
 
-func (d *database) apply(entries []consensus.Entry, state consensus.AppliedState) ([]any, *Effects, error) {
+func (s *Store) recordApply(commandCount int, executionDuration, commitDuration time.Duration) {
+	// The two stages of consecutive calls overlap, so the longer one limits the throughput.
+	duration := max(executionDuration, commitDuration)
+	s.metrics.commands.Add(float64(commandCount))
+	s.metrics.applySeconds.Add(duration.Seconds())
+	s.congestion.recordApply(duration)
+	if duration >= slowApplyDuration {
+		s.options.Logger.Info("applying commands was slow", "execution", executionDuration, "commit", commitDuration, "command_count", commandCount)
+	}
+}
+
+func (d *database) executeEntries(entries []consensus.Entry) []any {
 	commands, commandCount := d.takeCommands(entries)
 	results := make([]any, 0, commandCount)
 	m := d.machine
-	m.beginBatch(newBatch(d.pebble), commandCount)
+	m.beginBatch(d.pebble, commandCount)
 	for entryIndex, entry := range entries {
 		m.beginEntry(entry)
 		for index := range commands[entryIndex] {
 			results = append(results, m.applyCommand(&commands[entryIndex][index]))
 		}
 	}
-	byteCount, err := m.commitBatch(state)
+	return results
+}
+
+// commitBatch makes executed visible, first in Pebble, then in the row cache and then in the summary.
+func (d *database) commitBatch(executed *executedBatch) error {
+	byteCount, err := executed.batch.commit(d.failure.get())
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	d.summary.update(m, m.effects, m.changedVolumes)
-	return results, m.effects, d.throttleWrites(byteCount, state.Index)
+	appliedIndex := executed.change.applied.Index
+	for _, row := range executed.objects {
+		d.rowCache.store(row.key, row.value, appliedIndex)
+	}
+	d.summary.update(&executed.change)
+	return d.throttleWrites(byteCount, appliedIndex)
 }
 
 func (m *machine) applyCommand(command *protocol.Command) *protocol.Outcome {

@@ -12,11 +12,29 @@ type batch struct {
 	reader
 	writes  *pebble.Batch
 	scratch []byte
+	// ended is closed by commit, even if it fails.
+	ended chan struct{}
 }
 
-func newBatch(db *pebble.DB) *batch {
+// newBatch returns a batch whose first read waits for the commit of previous, which may be nil.
+func newBatch(db *pebble.DB, previous *batch) *batch {
 	writes := db.NewIndexedBatch()
-	return &batch{reader: reader{source: writes}, writes: writes}
+	b := &batch{reader: reader{source: writes}, writes: writes, ended: make(chan struct{})}
+	if previous != nil {
+		b.source = delayedSource{Reader: writes, ready: previous.ended}
+	}
+	return b
+}
+
+// delayedSource opens no iterator before ready is closed.
+type delayedSource struct {
+	pebble.Reader
+	ready <-chan struct{}
+}
+
+func (s delayedSource) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	<-s.ready
+	return s.Reader.NewIter(options)
 }
 
 // finishWrite makes the next read reset the iterator, which otherwise does not see later writes.
@@ -54,9 +72,12 @@ func (b *batch) deletePrefix(prefix []byte) {
 	b.finishWrite(b.writes.DeleteRange(prefix, makePrefixEnd(prefix), nil))
 }
 
-// commit makes the writes visible atomically, unless an operation has failed, and returns their size.
-func (b *batch) commit() (byteCount int, err error) {
+// commit makes the writes visible atomically and returns their size, unless an operation has failed or storeError, the
+// failure of the store, is set. The batch may then depend on a predecessor that was not committed.
+func (b *batch) commit(storeError error) (byteCount int, err error) {
+	defer close(b.ended)
 	defer b.writes.Close()
+	b.recordError(storeError)
 	if err := b.close(); err != nil {
 		return 0, err
 	}

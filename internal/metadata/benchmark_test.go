@@ -23,7 +23,8 @@ func newLoadedWorkload(b *testing.B) *workload {
 	return w
 }
 
-// BenchmarkApply measures one put, which is a Prepare and a Commit. Use a count such as -benchtime 1000000x.
+// BenchmarkApply measures one put, which is a Prepare and a Commit, with the stages of Apply in turn.
+// Use a count such as -benchtime 1000000x.
 func BenchmarkApply(b *testing.B) {
 	w := newLoadedWorkload(b)
 	run := func(name string, traffic traffic) {

@@ -181,7 +181,7 @@ func (w *workload) loadEntries(generate func(consume func(consensus.Entry))) {
 
 func (w *workload) applyEntry(entry consensus.Entry) {
 	var group [200]byte
-	results, err := w.Apply([]consensus.Entry{entry}, consensus.AppliedState{Index: entry.Index, Term: entry.Term, Group: group[:]})
+	results, err := w.StartApply([]consensus.Entry{entry}, consensus.AppliedState{Index: entry.Index, Term: entry.Term, Group: group[:]})()
 	if err != nil {
 		w.b.Fatal(err)
 	}

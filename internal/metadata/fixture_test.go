@@ -3,10 +3,12 @@ package metadata
 import (
 	"crypto/md5"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/disk/disktest"
@@ -99,13 +101,33 @@ func (f *fixture) restart() {
 }
 
 func (f *fixture) tryApplyEntries(entries []consensus.Entry) ([]any, error) {
+	return f.startEntries(entries)()
+}
+
+func (f *fixture) startEntries(entries []consensus.Entry) (finish func() ([]any, error)) {
 	last := entries[len(entries)-1]
-	return f.Apply(entries, consensus.AppliedState{Index: last.Index, Term: last.Term, Group: fmt.Append(nil, last.LogTime)})
+	return f.StartApply(entries, consensus.AppliedState{Index: last.Index, Term: last.Term, Group: fmt.Append(nil, last.LogTime)})
 }
 
 func (f *fixture) applyEntries(entries []consensus.Entry) []any {
 	results, err := f.tryApplyEntries(entries)
 	require.NoError(f.t, err)
+	return results
+}
+
+// applyOverlapped applies entries in batches of batchSize, each of which starts while its predecessor finishes.
+func (f *fixture) applyOverlapped(entries []consensus.Entry, batchSize int) (results []any) {
+	var finishing errgroup.Group
+	for batch := range slices.Chunk(entries, batchSize) {
+		finish := f.startEntries(batch)
+		require.NoError(f.t, finishing.Wait())
+		finishing.Go(func() error {
+			added, err := finish()
+			results = append(results, added...)
+			return err
+		})
+	}
+	require.NoError(f.t, finishing.Wait())
 	return results
 }
 

@@ -9,7 +9,7 @@ import (
 // because only later writes make Pebble flush a memtable.
 const maxUnflushedMemtables = 3
 
-// writeThrottle belongs to the goroutine that calls Apply.
+// writeThrottle belongs to the goroutine that finishes an Apply.
 type writeThrottle struct {
 	memtableBytes  int
 	bytesSinceMark int

@@ -45,7 +45,7 @@ func TestReplayGivesEqualState(t *testing.T) {
 		for faultCount := 0; follower.GetAppliedState().Index < uint64(len(h.log)); {
 			entries := h.log[follower.GetAppliedState().Index:]
 			entries = entries[:min(len(entries), rapid.SampledFrom([]int{16, 64, 5, 2}).Draw(t, "batchSize"))]
-			for index, result := range follower.applyEntries(entries) {
+			for index, result := range follower.applyOverlapped(entries, rapid.IntRange(1, len(entries)).Draw(t, "applySize")) {
 				expected := h.outcomes[entries[index].Index]
 				require.True(t, expected.EqualVT(result.(*protocol.Outcome)), "outcome is %v, expected %v", result, expected)
 			}

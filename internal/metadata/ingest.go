@@ -82,7 +82,7 @@ func writeObjectTable(fs vfs.FS, path string, options sstable.WriterOptions, run
 
 func (d *database) addIngestedCounts(bucketName string, replicaCountsByRun [][]uint64) error {
 	m := d.machine
-	m.beginBatch(newBatch(d.pebble), 0)
+	m.beginBatch(d.pebble, 0)
 	var totalCount uint64
 	for _, replicaCounts := range replicaCountsByRun {
 		for index, count := range replicaCounts {
@@ -92,9 +92,8 @@ func (d *database) addIngestedCounts(bucketName string, replicaCountsByRun [][]u
 	}
 	b := m.buckets[bucketName]
 	m.setObjectCount(b, b.objectCount+totalCount/protocol.ReplicaCount)
-	if _, err := m.commitBatch(toAppliedState(m.state)); err != nil {
+	if err := d.commitBatch(m.endBatch(toAppliedState(m.state))); err != nil {
 		return err
 	}
-	d.summary.update(m, m.effects, m.changedVolumes)
 	return d.flushMemtables()
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -36,6 +38,9 @@ type machine struct {
 	generations []generation
 	deltaLog    deltaLog
 
+	// previous may not be committed yet, but all earlier batches are.
+	previous *executedBatch
+
 	// The current batch.
 	batch          *batch
 	effects        *Effects
@@ -50,6 +55,14 @@ type machine struct {
 	rowBudget  int
 }
 
+// executedBatch holds what one Apply changes. It shares nothing that the machine still modifies, so another goroutine
+// can commit it while the machine executes the next batch.
+type executedBatch struct {
+	batch   *batch
+	objects map[objectName]changedRow
+	change  summaryChange
+}
+
 // loadMachine returns a machine that is usable only if r has no error afterwards.
 func loadMachine(r *reader, cache *rowCache, limits limits) *machine {
 	m := &machine{
@@ -60,6 +73,7 @@ func loadMachine(r *reader, cache *rowCache, limits limits) *machine {
 		inDoubt:        map[protocol.TransactionID]*protocol.Prepare{},
 		lockQueues:     map[objectName][]*protocol.Prepare{},
 		changedBuckets: map[string]*bucket{},
+		previous:       &executedBatch{},
 	}
 	m.loadBuckets(r)
 	replayed := r.replayDeltaLog()
@@ -88,9 +102,9 @@ func toAppliedState(state *metadatapb.State) consensus.AppliedState {
 	return consensus.AppliedState{Index: state.AppliedIndex, Term: state.AppliedTerm, Group: state.Group}
 }
 
-func (m *machine) beginBatch(b *batch, commandCount int) {
+func (m *machine) beginBatch(db *pebble.DB, commandCount int) {
 	putCount := commandCount / 2 // An estimate, since a put has two commands.
-	m.batch, m.changedObjects = b, make(map[objectName]changedRow, putCount)
+	m.batch, m.changedObjects = newBatch(db, m.previous.batch), make(map[objectName]changedRow, putCount)
 	m.effects = &Effects{Prepared: make([]*protocol.Prepare, 0, putCount), Decided: make([]Decision, 0, putCount)}
 	clear(m.changedBuckets)
 	m.changedVolumes = m.changedVolumes[:0]
@@ -106,20 +120,14 @@ func (m *machine) beginEntry(entry consensus.Entry) {
 	m.removeExpiredGenerations()
 }
 
-// commitBatch makes the batch visible, first in Pebble and then in the row cache, and returns its size.
-func (m *machine) commitBatch(applied consensus.AppliedState) (byteCount int, err error) {
+func (m *machine) endBatch(applied consensus.AppliedState) *executedBatch {
 	m.state.AppliedIndex, m.state.AppliedTerm, m.state.Group = applied.Index, applied.Term, bytes.Clone(applied.Group)
 	m.batch.setRecord(newKey(tableState), m.state)
 	m.writeObjectCounts()
 	m.writeDelta()
 	m.writeObjects()
-	if byteCount, err = m.batch.commit(); err != nil {
-		return 0, err
-	}
-	for _, row := range m.changedObjects {
-		m.rowCache.store(row.key, row.value, applied.Index)
-	}
-	return byteCount, nil
+	m.previous = &executedBatch{batch: m.batch, objects: m.changedObjects, change: m.describeChange(m.effects, m.changedVolumes)}
+	return m.previous
 }
 
 func (m *machine) allocateID() uint64 {

@@ -39,7 +39,7 @@ func newMetrics(s *Store) *metrics {
 		func() float64 { return float64(s.current.Load().throttle.stallCount.Load()) })
 	return &metrics{
 		commands:        addCounter("commands_total", "Commands applied."),
-		applySeconds:    addCounter("apply_seconds_total", "Time spent applying commands."),
+		applySeconds:    addCounter("apply_seconds_total", "Time spent in the slower of the two stages that apply commands."),
 		cachedLookups:   addCounter("cached_lookups_total", "Lookups that the row cache answered."),
 		uncachedLookups: addCounter("uncached_lookups_total", "Lookups that read the LSM tree."),
 	}

@@ -25,8 +25,10 @@ type changedRow struct {
 
 // getObject returns the current row of name. Its slices are valid until the next read.
 func (m *machine) getObject(name objectName) objectRow {
-	if row, isChanged := m.changedObjects[name]; isChanged {
-		return m.batch.decodeObject(row.key, row.value)
+	for _, changedObjects := range [...]map[objectName]changedRow{m.changedObjects, m.previous.objects} {
+		if row, isChanged := changedObjects[name]; isChanged {
+			return m.batch.decodeObject(row.key, row.value)
+		}
 	}
 	key := appendObjectKey(make(rowKey, 0, stackBufferBytes), name.bucket, name.key)
 	probe, value := m.rowCache.probe(key, nil)

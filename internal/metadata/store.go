@@ -3,7 +3,7 @@
 //
 // The state is the rows of a Pebble database (keys.go). The state at an applied index depends only on the log, never
 // on its batching or on restarts, and everything in memory is derived from the rows. Type machine executes commands and
-// belongs to the goroutine that calls Apply. All other goroutines read through a reader, the rowCache or the summary.
+// belongs to the caller of StartApply. All other goroutines read through a reader, the rowCache or the summary.
 package metadata
 
 import (

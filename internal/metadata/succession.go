@@ -41,7 +41,7 @@ func (s *Store) BeginSuccessor(entry consensus.Entry, state consensus.AppliedSta
 		entry.Commands = append(entry.Commands, encoded)
 	}
 	s.current.Load().machine.state.LastId += successorIDGap
-	if _, err := s.Apply([]consensus.Entry{entry}, state); err != nil {
+	if _, err := s.StartApply([]consensus.Entry{entry}, state)(); err != nil {
 		return err
 	}
 	return s.Flush()

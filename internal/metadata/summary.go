@@ -13,44 +13,71 @@ import (
 
 // summary is the copy of the machine's memory that other goroutines read. It changes once per Apply.
 type summary struct {
-	mutex   sync.RWMutex
-	applied consensus.AppliedState
+	mutex sync.RWMutex
+	summaryState
 	// volumes is replaced, never modified.
-	volumes         []*protocol.Volume
-	counters        map[protocol.VolumeID]volumeCounters
-	inDoubt         map[protocol.TransactionID]*protocol.Prepare
+	volumes  []*protocol.Volume
+	counters map[protocol.VolumeID]volumeCounters
+	inDoubt  map[protocol.TransactionID]*protocol.Prepare
+}
+
+// summaryState is the part of the summary that every batch replaces.
+type summaryState struct {
+	applied         consensus.AppliedState
 	repairSettings  *protocol.RepairSettings
 	nextTaskLogTime int64
 	watermark       protocol.TransactionID
 }
 
+type summaryChange struct {
+	summaryState
+	effects *Effects
+	// volumes is set if effects.VolumesChanged is.
+	volumes  []*protocol.Volume
+	counters []changedCounters
+}
+
+type changedCounters struct {
+	volumeID protocol.VolumeID
+	volumeCounters
+}
+
 func newSummary(m *machine) *summary {
-	s := &summary{
-		counters:       map[protocol.VolumeID]volumeCounters{},
-		inDoubt:        map[protocol.TransactionID]*protocol.Prepare{},
-		repairSettings: &protocol.RepairSettings{},
-	}
-	s.update(m, &Effects{Prepared: slices.Collect(maps.Values(m.inDoubt)), VolumesChanged: true}, m.volumes)
+	s := &summary{counters: map[protocol.VolumeID]volumeCounters{}, inDoubt: map[protocol.TransactionID]*protocol.Prepare{}}
+	s.update(new(m.describeChange(&Effects{Prepared: slices.Collect(maps.Values(m.inDoubt)), VolumesChanged: true}, m.volumes)))
 	return s
 }
 
-func (s *summary) update(m *machine, effects *Effects, changedVolumes []*volume) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.applied, s.watermark = toAppliedState(m.state), m.state.Watermark
-	s.repairSettings = cmp.Or(m.state.RepairSettings, s.repairSettings)
-	s.nextTaskLogTime = math.MaxInt64
+func (m *machine) describeChange(effects *Effects, changedVolumes []*volume) summaryChange {
+	change := summaryChange{effects: effects, counters: make([]changedCounters, len(changedVolumes))}
+	change.summaryState = summaryState{
+		applied: toAppliedState(m.state), repairSettings: m.state.RepairSettings, nextTaskLogTime: math.MaxInt64, watermark: m.state.Watermark,
+	}
 	if len(m.state.FirstTaskKey) > 0 {
-		s.nextTaskLogTime = parseTaskLogTime(m.state.FirstTaskKey)
+		change.nextTaskLogTime = parseTaskLogTime(m.state.FirstTaskKey)
 	}
 	if effects.VolumesChanged {
-		s.volumes = make([]*protocol.Volume, len(m.volumes))
+		change.volumes = make([]*protocol.Volume, len(m.volumes))
 		for index, volume := range m.volumes {
-			s.volumes[index] = volume.description
+			change.volumes[index] = volume.description
 		}
 	}
-	for _, volume := range changedVolumes {
-		s.counters[volume.description.VolumeId] = volume.counters
+	for index, volume := range changedVolumes {
+		change.counters[index] = changedCounters{volume.description.VolumeId, volume.counters}
+	}
+	return change
+}
+
+func (s *summary) update(change *summaryChange) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	effects := change.effects
+	s.summaryState = change.summaryState
+	if effects.VolumesChanged {
+		s.volumes = change.volumes
+	}
+	for _, changed := range change.counters {
+		s.counters[changed.volumeID] = changed.volumeCounters
 	}
 	for _, prepare := range effects.Prepared {
 		s.inDoubt[prepare.TransactionId] = prepare
@@ -136,7 +163,7 @@ func (s *Store) CountInDoubt() int {
 
 // GetRepairSettings never returns nil. The result must not be modified.
 func (s *Store) GetRepairSettings() *protocol.RepairSettings {
-	return readSummary(s, func(s *summary) *protocol.RepairSettings { return s.repairSettings })
+	return cmp.Or(readSummary(s, func(s *summary) *protocol.RepairSettings { return s.repairSettings }), &protocol.RepairSettings{})
 }
 
 // HasExpiredState reports whether an Expire command at nowLogTime has work to do.
