@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"retry"},
 	{"protocol"},
 	{"rpc"},
-	{"disk", "buffer", "async", "manifest"},
+	{"disk", "buffer", "tcp", "async", "manifest"},
 }
 
 // forbiddenImports holds the lower components that a component must not import either.

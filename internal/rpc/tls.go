@@ -14,6 +14,8 @@ import (
 	"math/big"
 	"net"
 	"time"
+
+	"github.com/zalvora/zalstore/internal/tcp"
 )
 
 const certificateName = "zalstore"
@@ -74,7 +76,7 @@ func (n *tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	socket := &bufferedSocket{Conn: connection}
+	socket := &bufferedSocket{Conn: tcp.NewConn(connection)}
 	session := tls.Client(socket, n.config)
 	if err := session.HandshakeContext(ctx); err != nil {
 		_ = connection.Close()
@@ -96,7 +98,7 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := &bufferedSocket{Conn: connection}
+	socket := &bufferedSocket{Conn: tcp.NewConn(connection)}
 	return &tlsConnection{Conn: tls.Server(socket, l.config), socket: socket}, nil
 }
 

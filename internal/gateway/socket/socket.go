@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/zalvora/zalstore/internal/tcp"
 )
 
 const (
@@ -38,10 +40,9 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if tcpConn, ok := conn.(*net.TCPConn); ok {
-		limitUnsentBytes(tcpConn)
-	}
-	return &Conn{Conn: conn, idleTimeout: l.IdleTimeout}, nil
+	tcpConn := tcp.NewConn(conn)
+	limitUnsentBytes(tcpConn.TCPConn)
+	return &Conn{transport: tcpConn, idleTimeout: l.IdleTimeout}, nil
 }
 
 // limitUnsentBytes ignores errors: they mean that the peer has reset the connection, which the first read reports.
@@ -53,16 +54,19 @@ func limitUnsentBytes(conn *net.TCPConn) {
 	}
 }
 
+// transport is implemented by *tcp.Conn.
+type transport interface {
+	net.Conn
+	WriteWithPrefix(prefix, data []byte) (int, error)
+}
+
 // Conn is a connection that manages its own write deadline.
 type Conn struct {
-	net.Conn
+	transport
 	idleTimeout time.Duration
 
 	// writeMutex serializes writes: TLS also writes from the goroutine that reads.
 	writeMutex sync.Mutex
-	// vector and its storage are fields so that a write does not allocate.
-	vector        net.Buffers
-	vectorStorage [2][]byte
 }
 
 func (c *Conn) Write(data []byte) (int, error) {
@@ -73,28 +77,22 @@ func (c *Conn) Write(data []byte) (int, error) {
 func (c *Conn) WriteWithPrefix(prefix, data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.vector = c.vectorStorage[:0]
-	if len(prefix) > 0 {
-		c.vector = append(c.vector, prefix)
-	}
-	c.vector = append(c.vector, data)
-	sentBytes, err := c.sendVector()
+	sentBytes, err := c.sendUntilIdle(prefix, data)
 	sentBytes = max(0, sentBytes-len(prefix))
-	clear(c.vectorStorage[:])
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrWriteFailed, err)
 	}
 	return sentBytes, err
 }
 
-func (c *Conn) sendVector() (sentBytes int, err error) {
+func (c *Conn) sendUntilIdle(prefix, data []byte) (sentBytes int, err error) {
 	for idleAttemptCount := 0; idleAttemptCount < attemptsPerTimeout; {
 		if err := c.SetWriteDeadline(time.Now().Add(c.idleTimeout / attemptsPerTimeout)); err != nil {
 			return sentBytes, err
 		}
-		var byteCount int64
-		byteCount, err = c.vector.WriteTo(c.Conn)
-		sentBytes += int(byteCount)
+		var byteCount int
+		byteCount, err = c.transport.WriteWithPrefix(prefix[min(sentBytes, len(prefix)):], data[max(sentBytes-len(prefix), 0):])
+		sentBytes += byteCount
 		switch {
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return sentBytes, err
@@ -109,7 +107,7 @@ func (c *Conn) sendVector() (sentBytes int, err error) {
 
 // CloseWrite lets the server deliver an error response to a client that is still sending its body.
 func (c *Conn) CloseWrite() error {
-	if conn, ok := c.Conn.(*net.TCPConn); ok {
+	if conn, ok := c.transport.(*tcp.Conn); ok {
 		return conn.CloseWrite()
 	}
 	return nil
