@@ -133,8 +133,8 @@ func (e *endpoint) getConnection(class Class, transferBytes int) (*clientConnect
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, net.ErrClosed)
 	}
 	if slot.Load() == connection {
-		replacement := newClientConnection(e.client.load)
-		e.client.goroutines.Go(func() { replacement.run(e.client.ctx, e.client.network, e.address, e.client.pingPhase) })
+		replacement := &clientConnection{address: e.address, writer: newFrameWriter(e.client.load)}
+		e.client.goroutines.Go(func() { replacement.run(e.client.ctx, e.client.network, e.client.pingPhase) })
 		slot.Store(replacement)
 	}
 	return slot.Load(), nil

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,17 +22,6 @@ const (
 	maxSilentIntervals = 4
 )
 
-// replyReceiver is the typed half of a pending call.
-type replyReceiver interface {
-	decodeResponse(encoded []byte) error
-	deliverReply(payload *buffer.Buffer, err error)
-}
-
-type pendingCall struct {
-	receiver      replyReceiver
-	transferBytes int
-}
-
 type connectionFailure struct {
 	err        error
 	redialTime time.Time
@@ -41,55 +29,57 @@ type connectionFailure struct {
 
 // clientConnection matches replies to calls on one connection. Calls may be queued while it is dialing.
 type clientConnection struct {
+	address          string
 	writer           *frameWriter
 	failure          atomic.Pointer[connectionFailure]
 	outstandingBytes atomic.Int64
 	readCount        atomic.Uint64
-
-	mutex      sync.Mutex
-	lastCallID uint64
-	calls      map[uint64]pendingCall
+	lastCallID       atomic.Uint64
+	calls            callTable
 }
 
-func newClientConnection(load *callCounter) *clientConnection {
-	return &clientConnection{writer: newFrameWriter(load), calls: map[uint64]pendingCall{}}
-}
-
-// startCall queues a request. A nil receiver makes it one-way.
-func (c *clientConnection) startCall(methodID uint8, request Message, payload *buffer.Buffer, call pendingCall) (uint64, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.lastCallID++
-	header := frameHeader{kind: kindRequest, methodID: methodID}
-	if call.receiver != nil {
-		header.callID = c.lastCallID
+// startCall queues a request, which is one-way if call has no callback. After an error the callback does not run.
+func (c *clientConnection) startCall(request Message, payload *buffer.Buffer, call pendingCall) (uint64, error) {
+	header, callID := frameHeader{kind: kindRequest, methodID: call.method.id}, c.lastCallID.Add(1)
+	if call.callback == nil {
+		return 0, c.writer.enqueue(header, request, payload)
 	}
-	if err := c.writer.enqueue(header, request, payload); err != nil || call.receiver == nil {
-		return 0, err
+	// The call is in the table before it is queued, so both its reply and failCalls find it.
+	header.callID = callID
+	c.countCall(call, 1)
+	c.calls.add(callID, call)
+	if err := c.writer.enqueue(header, request, payload); err != nil {
+		if _, isPending := c.removeCall(callID); isPending {
+			return 0, err
+		}
 	}
-	c.calls[header.callID] = call
-	c.writer.load.Add(1)
-	c.outstandingBytes.Add(int64(call.transferBytes))
-	return header.callID, nil
+	return callID, nil
 }
 
-// removeCall returns the call's receiver, or nil if the call has been completed or cancelled.
-func (c *clientConnection) removeCall(callID uint64) replyReceiver {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	call, ok := c.calls[callID]
-	if !ok {
-		return nil
+// removeCall returns false if the call has been completed or cancelled.
+func (c *clientConnection) removeCall(callID uint64) (pendingCall, bool) {
+	call, isPending := c.calls.remove(callID)
+	if isPending {
+		c.countCall(call, -1)
 	}
-	c.writer.load.Add(-1)
-	delete(c.calls, callID)
-	c.outstandingBytes.Add(-int64(call.transferBytes))
-	return call.receiver
+	return call, isPending
 }
 
-func (c *clientConnection) run(ctx context.Context, network Network, address string, pingPhase time.Time) {
+// countCall adds call to the load if sign is 1, and subtracts it if sign is -1.
+func (c *clientConnection) countCall(call pendingCall, sign int) {
+	c.writer.load.Add(int64(sign))
+	c.addOutstandingBytes(sign * call.transferBytes)
+}
+
+func (c *clientConnection) addOutstandingBytes(byteCount int) {
+	if byteCount != 0 { // Control calls skip the contended write.
+		c.outstandingBytes.Add(int64(byteCount))
+	}
+}
+
+func (c *clientConnection) run(ctx context.Context, network Network, pingPhase time.Time) {
 	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
-	connection, err := network.Dial(dialContext, address)
+	connection, err := network.Dial(dialContext, c.address)
 	cancelDial()
 	if err != nil {
 		if errors.Is(err, context.DeadlineExceeded) {
@@ -108,16 +98,11 @@ func (c *clientConnection) run(ctx context.Context, network Network, address str
 }
 
 func (c *clientConnection) failCalls(failure *connectionFailure) {
-	c.mutex.Lock()
 	c.failure.Store(failure)
 	c.writer.close()
-	calls := c.calls
-	c.calls = nil
-	c.writer.load.Add(-int64(len(calls)))
-	c.outstandingBytes.Store(0)
-	c.mutex.Unlock()
-	for _, call := range calls {
-		call.receiver.deliverReply(nil, failure.err)
+	for _, call := range c.calls.removeAll() {
+		c.countCall(call, -1)
+		call.fail(c.address, failure.err)
 	}
 }
 
@@ -130,10 +115,9 @@ func (c *clientConnection) monitorPeer(ctx context.Context, pingPhase time.Time)
 			return context.Cause(ctx)
 		case <-time.After(pingInterval - time.Since(pingPhase)%pingInterval):
 		}
-		c.mutex.Lock()
-		isInUse := len(c.calls) > 0 || c.lastCallID != previousCallID
-		previousCallID = c.lastCallID
-		c.mutex.Unlock()
+		lastCallID := c.lastCallID.Load()
+		isInUse := lastCallID != previousCallID || !c.calls.isEmpty()
+		previousCallID = lastCallID
 		if progress := c.readCount.Load() + c.writer.writtenSliceCount.Load(); progress != previousProgress {
 			previousProgress, silentIntervals = progress, 0
 		} else if isInUse || silentIntervals > 0 {
@@ -168,26 +152,31 @@ func (c *clientConnection) readReply(reader frameReader) error {
 	if err != nil {
 		return err
 	}
-	receiver := c.removeCall(header.callID)
-	if receiver == nil {
+	call, isPending := c.removeCall(header.callID)
+	if !isPending {
 		return reader.discardPayload(header)
 	}
-	if err := decodeReply(header.kind, message, receiver); err != nil {
-		receiver.deliverReply(nil, err)
+	response := call.method.newResponse()
+	if err := decodeReply(header.kind, message, response); err != nil {
+		call.fail(c.address, err)
 		return reader.discardPayload(header)
 	}
 	// A payload that is still arriving keeps the connection busy.
-	c.outstandingBytes.Add(int64(header.payloadBytes))
+	c.addOutstandingBytes(header.payloadBytes)
 	payload, err := reader.readPayload(header)
-	c.outstandingBytes.Add(-int64(header.payloadBytes))
-	receiver.deliverReply(payload, err)
-	return err
+	c.addOutstandingBytes(-header.payloadBytes)
+	if err != nil {
+		call.fail(c.address, err)
+		return err
+	}
+	call.method.invokeCallback(call.callback, response, payload, nil)
+	return nil
 }
 
-func decodeReply(kind frameKind, message []byte, receiver replyReceiver) error {
+func decodeReply(kind frameKind, message []byte, response Message) error {
 	switch kind {
 	case kindResponse:
-		return receiver.decodeResponse(message)
+		return response.UnmarshalVT(message)
 	case kindError:
 		decoded := new(errorMessage)
 		if err := decoded.UnmarshalVT(message); err != nil {

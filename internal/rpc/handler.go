@@ -19,7 +19,6 @@ func (c serverCall) getRequestBytes() int64 {
 }
 
 func (c serverCall) finish(response Message, payload *buffer.Buffer, err error) {
-	c.server.load.Add(-1)
 	c.server.activeCallCount.Add(-1)
 	c.server.activeRequestBytes.Add(-c.getRequestBytes())
 	if c.header.callID == 0 {

@@ -10,11 +10,18 @@ import (
 
 // Method describes a remote procedure. Request and Response are pointer types.
 type Method[Request, Response Message] struct {
+	*untypedMethod
+	newRequest func() Request
+}
+
+// untypedMethod is the part of a Method that connections use. With it, a pending call needs no allocation of its own.
+type untypedMethod struct {
 	id          uint8
 	name        string
 	class       Class
-	newRequest  func() Request
-	newResponse func() Response
+	newResponse func() Message
+	// invokeCallback calls the callback that was given to Start. response is nil if err is not.
+	invokeCallback func(callback any, response Message, payload *buffer.Buffer, err error)
 }
 
 type messagePointer[T any] interface {
@@ -27,9 +34,15 @@ func NewMethod[RequestValue, ResponseValue any, Request messagePointer[RequestVa
 	id uint8, name string, class Class,
 ) Method[Request, Response] {
 	return Method[Request, Response]{
-		id: id, name: name, class: class,
-		newRequest:  func() Request { return new(RequestValue) },
-		newResponse: func() Response { return new(ResponseValue) },
+		newRequest: func() Request { return new(RequestValue) },
+		untypedMethod: &untypedMethod{
+			id: id, name: name, class: class,
+			newResponse: func() Message { return Response(new(ResponseValue)) },
+			invokeCallback: func(callback any, response Message, payload *buffer.Buffer, err error) {
+				typedResponse, _ := response.(Response)
+				callback.(func(Response, *buffer.Buffer, error))(typedResponse, payload, err)
+			},
+		},
 	}
 }
 
@@ -41,41 +54,26 @@ type Call struct {
 
 // Cancel abandons the call, which the peer may still execute. It reports whether that prevented the callback.
 func (c Call) Cancel() bool {
-	return c.connection != nil && c.connection.removeCall(c.id) != nil
-}
-
-type typedReceiver[Response Message] struct {
-	methodName string
-	address    string
-	response   Response
-	callback   func(Response, *buffer.Buffer, error)
-}
-
-func (r *typedReceiver[Response]) decodeResponse(encoded []byte) error {
-	return r.response.UnmarshalVT(encoded)
-}
-
-func (r *typedReceiver[Response]) deliverReply(payload *buffer.Buffer, err error) {
-	if err != nil {
-		var zero Response
-		r.callback(zero, nil, wrapCallError(r.methodName, r.address, err))
-		return
+	if c.connection == nil {
+		return false
 	}
-	r.callback(r.response, payload, nil)
+	_, wasPending := c.connection.removeCall(c.id)
+	return wasPending
 }
 
-func wrapCallError(methodName, address string, err error) error {
-	return fmt.Errorf("%s at %s: %w", methodName, address, err)
+func (m *untypedMethod) wrapError(address string, err error) error {
+	return fmt.Errorf("%s at %s: %w", m.name, address, err)
 }
 
-func (m Method[Request, Response]) enqueueRequest(peer Peer, request Request, payload *buffer.Buffer, receiver replyReceiver) (Call, error) {
-	transferBytes := payload.Len() + peer.replyBytes
-	connection, err := peer.endpoint.getConnection(m.class, transferBytes)
-	if err != nil {
-		return Call{}, err
+func (m *untypedMethod) enqueueRequest(peer Peer, request Message, payload *buffer.Buffer, callback any) (call Call, err error) {
+	pending := pendingCall{method: m, callback: callback, transferBytes: payload.Len() + peer.replyBytes}
+	if call.connection, err = peer.endpoint.getConnection(m.class, pending.transferBytes); err == nil {
+		call.id, err = call.connection.startCall(request, payload, pending)
 	}
-	callID, err := connection.startCall(m.id, request, payload, pendingCall{receiver: receiver, transferBytes: transferBytes})
-	return Call{connection: connection, id: callID}, err
+	if err != nil {
+		return Call{}, m.wrapError(peer.endpoint.address, err)
+	}
+	return call, nil
 }
 
 // Start queues a call without blocking. It encodes request before it returns and takes its own reference to payload,
@@ -86,10 +84,9 @@ func (m Method[Request, Response]) enqueueRequest(peer Peer, request Request, pa
 func (m Method[Request, Response]) Start(
 	peer Peer, request Request, payload *buffer.Buffer, callback func(Response, *buffer.Buffer, error),
 ) Call {
-	receiver := &typedReceiver[Response]{methodName: m.name, address: peer.endpoint.address, response: m.newResponse(), callback: callback}
-	call, err := m.enqueueRequest(peer, request, payload, receiver)
+	call, err := m.enqueueRequest(peer, request, payload, callback)
 	if err != nil {
-		receiver.deliverReply(nil, err)
+		m.invokeCallback(callback, nil, nil, err)
 	}
 	return call
 }
@@ -97,10 +94,8 @@ func (m Method[Request, Response]) Start(
 // Send is Start for a request that gets no reply and may be lost. The receiver's limits on active calls do not apply
 // to it, so its handler must run inline.
 func (m Method[Request, Response]) Send(peer Peer, request Request, payload *buffer.Buffer) error {
-	if _, err := m.enqueueRequest(peer, request, payload, nil); err != nil {
-		return wrapCallError(m.name, peer.endpoint.address, err)
-	}
-	return nil
+	_, err := m.enqueueRequest(peer, request, payload, nil)
+	return err
 }
 
 // CallWithPayload is Start that waits for the reply or for ctx. The caller releases the returned payload.
@@ -128,7 +123,7 @@ func (m Method[Request, Response]) CallWithPayload(
 	case <-ctx.Done():
 		if !result.isClaimed.Swap(true) {
 			call.Cancel()
-			return result.response, nil, wrapCallError(m.name, peer.endpoint.address, context.Cause(ctx))
+			return result.response, nil, m.wrapError(peer.endpoint.address, context.Cause(ctx))
 		}
 		<-done
 	}

@@ -15,22 +15,28 @@ const (
 	maxWritePause      = 2 * time.Millisecond
 )
 
-// callCounter counts the calls in progress.
+// callCounter counts the calls in progress of a client or a server.
 type callCounter struct {
 	atomic.Int64
+	// partner is the counter of the other of the two in the same process, if any. Its calls lengthen the pause too.
+	partner atomic.Pointer[callCounter]
 }
 
 func (c *callCounter) computeWritePause(writtenBytes int) time.Duration {
 	callCount := c.Load()
+	if partner := c.partner.Load(); partner != nil {
+		callCount += partner.Load()
+	}
 	if callCount < minPacedCallCount || writtenBytes > maxPacedWriteBytes {
 		return 0
 	}
 	return min(time.Duration(callCount)*pausePerCall, maxWritePause)
 }
 
-// NewClient returns a client whose writes are paced by the server's load as well as its own.
+// NewClient returns the client of the server's process. The calls of both pace the writes of both.
 func (s *Server) NewClient(network Network) *Client {
 	client := NewClient(network)
-	client.load = &s.load
+	client.load.partner.Store(&s.activeCallCount)
+	s.activeCallCount.partner.Store(client.load)
 	return client
 }

@@ -27,9 +27,8 @@ type requestHandler func(ctx context.Context, call serverCall, message []byte, r
 type Server struct {
 	logger             *slog.Logger
 	handlers           [256]atomic.Pointer[requestHandler]
-	activeCallCount    atomic.Int64
+	activeCallCount    callCounter
 	activeRequestBytes atomic.Int64
-	load               callCounter
 	goroutines         sync.WaitGroup
 }
 
@@ -65,7 +64,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 func (s *Server) serveConnection(ctx context.Context, connection net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	writer := newFrameWriter(&s.load)
+	writer := newFrameWriter(&s.activeCallCount)
 	context.AfterFunc(ctx, func() {
 		writer.close()
 		_ = connection.Close()
@@ -99,7 +98,6 @@ func (s *Server) dispatchFrame(ctx context.Context, reader frameReader, writer *
 		return fmt.Errorf("frame of kind %d is not a request", header.kind)
 	}
 	call := serverCall{server: s, writer: writer, header: header}
-	s.load.Add(1)
 	callCount := s.activeCallCount.Add(1)
 	requestBytes := s.activeRequestBytes.Add(call.getRequestBytes())
 	// Small requests are exempt from the byte limit, so that payload cannot crowd out control calls.

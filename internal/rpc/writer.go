@@ -20,6 +20,8 @@ const (
 	// writeTimeout is the time in which the peer must accept writeSliceBytes.
 	writeTimeout    = 10 * time.Second
 	writeSliceBytes = 512 << 10
+	// deadlineResolution spares most writes the update of a timer.
+	deadlineResolution = 100 * time.Millisecond
 )
 
 // batchWriter is implemented by connections that can combine several writes into one system call.
@@ -60,6 +62,8 @@ type frameWriter struct {
 	load   *callCounter
 	// writtenSliceCount rises while the peer accepts a large payload.
 	writtenSliceCount atomic.Uint64
+	// deadline belongs to run.
+	deadline time.Time
 
 	mutex       sync.Mutex
 	pending     frameBatch
@@ -137,7 +141,7 @@ func (w *frameWriter) run(connection net.Conn) error {
 }
 
 func (w *frameWriter) writeBatch(connection net.Conn, batch *frameBatch) error {
-	if err := connection.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+	if err := w.extendDeadline(connection); err != nil {
 		return err
 	}
 	batcher, canBatch := connection.(batchWriter)
@@ -160,6 +164,14 @@ func (w *frameWriter) writeBatch(connection net.Conn, batch *frameBatch) error {
 	return batcher.endBatch()
 }
 
+func (w *frameWriter) extendDeadline(connection net.Conn) error {
+	if time.Until(w.deadline) > writeTimeout-deadlineResolution {
+		return nil
+	}
+	w.deadline = time.Now().Add(writeTimeout)
+	return connection.SetWriteDeadline(w.deadline)
+}
+
 func (w *frameWriter) writeBytes(connection net.Conn, data []byte) error {
 	for slice := range slices.Chunk(data, writeSliceBytes) {
 		if _, err := connection.Write(slice); err != nil {
@@ -167,7 +179,7 @@ func (w *frameWriter) writeBytes(connection net.Conn, data []byte) error {
 		}
 		if len(slice) == writeSliceBytes {
 			w.writtenSliceCount.Add(1)
-			if err := connection.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+			if err := w.extendDeadline(connection); err != nil {
 				return err
 			}
 		}
