@@ -27,8 +27,8 @@ type attemptSet struct {
 	firstIndex int
 }
 
-func newAttemptSet(targets []*Health, affinity uint64) attemptSet {
-	return attemptSet{targets: targets, attempts: make([]attempt, len(targets)), firstIndex: int(affinity % uint64(len(targets)))}
+func newAttemptSet(targets []*Health, affinity uint64, storage []attempt) attemptSet {
+	return attemptSet{targets: targets, attempts: storage[:len(targets)], firstIndex: int(affinity % uint64(len(targets)))}
 }
 
 // findUncalled returns the index of the best target that has not been called, or -1.

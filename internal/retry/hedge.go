@@ -24,6 +24,7 @@ type Hedger struct {
 	budget      Budget
 	meanLatency atomic.Int64
 	hedgeCount  atomic.Uint64
+	waiters     WaiterPool
 }
 
 // CountHedges returns the number of calls that were started because an earlier one was slow.
@@ -40,14 +41,6 @@ func (h *Hedger) recordSuccess(latency time.Duration) {
 	mean := h.meanLatency.Load()
 	h.meanLatency.Store(mean + (int64(min(latency, maxHedgeDelay))-mean)/latencySmoothing)
 	h.budget.RecordSuccess()
-}
-
-// Reply is the result of the call to one target.
-type Reply[Response any] struct {
-	TargetIndex int
-	Response    Response
-	Payload     *buffer.Buffer
-	Err         error
 }
 
 // HedgedCall is a read that any of several targets can serve.
@@ -71,15 +64,16 @@ type HedgedCall[Response any] struct {
 // Run returns the first accepted reply, whose payload the caller releases. It calls the next target when one fails
 // or is slow. It fails when all targets have, after a timeout, or when ctx ends.
 func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[Response], error) {
-	attempts := newAttemptSet(c.Targets, c.Affinity)
-	defer attempts.cancelPending()
-	replies := make(chan Reply[Response], len(c.Targets))
 	startTime, delay := time.Now(), hedger.getDelay()+c.TransferTime
-	ticker := time.NewTicker(delay)
-	defer ticker.Stop()
-	for c.startAttempt(attempts, attempts.findUncalled(), replies); attempts.hasPending(); {
-		select {
-		case reply := <-replies:
+	waiter := hedger.waiters.Get(len(c.Targets), delay)
+	attempts := newAttemptSet(c.Targets, c.Affinity, waiter.attempts)
+	defer func() {
+		attempts.cancelPending()
+		hedger.waiters.Release(waiter, !attempts.hasPending())
+	}()
+	for c.startAttempt(attempts, attempts.findUncalled(), waiter); attempts.hasPending(); {
+		switch reply, hasReply := WaitForReply[Response](ctx, waiter); {
+		case hasReply:
 			latency := attempts.finish(reply.TargetIndex)
 			err := c.Verify(reply)
 			if err == nil {
@@ -89,18 +83,18 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 			}
 			reply.Payload.Release()
 			attempts.recordFailure(reply.TargetIndex, err, c.IsPermanent != nil && c.IsPermanent(err))
-			c.startAttempt(attempts, attempts.findUncalled(), replies)
-		case <-ticker.C:
+			c.startAttempt(attempts, attempts.findUncalled(), waiter)
+		case ctx.Err() != nil:
+			return Reply[Response]{}, context.Cause(ctx)
+		default:
 			if err := c.checkTimeouts(attempts, time.Since(startTime)); err != nil {
 				return Reply[Response]{}, appendError(attempts.joinFailures(), err)
 			}
 			index := attempts.findHedgeTarget()
-			if len(replies) == 0 && index >= 0 && (attempts.areUnresponsive() || hedger.budget.TryRetry()) {
+			if len(waiter.Replies) == 0 && index >= 0 && (attempts.areUnresponsive() || hedger.budget.TryRetry()) {
 				hedger.hedgeCount.Add(1)
-				c.startAttempt(attempts, index, replies)
+				c.startAttempt(attempts, index, waiter)
 			}
-		case <-ctx.Done():
-			return Reply[Response]{}, context.Cause(ctx)
 		}
 	}
 	return Reply[Response]{}, attempts.joinFailures()
@@ -119,15 +113,13 @@ func (c *HedgedCall[Response]) checkTimeouts(attempts attemptSet, elapsed time.D
 }
 
 // startAttempt does nothing if index is -1.
-func (c *HedgedCall[Response]) startAttempt(attempts attemptSet, index int, replies chan<- Reply[Response]) {
+func (c *HedgedCall[Response]) startAttempt(attempts attemptSet, index int, waiter *Waiter) {
 	if index < 0 {
 		return
 	}
 	started := &attempts.attempts[index]
 	started.startTime, started.isPending, started.isRepeatable = time.Now(), true, false
-	started.call = c.Start(index, func(response Response, payload *buffer.Buffer, err error) {
-		replies <- Reply[Response]{TargetIndex: index, Response: response, Payload: payload, Err: err}
-	})
+	started.call = c.Start(index, NewCallback[Response](waiter, index))
 }
 
 // appendError is errors.Join with a message of one line.

@@ -140,3 +140,13 @@ func TestFailedTargetIsRepeatedWhileAnotherIsPaused(t *testing.T) {
 		require.Less(t, runConcurrently(t, call, &Hedger{}, 1), outageDuration+2*repeatInterval)
 	})
 }
+
+func TestLateReplyNeverAnswersAnotherCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hedger Hedger
+		for range 20 {
+			runConcurrently(t, newFakeCall(&fakeNode{latency: time.Second}, &fakeNode{}), &hedger, 1)
+			require.Equal(t, 2*time.Second, runConcurrently(t, newFakeCall(&fakeNode{latency: 2 * time.Second}), &hedger, 1))
+		}
+	})
+}

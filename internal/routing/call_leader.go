@@ -61,11 +61,6 @@ func NotifyLeader[Request, Response rpc.Message](router *Router, method rpc.Meth
 
 type startFunc[Response any] func(leader *leaderState, callback func(Response, *buffer.Buffer, error)) rpc.Call
 
-type leaderReply[Response any] struct {
-	response Response
-	err      error
-}
-
 // leaderCall is the state that the attempts of one call share.
 type leaderCall struct {
 	router           *Router
@@ -82,10 +77,10 @@ func callLeader[Response any](ctx context.Context, router *Router, timeout time.
 		leader, err := call.waitForLeader(ctx)
 		if err == nil {
 			reply := runAttempt(ctx, &call, leader, start)
-			if !call.isRetryable(reply.err) {
-				return reply.response, reply.err
+			if !call.isRetryable(reply.Err) {
+				return reply.Response, reply.Err
 			}
-			err = call.prepareRetry(ctx, leader, reply.err)
+			err = call.prepareRetry(ctx, leader, reply.Err)
 		}
 		if err != nil {
 			var zero Response
@@ -112,41 +107,36 @@ func (c *leaderCall) waitForLeader(ctx context.Context) (*leaderState, error) {
 	}
 }
 
-func runAttempt[Response any](ctx context.Context, call *leaderCall, leader *leaderState, start startFunc[Response]) leaderReply[Response] {
-	replies := make(chan leaderReply[Response], 1)
-	attempt := start(leader, func(response Response, _ *buffer.Buffer, err error) {
-		replies <- leaderReply[Response]{response: response, err: err}
-	})
+func runAttempt[Response any](ctx context.Context, call *leaderCall, leader *leaderState, start startFunc[Response]) retry.Reply[Response] {
+	waiter := call.router.waiters.Get(1, delayedCallTimeout)
+	attempt := start(leader, retry.NewCallback[Response](waiter, 0))
 	// The common case selects on no channel that calls share, and so takes no shared lock.
-	timer := time.NewTimer(delayedCallTimeout)
-	defer timer.Stop()
-	select {
-	case reply := <-replies:
-		return reply
-	case <-timer.C:
-	case <-ctx.Done():
+	reply, hasReply := retry.WaitForReply[Response](ctx, waiter)
+	var err error
+	if !hasReply {
+		reply, err = waitWithPolls[Response](ctx, call, leader, waiter.Replies)
 	}
-	reply, err := waitWithPolls(ctx, call, leader, replies)
+	call.router.waiters.Release(waiter, err == nil)
 	if err != nil {
 		attempt.Cancel()
 		// The attempt may have executed, so the result must not wrap the code of another call, such as an unsent poll.
-		reply.err = errors.New(err.Error())
+		reply.Err = errors.New(err.Error())
 	}
 	return reply
 }
 
 // waitWithPolls keeps the router polling until a reply arrives. It fails if leader is replaced or the call has to give up.
 func waitWithPolls[Response any](
-	ctx context.Context, call *leaderCall, leader *leaderState, replies <-chan leaderReply[Response],
-) (reply leaderReply[Response], err error) {
+	ctx context.Context, call *leaderCall, leader *leaderState, replies <-chan retry.Reply[any],
+) (reply retry.Reply[Response], err error) {
 	router := call.router
 	router.delayedCallCount.Add(1)
 	defer router.delayedCallCount.Add(-1)
 	router.RequestViews()
 	for call.getRemainingTime() > 0 {
 		select {
-		case reply = <-replies:
-			return reply, nil
+		case received := <-replies:
+			return retry.ConvertReply[Response](received), nil
 		case <-leader.replaced:
 			// Another call's failure says nothing about a pending attempt, until there is a different leader.
 			successor := router.leader.Load()

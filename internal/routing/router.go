@@ -33,6 +33,7 @@ var ErrClosed = errors.New("router is closed")
 type Router struct {
 	rpcClient *rpc.Client
 	hedger    retry.Hedger
+	waiters   retry.WaiterPool
 
 	// mutex serializes the writers of the following fields. Calls read the atomic ones without it.
 	mutex sync.Mutex

@@ -68,9 +68,9 @@ type BlockRange struct {
 // and fails after silenceTimeout if their volumes do not even answer probes.
 func (r *Reader) Read(ctx context.Context, blocks BlockRange, silenceTimeout time.Duration) (*buffer.Buffer, error) {
 	replicas, size, damagedCount := blocks.Chunk.Replicas, blocks.End-blocks.Start, 0
-	healths := make([]*retry.Health, len(replicas))
-	for index, replica := range replicas {
-		healths[index] = r.volumes.getHealth(replica.VolumeId)
+	healths := make([]*retry.Health, 0, protocol.ReplicaCount)
+	for _, replica := range replicas {
+		healths = append(healths, r.volumes.getHealth(replica.VolumeId))
 	}
 	call := retry.HedgedCall[*protocol.ReadResponse]{
 		Targets: healths,

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/retry"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -18,12 +18,6 @@ const (
 	slowVoteFactor = 2
 	slowVoteMargin = 100 * time.Millisecond
 )
-
-type stageReply struct {
-	volumeID protocol.VolumeID
-	vote     *protocol.Vote
-	err      error
-}
 
 // staging is the first phase of one transaction.
 type staging struct {
@@ -44,17 +38,16 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 		write: w, placement: placement, startTime: time.Now(),
 		pendingVolumeIDs: make([]protocol.VolumeID, volumeCount), votes: make([]*protocol.Vote, 0, volumeCount),
 	}
-	replies, calls := make(chan stageReply, volumeCount), make([]rpc.Call, 0, protocol.ReplicaCount)
+	waiter, calls := w.writer.waiters.Get(volumeCount, stageCheckInterval), make([]rpc.Call, 0, protocol.ReplicaCount)
+	defer func() { w.writer.waiters.Release(waiter, len(phase.pendingVolumeIDs) == 0) }()
 	for index, route := range placement.Volumes {
 		phase.pendingVolumeIDs[index] = route.VolumeId
 		calls = append(calls, protocol.MethodStage.Start(w.writer.volumes.rpcClient.GetPeer(route.Address), &protocol.StageRequest{
 			ClusterId: placement.ClusterId, VolumeId: route.VolumeId, TransactionId: placement.TransactionId,
 			Owner: w.description.Owner, Checksum: w.description.Checksum,
-		}, w.payload, func(vote *protocol.Vote, _ *buffer.Buffer, err error) {
-			replies <- stageReply{volumeID: route.VolumeId, vote: vote, err: err}
-		}))
+		}, w.payload, retry.NewCallback[*protocol.Vote](waiter, index)))
 	}
-	if err := phase.collectVotes(ctx, replies); err != nil {
+	if err := phase.collectVotes(ctx, waiter); err != nil {
 		for _, call := range calls {
 			call.Cancel()
 		}
@@ -64,37 +57,34 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 	return phase.votes, nil
 }
 
-func (s *staging) collectVotes(ctx context.Context, replies <-chan stageReply) (err error) {
-	ticker := time.NewTicker(stageCheckInterval)
-	defer ticker.Stop()
+func (s *staging) collectVotes(ctx context.Context, waiter *retry.Waiter) (err error) {
 	for err == nil && len(s.pendingVolumeIDs) > 0 {
-		select {
-		case reply := <-replies:
+		switch reply, hasReply := retry.WaitForReply[*protocol.Vote](ctx, waiter); {
+		case hasReply:
 			err = s.recordReply(reply)
-		case <-ticker.C:
-			if len(replies) == 0 {
-				err = s.checkProgress()
-			}
-		case <-ctx.Done():
+		case ctx.Err() != nil:
 			err = context.Cause(ctx)
+		case len(waiter.Replies) == 0:
+			err = s.checkProgress()
 		}
 	}
 	return err
 }
 
-func (s *staging) recordReply(reply stageReply) error {
-	code := protocol.GetCode(reply.err)
+func (s *staging) recordReply(reply retry.Reply[*protocol.Vote]) error {
+	volumeID := s.placement.Volumes[reply.TargetIndex].VolumeId
+	code := protocol.GetCode(reply.Err)
 	if code == protocol.Code_OK {
-		s.write.writer.volumes.getHealth(reply.volumeID).RecordReply()
-		s.votes, s.lastVoteLatency = append(s.votes, reply.vote), time.Since(s.startTime)
-		s.pendingVolumeIDs = slices.DeleteFunc(s.pendingVolumeIDs, func(id protocol.VolumeID) bool { return id == reply.volumeID })
+		s.write.writer.volumes.getHealth(volumeID).RecordReply()
+		s.votes, s.lastVoteLatency = append(s.votes, reply.Response), time.Since(s.startTime)
+		s.pendingVolumeIDs = slices.DeleteFunc(s.pendingVolumeIDs, func(id protocol.VolumeID) bool { return id == volumeID })
 		return nil
 	}
-	s.wasRefused = isRefusedBeforeWriting(reply.err)
-	if code == protocol.Code_OVERLOADED && !s.write.isPastAdmission() && !s.canAffordRetry(reply.volumeID) {
-		return reply.err
+	s.wasRefused = isRefusedBeforeWriting(reply.Err)
+	if code == protocol.Code_OVERLOADED && !s.write.isPastAdmission() && !s.canAffordRetry(volumeID) {
+		return reply.Err
 	}
-	return s.abandonVolumes(reply.err, reply.volumeID)
+	return s.abandonVolumes(reply.Err, volumeID)
 }
 
 // isRefusedBeforeWriting is false for a volume that is stopping or registering. It may have written the replica, and

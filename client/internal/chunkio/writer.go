@@ -36,6 +36,7 @@ type Writer struct {
 	avoided     *avoidanceList
 	window      *window
 	keepalives  keepaliveSet
+	waiters     retry.WaiterPool
 	retryBudget retry.Budget
 	retryCount  atomic.Uint64
 

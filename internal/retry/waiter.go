@@ -1,0 +1,72 @@
+package retry
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/buffer"
+)
+
+// Reply is the result of the call to one target.
+type Reply[Response any] struct {
+	TargetIndex int
+	Response    Response
+	Payload     *buffer.Buffer
+	Err         error
+}
+
+// Waiter holds what one goroutine needs to wait for replies.
+type Waiter struct {
+	// Replies receives from the callbacks of NewCallback.
+	Replies  chan Reply[any]
+	ticker   *time.Ticker
+	attempts []attempt
+}
+
+// WaiterPool reuses waiters, each of which takes six allocations. The zero value is ready to use.
+type WaiterPool struct {
+	waiters sync.Pool
+}
+
+// Get returns a waiter with room for targetCount replies, whose ticker fires every interval.
+func (p *WaiterPool) Get(targetCount int, interval time.Duration) *Waiter {
+	if waiter, ok := p.waiters.Get().(*Waiter); ok && cap(waiter.Replies) >= targetCount {
+		waiter.ticker.Reset(interval)
+		clear(waiter.attempts)
+		return waiter
+	}
+	return &Waiter{Replies: make(chan Reply[any], targetCount), ticker: time.NewTicker(interval), attempts: make([]attempt, targetCount)}
+}
+
+// Release stops waiter. It is reused only if isDrained says that the reply of every callback was received, because a
+// late reply would otherwise answer another call.
+func (p *WaiterPool) Release(waiter *Waiter, isDrained bool) {
+	waiter.ticker.Stop()
+	if isDrained {
+		p.waiters.Put(waiter)
+	}
+}
+
+// NewCallback returns a callback for rpc.Method.Start that passes the reply to waiter.
+func NewCallback[Response any](waiter *Waiter, targetIndex int) func(Response, *buffer.Buffer, error) {
+	return func(response Response, payload *buffer.Buffer, err error) {
+		waiter.Replies <- Reply[any]{TargetIndex: targetIndex, Response: response, Payload: payload, Err: err}
+	}
+}
+
+// WaitForReply returns false if the ticker of waiter fires or ctx ends first.
+func WaitForReply[Response any](ctx context.Context, waiter *Waiter) (Reply[Response], bool) {
+	select {
+	case reply := <-waiter.Replies:
+		return ConvertReply[Response](reply), true
+	case <-waiter.ticker.C:
+	case <-ctx.Done():
+	}
+	return Reply[Response]{}, false
+}
+
+// ConvertReply restores the type of a reply that a callback of NewCallback[Response] has sent.
+func ConvertReply[Response any](reply Reply[any]) Reply[Response] {
+	return Reply[Response]{TargetIndex: reply.TargetIndex, Response: reply.Response.(Response), Payload: reply.Payload, Err: reply.Err}
+}
