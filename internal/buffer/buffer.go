@@ -41,6 +41,7 @@ func Get(size int) *Buffer {
 	}
 	if !ok {
 		buffer = &Buffer{storage: make([]byte, capacity), classIndex: classIndex}
+		adviseHugePages(buffer.storage)
 	}
 	buffer.data = buffer.storage[:size]
 	buffer.referenceCount.Store(1)
