@@ -21,9 +21,13 @@ keeps an orphan: a replica that no key, upload, pending write or pending deletio
 accounts for. The exit code is 0 only if both hold.
 
 The cluster stays in service. Concurrent writes, deletes and repairs cause no
-false findings.`,
+false findings.
+
+With --prefix or --orphans-in, only what they select is checked, so that
+several machines can share a large check.`,
 		Example: `  zalstore fsck
-  zalstore fsck --deep --repair`,
+  zalstore fsck --deep --repair
+  zalstore fsck --prefix photos/2026/ --prefix videos --orphans-in rack-1`,
 		Args: cobra.NoArgs,
 	}
 	cluster, output := addClusterFlags(command), addJSONFlag(command)
@@ -31,7 +35,13 @@ false findings.`,
 	command.Flags().BoolVar(&options.IsDeep, "deep", false, "read every replica and verify its checksums")
 	command.Flags().BoolVar(&options.RequestsRepair, "repair", false, "queue the damaged replicas for repair")
 	lostKeysPath := command.Flags().String("lost-keys", "", "new `file` that receives a line of JSON for each key whose content is lost")
+	prefixPaths := command.Flags().StringArray("prefix", nil, "check the keys in `BUCKET[/PREFIX]`; repeatable")
+	command.Flags().StringArrayVar(&options.Scope.FailureDomains, "orphans-in", nil, "search the volumes of this failure `domain` for orphans; repeatable")
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+		for _, path := range *prefixPaths {
+			bucket, keyPrefix := parsePrefixPath(path)
+			options.Scope.Prefixes = append(options.Scope.Prefixes, fsck.Prefix{Bucket: bucket, KeyPrefix: keyPrefix})
+		}
 		if *lostKeysPath != "" {
 			file, err := os.OpenFile(*lostKeysPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 			if err != nil {

@@ -24,6 +24,7 @@ const (
 
 // Options configures CheckCluster.
 type Options struct {
+	Scope Scope
 	// IsDeep makes the volumes read and verify each replica instead of consulting only their indexes.
 	IsDeep bool
 	// RequestsRepair reports damaged replicas to the leader, which replaces them.
@@ -43,24 +44,21 @@ type checker struct {
 	result Result
 }
 
-// CheckCluster checks every key that exists throughout the call, and every volume. An error means that the check is
-// incomplete.
+// CheckCluster checks every key that exists throughout the call, and every volume, within options.Scope. An error
+// means that the check is incomplete.
 func CheckCluster(ctx context.Context, admin *operator.Client, options Options) (*Result, error) {
 	c := &checker{
 		inspector: inspector{volumeSet: volumeSet{admin: admin}, isDeep: options.IsDeep},
 		options:   options, result: Result{IsDeep: options.IsDeep, Problems: []Problem{}},
 	}
-	listing, err := callCoordinator(ctx, admin, protocol.MethodQuery,
-		&protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{}}})
+	prefixes, err := options.Scope.selectPrefixes(ctx, admin)
 	if err != nil {
 		return nil, err
 	}
-	for _, bucket := range listing.Buckets {
-		if err := c.checkBucket(ctx, bucket.Name); err != nil {
-			return nil, err
-		}
+	if err := c.checkPrefixes(ctx, prefixes); err != nil {
+		return nil, err
 	}
-	volumes, err := c.listVolumes(ctx)
+	volumes, err := options.Scope.selectVolumes(ctx, &c.volumeSet)
 	if err != nil {
 		return nil, err
 	}
@@ -79,22 +77,35 @@ func (c *checker) updateResult(update func(*Result)) {
 	c.options.OnProgress(c.result.formatSummary())
 }
 
-func (c *checker) checkBucket(ctx context.Context, bucket string) error {
+func (c *checker) checkPrefixes(ctx context.Context, prefixes []Prefix) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pageConcurrency)
-	request := &protocol.ListObjects{Bucket: bucket, Limit: protocol.MaxListEntries}
+	for _, prefix := range prefixes {
+		err := c.listKeys(ctx, prefix, func(keys []string) {
+			group.Go(func() error { return c.checkKeys(ctx, prefix.Bucket, keys) })
+		})
+		if err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+	}
+	return group.Wait()
+}
+
+// listKeys calls visit with each page of keys. A bucket that has been removed counts as empty.
+func (c *checker) listKeys(ctx context.Context, prefix Prefix, visit func(keys []string)) error {
+	request := &protocol.ListObjects{Bucket: prefix.Bucket, Prefix: prefix.KeyPrefix, Limit: protocol.MaxListEntries}
 	for {
 		page, err := callCoordinator(ctx, c.admin, protocol.MethodQuery, &protocol.Query{Operation: &protocol.Query_ListObjects{ListObjects: request}})
 		if err != nil && protocol.GetCode(err) != protocol.Code_BUCKET_NOT_FOUND {
-			return cmp.Or(group.Wait(), err)
+			return err
 		}
 		var keys []string
 		for _, object := range page.GetObjects() {
 			keys = append(keys, object.Key)
 		}
-		group.Go(func() error { return c.checkKeys(ctx, bucket, keys) })
+		visit(keys)
 		if !page.GetIsTruncated() {
-			return group.Wait()
+			return nil
 		}
 		request.StartAfter = keys[len(keys)-1]
 	}
