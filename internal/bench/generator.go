@@ -19,8 +19,11 @@ import (
 	"github.com/zalvora/zalstore/internal/buffer"
 )
 
-// setupConcurrency is the number of concurrent requests outside a measurement.
-const setupConcurrency = 64
+// The numbers of concurrent requests outside a measurement.
+const (
+	setupWriteConcurrency = 64
+	verifyConcurrency     = 512
+)
 
 var (
 	errWrongAnswer = errors.New("wrong answer")
@@ -59,26 +62,30 @@ func (g *Generator) Preload(ctx context.Context) error {
 		keys[index] = &keyHistory{sequence: g.lastSequence.Add(1)}
 	}
 	g.keys.addKeys(keys...)
-	return g.visitKeys(ctx, func(ctx context.Context, w *worker, key *keyHistory) (int64, error) {
+	return g.visitKeys(ctx, setupWriteConcurrency, func(ctx context.Context, w *worker, key *keyHistory) (int64, error) {
 		return w.putKey(ctx, key, key.sequence)
 	})
 }
 
 // VerifyKeys reads every key that the generator has written or deleted, and returns the first error or wrong answer.
 func (g *Generator) VerifyKeys(ctx context.Context) error {
-	return g.visitKeys(ctx, func(ctx context.Context, w *worker, key *keyHistory) (int64, error) { return w.getKey(ctx, key) })
+	return g.visitKeys(ctx, verifyConcurrency, func(ctx context.Context, w *worker, key *keyHistory) (int64, error) {
+		return w.getKey(ctx, key)
+	})
 }
 
 // DeleteKeys deletes every key whose first put was acknowledged.
 func (g *Generator) DeleteKeys(ctx context.Context) error {
-	return g.visitKeys(ctx, func(ctx context.Context, w *worker, key *keyHistory) (int64, error) { return 0, w.deleteKey(ctx, key) })
+	return g.visitKeys(ctx, setupWriteConcurrency, func(ctx context.Context, w *worker, key *keyHistory) (int64, error) {
+		return 0, w.deleteKey(ctx, key)
+	})
 }
 
-func (g *Generator) visitKeys(ctx context.Context, visit func(context.Context, *worker, *keyHistory) (int64, error)) error {
+func (g *Generator) visitKeys(ctx context.Context, concurrency int, visit func(context.Context, *worker, *keyHistory) (int64, error)) error {
 	keys := g.keys.listKeys()
 	var claimedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(setupConcurrency, maxMeanBytes/g.workload.MeanBytes) {
+	for range min(concurrency, maxMeanBytes/g.workload.MeanBytes) {
 		group.Go(func() error {
 			w := g.newWorker()
 			for count := claimedCount.Add(1); count <= int64(len(keys)) && ctx.Err() == nil; count = claimedCount.Add(1) {
