@@ -92,12 +92,18 @@ func (c *cluster) runWorkload(ctx context.Context, recorder *history.Recorder) {
 	log.Print("workload ended")
 }
 
-func (c *cluster) checkRecovery(ctx context.Context, recorder *history.Recorder) error {
-	recoveryContext, cancel := context.WithTimeout(ctx, *recoveryTimeout)
-	defer cancel()
-	err := operator.WaitUntil(recoveryContext, func() error {
-		return errors.Join(history.AbortOpenUploads(recoveryContext, c.goClient, c.bucket), history.CheckEndState(recoveryContext, c.admin))
-	})
+func (c *cluster) checkRecovery(ctx context.Context, recorder *history.Recorder) (err error) {
+	if !*skipsEndState {
+		err = c.waitForEndState(ctx)
+	}
 	log.Print("reading all keys")
 	return errors.Join(err, recorder.ReadAllKeys(ctx, c.stores[0], ""))
+}
+
+func (c *cluster) waitForEndState(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, *recoveryTimeout)
+	defer cancel()
+	return operator.WaitUntil(ctx, func() error {
+		return errors.Join(history.AbortOpenUploads(ctx, c.goClient, c.bucket), history.CheckEndState(ctx, c.admin))
+	})
 }

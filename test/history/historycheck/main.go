@@ -1,8 +1,8 @@
 // Command historycheck runs a recorded workload against a cluster while something else injects faults, and then checks
 // the history and the cluster's end state. The exit code is 0 only if every promise held.
 //
-// The cluster must have no other clients, and its --deletion-grace must be well below -recovery-timeout. SIGINT or
-// SIGTERM ends the workload early and starts the checks.
+// Without -skip-end-state, the cluster must have no other clients, and its --deletion-grace must be well below
+// -recovery-timeout. SIGINT or SIGTERM ends the workload early and starts the checks.
 package main
 
 import (
@@ -26,6 +26,7 @@ var (
 	largeWriteInterval   = flag.Duration("large-write-interval", time.Second, "time between multi-chunk or multipart writes; 0 disables them")
 	recoveryTimeout      = flag.Duration("recovery-timeout", 5*time.Minute, "time after the workload in which the cluster must reach its end state")
 	maxOutage            = flag.Duration("max-outage", 20*time.Second, "longest time without an acknowledged put; set it above the longest fault")
+	skipsEndState        = flag.Bool("skip-end-state", false, "check only the history and the final reads, as is necessary beside other clients")
 	seed                 = flag.Uint64("seed", 1, "seed of the workload")
 	outputFile           = flag.String("output", "", "`file` to write the history to, as gzipped JSON lines")
 	inputFile            = flag.String("input", "", "check the history in this `file` instead of recording one")
