@@ -1,0 +1,100 @@
+"""Starts, signals and stops the node processes of one machine."""
+
+import contextlib
+import glob
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+
+from .layout import Machine, MeasurementError
+
+TIMEOUT_SECONDS = 45
+POLL_SECONDS = 0.2
+
+
+def wait_until(condition: Callable[[], bool], description: str, timeout_seconds: float = TIMEOUT_SECONDS) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise MeasurementError(f"timed out after {timeout_seconds} s waiting until {description}")
+        time.sleep(POLL_SECONDS)
+
+
+def list_node_pids(machine: Machine) -> list[int]:
+    """Return the running processes of start_nodes, without zombies and reused process IDs."""
+    pids = []
+    pid_file = machine.output_directory / "nodes.pid"
+    for pid in pid_file.read_text().split() if pid_file.exists() else []:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if f"/zalstore\0{machine.role}\0" in Path(f"/proc/{pid}/cmdline").read_text():
+                pids.append(int(pid))
+    return pids
+
+
+def send_signal(pids: list[int], number: signal.Signals) -> None:
+    for pid in pids:
+        os.kill(pid, number)
+
+
+def stop_nodes(machine: Machine) -> None:
+    """Kill this machine's nodes."""
+    pids = list_node_pids(machine)
+    send_signal(pids, signal.SIGKILL)
+    wait_until(lambda: not any(has_open_files(pid) for pid in pids), "the nodes have released their ports and locks")
+
+
+def has_open_files(pid: int) -> bool:
+    return bool(glob.glob(f"/proc/{pid}/task/*/fd/1"))
+
+
+def build_node_command(machine: Machine, node_index: int) -> list[str]:
+    port = machine.layout.base_port + 2 * node_index
+    listen_host = machine.layout.listen_host or machine.host
+    flags = ["--listen", f"{listen_host}:{port}", "--metrics-listen", f"{listen_host}:{port + 1}"]
+    if machine.role != "gateway":
+        flags += ["--advertise", f"{machine.host}:{port}", "--data-dir", f"{machine.data_directory}/nodes/{node_index}"]
+    return machine.build_command(machine.role, *flags, *machine.layout.node_flags.get(machine.role, []))
+
+
+def start_nodes(machine: Machine, wipe: bool) -> None:
+    """Start this machine's nodes in the background, after killing those that run."""
+    stop_nodes(machine)
+    nodes_directory = machine.data_directory / "nodes"
+    if wipe and nodes_directory.exists():
+        shutil.rmtree(nodes_directory)
+    for directory in (nodes_directory, machine.output_directory):
+        directory.mkdir(parents=True, exist_ok=True)
+    output_directory = machine.output_directory
+    with open(output_directory / "nodes.log", "a") as log, open(output_directory / "nodes.pid", "w") as pid_file:
+        for node_index in range(machine.node_count):
+            command = build_node_command(machine, node_index)
+            node = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+            print(node.pid, file=pid_file)
+
+
+def is_first_node_ready(machine: Machine) -> bool:
+    if len(list_node_pids(machine)) < machine.node_count:
+        raise MeasurementError(f"a node is not running; see {machine.output_directory}/nodes.log")
+    try:
+        urllib.request.urlopen(f"{machine.monitoring_url}/readyz", timeout=1).close()
+    except OSError:
+        return False
+    return True
+
+
+def wait_until_ready(machine: Machine) -> None:
+    """Wait until this machine's first node is ready and every volume of the layout is writable."""
+    volume_count = len(machine.layout.hosts["volume"]) * machine.layout.volumes_per_machine
+
+    def are_volumes_writable() -> bool:
+        status = json.loads(machine.run_zalstore("status", "--json", "--wait", f"{TIMEOUT_SECONDS}s"))
+        return sum(volume["state"] == "writable" for volume in status["volumes"]) >= volume_count
+
+    wait_until(lambda: is_first_node_ready(machine), "the first node is ready")
+    wait_until(are_volumes_writable, f"{volume_count} volumes are writable")
