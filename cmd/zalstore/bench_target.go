@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -44,6 +45,9 @@ func (f *benchTargetFlags) openStores() ([]bench.Store, []bench.Process, error) 
 		processes = append(processes, bench.Process{Role: string(node.Role), PID: node.PID})
 	}
 	if f.interfaceName == "s3" {
+		if os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(bench.ComputeCoreLimit(cluster.S3.Endpoints, runtime.GOMAXPROCS(0)))
+		}
 		stores, err := f.openS3Stores(cluster.S3)
 		return stores, processes, err
 	}

@@ -84,3 +84,11 @@ func TestS3StoreReadsEveryFramingOnOneConnection(t *testing.T) {
 	}
 	require.EqualValues(t, 1, connectionCount.Load())
 }
+
+func TestCoresAreLimitedOnlyBesideTheServers(t *testing.T) {
+	local := []string{"http://127.0.0.1:9000", "https://localhost", "http://[::1]:9000"}
+	for coreCount, expected := range map[int]int{1: 1, 4: 2, 32: 6} {
+		require.Equal(t, expected, ComputeCoreLimit(local, coreCount))
+		require.Equal(t, coreCount, ComputeCoreLimit([]string{local[0], "http://gateway.example:9000"}, coreCount))
+	}
+}
