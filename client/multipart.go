@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"strconv"
 
@@ -24,7 +23,7 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options *
 	if err != nil {
 		return Upload{}, exportError(err)
 	}
-	return Upload{Bucket: bucket, Key: key, ID: formatUploadID(reference.UploadId)}, nil
+	return Upload{Bucket: bucket, Key: key, ID: protocol.FormatUploadID(reference.UploadId)}, nil
 }
 
 func (c *Client) createUpload(ctx context.Context, fields identity, upload *protocol.Upload) (*protocol.UploadReference, error) {
@@ -100,13 +99,9 @@ func validatePartNumber(number int) error {
 	return nil
 }
 
-func formatUploadID(id uint64) string {
-	return fmt.Sprintf("%016x", id)
-}
-
 func parseUploadID(text string) (uint64, bool) {
 	id, err := strconv.ParseUint(text, 16, 64)
-	return id, err == nil && formatUploadID(id) == text
+	return id, err == nil && protocol.FormatUploadID(id) == text
 }
 
 func encodeUpload(upload Upload) (*protocol.UploadReference, error) {

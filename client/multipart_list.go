@@ -57,7 +57,7 @@ func (c *Client) ListUploads(ctx context.Context, bucket string, options *ListUp
 
 func decodeUpload(upload *protocol.Upload) UploadInfo {
 	return UploadInfo{
-		Upload: Upload{Bucket: upload.Bucket, Key: upload.Key, ID: formatUploadID(upload.UploadId)},
+		Upload: Upload{Bucket: upload.Bucket, Key: upload.Key, ID: protocol.FormatUploadID(upload.UploadId)},
 		UploadOptions: UploadOptions{
 			Headers: decodeHeadersInto(nil, upload.Headers), ChecksumAlgorithm: upload.ChecksumAlgorithm, ChecksumIsComposite: upload.ChecksumIsComposite,
 		},

@@ -19,6 +19,8 @@ func (c *coordinator) registerMemberMethods() {
 	handleFromMemory(c.server, protocol.MethodGetActivity, c.getActivity)
 	handleRead(c.server, protocol.MethodLookup, c.lookups, c.durations.WithLabelValues(operationLookup), c.store.Lookup)
 	handleRead(c.server, protocol.MethodQuery, c.queries, c.durations.WithLabelValues(operationQuery), c.store.Query)
+	handleRead(c.server, protocol.MethodListInventory, c.queries, c.durations.WithLabelValues(operationQuery), c.store.ListInventory)
+	handleRead(c.server, protocol.MethodGetInventory, c.queries, c.durations.WithLabelValues(operationQuery), c.store.GetInventory)
 	handleRead(c.server, protocol.MethodResolve, c.queries, c.durations.WithLabelValues(operationResolve), c.resolveReplicas)
 }
 

@@ -1,5 +1,5 @@
-// Package fsck checks, on a cluster that stays in service, that every key has 3 replicas and that no volume keeps an
-// orphan. It reads keys as a client does, so it does not depend on the bookkeeping of repair.
+// Package fsck checks, on a cluster that stays in service, that every key and every part of an open upload has 3
+// replicas and that no volume keeps an orphan. It does not depend on the scans or the bookkeeping of repair.
 package fsck
 
 import (
@@ -42,6 +42,8 @@ type checker struct {
 
 	mutex  sync.Mutex
 	result Result
+	// namedWrites is complete before the search for orphans reads it.
+	namedWrites writeSet
 }
 
 // CheckCluster checks every key that exists throughout the call, and every volume, within options.Scope. An error
@@ -49,7 +51,7 @@ type checker struct {
 func CheckCluster(ctx context.Context, admin *operator.Client, options Options) (*Result, error) {
 	c := &checker{
 		inspector: inspector{volumeSet: volumeSet{admin: admin}, isDeep: options.IsDeep},
-		options:   options, result: Result{IsDeep: options.IsDeep, Problems: []Problem{}},
+		options:   options, result: Result{IsDeep: options.IsDeep, Problems: []Problem{}}, namedWrites: writeSet{},
 	}
 	prefixes, err := options.Scope.selectPrefixes(ctx, admin)
 	if err != nil {
@@ -81,8 +83,8 @@ func (c *checker) checkPrefixes(ctx context.Context, prefixes []Prefix) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pageConcurrency)
 	for _, prefix := range prefixes {
-		err := c.listKeys(ctx, prefix, func(keys []string) {
-			group.Go(func() error { return c.checkKeys(ctx, prefix.Bucket, keys) })
+		err := c.listEntries(ctx, prefix, func(entries []*protocol.InventoryEntry) {
+			group.Go(func() error { return c.checkEntries(ctx, entries) })
 		})
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
@@ -91,35 +93,33 @@ func (c *checker) checkPrefixes(ctx context.Context, prefixes []Prefix) error {
 	return group.Wait()
 }
 
-// listKeys calls visit with each page of keys. A bucket that has been removed counts as empty.
-func (c *checker) listKeys(ctx context.Context, prefix Prefix, visit func(keys []string)) error {
-	request := &protocol.ListObjects{Bucket: prefix.Bucket, Prefix: prefix.KeyPrefix, Limit: protocol.MaxListEntries}
+// listEntries calls visit with each page of the inventory of prefix.
+func (c *checker) listEntries(ctx context.Context, prefix Prefix, visit func([]*protocol.InventoryEntry)) error {
+	request := &protocol.ListInventoryRequest{Bucket: prefix.Bucket, Prefix: prefix.KeyPrefix}
 	for {
-		page, err := callCoordinator(ctx, c.admin, protocol.MethodQuery, &protocol.Query{Operation: &protocol.Query_ListObjects{ListObjects: request}})
-		if err != nil && protocol.GetCode(err) != protocol.Code_BUCKET_NOT_FOUND {
+		page, err := callCoordinator(ctx, c.admin, protocol.MethodListInventory, request)
+		if err != nil {
 			return err
 		}
-		var keys []string
-		for _, object := range page.GetObjects() {
-			keys = append(keys, object.Key)
-		}
-		visit(keys)
-		if !page.GetIsTruncated() {
+		visit(page.Entries)
+		if !page.IsTruncated {
 			return nil
 		}
-		request.StartAfter = keys[len(keys)-1]
+		request.StartAfter = page.Entries[len(page.Entries)-1].Owner
 	}
 }
 
-func (c *checker) checkKeys(ctx context.Context, bucket string, keys []string) error {
-	reports, err := c.inspectKeys(ctx, bucket, keys, maxConfirmations)
+func (c *checker) checkEntries(ctx context.Context, entries []*protocol.InventoryEntry) error {
+	reports, err := c.inspectEntries(ctx, entries, maxConfirmations)
 	if err != nil {
 		return err
 	}
-	reports = removeAbsent(reports)
 	c.updateResult(func(result *Result) {
 		for _, report := range reports {
 			result.addObject(report)
+			for _, chunk := range report.entry.Chunks {
+				c.namedWrites.addChunk(chunk)
+			}
 		}
 	})
 	if err := c.writeLostKeys(reports); err != nil || !c.options.RequestsRepair {
@@ -130,9 +130,10 @@ func (c *checker) checkKeys(ctx context.Context, bucket string, keys []string) e
 
 func (c *checker) writeLostKeys(reports []*ObjectReport) error {
 	for _, report := range reports {
-		if c.options.LostKeys == nil || !report.isLost() {
+		if c.options.LostKeys == nil || !report.isLostKey() {
 			continue
 		}
+		report.addDescription()
 		line := map[string]any{"bucket": report.Bucket, "key": report.Key, "etag": report.ETag, "size": report.Size}
 		if err := json.NewEncoder(c.options.LostKeys).Encode(line); err != nil {
 			return err
@@ -146,7 +147,7 @@ func (c *checker) requestRepair(ctx context.Context, reports []*ObjectReport) er
 		var damaged []*protocol.OwnedReplica
 		for _, replica := range replicas {
 			if replica.Health == HealthDamaged {
-				damaged = append(damaged, replica.name)
+				damaged = append(damaged, &protocol.OwnedReplica{TransactionId: replica.transactionID, Owner: replica.owner})
 			}
 		}
 		for batch := range slices.Chunk(damaged, maxBatchReplicas) {

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -24,12 +25,16 @@ type fixture struct {
 	t     *testing.T
 	store *client.Client
 	admin *operator.Client
+	// registry holds the metrics of the coordinator.
+	registry *prometheus.Registry
 }
 
 func runWithCluster(t *testing.T, run func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
+		registry := prometheus.NewRegistry()
 		cluster := clustertest.StartForTest(t, clustertest.Config{
-			CoordinatorCount: 1, VolumeCount: 3, ConfigureCoordinator: func(config *coordinator.Config) { config.DeletionGrace = time.Millisecond },
+			CoordinatorCount: 1, VolumeCount: 3,
+			ConfigureCoordinator: func(config *coordinator.Config) { config.DeletionGrace, config.Registerer = time.Millisecond, registry },
 		})
 		store, err := client.New(client.Config{Coordinators: cluster.CoordinatorAddresses, Dialer: cluster.NewNetwork("client"), CacheBytes: client.CacheDisabled})
 		require.NoError(t, err)
@@ -37,7 +42,7 @@ func runWithCluster(t *testing.T, run func(*testing.T, *fixture)) {
 		admin := cluster.NewOperator()
 		defer admin.Close()
 		require.NoError(t, store.CreateBucket(t.Context(), "photos"))
-		run(t, &fixture{Cluster: cluster, t: t, store: store, admin: admin})
+		run(t, &fixture{Cluster: cluster, t: t, store: store, admin: admin, registry: registry})
 	})
 }
 
@@ -62,7 +67,7 @@ func (f *fixture) checkCluster(options Options) *Result {
 // dropReplica removes a replica from its volume without the knowledge of the coordinators.
 func (f *fixture) dropReplica(replica *ReplicaReport) {
 	_, err := protocol.MethodDeleteReplicas.Call(f.t.Context(), replica.volume.peer, &protocol.DeleteReplicasRequest{
-		ClusterId: replica.volume.clusterID, VolumeId: replica.VolumeID, TransactionIds: []uint64{replica.name.TransactionId},
+		ClusterId: replica.volume.clusterID, VolumeId: replica.VolumeID, TransactionIds: []uint64{replica.transactionID},
 	})
 	require.NoError(f.t, err)
 }
@@ -70,11 +75,13 @@ func (f *fixture) dropReplica(replica *ReplicaReport) {
 func TestEveryPageOfKeysAndReplicasIsChecked(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		const count = protocol.MaxListEntries + 5
+		// Long keys fill more than one page of the inventory.
+		formatKey := func(index int) string { return fmt.Sprintf("%0*d", protocol.MaxKeyBytes, index) }
 		for index := range count {
-			f.putObject(fmt.Sprintf("%04d", index), 1)
+			f.putObject(formatKey(index), 1)
 		}
 		f.putObject("empty", 0)
-		for _, replica := range f.getReplicas("1002") {
+		for _, replica := range f.getReplicas(formatKey(1002)) {
 			f.dropReplica(replica)
 		}
 		actual := f.checkCluster(Options{})
@@ -82,7 +89,7 @@ func TestEveryPageOfKeysAndReplicasIsChecked(t *testing.T) {
 			KeyCount: count + 1, ChunkCount: count, ObjectBytes: count, StoredReplicaCount: 3*count - 3,
 			LostKeyCount: 1, UnreadableChunkCount: 1, ProblemCount: 3, Problems: actual.Problems,
 		}, actual)
-		require.Equal(t, "1002", actual.Problems[0].Key)
+		require.Equal(t, formatKey(1002), actual.Problems[0].Key)
 	})
 }
 
@@ -96,6 +103,59 @@ func TestMissingReplicaOfLargeObjectIsRepaired(t *testing.T) {
 		}, f.checkCluster(Options{RequestsRepair: true}).Problems)
 		time.Sleep(10 * time.Second)
 		require.Empty(t, f.checkCluster(Options{IsDeep: true}).Problems)
+	})
+}
+
+func TestMissingReplicasOfOpenUploadAreFound(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		upload, err := f.store.CreateUpload(t.Context(), "photos", "video", nil)
+		require.NoError(t, err)
+		_, err = f.store.PutPart(t.Context(), upload, 2, strings.NewReader("part"), nil)
+		require.NoError(t, err)
+		f.putObject("next", 1)
+		replica := f.getReplicas("next")[0]
+		replica.transactionID-- // The part was the previous write.
+		f.dropReplica(replica)
+
+		require.Equal(t, &Result{
+			KeyCount: 1, OpenPartCount: 1, ChunkCount: 2, ObjectBytes: 1, StoredReplicaCount: 5, ProblemCount: 1,
+			Problems: []Problem{{
+				Kind: ProblemDamaged, Bucket: "photos", Key: "video", UploadID: upload.ID, Volume: replica.VolumeName,
+				Detail: "part 2 of open upload " + upload.ID + ": chunk 0 has 2 of 3 replicas",
+			}},
+		}, f.checkCluster(Options{RequestsRepair: true}))
+		time.Sleep(10 * time.Second)
+		require.Empty(t, f.checkCluster(Options{IsDeep: true}).Problems)
+	})
+}
+
+// countRequests returns the number of requests that the coordinator has served, by operation.
+func (f *fixture) countRequests() map[string]uint64 {
+	synctest.Wait()
+	families, err := f.registry.Gather()
+	require.NoError(f.t, err)
+	counts := map[string]uint64{}
+	for _, family := range families {
+		if family.GetName() == "zalstore_coordinator_request_duration_seconds" {
+			for _, metric := range family.Metric {
+				counts[metric.Label[0].GetValue()] = metric.Histogram.GetSampleCount()
+			}
+		}
+	}
+	return counts
+}
+
+func TestHealthyKeysNeedNoLookupAndNoResolve(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		for index := range 20 {
+			f.putObject(fmt.Sprint(index), 1)
+		}
+		f.putObject("video", protocol.MaxChunkBytes+1)
+		expected := f.countRequests()
+		expected["query"] += 2 // The buckets and one page.
+
+		require.Equal(t, 3*22, f.checkCluster(Options{}).StoredReplicaCount)
+		require.Equal(t, expected, f.countRequests())
 	})
 }
 

@@ -4,16 +4,12 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
-	lookupConcurrency = 32
 	// A batch of replicas is checked by one call.
 	maxBatchReplicas = 1000
 	maxBatchBytes    = 32 << 20
@@ -30,99 +26,107 @@ type inspector struct {
 // InspectObject reads and verifies every replica of a key's current version.
 func InspectObject(ctx context.Context, admin *operator.Client, bucket, key string) (*ObjectReport, error) {
 	i := &inspector{volumeSet: volumeSet{admin: admin}, isDeep: true}
-	reports, err := i.inspectKeys(ctx, bucket, []string{key}, maxConfirmations)
+	entries, err := i.getEntries(ctx, []*protocol.Owner{{Bucket: bucket, Key: key}})
 	if err != nil {
 		return nil, err
 	}
-	if reports[0] == nil {
+	reports, err := i.inspectEntries(ctx, entries, maxConfirmations)
+	if err != nil {
+		return nil, err
+	}
+	if len(reports) == 0 {
 		return nil, protocol.Errorf(protocol.Code_KEY_NOT_FOUND, "object %q does not exist", bucket+"/"+key)
 	}
+	reports[0].addDescription()
 	return reports[0], nil
 }
 
-// inspectKeys returns one report per key, which is nil if the key does not exist.
+// inspectEntries returns a report for each of entries that still exists, in any order.
 //
 // A replica may be freed as soon as an overwrite, a delete or a move drops its name. Names are never reused, so a
-// finding is real if the row still has the same names after the check. Otherwise the key is inspected again.
-func (i *inspector) inspectKeys(ctx context.Context, bucket string, keys []string, remainingAttempts int) ([]*ObjectReport, error) {
-	reports, err := i.lookUpKeys(ctx, bucket, keys)
-	if err != nil {
+// finding is real if the row still has the same names after the check. Otherwise the entry is inspected again.
+func (i *inspector) inspectEntries(ctx context.Context, entries []*protocol.InventoryEntry, remainingAttempts int) ([]*ObjectReport, error) {
+	reports, err := i.newReports(ctx, entries)
+	if err != nil || len(reports) == 0 {
 		return nil, err
 	}
-	existing := removeAbsent(reports)
-	i.checkReplicas(ctx, existing)
-	var suspectKeys []string
-	for _, report := range existing {
-		if !report.IsHealthy {
-			suspectKeys = append(suspectKeys, report.Key)
+	i.checkReplicas(ctx, reports)
+	var confirmed, suspects []*ObjectReport
+	var suspectOwners []*protocol.Owner
+	for _, report := range reports {
+		if report.IsHealthy || remainingAttempts == 0 {
+			confirmed = append(confirmed, report)
+		} else {
+			suspects, suspectOwners = append(suspects, report), append(suspectOwners, report.entry.Owner)
 		}
 	}
-	laterReports, err := i.lookUpKeys(ctx, bucket, suspectKeys)
+	laterEntries, err := i.getEntries(ctx, suspectOwners)
 	if err != nil {
 		return nil, err
 	}
-	for suspectIndex, later := range laterReports {
-		index := slices.Index(keys, suspectKeys[suspectIndex])
-		if later == nil {
-			reports[index] = nil
-		} else if remainingAttempts > 0 && !reports[index].hasSameReplicas(later) {
-			repeated, err := i.inspectKeys(ctx, bucket, keys[index:index+1], remainingAttempts-1)
+	var changed []*protocol.InventoryEntry
+	for index, later := range laterEntries {
+		if slices.EqualFunc(suspects[index].entry.Chunks, later.Chunks, (*protocol.Chunk).EqualVT) {
+			confirmed = append(confirmed, suspects[index])
+		} else {
+			changed = append(changed, later)
+		}
+	}
+	repeated, err := i.inspectEntries(ctx, changed, remainingAttempts-1)
+	return append(confirmed, repeated...), err
+}
+
+// getEntries returns one entry per owner.
+func (i *inspector) getEntries(ctx context.Context, owners []*protocol.Owner) ([]*protocol.InventoryEntry, error) {
+	var entries []*protocol.InventoryEntry
+	for len(entries) < len(owners) {
+		batch := owners[len(entries):min(len(owners), len(entries)+protocol.MaxListEntries)]
+		page, err := callCoordinator(ctx, i.admin, protocol.MethodGetInventory, &protocol.GetInventoryRequest{Owners: batch})
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, page.Entries...)
+	}
+	return entries, nil
+}
+
+// newReports returns reports without health for those of entries that exist.
+func (i *inspector) newReports(ctx context.Context, entries []*protocol.InventoryEntry) ([]*ObjectReport, error) {
+	reports := make([]*ObjectReport, 0, len(entries))
+	for _, entry := range entries {
+		if entry.Object == nil && len(entry.Chunks) == 0 {
+			continue
+		}
+		report := &ObjectReport{entry: entry, Chunks: make([]ChunkReport, len(entry.Chunks))}
+		for index, chunk := range entry.Chunks {
+			replicas, err := i.newReplicaReports(ctx, entry.Owner, chunk)
 			if err != nil {
 				return nil, err
 			}
-			reports[index] = repeated[0]
+			report.Chunks[index] = ChunkReport{Size: chunk.Size, Replicas: replicas}
 		}
+		reports = append(reports, report)
 	}
 	return reports, nil
 }
 
-func (i *inspector) lookUpKeys(ctx context.Context, bucket string, keys []string) ([]*ObjectReport, error) {
-	reports := make([]*ObjectReport, len(keys))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(lookupConcurrency)
-	for index, key := range keys {
-		group.Go(func() (err error) {
-			reports[index], err = i.lookUpKey(ctx, bucket, key)
-			return err
-		})
+// newReplicaReports describes chunk, which belongs to the entry of owner.
+func (i *inspector) newReplicaReports(ctx context.Context, owner *protocol.Owner, chunk *protocol.Chunk) ([]*ReplicaReport, error) {
+	if row := chunk.Owner; row != nil {
+		owner = &protocol.Owner{Bucket: owner.Bucket, Key: owner.Key, UploadId: row.UploadId, PartId: row.PartId, ChunkIndex: row.ChunkIndex}
 	}
-	return reports, group.Wait()
-}
-
-// lookUpKey returns a report without health, or nil if the key does not exist.
-func (i *inspector) lookUpKey(ctx context.Context, bucket, key string) (*ObjectReport, error) {
-	response, err := callCoordinator(ctx, i.admin, protocol.MethodLookup, &protocol.LookupRequest{Bucket: bucket, Key: key})
-	if code := protocol.GetCode(err); code == protocol.Code_KEY_NOT_FOUND || code == protocol.Code_BUCKET_NOT_FOUND {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	object := response.Object
-	report := &ObjectReport{
-		Bucket: bucket, Key: key, Size: object.Size, ETag: protocol.FormatETag(object.Digests.GetMd5(), object.PartCount),
-		Modified: time.UnixMilli(object.ModifiedUnixMs).UTC(), Headers: map[string]string{}, Chunks: make([]ChunkReport, len(response.Chunks)),
-	}
-	for _, header := range object.Headers {
-		report.Headers[header.Name] = header.Value
-	}
-	for index, chunk := range response.Chunks {
-		owner := &protocol.Owner{
-			Bucket: bucket, Key: key, UploadId: chunk.Owner.GetUploadId(), PartId: chunk.Owner.GetPartId(), ChunkIndex: chunk.Owner.GetChunkIndex(),
+	reports := make([]*ReplicaReport, len(chunk.Replicas))
+	for index, replica := range chunk.Replicas {
+		volume, err := i.getVolume(ctx, replica.VolumeId)
+		if err != nil {
+			return nil, err
 		}
-		report.Chunks[index].Size = chunk.Size
-		for _, replica := range chunk.Replicas {
-			volume, err := i.getVolume(ctx, replica.VolumeId)
-			if err != nil {
-				return nil, err
-			}
-			report.Chunks[index].Replicas = append(report.Chunks[index].Replicas, &ReplicaReport{
-				VolumeID: volume.ID, VolumeName: volume.Name, Address: volume.Address, FailureDomain: volume.FailureDomain,
-				Transaction: protocol.FormatTransactionID(replica.TransactionId),
-				volume:      volume, name: &protocol.OwnedReplica{TransactionId: replica.TransactionId, Owner: owner}, size: chunk.Size,
-			})
+		reports[index] = &ReplicaReport{
+			VolumeID: volume.ID, VolumeName: volume.Name, Address: volume.Address, FailureDomain: volume.FailureDomain,
+			volume: volume, transactionID: replica.TransactionId, owner: owner, size: chunk.Size,
 		}
 	}
-	return report, nil
+	return reports, nil
 }
 
 // checkReplicas sets the health of reports and of their replicas.
@@ -146,7 +150,7 @@ func (i *inspector) checkFirstBatch(ctx context.Context, replicas []*ReplicaRepo
 	var transactionIDs []protocol.TransactionID
 	payloadBytes := 0
 	for _, replica := range replicas {
-		transactionIDs = append(transactionIDs, replica.name.TransactionId)
+		transactionIDs = append(transactionIDs, replica.transactionID)
 		if payloadBytes += int(replica.size); len(transactionIDs) == maxBatchReplicas || i.isDeep && payloadBytes >= maxBatchBytes {
 			break
 		}

@@ -23,7 +23,8 @@ const (
 	HealthUnreachable Health = "unreachable"
 )
 
-// ObjectReport describes one version of a key. Its JSON form is the output of 'zalstore stat --json'.
+// ObjectReport describes one version of a key, or one part of an open upload. Its JSON form is the output of
+// 'zalstore stat --json'.
 type ObjectReport struct {
 	Bucket   string            `json:"bucket"`
 	Key      string            `json:"key"`
@@ -34,6 +35,8 @@ type ObjectReport struct {
 	// IsHealthy means that every chunk has intact replicas on 3 volumes.
 	IsHealthy bool          `json:"healthy"`
 	Chunks    []ChunkReport `json:"chunks"`
+
+	entry *protocol.InventoryEntry
 }
 
 // ChunkReport describes one chunk of an object.
@@ -51,13 +54,14 @@ type ReplicaReport struct {
 	Transaction   string            `json:"transaction"`
 	Health        Health            `json:"health"`
 
-	volume *volumeHandle
-	name   *protocol.OwnedReplica
-	size   uint32
+	volume        *volumeHandle
+	transactionID protocol.TransactionID
+	owner         *protocol.Owner
+	size          uint32
 }
 
 func (c ChunkReport) countIntactVolumes() int {
-	var volumeIDs []protocol.VolumeID
+	volumeIDs := make([]protocol.VolumeID, 0, protocol.ReplicaCount)
 	for _, replica := range c.Replicas {
 		if replica.Health == HealthOK && !slices.Contains(volumeIDs, replica.VolumeID) {
 			volumeIDs = append(volumeIDs, replica.VolumeID)
@@ -66,9 +70,13 @@ func (c ChunkReport) countIntactVolumes() int {
 	return len(volumeIDs)
 }
 
-// isLost reports whether all volumes of some chunk have answered that they lack an intact replica.
-func (r *ObjectReport) isLost() bool {
-	return slices.ContainsFunc(r.Chunks, func(chunk ChunkReport) bool {
+func (r *ObjectReport) isPart() bool {
+	return r.entry.Object == nil
+}
+
+// isLostKey reports whether all volumes of some chunk of an object have answered that they lack an intact replica.
+func (r *ObjectReport) isLostKey() bool {
+	return !r.isPart() && slices.ContainsFunc(r.Chunks, func(chunk ChunkReport) bool {
 		return !slices.ContainsFunc(chunk.Replicas, func(replica *ReplicaReport) bool { return replica.Health != HealthDamaged })
 	})
 }
@@ -81,9 +89,18 @@ func (r *ObjectReport) listReplicas() []*ReplicaReport {
 	return replicas
 }
 
-// removeAbsent returns a copy of reports without the nil elements.
-func removeAbsent(reports []*ObjectReport) []*ObjectReport {
-	return slices.DeleteFunc(slices.Clone(reports), func(report *ObjectReport) bool { return report == nil })
+// addDescription sets the fields that only output needs.
+func (r *ObjectReport) addDescription() {
+	object := r.entry.Object
+	r.Bucket, r.Key, r.Size = r.entry.Owner.Bucket, r.entry.Owner.Key, object.Size
+	r.ETag, r.Modified = protocol.FormatETag(object.Digests.GetMd5(), object.PartCount), time.UnixMilli(object.ModifiedUnixMs).UTC()
+	r.Headers = map[string]string{}
+	for _, header := range object.Headers {
+		r.Headers[header.Name] = header.Value
+	}
+	for _, replica := range r.listReplicas() {
+		replica.Transaction = protocol.FormatTransactionID(replica.transactionID)
+	}
 }
 
 func groupReplicasByVolume(reports []*ObjectReport) map[*volumeHandle][]*ReplicaReport {
@@ -94,12 +111,6 @@ func groupReplicasByVolume(reports []*ObjectReport) map[*volumeHandle][]*Replica
 		}
 	}
 	return groups
-}
-
-func (r *ObjectReport) hasSameReplicas(other *ObjectReport) bool {
-	return slices.EqualFunc(r.listReplicas(), other.listReplicas(), func(a, b *ReplicaReport) bool {
-		return a.VolumeID == b.VolumeID && a.Transaction == b.Transaction
-	})
 }
 
 // WriteText writes the report with tab-separated columns.

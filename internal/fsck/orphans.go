@@ -34,7 +34,7 @@ func (c *checker) scanVolume(ctx context.Context, volume *volumeHandle) error {
 
 func (c *checker) findOrphans(ctx context.Context, volume *volumeHandle) error {
 	var suspects []*protocol.OwnedReplica
-	err := volume.scanDeadReplicas(ctx, c.admin, func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) (err error) {
+	err := volume.scanDeadReplicas(ctx, c.admin, c.namedWrites, func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) (err error) {
 		retainedCount := 0
 		for _, replica := range deadReplicas {
 			if replica.TransactionId <= page.LastRetainedTransactionId {
@@ -44,7 +44,7 @@ func (c *checker) findOrphans(ctx context.Context, volume *volumeHandle) error {
 			}
 		}
 		c.updateResult(func(result *Result) {
-			result.StoredReplicaCount += len(page.Replicas)
+			result.StoredReplicaCount += len(page.TransactionIds)
 			result.RetainedReplicaCount += retainedCount
 		})
 		if len(suspects) >= maxDeadReplicas {
@@ -58,32 +58,46 @@ func (c *checker) findOrphans(ctx context.Context, volume *volumeHandle) error {
 	return c.reportOrphans(ctx, volume, suspects)
 }
 
-// scanDeadReplicas calls visit with each page of the volume's replicas, and those of the page that resolve as dead.
+// scanDeadReplicas calls visit with each page of the volume's replicas, and those of the page that resolve as dead. It
+// does not resolve the replicas of namedWrites.
 func (v *volumeHandle) scanDeadReplicas(
-	ctx context.Context, admin *operator.Client, visit func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) error,
+	ctx context.Context, admin *operator.Client, namedWrites writeSet,
+	visit func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) error,
 ) error {
 	request := &protocol.ListReplicasRequest{ClusterId: v.clusterID, VolumeId: v.ID, Limit: maxBatchReplicas}
 	for {
 		page, err := callVolume(ctx, v, protocol.MethodListReplicas, request)
-		if err != nil || len(page.Replicas) == 0 {
+		if err != nil || len(page.TransactionIds) == 0 {
 			return err
 		}
-		response, err := callCoordinator(ctx, admin, protocol.MethodResolve,
-			&protocol.ResolveRequest{ClusterId: v.clusterID, VolumeId: v.ID, Replicas: page.Replicas})
+		deadReplicas, err := v.selectDead(ctx, admin, slices.DeleteFunc(slices.Clone(page.TransactionIds), namedWrites.contains))
 		if err != nil {
 			return err
-		}
-		var deadReplicas []*protocol.OwnedReplica
-		for index, resolution := range response.Resolutions {
-			if resolution == protocol.Resolution_RESOLUTION_DEAD {
-				deadReplicas = append(deadReplicas, page.Replicas[index])
-			}
 		}
 		if err := visit(page, deadReplicas); err != nil {
 			return err
 		}
-		request.StartAfterTransactionId = page.Replicas[len(page.Replicas)-1].TransactionId
+		request.StartAfterTransactionId = page.TransactionIds[len(page.TransactionIds)-1]
 	}
+}
+
+// selectDead returns the replicas among ids that resolve as dead.
+func (v *volumeHandle) selectDead(ctx context.Context, admin *operator.Client, ids []protocol.TransactionID) ([]*protocol.OwnedReplica, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	owned, err := callVolume(ctx, v, protocol.MethodReadOwners, &protocol.ReadOwnersRequest{ClusterId: v.clusterID, VolumeId: v.ID, TransactionIds: ids})
+	if err != nil {
+		return nil, err
+	}
+	response, err := callCoordinator(ctx, admin, protocol.MethodResolve, &protocol.ResolveRequest{ClusterId: v.clusterID, VolumeId: v.ID, Replicas: owned.Replicas})
+	var deadReplicas []*protocol.OwnedReplica
+	for index, resolution := range response.GetResolutions() {
+		if resolution == protocol.Resolution_RESOLUTION_DEAD {
+			deadReplicas = append(deadReplicas, owned.Replicas[index])
+		}
+	}
+	return deadReplicas, err
 }
 
 func listTransactionIDs(replicas []*protocol.OwnedReplica) []protocol.TransactionID {

@@ -30,8 +30,10 @@ type Problem struct {
 	Kind   ProblemKind `json:"kind"`
 	Bucket string      `json:"bucket,omitempty"`
 	Key    string      `json:"key,omitempty"`
-	Volume string      `json:"volume,omitempty"`
-	Detail string      `json:"detail"`
+	// UploadID is set if the problem is in a part of an open multipart upload.
+	UploadID string `json:"upload_id,omitempty"`
+	Volume   string `json:"volume,omitempty"`
+	Detail   string `json:"detail"`
 }
 
 // Result is the outcome of CheckCluster. Its JSON form is the output of 'zalstore fsck --json'.
@@ -40,6 +42,8 @@ type Result struct {
 	KeyCount    int    `json:"key_count"`
 	ChunkCount  int    `json:"chunk_count"`
 	ObjectBytes uint64 `json:"object_bytes"`
+	// OpenPartCount is the number of finished parts of open multipart uploads. ChunkCount includes their chunks.
+	OpenPartCount int `json:"open_part_count"`
 	// StoredReplicaCount is the number of replicas that the search for orphans found on the volumes.
 	StoredReplicaCount int `json:"stored_replica_count"`
 	// RetainedReplicaCount is the number of those that no key refers to, but that are kept since a restore.
@@ -60,29 +64,48 @@ func (r *Result) addProblem(problem Problem) {
 }
 
 func (r *Result) addObject(report *ObjectReport) {
-	r.KeyCount++
-	r.ChunkCount += len(report.Chunks)
-	r.ObjectBytes += report.Size
-	if report.isLost() {
+	if report.isPart() {
+		r.OpenPartCount++
+	} else {
+		r.KeyCount++
+		r.ObjectBytes += report.entry.Object.Size
+	}
+	if r.ChunkCount += len(report.Chunks); report.IsHealthy {
+		return
+	}
+	if report.isLostKey() {
 		r.LostKeyCount++
 	}
-	for index, chunk := range report.Chunks {
-		intactCount, earlierCount := chunk.countIntactVolumes(), r.ProblemCount
-		if intactCount >= protocol.ReplicaCount {
-			continue
+	for index := range report.Chunks {
+		r.addChunkProblems(report, index)
+	}
+}
+
+func (r *Result) addChunkProblems(report *ObjectReport, chunkIndex int) {
+	chunk, owner := report.Chunks[chunkIndex], report.entry.Owner
+	intactCount, earlierCount := chunk.countIntactVolumes(), r.ProblemCount
+	if intactCount >= protocol.ReplicaCount {
+		return
+	}
+	if intactCount == 0 {
+		r.UnreadableChunkCount++
+	}
+	problem := Problem{
+		Kind: ProblemTooFewReplicas, Bucket: owner.Bucket, Key: owner.Key,
+		Detail: fmt.Sprintf("chunk %d has %d of %d replicas", chunkIndex, intactCount, protocol.ReplicaCount),
+	}
+	if report.isPart() {
+		problem.UploadID = protocol.FormatUploadID(owner.UploadId)
+		problem.Detail = fmt.Sprintf("part %d of open upload %s: %s", report.entry.PartNumber, problem.UploadID, problem.Detail)
+	}
+	for _, replica := range chunk.Replicas {
+		if replica.Health != HealthOK {
+			problem.Kind, problem.Volume = ProblemKind(replica.Health), replica.VolumeName
+			r.addProblem(problem)
 		}
-		if intactCount == 0 {
-			r.UnreadableChunkCount++
-		}
-		detail := fmt.Sprintf("chunk %d has %d of %d replicas", index, intactCount, protocol.ReplicaCount)
-		for _, replica := range chunk.Replicas {
-			if replica.Health != HealthOK {
-				r.addProblem(Problem{Kind: ProblemKind(replica.Health), Bucket: report.Bucket, Key: report.Key, Volume: replica.VolumeName, Detail: detail})
-			}
-		}
-		if r.ProblemCount == earlierCount {
-			r.addProblem(Problem{Kind: ProblemTooFewReplicas, Bucket: report.Bucket, Key: report.Key, Detail: detail})
-		}
+	}
+	if r.ProblemCount == earlierCount {
+		r.addProblem(problem)
 	}
 }
 
@@ -114,6 +137,9 @@ func (r *Result) WriteText(table io.Writer) {
 	}
 	if r.RetainedReplicaCount > 0 {
 		fmt.Fprintf(table, "Replicas retained since a restore: %d ('zalstore retained list' lists them)\n", r.RetainedReplicaCount)
+	}
+	if r.OpenPartCount > 0 {
+		fmt.Fprintf(table, "Parts of open uploads checked: %d\n", r.OpenPartCount)
 	}
 	fmt.Fprintln(table, r.formatSummary())
 }

@@ -85,7 +85,7 @@ func ListRetained(ctx context.Context, admin *operator.Client, onProgress operat
 	s := &retentionScan{admin: admin, onProgress: onProgress}
 	isRetaining := func(volume *volumeHandle) bool { return volume.IsRetaining }
 	return s.scanVolumes(ctx, isRetaining, func(ctx context.Context, volume *volumeHandle) error {
-		return volume.scanDeadReplicas(ctx, admin, func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) error {
+		return volume.scanDeadReplicas(ctx, admin, nil, func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) error {
 			return s.visitPage(volume, page, deadReplicas, visit)
 		})
 	})
@@ -141,14 +141,14 @@ func checkKeysAreReadable(ctx context.Context, admin *operator.Client, onProgres
 		return err
 	}
 	return fmt.Errorf("nothing was erased: the retained replicas may be the only copies of %s with no readable replica; "+
-		"first put again or delete the keys that 'zalstore fsck' reports", english.Plural(result.UnreadableChunkCount, "chunk", ""))
+		"first put again or delete the keys that 'zalstore fsck' reports, and abort its open uploads", english.Plural(result.UnreadableChunkCount, "chunk", ""))
 }
 
 func (s *retentionScan) releaseVolume(ctx context.Context, volume *volumeHandle) error {
 	if _, err := callVolume(ctx, volume, protocol.MethodEndRetention, &protocol.EndRetentionRequest{ClusterId: volume.clusterID, VolumeId: volume.ID}); err != nil {
 		return err
 	}
-	return volume.scanDeadReplicas(ctx, s.admin, func(_ *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) error {
+	return volume.scanDeadReplicas(ctx, s.admin, nil, func(_ *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) error {
 		if len(deadReplicas) == 0 {
 			return nil
 		}

@@ -98,3 +98,10 @@ func (r *reader) decodeChunk(key, value []byte) (chunk chunkRow, hasChunk bool) 
 	}
 	return chunk, r.checkRow(key, d.err) && hasChunk
 }
+
+// toOwnedMessage is toMessage with the owner that key, the key of a row of tableChunk, names.
+func (c *chunkRow) toOwnedMessage(key []byte) *protocol.Chunk {
+	message := c.toMessage()
+	message.Owner = parseOwnerKey(key)
+	return message
+}

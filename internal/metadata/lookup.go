@@ -154,9 +154,7 @@ func (r *reader) addUploadChunks(response *protocol.LookupResponse, upload *meta
 				response.FirstChunkOffset = offset
 			}
 			if offset += uint64(chunk.size); offset > response.RangeOffset {
-				message := chunk.toMessage()
-				message.Owner = parseOwnerKey(key)
-				response.Chunks = append(response.Chunks, message)
+				response.Chunks = append(response.Chunks, chunk.toOwnedMessage(key))
 			}
 			if offset >= rangeEnd {
 				return

@@ -31,6 +31,11 @@ func FormatClusterID(id ClusterID) string {
 	return fmt.Sprintf("%016x", id)
 }
 
+// FormatUploadID returns id as the 16 hexadecimal digits that clients see.
+func FormatUploadID(id uint64) string {
+	return fmt.Sprintf("%016x", id)
+}
+
 // NewTransactionID packs term and sequence. It panics if either exceeds its maximum.
 func NewTransactionID(term, sequence uint64) TransactionID {
 	if term > MaxTerm || sequence > MaxSequence {

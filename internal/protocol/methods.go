@@ -3,7 +3,7 @@ package protocol
 import "github.com/zalvora/zalstore/internal/rpc"
 
 // Method IDs are part of the wire format: 1 to 31 are coordinator methods, 32 to 63 volume methods, 64 to 95
-// administrative methods, and 96 to 127 belong to package consensus.
+// administrative methods, and 96 to 127 belong to package consensus. ID 39 is retired.
 
 // Methods that every coordinator serves. All but MethodGetView and MethodHeartbeat are linearizable (R8), and report
 // a missing bucket, key or upload as an error.
@@ -13,6 +13,9 @@ var (
 	MethodQuery     = rpc.NewMethod[Query, QueryResult](3, "Query", rpc.Bulk)
 	MethodHeartbeat = rpc.NewMethod[Heartbeat, HeartbeatResponse](4, "Heartbeat", rpc.Control)
 	MethodResolve   = rpc.NewMethod[ResolveRequest, ResolveResponse](5, "Resolve", rpc.Control)
+
+	MethodListInventory = rpc.NewMethod[ListInventoryRequest, Inventory](8, "ListInventory", rpc.Bulk)
+	MethodGetInventory  = rpc.NewMethod[GetInventoryRequest, Inventory](9, "GetInventory", rpc.Bulk)
 )
 
 // Methods that only the leader serves. An applied command is reported as an Outcome, whatever its code; an error
@@ -37,6 +40,7 @@ var (
 	MethodDeleteReplicas = rpc.NewMethod[DeleteReplicasRequest, Empty](36, "DeleteReplicas", rpc.Control)
 	MethodCopy           = rpc.NewMethod[CopyRequest, Vote](37, "Copy", rpc.Control)
 	MethodCheckReplicas  = rpc.NewMethod[CheckReplicasRequest, CheckReplicasResponse](38, "CheckReplicas", rpc.Control)
-	MethodListReplicas   = rpc.NewMethod[ListReplicasRequest, ListReplicasResponse](39, "ListReplicas", rpc.Control)
 	MethodEndRetention   = rpc.NewMethod[EndRetentionRequest, Empty](40, "EndRetention", rpc.Control)
+	MethodListReplicas   = rpc.NewMethod[ListReplicasRequest, ListReplicasResponse](42, "ListReplicas", rpc.Control)
+	MethodReadOwners     = rpc.NewMethod[ReadOwnersRequest, ReadOwnersResponse](43, "ReadOwners", rpc.Control)
 )

@@ -763,6 +763,238 @@ func (*ListAccessKeys) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{9}
 }
 
+// ListInventoryRequest lists the finished parts of the open multipart uploads of the keys with prefix, and then their
+// objects. In that order, an upload that completes during the listing is not missed. An absent bucket has no entries.
+type ListInventoryRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The owner of the last entry of the previous page.
+	StartAfter    *Owner `protobuf:"bytes,3,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListInventoryRequest) Reset() {
+	*x = ListInventoryRequest{}
+	mi := &file_internal_protocol_queries_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListInventoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListInventoryRequest) ProtoMessage() {}
+
+func (x *ListInventoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_queries_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListInventoryRequest.ProtoReflect.Descriptor instead.
+func (*ListInventoryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListInventoryRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ListInventoryRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListInventoryRequest) GetStartAfter() *Owner {
+	if x != nil {
+		return x.StartAfter
+	}
+	return nil
+}
+
+// GetInventoryRequest is answered with one entry per owner, in order, up to the size of a page.
+type GetInventoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owners        []*Owner               `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetInventoryRequest) Reset() {
+	*x = GetInventoryRequest{}
+	mi := &file_internal_protocol_queries_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetInventoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetInventoryRequest) ProtoMessage() {}
+
+func (x *GetInventoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_queries_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetInventoryRequest.ProtoReflect.Descriptor instead.
+func (*GetInventoryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetInventoryRequest) GetOwners() []*Owner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+type Inventory struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*InventoryEntry      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// More entries may follow.
+	IsTruncated   bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inventory) Reset() {
+	*x = Inventory{}
+	mi := &file_internal_protocol_queries_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inventory) ProtoMessage() {}
+
+func (x *Inventory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_queries_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
+func (*Inventory) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Inventory) GetEntries() []*InventoryEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Inventory) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+// InventoryEntry is an object or a part with all of its chunks. With neither object nor chunks, it stores nothing.
+type InventoryEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has upload_id and part_id only for a part.
+	Owner *Owner `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Unset for a part. A listing omits the headers.
+	Object        *Object  `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	PartNumber    uint32   `protobuf:"varint,3,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	Chunks        []*Chunk `protobuf:"bytes,4,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryEntry) Reset() {
+	*x = InventoryEntry{}
+	mi := &file_internal_protocol_queries_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryEntry) ProtoMessage() {}
+
+func (x *InventoryEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_queries_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryEntry.ProtoReflect.Descriptor instead.
+func (*InventoryEntry) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *InventoryEntry) GetOwner() *Owner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *InventoryEntry) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *InventoryEntry) GetPartNumber() uint32 {
+	if x != nil {
+		return x.PartNumber
+	}
+	return 0
+}
+
+func (x *InventoryEntry) GetChunks() []*Chunk {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
 var File_internal_protocol_queries_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_queries_proto_rawDesc = "" +
@@ -822,7 +1054,23 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x12start_after_number\x18\x02 \x01(\rR\x10startAfterNumber\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
 	"\x11include_completed\x18\x04 \x01(\bR\x10includeCompleted\"\x10\n" +
-	"\x0eListAccessKeysB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\x0eListAccessKeys\"{\n" +
+	"\x14ListInventoryRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x123\n" +
+	"\vstart_after\x18\x03 \x01(\v2\x12.zalstore.v1.OwnerR\n" +
+	"startAfter\"A\n" +
+	"\x13GetInventoryRequest\x12*\n" +
+	"\x06owners\x18\x01 \x03(\v2\x12.zalstore.v1.OwnerR\x06owners\"e\n" +
+	"\tInventory\x125\n" +
+	"\aentries\x18\x01 \x03(\v2\x1b.zalstore.v1.InventoryEntryR\aentries\x12!\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\xb4\x01\n" +
+	"\x0eInventoryEntry\x12(\n" +
+	"\x05owner\x18\x01 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12+\n" +
+	"\x06object\x18\x02 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12\x1f\n" +
+	"\vpart_number\x18\x03 \x01(\rR\n" +
+	"partNumber\x12*\n" +
+	"\x06chunks\x18\x04 \x03(\v2\x12.zalstore.v1.ChunkR\x06chunksB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_queries_proto_rawDescOnce sync.Once
@@ -836,48 +1084,59 @@ func file_internal_protocol_queries_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_queries_proto_rawDescData
 }
 
-var file_internal_protocol_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_protocol_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_queries_proto_goTypes = []any{
-	(*LookupRequest)(nil),   // 0: zalstore.v1.LookupRequest
-	(*LookupResponse)(nil),  // 1: zalstore.v1.LookupResponse
-	(*Query)(nil),           // 2: zalstore.v1.Query
-	(*QueryResult)(nil),     // 3: zalstore.v1.QueryResult
-	(*GetBucket)(nil),       // 4: zalstore.v1.GetBucket
-	(*ListBuckets)(nil),     // 5: zalstore.v1.ListBuckets
-	(*ListObjects)(nil),     // 6: zalstore.v1.ListObjects
-	(*ListUploads)(nil),     // 7: zalstore.v1.ListUploads
-	(*ListParts)(nil),       // 8: zalstore.v1.ListParts
-	(*ListAccessKeys)(nil),  // 9: zalstore.v1.ListAccessKeys
-	(*Object)(nil),          // 10: zalstore.v1.Object
-	(*Chunk)(nil),           // 11: zalstore.v1.Chunk
-	(*Part)(nil),            // 12: zalstore.v1.Part
-	(*Bucket)(nil),          // 13: zalstore.v1.Bucket
-	(*Upload)(nil),          // 14: zalstore.v1.Upload
-	(*AccessKey)(nil),       // 15: zalstore.v1.AccessKey
-	(*UploadReference)(nil), // 16: zalstore.v1.UploadReference
+	(*LookupRequest)(nil),        // 0: zalstore.v1.LookupRequest
+	(*LookupResponse)(nil),       // 1: zalstore.v1.LookupResponse
+	(*Query)(nil),                // 2: zalstore.v1.Query
+	(*QueryResult)(nil),          // 3: zalstore.v1.QueryResult
+	(*GetBucket)(nil),            // 4: zalstore.v1.GetBucket
+	(*ListBuckets)(nil),          // 5: zalstore.v1.ListBuckets
+	(*ListObjects)(nil),          // 6: zalstore.v1.ListObjects
+	(*ListUploads)(nil),          // 7: zalstore.v1.ListUploads
+	(*ListParts)(nil),            // 8: zalstore.v1.ListParts
+	(*ListAccessKeys)(nil),       // 9: zalstore.v1.ListAccessKeys
+	(*ListInventoryRequest)(nil), // 10: zalstore.v1.ListInventoryRequest
+	(*GetInventoryRequest)(nil),  // 11: zalstore.v1.GetInventoryRequest
+	(*Inventory)(nil),            // 12: zalstore.v1.Inventory
+	(*InventoryEntry)(nil),       // 13: zalstore.v1.InventoryEntry
+	(*Object)(nil),               // 14: zalstore.v1.Object
+	(*Chunk)(nil),                // 15: zalstore.v1.Chunk
+	(*Part)(nil),                 // 16: zalstore.v1.Part
+	(*Bucket)(nil),               // 17: zalstore.v1.Bucket
+	(*Upload)(nil),               // 18: zalstore.v1.Upload
+	(*AccessKey)(nil),            // 19: zalstore.v1.AccessKey
+	(*UploadReference)(nil),      // 20: zalstore.v1.UploadReference
+	(*Owner)(nil),                // 21: zalstore.v1.Owner
 }
 var file_internal_protocol_queries_proto_depIdxs = []int32{
-	10, // 0: zalstore.v1.LookupResponse.object:type_name -> zalstore.v1.Object
-	11, // 1: zalstore.v1.LookupResponse.chunks:type_name -> zalstore.v1.Chunk
-	12, // 2: zalstore.v1.LookupResponse.parts:type_name -> zalstore.v1.Part
+	14, // 0: zalstore.v1.LookupResponse.object:type_name -> zalstore.v1.Object
+	15, // 1: zalstore.v1.LookupResponse.chunks:type_name -> zalstore.v1.Chunk
+	16, // 2: zalstore.v1.LookupResponse.parts:type_name -> zalstore.v1.Part
 	4,  // 3: zalstore.v1.Query.get_bucket:type_name -> zalstore.v1.GetBucket
 	5,  // 4: zalstore.v1.Query.list_buckets:type_name -> zalstore.v1.ListBuckets
 	6,  // 5: zalstore.v1.Query.list_objects:type_name -> zalstore.v1.ListObjects
 	7,  // 6: zalstore.v1.Query.list_uploads:type_name -> zalstore.v1.ListUploads
 	8,  // 7: zalstore.v1.Query.list_parts:type_name -> zalstore.v1.ListParts
 	9,  // 8: zalstore.v1.Query.list_access_keys:type_name -> zalstore.v1.ListAccessKeys
-	13, // 9: zalstore.v1.QueryResult.buckets:type_name -> zalstore.v1.Bucket
-	10, // 10: zalstore.v1.QueryResult.objects:type_name -> zalstore.v1.Object
-	14, // 11: zalstore.v1.QueryResult.uploads:type_name -> zalstore.v1.Upload
-	12, // 12: zalstore.v1.QueryResult.parts:type_name -> zalstore.v1.Part
-	15, // 13: zalstore.v1.QueryResult.access_keys:type_name -> zalstore.v1.AccessKey
+	17, // 9: zalstore.v1.QueryResult.buckets:type_name -> zalstore.v1.Bucket
+	14, // 10: zalstore.v1.QueryResult.objects:type_name -> zalstore.v1.Object
+	18, // 11: zalstore.v1.QueryResult.uploads:type_name -> zalstore.v1.Upload
+	16, // 12: zalstore.v1.QueryResult.parts:type_name -> zalstore.v1.Part
+	19, // 13: zalstore.v1.QueryResult.access_keys:type_name -> zalstore.v1.AccessKey
 	6,  // 14: zalstore.v1.ListUploads.range:type_name -> zalstore.v1.ListObjects
-	16, // 15: zalstore.v1.ListParts.upload:type_name -> zalstore.v1.UploadReference
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 15: zalstore.v1.ListParts.upload:type_name -> zalstore.v1.UploadReference
+	21, // 16: zalstore.v1.ListInventoryRequest.start_after:type_name -> zalstore.v1.Owner
+	21, // 17: zalstore.v1.GetInventoryRequest.owners:type_name -> zalstore.v1.Owner
+	13, // 18: zalstore.v1.Inventory.entries:type_name -> zalstore.v1.InventoryEntry
+	21, // 19: zalstore.v1.InventoryEntry.owner:type_name -> zalstore.v1.Owner
+	14, // 20: zalstore.v1.InventoryEntry.object:type_name -> zalstore.v1.Object
+	15, // 21: zalstore.v1.InventoryEntry.chunks:type_name -> zalstore.v1.Chunk
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_queries_proto_init() }
@@ -901,7 +1160,7 @@ func file_internal_protocol_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_queries_proto_rawDesc), len(file_internal_protocol_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -474,7 +474,7 @@ type Chunk struct {
 	// The result of ComputeChunkChecksum.
 	Checksum uint32     `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Replicas []*Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// Set only by a lookup, without bucket and key, if an upload row owns the chunk. A damage report needs it.
+	// Set by a lookup or an inventory, without bucket and key, if an upload row owns the chunk. A damage report needs it.
 	Owner         *Owner `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -754,7 +754,8 @@ func (x *CheckReplicasResponse) GetDamagedTransactionIds() []uint64 {
 	return nil
 }
 
-// ListReplicasRequest pages through a volume's staged and published replicas in ascending transaction ID.
+// ListReplicasRequest pages through a volume's staged and published replicas in ascending transaction ID. It
+// reads only the index.
 type ListReplicasRequest struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId               uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -826,7 +827,7 @@ func (x *ListReplicasRequest) GetLimit() uint32 {
 type ListReplicasResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty after the last page.
-	Replicas []*OwnedReplica `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	TransactionIds []uint64 `protobuf:"fixed64,1,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
 	// The volume frees no replica up to this ID. 0 means that it retains none.
 	LastRetainedTransactionId uint64 `protobuf:"fixed64,2,opt,name=last_retained_transaction_id,json=lastRetainedTransactionId,proto3" json:"last_retained_transaction_id,omitempty"`
 	// The sizes of the listed replicas that are retained, by transaction ID.
@@ -865,9 +866,9 @@ func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *ListReplicasResponse) GetReplicas() []*OwnedReplica {
+func (x *ListReplicasResponse) GetTransactionIds() []uint64 {
 	if x != nil {
-		return x.Replicas
+		return x.TransactionIds
 	}
 	return nil
 }
@@ -886,6 +887,112 @@ func (x *ListReplicasResponse) GetRetainedSizes() map[uint64]uint32 {
 	return nil
 }
 
+// ReadOwnersRequest reads the footers of replicas.
+type ReadOwnersRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId       uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	TransactionIds []uint64               `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReadOwnersRequest) Reset() {
+	*x = ReadOwnersRequest{}
+	mi := &file_internal_protocol_volume_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadOwnersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadOwnersRequest) ProtoMessage() {}
+
+func (x *ReadOwnersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_volume_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadOwnersRequest.ProtoReflect.Descriptor instead.
+func (*ReadOwnersRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReadOwnersRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ReadOwnersRequest) GetVolumeId() uint32 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *ReadOwnersRequest) GetTransactionIds() []uint64 {
+	if x != nil {
+		return x.TransactionIds
+	}
+	return nil
+}
+
+type ReadOwnersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Omits the replicas that are gone or whose footer is unreadable.
+	Replicas      []*OwnedReplica `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadOwnersResponse) Reset() {
+	*x = ReadOwnersResponse{}
+	mi := &file_internal_protocol_volume_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadOwnersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadOwnersResponse) ProtoMessage() {}
+
+func (x *ReadOwnersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_volume_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadOwnersResponse.ProtoReflect.Descriptor instead.
+func (*ReadOwnersResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReadOwnersResponse) GetReplicas() []*OwnedReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 // EndRetentionRequest lets a volume free the dead replicas that it brought from another cluster.
 type EndRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -897,7 +1004,7 @@ type EndRetentionRequest struct {
 
 func (x *EndRetentionRequest) Reset() {
 	*x = EndRetentionRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[14]
+	mi := &file_internal_protocol_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1016,7 @@ func (x *EndRetentionRequest) String() string {
 func (*EndRetentionRequest) ProtoMessage() {}
 
 func (x *EndRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[14]
+	mi := &file_internal_protocol_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1029,7 @@ func (x *EndRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRetentionRequest.ProtoReflect.Descriptor instead.
 func (*EndRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndRetentionRequest) GetClusterId() uint64 {
@@ -1011,14 +1118,21 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12;\n" +
 	"\x1astart_after_transaction_id\x18\x03 \x01(\x06R\x17startAfterTransactionId\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xad\x02\n" +
-	"\x14ListReplicasResponse\x125\n" +
-	"\breplicas\x18\x01 \x03(\v2\x19.zalstore.v1.OwnedReplicaR\breplicas\x12?\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x9f\x02\n" +
+	"\x14ListReplicasResponse\x12'\n" +
+	"\x0ftransaction_ids\x18\x01 \x03(\x06R\x0etransactionIds\x12?\n" +
 	"\x1clast_retained_transaction_id\x18\x02 \x01(\x06R\x19lastRetainedTransactionId\x12[\n" +
 	"\x0eretained_sizes\x18\x03 \x03(\v24.zalstore.v1.ListReplicasResponse.RetainedSizesEntryR\rretainedSizes\x1a@\n" +
 	"\x12RetainedSizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"Q\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"x\n" +
+	"\x11ReadOwnersRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12'\n" +
+	"\x0ftransaction_ids\x18\x03 \x03(\x06R\x0etransactionIds\"K\n" +
+	"\x12ReadOwnersResponse\x125\n" +
+	"\breplicas\x18\x01 \x03(\v2\x19.zalstore.v1.OwnedReplicaR\breplicas\"Q\n" +
 	"\x13EndRetentionRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1036,7 +1150,7 @@ func file_internal_protocol_volume_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_volume_proto_rawDescData
 }
 
-var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_protocol_volume_proto_goTypes = []any{
 	(*StageRequest)(nil),          // 0: zalstore.v1.StageRequest
 	(*ReadRequest)(nil),           // 1: zalstore.v1.ReadRequest
@@ -1052,24 +1166,26 @@ var file_internal_protocol_volume_proto_goTypes = []any{
 	(*CheckReplicasResponse)(nil), // 11: zalstore.v1.CheckReplicasResponse
 	(*ListReplicasRequest)(nil),   // 12: zalstore.v1.ListReplicasRequest
 	(*ListReplicasResponse)(nil),  // 13: zalstore.v1.ListReplicasResponse
-	(*EndRetentionRequest)(nil),   // 14: zalstore.v1.EndRetentionRequest
-	nil,                           // 15: zalstore.v1.PollVotesResponse.VotesEntry
-	nil,                           // 16: zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	(*Owner)(nil),                 // 17: zalstore.v1.Owner
-	(*Replica)(nil),               // 18: zalstore.v1.Replica
-	(*OwnedReplica)(nil),          // 19: zalstore.v1.OwnedReplica
-	(*Vote)(nil),                  // 20: zalstore.v1.Vote
+	(*ReadOwnersRequest)(nil),     // 14: zalstore.v1.ReadOwnersRequest
+	(*ReadOwnersResponse)(nil),    // 15: zalstore.v1.ReadOwnersResponse
+	(*EndRetentionRequest)(nil),   // 16: zalstore.v1.EndRetentionRequest
+	nil,                           // 17: zalstore.v1.PollVotesResponse.VotesEntry
+	nil,                           // 18: zalstore.v1.ListReplicasResponse.RetainedSizesEntry
+	(*Owner)(nil),                 // 19: zalstore.v1.Owner
+	(*Replica)(nil),               // 20: zalstore.v1.Replica
+	(*OwnedReplica)(nil),          // 21: zalstore.v1.OwnedReplica
+	(*Vote)(nil),                  // 22: zalstore.v1.Vote
 }
 var file_internal_protocol_volume_proto_depIdxs = []int32{
-	17, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
-	15, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
+	19, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
+	17, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
 	7,  // 2: zalstore.v1.DeleteReplicasRequest.queue_ranges:type_name -> zalstore.v1.QueueRange
-	18, // 3: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
+	20, // 3: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
 	0,  // 4: zalstore.v1.CopyRequest.stage:type_name -> zalstore.v1.StageRequest
 	8,  // 5: zalstore.v1.CopyRequest.sources:type_name -> zalstore.v1.CopySource
-	19, // 6: zalstore.v1.ListReplicasResponse.replicas:type_name -> zalstore.v1.OwnedReplica
-	16, // 7: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	20, // 8: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
+	18, // 6: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
+	21, // 7: zalstore.v1.ReadOwnersResponse.replicas:type_name -> zalstore.v1.OwnedReplica
+	22, // 8: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1089,7 +1205,7 @@ func file_internal_protocol_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_volume_proto_rawDesc), len(file_internal_protocol_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,26 +65,28 @@ func (v *volume) handleCheckReplicas(ctx context.Context, request *protocol.Chec
 	return response, err
 }
 
-func (v *volume) handleListReplicas(ctx context.Context, request *protocol.ListReplicasRequest) (*protocol.ListReplicasResponse, error) {
+func (v *volume) handleListReplicas(_ context.Context, request *protocol.ListReplicasRequest) (*protocol.ListReplicasResponse, error) {
 	store, err := v.admitRequest(request, accessMaintain)
-	limit := int(min(cmp.Or(request.Limit, maxListedReplicas), maxListedReplicas))
 	response := &protocol.ListReplicasResponse{LastRetainedTransactionId: v.lastRetainedID.Load(), RetainedSizes: map[protocol.TransactionID]uint32{}}
-	// An empty page ends the listing, so a page whose replicas were all omitted is skipped.
-	for lastID := request.StartAfterTransactionId; err == nil && len(response.Replicas) == 0 && lastID != math.MaxUint64; {
-		var ids []protocol.TransactionID
-		for entry := range store.IterateReplicas(lastID + 1) {
-			if entry.TransactionID <= response.LastRetainedTransactionId {
-				response.RetainedSizes[entry.TransactionID] = entry.PayloadBytes
-			}
-			if ids = append(ids, entry.TransactionID); len(ids) == limit {
-				break
-			}
+	if err != nil || request.StartAfterTransactionId == math.MaxUint64 {
+		return response, err
+	}
+	limit := int(min(cmp.Or(request.Limit, maxListedReplicas), maxListedReplicas))
+	for entry := range store.IterateReplicas(request.StartAfterTransactionId + 1) {
+		if entry.TransactionID <= response.LastRetainedTransactionId {
+			response.RetainedSizes[entry.TransactionID] = entry.PayloadBytes
 		}
-		if len(ids) == 0 {
+		if response.TransactionIds = append(response.TransactionIds, entry.TransactionID); len(response.TransactionIds) == limit {
 			break
 		}
-		lastID = ids[len(ids)-1]
-		response.Replicas, err = v.readOwners(ctx, ids)
 	}
-	return response, err
+	return response, nil
+}
+
+func (v *volume) handleReadOwners(ctx context.Context, request *protocol.ReadOwnersRequest) (*protocol.ReadOwnersResponse, error) {
+	if _, err := v.admitRequest(request, accessMaintain); err != nil {
+		return nil, err
+	}
+	replicas, err := v.readOwners(ctx, request.TransactionIds)
+	return &protocol.ReadOwnersResponse{Replicas: replicas}, err
 }

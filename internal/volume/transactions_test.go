@@ -129,15 +129,23 @@ func TestListReplicasPagesInOrder(t *testing.T) {
 			v.mustStage(id)
 		}
 		require.NoError(t, v.fs.FlipBit(firstSegmentPath, payloadBytes))
-		var keys []string
+		var ids []protocol.TransactionID
 		for request := (&protocol.ListReplicasRequest{ClusterId: testClusterID, VolumeId: 1, Limit: 1}); ; {
 			response, err := protocol.MethodListReplicas.Call(t.Context(), v.peer, request)
 			require.NoError(t, err)
-			if len(response.Replicas) == 0 {
+			if len(response.TransactionIds) == 0 {
 				break
 			}
-			require.Len(t, response.Replicas, 1)
-			keys, request.StartAfterTransactionId = append(keys, response.Replicas[0].Owner.Key), response.Replicas[0].TransactionId
+			require.Len(t, response.TransactionIds, 1)
+			ids, request.StartAfterTransactionId = append(ids, response.TransactionIds[0]), response.TransactionIds[0]
+		}
+		require.Equal(t, []protocol.TransactionID{1, 2, 3, 4, 5}, ids)
+
+		response, err := protocol.MethodReadOwners.Call(t.Context(), v.peer, &protocol.ReadOwnersRequest{ClusterId: testClusterID, VolumeId: 1, TransactionIds: ids})
+		require.NoError(t, err)
+		var keys []string
+		for _, replica := range response.Replicas {
+			keys = append(keys, replica.Owner.Key)
 		}
 		require.Equal(t, []string{"key-1", "key-3", "key-4", "key-5"}, keys)
 	})

@@ -145,6 +145,7 @@ func (v *volume) addHandlers(server *rpc.Server) {
 	protocol.MethodCopy.Handle(server, v.handleCopy)
 	protocol.MethodCheckReplicas.Handle(server, v.handleCheckReplicas)
 	protocol.MethodListReplicas.Handle(server, v.handleListReplicas)
+	protocol.MethodReadOwners.Handle(server, v.handleReadOwners)
 	protocol.MethodEndRetention.Handle(server, v.handleEndRetention)
 }
 

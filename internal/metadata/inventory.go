@@ -1,0 +1,149 @@
+package metadata
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// inventoryPageBytes is about 7,000 photos. A page ends with the entry that reaches it.
+const inventoryPageBytes = 1 << 20
+
+// inventoryPage collects entries until it is truncated.
+type inventoryPage struct {
+	protocol.Inventory
+	encodedBytes int
+}
+
+// addEntry reports whether there is room for another.
+func (p *inventoryPage) addEntry(entry *protocol.InventoryEntry) bool {
+	p.Entries = append(p.Entries, entry)
+	p.encodedBytes += entry.SizeVT()
+	p.IsTruncated = p.encodedBytes >= inventoryPageBytes
+	return !p.IsTruncated
+}
+
+// ListInventory returns the next page of the listing that request describes, at one applied index.
+func (s *Store) ListInventory(request *protocol.ListInventoryRequest) (*protocol.Inventory, error) {
+	return readStore(s, func(_ *database, r *reader) (*protocol.Inventory, error) {
+		page := new(inventoryPage)
+		b := r.getBucket(request.Bucket)
+		if b == nil {
+			return &page.Inventory, nil
+		}
+		if request.StartAfter == nil || request.StartAfter.UploadId != 0 {
+			r.listOpenParts(page, request, b.Id)
+		}
+		if !page.IsTruncated {
+			r.listObjectEntries(page, request)
+		}
+		return &page.Inventory, nil
+	})
+}
+
+// GetInventory returns the entries of as many of the first owners of request as fit in a page, at one applied index.
+func (s *Store) GetInventory(request *protocol.GetInventoryRequest) (*protocol.Inventory, error) {
+	return readStore(s, func(_ *database, r *reader) (*protocol.Inventory, error) {
+		page := new(inventoryPage)
+		for _, owner := range request.Owners {
+			if !page.addEntry(r.getInventoryEntry(owner)) {
+				break
+			}
+		}
+		return &page.Inventory, nil
+	})
+}
+
+func (r *reader) getInventoryEntry(owner *protocol.Owner) *protocol.InventoryEntry {
+	if owner.UploadId != 0 {
+		return r.getPartEntry(owner)
+	}
+	key := makeObjectKey(owner.Bucket, owner.Key)
+	object := r.decodeObject(key, r.get(key))
+	if object.kind == objectAbsent || !isKeyComponent(owner.Bucket) {
+		return &protocol.InventoryEntry{Owner: owner}
+	}
+	headers, err := object.decodeHeaders()
+	r.checkRow(key, err)
+	entry := r.newObjectEntry(owner, &object)
+	entry.Object.Headers = headers
+	return entry
+}
+
+func (r *reader) listOpenParts(page *inventoryPage, request *protocol.ListInventoryRequest, bucketID uint64) {
+	after := request.StartAfter
+	start := makeUploadListingKey(bucketID, after.GetKey(), after.GetUploadId())
+	for key := range r.scanWithReads(makeUploadListingPrefix(bucketID, request.Prefix), start) {
+		name, uploadID := parseUploadListingKey(key), parseLastUint64(key)
+		// Part 0 has no chunks. Its entry bounds the uploads that one page reads.
+		partIDs := []uint64{0}
+		for part := range r.scanParts(uploadID, 1, protocol.MaxPartCount) {
+			if part.IsFinished {
+				partIDs = append(partIDs, part.Description.PartId)
+			}
+		}
+		for _, partID := range partIDs {
+			if uploadID == after.GetUploadId() && partID <= after.GetPartId() {
+				continue
+			}
+			if !page.addEntry(r.getPartEntry(&protocol.Owner{Bucket: request.Bucket, Key: name, UploadId: uploadID, PartId: partID})) {
+				return
+			}
+		}
+	}
+}
+
+func (r *reader) listObjectEntries(page *inventoryPage, request *protocol.ListInventoryRequest) {
+	var start rowKey
+	if after := request.StartAfter; after != nil && after.UploadId == 0 {
+		start = makeObjectKey(request.Bucket, after.Key).addByte(0)
+	}
+	for key, value := range r.scanWithReads(makeObjectKey(request.Bucket, request.Prefix), start) {
+		object := r.decodeObject(key, value)
+		if !page.addEntry(r.newObjectEntry(parseOwnerKey(key), &object)) {
+			return
+		}
+	}
+}
+
+// scanWithReads yields the rows with prefix from start on. It clones the iterator of r, which must be open, so the loop
+// body may read through r.
+func (r *reader) scanWithReads(prefix, start []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		start, end := slices.MaxFunc([][]byte{prefix, start}, bytes.Compare), makePrefixEnd(prefix)
+		if r.err != nil || bytes.Compare(start, end) >= 0 {
+			return
+		}
+		var clone reader
+		clone.iterator, clone.err = r.iterator.Clone(pebble.CloneOptions{})
+		clone.scanRange(start, end)(yield)
+		r.recordError(clone.close())
+	}
+}
+
+func (r *reader) getPartEntry(owner *protocol.Owner) *protocol.InventoryEntry {
+	entry := &protocol.InventoryEntry{Owner: owner, PartNumber: getPartNumber(owner.PartId)}
+	for key, value := range r.scanPrefix(makeChunkPrefix(owner.UploadId, owner.PartId)) {
+		chunk, _ := r.decodeChunk(key, value)
+		entry.Chunks = append(entry.Chunks, chunk.toOwnedMessage(key))
+	}
+	return entry
+}
+
+func (r *reader) newObjectEntry(owner *protocol.Owner, object *objectRow) *protocol.InventoryEntry {
+	entry := &protocol.InventoryEntry{Owner: owner, Object: object.toMessage()}
+	if object.kind == objectInline {
+		entry.Chunks = []*protocol.Chunk{object.chunk.toMessage()}
+	} else if object.kind == objectUploaded && object.size > 0 {
+		if upload := r.getCompletedUpload(object.uploadID); upload != nil {
+			whole := &protocol.LookupResponse{RangeLength: object.size}
+			r.addUploadChunks(whole, upload)
+			entry.Chunks = whole.Chunks
+		}
+	}
+	return entry
+}
