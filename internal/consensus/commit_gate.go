@@ -14,6 +14,8 @@ const (
 	// lateMemberDelay is how long an entry that a majority holds waits for the other voters before it goes to the
 	// witnesses instead.
 	lateMemberDelay = 10 * time.Millisecond
+	// maxWitnessWriteCount lets an entry's witness write start while those of earlier entries are on the network.
+	maxWitnessWriteCount = 4
 	// witnessRetryDelay follows a failed witness write.
 	witnessRetryDelay = 50 * time.Millisecond
 	// witnessRefreshTicks is the interval of the writes that bring a witness with an old disk up to date.
@@ -34,8 +36,10 @@ type commitGate struct {
 	awaitedIndex uint64
 	writeTime    time.Time
 	timer        *time.Timer
-	isWriting    bool
 	idleTicks    int
+	// writeCount witness writes are in progress. None needs to start for the indexes up to sentIndex.
+	writeCount int
+	sentIndex  uint64
 }
 
 // newCommitGate lets earlier terms' indexes pass, because Raft never commits them by counting acknowledgments.
@@ -98,7 +102,7 @@ func (r *replica) releaseAcknowledgments() {
 		}
 	}
 	majorityIndex := gate.getMajorityIndex(r.configurations)
-	if majorityIndex <= gate.safeIndex || gate.isWriting {
+	if majorityIndex <= max(gate.safeIndex, gate.sentIndex) || gate.writeCount == maxWitnessWriteCount {
 		return
 	}
 	// lateMemberDelay is skipped while a voter still lacks witnessedIndex.
@@ -113,7 +117,7 @@ func (r *replica) releaseAcknowledgments() {
 func (r *replica) refreshWitnesses() {
 	gate := &r.leader.gate
 	gate.idleTicks++
-	if gate.idleTicks >= witnessRefreshTicks && !gate.isWriting && r.isEstablishedLeader() && r.configurations.hasWitnesses() {
+	if gate.idleTicks >= witnessRefreshTicks && gate.writeCount == 0 && r.isEstablishedLeader() && r.configurations.hasWitnesses() {
 		r.recordIndex(r.appends.hardState.Commit)
 	}
 }
@@ -123,11 +127,12 @@ func (r *replica) refreshWitnesses() {
 func (r *replica) recordIndex(index uint64) {
 	leader, active, term := r.leader, r.configurations, r.state.term
 	gate := &leader.gate
-	gate.isWriting, gate.idleTicks = true, 0
+	gate.writeCount++
+	gate.sentIndex, gate.idleTicks = index, 0
 	startTask(r, func() witnessOutcome {
 		return r.node.writeWitnesses(r.ctx, active, term, &consensuspb.Position{Term: term, Index: index})
 	}, func(outcome witnessOutcome) error {
-		gate.isWriting = false
+		gate.writeCount--
 		r.raiseTerm(outcome.term)
 		switch {
 		case r.node.isSuperseded.Load():
@@ -136,6 +141,7 @@ func (r *replica) recordIndex(index uint64) {
 		case outcome.isAccepted(term):
 			gate.safeIndex, gate.witnessedIndex = index, index
 		default:
+			gate.sentIndex = 0
 			gate.scheduleWrite(index, witnessRetryDelay)
 		}
 		return nil

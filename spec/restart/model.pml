@@ -12,7 +12,7 @@
 /* Goals. */
 mtype = {
   term_on_members_only, term_on_witnesses_only, stale_voter,
-  commit_on_members_only, commit_on_witnesses, commit_on_new_set,
+  commit_on_members_only, commit_on_witnesses, commit_on_new_set, commit_on_earlier_record,
   start_with_all, start_with_leader, start_with_fence, start_with_two_sets, start_with_new_set,
   start_with_old_witness, start_with_empty_witness, recovery_after_commit
 }
@@ -57,7 +57,9 @@ hidden byte argument;
     argument = peer; restore_old_disk(self, argument, nodes[argument].last_index))
 
 #define WITNESS_STEPS(w) \
-  STEP(CAN_WRITE_WITNESS(self, w), write_witness(self, w)) \
+  STEP(CAN_WRITE_WITNESS(self, w), write_witness(self, w, nodes[self].recording_index, self)) \
+  STEP(OVERLAPPED_RECORDS && CAN_WRITE_EARLIER_INDEX(self, w), \
+    write_witness(self, w, nodes[self].earlier_index, EARLIER_CALLER(self))) \
   STEP(CAN_QUERY_WITNESS(self, w), query_witness(self, w)) \
   STEP(self == 0 && CAN_ROLL_BACK_WITNESS(w), old_witness_count++; erase_register(w)) \
   STEP(self == 0 && CAN_REPLACE_WITNESS(w), replace_witness(w))

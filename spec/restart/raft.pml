@@ -41,13 +41,15 @@ inline store_term_on_member(n, peer) {
 #define CAN_WRITE_WITNESS(n, w) \
   ((nodes[n].role == STORING_TERM || nodes[n].recording_index > 0) && \
    CAN_CALL_WITNESS(n, w, ACTIVE_SETS(n)))
-inline write_witness(n, w) {
+#define CAN_WRITE_EARLIER_INDEX(n, w) \
+  (nodes[n].earlier_index > 0 && CAN_CALL_WITNESS(EARLIER_CALLER(n), w, ACTIVE_SETS(n)))
+inline write_witness(n, w, written_index, writer) {
   if
   :: witnesses[w].term > nodes[n].term -> raise_term(n, witnesses[w].term)
   :: else ->
     witnesses[w].term = nodes[n].term;
-    witnesses[w].position = MAX(witnesses[w].position, POSITION(n, nodes[n].recording_index));
-    witnesses[w].callers = witnesses[w].callers | BIT(n);
+    witnesses[w].position = MAX(witnesses[w].position, POSITION(n, written_index));
+    witnesses[w].callers = witnesses[w].callers | BIT(writer);
     advance_campaign(n)
   fi
 }
@@ -172,12 +174,21 @@ inline replicate_entry(n, peer) {
 #define CAN_RECORD(n, index) (IS_ON_MAJORITY(n, index) && index > nodes[n].recording_index)
 #endif
 inline start_recording(n, index) {
+#if OVERLAPPED_RECORDS
+  nodes[n].earlier_index = nodes[n].recording_index;
+  for (k : 0 .. WITNESSES - 1) {
+    witnesses[k].callers = witnesses[k].callers | ((witnesses[k].callers & BIT(n)) << NODES)
+  }
+#endif
   nodes[n].recording_index = index;
   clear_witness_replies(n)
 }
 
 /* The second gate: an entry commits on every member, or on a majority and the witnesses. */
-#define IS_RECORDED(n, index) (nodes[n].recording_index >= index && IS_ON_WITNESSES(n))
+#define IS_RECORDED(n, index) \
+  (nodes[n].recording_index >= index && IS_ON_WITNESSES(n) || \
+   nodes[n].earlier_index >= index && \
+   HAS_WITNESS_QUORUM(EARLIER_CALLER(n), ACTIVE_SETS(n), WITNESS_MAJORITY))
 #ifdef WITHOUT_COMMIT_GATE
 #define CAN_COMMIT(n, index) IS_ON_MAJORITY(n, index)
 #else
@@ -187,6 +198,7 @@ inline start_recording(n, index) {
 inline commit_entries(n, index) {
   GOAL(commit_on_members_only, !IS_RECORDED(n, index));
   GOAL(commit_on_witnesses, HOLDERS(n, index) != ALL_NODES && nodes[n].committed_set > 0);
+  GOAL(commit_on_earlier_record, HOLDERS(n, index) != ALL_NODES && !IS_ON_WITNESSES(n));
   GOAL(commit_on_new_set, HOLDERS(n, index) != ALL_NODES && committed_log[index] == 0 &&
     nodes[n].committed_set > INITIAL_SET);
   for (k : 1 .. index) {

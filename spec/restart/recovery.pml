@@ -26,7 +26,8 @@ inline run_election() {
   FOR_LIVE_MEMBERS(true, raise_term(actor, nodes[target].term));
   WHEN(CAN_CAMPAIGN(actor), start_campaign(actor));
   FOR_LIVE_MEMBERS(CAN_STORE_TERM_ON_MEMBER(actor, target), store_term_on_member(actor, target));
-  FOR_LIVE_WITNESSES(CAN_WRITE_WITNESS(actor, target), write_witness(actor, target));
+  FOR_LIVE_WITNESSES(CAN_WRITE_WITNESS(actor, target),
+    write_witness(actor, target, nodes[actor].recording_index, actor));
   FOR_LIVE_MEMBERS(CAN_GET_VOTE(actor, target), get_vote(actor, target));
   WHEN(CAN_BECOME_LEADER(actor), become_leader(actor));
   REQUIRE(service_resumes, nodes[actor].role == LEADER)
@@ -39,7 +40,8 @@ inline run_replication() {
     FOR_LIVE_MEMBERS(CAN_REPLICATE(actor, target), replicate_entry(actor, target))
   }
   WHEN(CAN_RECORD(actor, nodes[actor].last_index), start_recording(actor, nodes[actor].last_index));
-  FOR_LIVE_WITNESSES(CAN_WRITE_WITNESS(actor, target), write_witness(actor, target));
+  FOR_LIVE_WITNESSES(CAN_WRITE_WITNESS(actor, target),
+    write_witness(actor, target, nodes[actor].recording_index, actor));
   REQUIRE(service_resumes, CAN_COMMIT(actor, nodes[actor].last_index));
   GOAL(recovery_after_commit, committed_log[1] != 0 && live_nodes != ALL_NODES);
   commit_entries(actor, nodes[actor].last_index)

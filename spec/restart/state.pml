@@ -30,6 +30,9 @@
 #ifndef ASYNCHRONOUS_SYNC   /* 1: a leader's sync is a step of its own. */
 #define ASYNCHRONOUS_SYNC 0
 #endif
+#ifndef OVERLAPPED_RECORDS  /* 1: a leader's witness write continues beside its next one. It needs NODES = 3. */
+#define OVERLAPPED_RECORDS 0
+#endif
 #ifndef OLD_WITNESSES
 #define OLD_WITNESSES 0
 #endif
@@ -77,6 +80,7 @@ typedef Node {
   unsigned role : 4;
   unsigned member_replies : 5;        /* Members that answered the current round. */
   unsigned recording_index : 2;       /* Leader: the index being written to the witnesses. */
+  unsigned earlier_index : 2;         /* Leader: the previous recording_index, if it overlaps. */
   unsigned floor_term : 5;
   unsigned floor_position : 7;
   unsigned replying_leader_term : 5;  /* The highest term of a leader that answered. */
@@ -107,6 +111,7 @@ hidden byte k, common_index, node_mask, swapped_value;
 #define IS_IN_RAFT(n) (nodes[n].role <= LEADER)
 #define POSITION(n, index) (ENTRY_TERM(nodes[n].log[index]) * 4 + (index))
 #define LAST_POSITION(n) POSITION(n, nodes[n].last_index)
+#define EARLIER_CALLER(n) ((n) + NODES)   /* The bit of callers for the write of earlier_index. */
 #define SET_OF(w) ((w) / SET_SIZE + 1)
 #define HAS_REPLY(n, set, offset) \
   (offset < SET_SIZE && HAS_BIT(witnesses[((set - 1) * SET_SIZE + offset) % WITNESSES].callers, n))
@@ -139,7 +144,9 @@ inline set_role(member, new_role) {
   nodes[member].role = new_role;
   nodes[member].member_replies = BIT(member);
   clear_witness_replies(member);
+  clear_witness_replies(EARLIER_CALLER(member));
   nodes[member].recording_index = 0;
+  nodes[member].earlier_index = 0;
   for (k : 0 .. NODES - 1) { nodes[member].match[k] = 0 }
   skip
 }
@@ -164,7 +171,7 @@ inline copy_log(destination, source, entry_count) {
 }
 
 #define SORT_KEY(w) \
-  (((witnesses[w].term * 128 + witnesses[w].position) * 32 + witnesses[w].callers) * 2 + \
+  (((witnesses[w].term * 128 + witnesses[w].position) * 64 + witnesses[w].callers) * 2 + \
    witnesses[w].is_replaced)
 #define SWAP_WITH_PREVIOUS(field) \
   swapped_value = witnesses[k].field; \
