@@ -42,18 +42,29 @@ type clientConnection struct {
 func (c *clientConnection) startCall(request Message, payload *buffer.Buffer, call pendingCall) (uint64, error) {
 	header, callID := frameHeader{kind: kindRequest, methodID: call.method.id}, c.lastCallID.Add(1)
 	if call.callback == nil {
-		return 0, c.writer.enqueue(header, request, payload)
+		return 0, c.enqueueRequest(header, request, payload)
 	}
 	// The call is in the table before it is queued, so both its reply and failCalls find it.
 	header.callID = callID
 	c.countCall(call, 1)
 	c.calls.add(callID, call)
-	if err := c.writer.enqueue(header, request, payload); err != nil {
+	if err := c.enqueueRequest(header, request, payload); err != nil {
 		if _, isPending := c.removeCall(callID); isPending {
 			return 0, err
 		}
 	}
 	return callID, nil
+}
+
+// enqueueRequest returns the dial's error if the dial has failed since the caller selected this connection.
+func (c *clientConnection) enqueueRequest(header frameHeader, request Message, payload *buffer.Buffer) error {
+	err := c.writer.enqueue(header, request, payload)
+	if err != nil {
+		if failure := c.failure.Load(); failure != nil && errors.Is(failure.err, ErrNotSent) {
+			return failure.err
+		}
+	}
+	return err
 }
 
 // removeCall returns false if the call has been completed or cancelled.
