@@ -18,7 +18,6 @@ import (
 	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
-	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -58,8 +57,9 @@ type transaction struct {
 // Manager manages the transactions of one leader term. Unless stated otherwise its methods do not block, and they
 // call their callback exactly once, possibly with the manager's mutex held.
 type Manager struct {
-	config Config
-	polls  sync.WaitGroup
+	config     Config
+	goroutines sync.WaitGroup
+	applied    decisionQueue
 
 	// mutex is held across proposals, so that transaction IDs and a key's decisions enter the log in order.
 	mutex         sync.Mutex
@@ -75,6 +75,7 @@ type Manager struct {
 func NewManager(config Config, inDoubt []*protocol.Prepare) *Manager {
 	manager := &Manager{
 		config:        config,
+		applied:       decisionQueue{wakeup: async.NewSignal()},
 		transactions:  map[protocol.TransactionID]*transaction{},
 		queues:        map[objectKey]*keyQueue{},
 		bytesInFlight: map[protocol.VolumeID]int64{},
@@ -88,6 +89,7 @@ func NewManager(config Config, inDoubt []*protocol.Prepare) *Manager {
 
 // Run resolves the inherited transactions and then serves timeouts until ctx, which ends with the term, is done.
 func (m *Manager) Run(ctx context.Context) {
+	m.goroutines.Go(func() { m.consumeDecisions(ctx) })
 	m.startPoll(ctx, m.isInherited)
 	async.RunPeriodically(ctx, tickInterval, func() {
 		m.startPoll(ctx, advanceKeepaliveTimeout)
@@ -95,8 +97,8 @@ func (m *Manager) Run(ctx context.Context) {
 		m.sendOutcomes(maxOutcomeBatchesPerTick)
 	})
 	m.releaseAllKeys()
+	m.goroutines.Wait()
 	m.sendOutcomes(math.MaxInt)
-	m.polls.Wait()
 }
 
 // Commit proposes commit once the transaction's predecessors on its key are decided or have stalled (R4). A
@@ -141,22 +143,6 @@ func (m *Manager) Mutate(mutation *protocol.Mutation, callback proposer.Callback
 		return
 	}
 	m.config.Proposer.Submit(command, callback)
-}
-
-// ApplyDecisions ends the transactions whose decisions have been applied, and queues the outcomes for their volumes.
-func (m *Manager) ApplyDecisions(decisions []metadata.Decision) {
-	now := time.Now()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, decision := range decisions {
-		m.unsent.addDecision(decision)
-		if txn := m.transactions[decision.Prepare.TransactionId]; txn != nil {
-			m.removeTransaction(txn)
-			if decision.IsCommitted && !txn.beginTime.IsZero() {
-				m.config.PutDuration.Observe(now.Sub(txn.beginTime).Seconds())
-			}
-		}
-	}
 }
 
 func (m *Manager) addTransaction(txn *transaction) {

@@ -45,7 +45,7 @@ func (m *Manager) startPoll(ctx context.Context, isSelected func(*transaction) b
 		}
 	}
 	if len(selected) > 0 {
-		m.polls.Go(func() { m.decideByPoll(ctx, selected) })
+		m.goroutines.Go(func() { m.decideByPoll(ctx, selected) })
 	}
 }
 

@@ -1,0 +1,61 @@
+package txn
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/metadata"
+)
+
+// decisionQueue keeps the apply goroutine, which limits the commit rate, from waiting for the manager's mutex and from
+// doing its bookkeeping. maxTransactionCount bounds the queue, because a transaction counts until it is consumed.
+type decisionQueue struct {
+	wakeup  async.Signal
+	mutex   sync.Mutex
+	batches [][]metadata.Decision
+}
+
+func (q *decisionQueue) takeBatches() (batches [][]metadata.Decision) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batches, q.batches = q.batches, nil
+	return batches
+}
+
+// ApplyDecisions has Run end the transactions of decisions, which it retains, and send the outcomes to their volumes.
+func (m *Manager) ApplyDecisions(decisions []metadata.Decision) {
+	m.applied.mutex.Lock()
+	m.applied.batches = append(m.applied.batches, decisions)
+	m.applied.mutex.Unlock()
+	m.applied.wakeup.Notify()
+}
+
+func (m *Manager) consumeDecisions(ctx context.Context) {
+	for isLastRound := false; !isLastRound; {
+		select {
+		case <-m.applied.wakeup:
+		case <-ctx.Done():
+			isLastRound = true
+		}
+		for _, decisions := range m.applied.takeBatches() {
+			m.endTransactions(decisions)
+		}
+	}
+}
+
+func (m *Manager) endTransactions(decisions []metadata.Decision) {
+	now := time.Now()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, decision := range decisions {
+		m.unsent.addDecision(decision)
+		if txn := m.transactions[decision.Prepare.TransactionId]; txn != nil {
+			m.removeTransaction(txn)
+			if decision.IsCommitted && !txn.beginTime.IsZero() {
+				m.config.PutDuration.Observe(now.Sub(txn.beginTime).Seconds())
+			}
+		}
+	}
+}
