@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	deletionInterval  = time.Second
-	deletionBatchSize = 8192
+	deletionInterval = time.Second
+	// Applying DeletionsDone deletes two rows per replica, which delays the puts behind it. Batches are therefore small,
+	// and the volumes take turns in deletionGroupCount groups.
+	deletionBatchSize  = 1024
+	deletionGroupCount = 20
 	// batchCallTimeout bounds a call that makes a volume delete or check one batch of replicas.
 	batchCallTimeout = 30 * time.Second
 )
@@ -31,13 +34,15 @@ type deletionDelivery struct {
 func (m *Manager) deliverDeletions(ctx context.Context) {
 	var running sync.WaitGroup
 	deliveries := map[protocol.VolumeID]*deletionDelivery{}
-	async.RunPeriodically(ctx, deletionInterval, func() {
+	var dueGroup protocol.VolumeID
+	async.RunPeriodically(ctx, deletionInterval/deletionGroupCount, func() {
+		dueGroup = (dueGroup + 1) % deletionGroupCount
 		for _, volume := range m.config.Liveness.GetSnapshot().Volumes {
 			if deliveries[volume.VolumeId] == nil {
 				deliveries[volume.VolumeId] = &deletionDelivery{}
 			}
 			delivery := deliveries[volume.VolumeId]
-			if !volume.IsServing || delivery.isRunning.Swap(true) {
+			if volume.VolumeId%deletionGroupCount != dueGroup || !volume.IsServing || delivery.isRunning.Swap(true) {
 				continue
 			}
 			running.Go(func() {
