@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"sync"
 
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -20,18 +21,37 @@ func (m *mover) countScanBacklog() uint64 {
 // runScanPass moves replicas in order of urgency. Each class has its own scan, because sorting the 30 million
 // replicas of a volume would take gigabytes.
 func (m *mover) runScanPass(ctx context.Context) (hasProgressed bool) {
-	var movedCount uint64
+	var movedCount, urgentCount uint64
+	var urgentScan sync.WaitGroup
 	if unreadableIDs := m.selectOccupied(func(volume *liveness.Volume) bool { return !volume.IsServing }); len(unreadableIDs) > 1 {
-		movedCount += m.scanVolumes(ctx, "one readable replica", isDownAndInactive, planSecondCopy).movedCount
+		urgentScan.Go(func() {
+			urgentCount = m.scanVolumes(ctx, "one readable replica", isDownAndInactive, planSecondCopy).movedCount
+		})
+		// The other copies do not wait for a whole scan that is expected to find nothing.
+		if !areSeparatedByPlacement(m.config.Liveness.GetSnapshot(), unreadableIDs) {
+			urgentScan.Wait()
+		}
 	}
 	for _, state := range []protocol.VolumeState{protocol.VolumeState_VOLUME_LOST, protocol.VolumeState_VOLUME_DRAINING} {
 		isInState := func(volume *liveness.Volume) bool { return volume.State == state }
 		movedCount += m.scanVolumes(ctx, state.String(), isInState, planEvacuation(state)).movedCount
 	}
-	if movedCount > 0 {
+	if urgentScan.Wait(); movedCount+urgentCount > 0 {
 		return true
 	}
 	return m.config.Store.GetRepairSettings().IsRebalancing && m.runRebalancePass(ctx)
+}
+
+// areSeparatedByPlacement reports whether ids are in one failure domain of a cluster that has one per replica. They then
+// share only the chunks that were written while fewer domains were writable.
+func areSeparatedByPlacement(volumes *liveness.Snapshot, ids map[protocol.VolumeID]bool) bool {
+	domains, affectedDomains := map[string]bool{}, map[string]bool{}
+	for _, volume := range volumes.Volumes {
+		if domains[volume.FailureDomain] = true; ids[volume.VolumeId] {
+			affectedDomains[volume.FailureDomain] = true
+		}
+	}
+	return len(affectedDomains) == 1 && !affectedDomains[""] && len(domains) >= protocol.ReplicaCount
 }
 
 // selectOccupied returns the set of volumes that hold replicas and that isSelected accepts.
