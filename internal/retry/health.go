@@ -31,7 +31,15 @@ func NewHealth(suspicionDuration time.Duration, probe Probe) *Health {
 
 // Suspect records that the node failed, or was slow compared with another.
 func (h *Health) Suspect() {
-	h.suspicionEnd.Store(new(time.Now().Add(h.suspicionDuration)))
+	h.SuspectFor(h.suspicionDuration)
+}
+
+// SuspectFor is Suspect for duration, if that is shorter. It does not shorten a suspicion in progress.
+func (h *Health) SuspectFor(duration time.Duration) {
+	end := time.Now().Add(min(duration, h.suspicionDuration))
+	if previous := h.suspicionEnd.Load(); previous == nil || end.After(*previous) {
+		h.suspicionEnd.Store(&end)
+	}
 }
 
 // Trust records that the node served a call promptly.
