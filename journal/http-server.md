@@ -13,6 +13,26 @@ handler interface and the request parser, which is where the risk is. A test sen
 compares the responses. The first version still refused a CRLF between requests and `Expect` in HTTP/1.0. The cost is
 that a disconnected client no longer cancels its request, so every wait needs its own timeout.
 
+## Parsing and responding without allocations
+
+`http.ReadRequest` was 10% of a gateway's profile and the largest source of its garbage. A header in the common form
+(HTTP/1.1, complete in the 4 KiB read buffer, no repeated or folded field, no chunked body) is now parsed into pooled memory.
+That parser refuses nothing: it leaves everything else to `http.ReadRequest`, and a fuzz test requires equal results
+whenever it accepts. The header's text is still copied into one string. Pointing into the read buffer would save that
+allocation, but any cache that kept a bucket name would be corrupted silently.
+
+A response used to pass through a `bufio.Writer` and then the socket's batch. It is now assembled once, in a pooled buffer.
+
+| | before f42ffe1 | after |
+|---|---|---|
+| `BenchmarkServeGet`: allocations; bytes | 13; 1,325 | 1; 387 |
+| gateway CPU per operation, 4 KB closed loop with 2,048 in flight, µs | 98; 90; 84 | 89; 84; 82 |
+| ops per server core-second in those runs | 6,186; 6,586; 7,040 | 6,632; 6,919; 7,136 |
+
+The last two rows include `GetOptions.Reuse`. The machine became faster from round to round, so compare the runs in
+pairs: the gain is 3 to 9% of a gateway, less than the profile had suggested. The rest of the profile is flat. System calls
+are a quarter of it, and deadlines, which were a suspect, 1.5%.
+
 ## Socket options that were not kept
 
 One run each, in ops per core-second. Three control runs gave 3,455 to 3,643 at 4 KB and 506 to 526 at 400 KB.
@@ -25,3 +45,6 @@ One run each, in ops per core-second. Three control runs gave 3,455 to 3,643 at 
 | no `TCP_NOTSENT_LOWAT` | 3,462 | 547 |
 
 Raw system calls were the expected winner, because profiles showed the runtime retaking processors.
+
+Reno together with a `TCP_NOTSENT_LOWAT` of 4 MiB, on the S3 sockets only, later gave 644; 700; 687 at 400 KB against 611;
+674; 684. That does not justify the kernel memory of stalled downloads ([slow-s3-clients.md](slow-s3-clients.md)).

@@ -23,3 +23,23 @@ instead use disjoint keys, start at one wall-clock time and write histograms, wh
 
 **S3 requests** are written and read on the calling goroutine, without `http.Transport` and without retries, so an
 error is never hidden. Against SeaweedFS at 18,300 ops/s the generator used 1.8 cores and the servers 23.8.
+
+## The generator's own CPU
+
+Against Zalstore it took a fifth of the machine. The steps below are cumulative and apply to every store. The figures are
+from closed loops at 4 KB with 2,048 in flight on 32 cores.
+
+| generator | its cores | ops/s |
+|---|---|---|
+| before 908ac58 | 6.3; 6.5; 6.6 | 108,696; 109,681; 124,111 |
+| no read before the socket is readable, no allocation for a common header, content hashed in a pooled read buffer | 5.4; 5.9; 6.1 | 106,338; 122,550; 131,534 |
+| the same, against the gateway of f42ffe1 | 5.6; 6.2; 6.1 | 110,995; 126,371; 132,075 |
+| limited to 6 cores | 4.3; 4.5; 4.6 | 126,534; 140,236; 150,534 |
+
+Parsing was the expected cost, but the scheduler was larger: with 32 processors, most responses woke a thread. The limit
+also lowered the get p99 at 100,000 ops/s from 208; 33; 20 ms to 81; 15; 8 ms (the host was contended in the first round).
+It is a fifth of the cores, applies only if all endpoints are on loopback, and `GOMAXPROCS` overrides it.
+
+At 400 KB, content was encrypted in place in new buffers. Reading a new page maps the shared zero page, and writing it then
+flushes the TLB of every core, which was a tenth of the profile. The key stream is now only written. All changes together
+took the generator from 3.6; 3.8; 3.4 cores to 2.4; 2.6; 2.7 at about 11,400 ops/s.

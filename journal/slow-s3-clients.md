@@ -42,5 +42,6 @@ runs of 3 s at load average 25:
 | Two writes | 70,338; 52,159; 70,586 | 181; 164; 167 µs |
 | One write (chosen) | 81,738; 81,418; 81,878 | 160; 154; 162 µs |
 
-The cost is a copy of up to 20 KiB. A later profile of the mixed workload put 38% of a gateway's CPU in the handler
+The cost is a copy of up to 20 KiB. (The deferral has since moved into the server: [http-server.md](http-server.md).)
+A later profile of the mixed workload put 38% of a gateway's CPU in the handler
 (3.5% in signature verification), 17% in the rest of net/http, 23% in the RPC connections and 18% in the scheduler.

@@ -37,7 +37,10 @@ and latencies, and deletes its keys. Every get is compared with what was written
 
 Without --rate the loop is closed: --concurrency requests are always in flight.
 With --rate it is open, and latency counts from each request's scheduled time.
-The exit code is 0 only if no request failed and no answer was wrong.`,
+The exit code is 0 only if no request failed and no answer was wrong.
+
+If all S3 endpoints are on loopback, it uses a fifth of the cores, at least 2.
+Set GOMAXPROCS to change that.`,
 		Example: `  zalstore bench --size 400KB --duration 10s
   zalstore bench --size 4KB --interface client --rate 50000
   zalstore bench --size 4KB --search

@@ -51,7 +51,7 @@ func NewS3Store(config S3Config) (Store, error) {
 }
 
 // ComputeCoreLimit returns how many of the machine's coreCount cores a generator for endpoints should use. Beside its
-// servers, one with all cores spends a third of its time on waking idle threads (journal/load-generator.md).
+// servers, one with all cores spends much of its time on waking idle threads (journal/load-generator.md).
 func ComputeCoreLimit(endpoints []string, coreCount int) int {
 	const shareDivisor, minShare = 5, 2
 	for _, endpoint := range endpoints {
