@@ -174,5 +174,5 @@ func (l Layout) computeCoreShare(role manifest.Role, coreCount int) int {
 	nodeCount := map[manifest.Role]int{
 		manifest.RoleCoordinator: l.CoordinatorCount, manifest.RoleVolume: l.VolumeCount, manifest.RoleGateway: l.GatewayCount,
 	}[role]
-	return max(coreCount/2/max(nodeCount, 1), minShare)
+	return max(coreCount/2/nodeCount, minShare)
 }

@@ -38,7 +38,7 @@ type group struct {
 }
 
 func startGroup(t *testing.T, coordinatorCount int) *group {
-	config := devcluster.Config{Directory: t.TempDir(), Executable: getExecutable(t)}
+	config := devcluster.Config{Layout: devcluster.Layout{CoordinatorCount: coordinatorCount}, Directory: t.TempDir(), Executable: getExecutable(t)}
 	config.NodeFlags = map[manifest.Role]map[string]string{manifest.RoleCoordinator: {"max-cores": *coordinatorCores}}
 	secret := rpc.GenerateSecret()
 	require.NoError(t, os.WriteFile(filepath.Join(config.Directory, manifest.SecretFileName), []byte(secret.Encode()), 0o600))

@@ -28,16 +28,17 @@ import (
 )
 
 const (
-	flappingVolumeCount = volumeCount / 10
-	flapPollInterval    = 50 * time.Millisecond
-	idleFlapDuration    = 20 * time.Second
+	flappingVolumeCount  = volumeCount / 10
+	flapPollInterval     = 50 * time.Millisecond
+	idleFlapDuration     = 20 * time.Second
+	maxIdleResidentBytes = 12 << 30
 	// placedKeyCount makes maxPlacementDeviation 4 standard deviations of a volume's replica count.
 	placedKeyCount        = 700_000
 	maxPlacementDeviation = 0.05
 )
 
 var (
-	idleDuration = flag.Duration("idle", 3*time.Minute, "duration of the idle measurement")
+	idleDuration = flag.Duration("idle", 15*time.Minute, "duration of the idle measurement; memory needs about 10 minutes to settle")
 	flapDuration = flag.Duration("flap", time.Minute, "duration of the flapping under load")
 	flapRate     = flag.Int("flap-rate", 5000, "S3 requests per second during the flapping")
 	concurrency  = flag.Int("concurrency", 512, "requests in flight in TestPlacementAndDomainLoss")
@@ -67,6 +68,7 @@ func TestIdleVolumes(t *testing.T) {
 			{"rss_mib", after.residentBytes / mebibyte},
 			{"pss_mib", readProportionalBytes(t, nodes) / mebibyte},
 		})
+		assert.Less(t, after.residentBytes, float64(maxIdleResidentBytes), "summed RSS")
 	}
 	for _, node := range cluster.Coordinators {
 		require.Zero(t, countOutages(node), "outages that %s has seen", node.Name)
