@@ -51,7 +51,7 @@ func (p *payloadSet) stageWhile(store *testStore, firstID protocol.TransactionID
 	for nextID, publishedID := firstID, firstID; publishedID < nextID || shouldStage(nextID); {
 		if int(nextID-publishedID) < concurrency && shouldStage(nextID) {
 			payload := p[nextID%uint64(len(p))]
-			store.Stage(nextID, owner, payload.checksum, payload.content, done)
+			store.Stage(nextID, owner, payload.checksum, payload.content, StageHints{}, done)
 			nextID++
 		} else if publishedID < nextID {
 			if err := <-results; err != nil {

@@ -19,8 +19,9 @@ const (
 	minWasteBytes = 32 << 10
 	// A segment is also compacted if under 1/sparseDivisor of its length is live, which bounds the number of files.
 	sparseDivisor = 8
-	// minActiveAge keeps a trickle of removals from sealing a segment in every pass.
-	minActiveAge = time.Minute
+	// The active segment must reach either minimum, which keeps a trickle of removals from sealing one in every pass.
+	minActiveAge   = time.Minute
+	minActiveBytes = 32 << 20
 
 	compactionBytesPerSecond = 32 << 20
 	compactionRoundBytes     = 512 << 10
@@ -68,7 +69,7 @@ func (s *Store) listMovableEntries(candidates []compactionCandidate, budgetBytes
 	for _, candidate := range candidates {
 		switch target := candidate.segment; {
 		case target.isActive.Load():
-			if time.Since(target.openTime) >= minActiveAge || s.space.isFull() {
+			if time.Since(target.openTime) >= minActiveAge || candidate.movableBytes >= minActiveBytes || s.space.isFull() {
 				target.isSealRequested.Store(true)
 				s.queue.wakeSignal.Notify()
 			}
@@ -114,12 +115,15 @@ func (s *Store) copyRecords(entries []index.Entry) int64 {
 			record.payload.Release()
 			continue
 		}
-		writes = append(writes, &pendingWrite{footer: record.footer, payload: record.payload, source: record.entry, done: func(err error) {
+		done := func(err error) {
 			if err == nil {
 				copiedBytes.Add(entry.GetRecordBytes())
 			}
 			pending.Done()
-		}})
+		}
+		writes = append(writes, &pendingWrite{
+			footer: record.footer, StageHints: StageHints{IsBackground: true}, payload: record.payload, source: record.entry, done: done,
+		})
 	}
 	// Queued together, the copies share a batch and are packed without padding.
 	pending.Add(len(writes))

@@ -70,10 +70,14 @@ func newOwner(id protocol.TransactionID) *protocol.Owner {
 }
 
 func (s *testStore) startStage(id protocol.TransactionID, payload []byte) <-chan error {
+	return s.startStageWithHints(id, payload, StageHints{})
+}
+
+func (s *testStore) startStageWithHints(id protocol.TransactionID, payload []byte, hints StageHints) <-chan error {
 	result := make(chan error, 1)
 	wrapped := buffer.Wrap(payload)
 	defer wrapped.Release()
-	s.Stage(id, newOwner(id), protocol.ComputeChunkChecksum(payload), wrapped, func(err error) { result <- err })
+	s.Stage(id, newOwner(id), protocol.ComputeChunkChecksum(payload), wrapped, hints, func(err error) { result <- err })
 	return result
 }
 

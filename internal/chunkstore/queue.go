@@ -15,11 +15,14 @@ const (
 	maxSmallPayloadBytes = 64 << 10
 	maxQueuedSmallBytes  = 32 << 20
 	maxQueuedLargeBytes  = 256 << 20
+	// A background record is overtaken by at most maxOvertakingRatio times its size, so it cannot starve.
+	maxOvertakingRatio = 3
 )
 
 // pendingWrite is a record on its way to the disk.
 type pendingWrite struct {
 	footer
+	StageHints
 	payload *buffer.Buffer
 	// source is the entry that this record replaces if compaction copied it, else the zero value.
 	source index.Entry
@@ -44,7 +47,7 @@ func (w *pendingWrite) finish(err error) {
 	w.done(err)
 }
 
-// lane is a FIFO queue of records of one size class.
+// lane is a FIFO queue of records of one class.
 type lane struct {
 	writes      []*pendingWrite
 	queuedBytes int64
@@ -62,13 +65,16 @@ func (l *lane) take(destination []*pendingWrite, budgetBytes int64) []*pendingWr
 	return destination
 }
 
-// writeQueue holds the records that wait for the writer. Small records do not queue behind large ones.
+// writeQueue holds the records that wait for the writer. Small records do not queue behind large ones, nor photos
+// behind videos and copies.
 type writeQueue struct {
 	wakeSignal async.Signal
 
-	mutex        sync.Mutex
-	small, large lane
-	isClosed     bool
+	mutex                    sync.Mutex
+	small, large, background lane
+	// overtakingBytes counts the large records that were taken while the first background record waited.
+	overtakingBytes int64
+	isClosed        bool
 }
 
 // push queues each write, or finishes it with an error.
@@ -82,17 +88,19 @@ func (q *writeQueue) push(writes ...*pendingWrite) {
 }
 
 func (q *writeQueue) tryPush(write *pendingWrite) error {
-	target, limitBytes := &q.small, int64(maxQueuedSmallBytes)
-	if write.payloadBytes > maxSmallPayloadBytes {
-		target, limitBytes = &q.large, maxQueuedLargeBytes
-	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
 		return errStopped
 	}
-	if target.queuedBytes >= limitBytes {
-		return protocol.Errorf(protocol.Code_OVERLOADED, "write queue holds %d bytes, and its limit is %d", target.queuedBytes, limitBytes)
+	target, queuedBytes, limitBytes := &q.large, q.large.queuedBytes+q.background.queuedBytes, int64(maxQueuedLargeBytes)
+	if write.payloadBytes <= maxSmallPayloadBytes {
+		target, queuedBytes, limitBytes = &q.small, q.small.queuedBytes, maxQueuedSmallBytes
+	} else if write.IsBackground {
+		target = &q.background
+	}
+	if queuedBytes >= limitBytes {
+		return protocol.Errorf(protocol.Code_OVERLOADED, "write queue holds %d bytes, and its limit is %d", queuedBytes, limitBytes)
 	}
 	target.writes = append(target.writes, write)
 	target.queuedBytes += write.getRecordBytes()
@@ -103,17 +111,35 @@ func (q *writeQueue) tryPush(write *pendingWrite) error {
 func (q *writeQueue) take(b *batch, smallBudgetBytes, largeBudgetBytes int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	b.small, b.large = q.small.take(b.small, smallBudgetBytes), q.large.take(b.large, largeBudgetBytes)
-	if len(q.small.writes)+len(q.large.writes) > 0 {
+	b.small, b.large = q.small.take(b.small, smallBudgetBytes), q.takeLarge(b.large, largeBudgetBytes)
+	if len(q.small.writes)+len(q.large.writes)+len(q.background.writes) > 0 {
 		q.wakeSignal.Notify()
 	}
+}
+
+// takeLarge takes from only one lane, so that background records do not lengthen the batch of a photo.
+func (q *writeQueue) takeLarge(destination []*pendingWrite, budgetBytes int64) []*pendingWrite {
+	switch {
+	case len(q.background.writes) == 0 || budgetBytes <= 0:
+		return q.large.take(destination, budgetBytes)
+	case len(q.large.writes) == 0:
+		q.overtakingBytes = 0
+		return q.background.take(destination, budgetBytes)
+	case q.overtakingBytes >= maxOvertakingRatio*q.background.writes[0].getRecordBytes():
+		budgetBytes, q.overtakingBytes = min(budgetBytes, q.overtakingBytes/maxOvertakingRatio), 0
+		return q.background.take(destination, budgetBytes)
+	}
+	previousBytes := q.large.queuedBytes
+	destination = q.large.take(destination, budgetBytes)
+	q.overtakingBytes += previousBytes - q.large.queuedBytes
+	return destination
 }
 
 // close fails all queued and later writes.
 func (q *writeQueue) close() {
 	q.mutex.Lock()
-	writes := slices.Concat(q.small.writes, q.large.writes)
-	q.small, q.large, q.isClosed = lane{}, lane{}, true
+	writes := slices.Concat(q.small.writes, q.large.writes, q.background.writes)
+	q.small, q.large, q.background, q.isClosed = lane{}, lane{}, lane{}, true
 	q.mutex.Unlock()
 	for _, write := range writes {
 		write.finish(errStopped)

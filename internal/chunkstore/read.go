@@ -21,6 +21,11 @@ func (s *Store) Read(id protocol.TransactionID, firstBlock, blockCount uint32) (
 	if blockCount > 0 {
 		selection.end = selection.start + int64(blockCount)*protocol.BlockBytes
 	}
+	if s.HasReplica(id) {
+		if payload, blockChecksums := s.recent.get(id, selection); payload != nil {
+			return payload, blockChecksums, nil
+		}
+	}
 	record, err := s.readReplica(id, selection)
 	if err == nil && record.payload.Len() == 0 {
 		record.payload.Release()

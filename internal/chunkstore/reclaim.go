@@ -49,6 +49,7 @@ func (s *Store) runReclamation(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+		s.recent.removeExpired()
 		if isCompacting || s.space.isFull() || time.Since(lastPassTime) >= reclaimInterval {
 			copiedBytes, err := s.reclaimSpace(ctx)
 			if ignoreFullDisk(err) != nil && ctx.Err() == nil {

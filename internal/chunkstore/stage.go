@@ -12,9 +12,19 @@ import (
 // ErrExists is the result of staging a replica that the store already holds durably, possibly with other content.
 var ErrExists = errors.New("replica exists")
 
+// StageHints affect only performance.
+type StageHints struct {
+	// IsBackground lets other records overtake a large one.
+	IsBackground bool
+	// IsReadSoon keeps a large payload in memory for some seconds.
+	IsReadSoon bool
+}
+
 // Stage verifies payload against checksum and appends it to the log. It does not block, and takes its own reference to
 // payload. It calls done exactly once, with nil when the replica is durable and readable. done must not block.
-func (s *Store) Stage(id protocol.TransactionID, owner *protocol.Owner, checksum uint32, payload *buffer.Buffer, done func(error)) {
+func (s *Store) Stage(
+	id protocol.TransactionID, owner *protocol.Owner, checksum uint32, payload *buffer.Buffer, hints StageHints, done func(error),
+) {
 	f, err := newFooter(id, owner, checksum, payload.Bytes())
 	if err != nil {
 		done(err)
@@ -24,7 +34,7 @@ func (s *Store) Stage(id protocol.TransactionID, owner *protocol.Owner, checksum
 		done(ErrExists)
 		return
 	}
-	s.queue.push(&pendingWrite{footer: f, payload: payload.Retain(), done: done})
+	s.queue.push(&pendingWrite{footer: f, StageHints: hints, payload: payload.Retain(), done: done})
 }
 
 func newFooter(id protocol.TransactionID, owner *protocol.Owner, checksum uint32, payload []byte) (footer, error) {

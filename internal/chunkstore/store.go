@@ -49,6 +49,7 @@ type Store struct {
 	space     space
 	queue     writeQueue
 	writer    writer
+	recent    recentRecords
 
 	// syncRequests carries the channel for the result of each waiting Sync.
 	syncRequests chan chan<- error
@@ -75,6 +76,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 		metrics:        newMetrics(options.Registerer),
 		space:          space{fs: options.FS, directory: options.Directory, limitBytes: options.CapacityBytes},
 		queue:          writeQueue{wakeSignal: async.NewSignal()},
+		recent:         recentRecords{records: map[protocol.TransactionID]recentRecord{}},
 		syncRequests:   make(chan chan<- error),
 		longTailSignal: async.NewSignal(),
 		stopped:        make(chan struct{}),

@@ -74,9 +74,9 @@ func TestStageRejectsInvalidReplicas(t *testing.T) {
 
 	var err error
 	payload := buffer.Wrap([]byte("payload"))
-	store.Stage(1, newOwner(1), 12345, payload, func(stageErr error) { err = stageErr })
+	store.Stage(1, newOwner(1), 12345, payload, StageHints{}, func(stageErr error) { err = stageErr })
 	requireCode(t, protocol.Code_REPLICA_CORRUPT, err)
-	store.Stage(1, &protocol.Owner{Key: strings.Repeat("k", maxFooterBytes)}, 12345, payload, func(stageErr error) { err = stageErr })
+	store.Stage(1, &protocol.Owner{Key: strings.Repeat("k", maxFooterBytes)}, 12345, payload, StageHints{}, func(stageErr error) { err = stageErr })
 	requireCode(t, protocol.Code_INVALID_ARGUMENT, err)
 	require.Zero(t, store.GetUsage().ReplicaCount)
 }

@@ -29,6 +29,8 @@ type StageRequest struct {
 	TransactionId uint64                 `protobuf:"fixed64,3,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Owner         *Owner                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// A hint that the chunk is likely to be read within seconds, and from this replica.
+	IsReadSoon    bool `protobuf:"varint,6,opt,name=is_read_soon,json=isReadSoon,proto3" json:"is_read_soon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +98,13 @@ func (x *StageRequest) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *StageRequest) GetIsReadSoon() bool {
+	if x != nil {
+		return x.IsReadSoon
+	}
+	return false
 }
 
 // ReadRequest selects whole blocks of a staged or published replica (R9). They are the reply's payload.
@@ -1050,14 +1059,16 @@ var File_internal_protocol_volume_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/protocol/volume.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"\xb7\x01\n" +
+	"\x1einternal/protocol/volume.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"\xd9\x01\n" +
 	"\fStageRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12%\n" +
 	"\x0etransaction_id\x18\x03 \x01(\x06R\rtransactionId\x12(\n" +
 	"\x05owner\x18\x04 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xb2\x01\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12 \n" +
+	"\fis_read_soon\x18\x06 \x01(\bR\n" +
+	"isReadSoon\"\xb2\x01\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +

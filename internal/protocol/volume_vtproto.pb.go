@@ -30,6 +30,7 @@ func (m *StageRequest) CloneVT() *StageRequest {
 	r.TransactionId = m.TransactionId
 	r.Owner = m.Owner.CloneVT()
 	r.Checksum = m.Checksum
+	r.IsReadSoon = m.IsReadSoon
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -426,6 +427,9 @@ func (this *StageRequest) EqualVT(that *StageRequest) bool {
 		return false
 	}
 	if this.Checksum != that.Checksum {
+		return false
+	}
+	if this.IsReadSoon != that.IsReadSoon {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -971,6 +975,16 @@ func (m *StageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReadSoon {
+		i--
+		if m.IsReadSoon {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Checksum != 0 {
 		i -= 4
@@ -1888,6 +1902,9 @@ func (m *StageRequest) SizeVT() (n int) {
 	if m.Checksum != 0 {
 		n += 5
 	}
+	if m.IsReadSoon {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2326,6 +2343,26 @@ func (m *StageRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadSoon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadSoon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 )
@@ -38,7 +39,7 @@ func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) 
 	}
 	defer payload.Release()
 	staged := make(chan struct{})
-	v.stageReplica(request.Stage, payload, func(stageVote *protocol.Vote, stageErr error) {
+	v.stageReplica(request.Stage, payload, chunkstore.StageHints{IsBackground: true}, func(stageVote *protocol.Vote, stageErr error) {
 		vote, err = stageVote, stageErr
 		close(staged)
 	})

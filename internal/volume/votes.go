@@ -12,7 +12,8 @@ import (
 
 func (v *volume) handleStage(_ context.Context, request *protocol.StageRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Vote]) {
 	defer payload.Release()
-	v.stageReplica(request, payload, func(vote *protocol.Vote, err error) {
+	hints := chunkstore.StageHints{IsBackground: request.Owner.GetUploadId() != 0, IsReadSoon: request.IsReadSoon}
+	v.stageReplica(request, payload, hints, func(vote *protocol.Vote, err error) {
 		if err != nil {
 			v.metrics.refusedStages.WithLabelValues(protocol.GetCode(err).String()).Inc()
 			reply.Fail(err)
@@ -23,13 +24,13 @@ func (v *volume) handleStage(_ context.Context, request *protocol.StageRequest, 
 }
 
 // stageReplica does not block. It calls done with a vote once the replica is durable.
-func (v *volume) stageReplica(request *protocol.StageRequest, payload *buffer.Buffer, done func(*protocol.Vote, error)) {
+func (v *volume) stageReplica(request *protocol.StageRequest, payload *buffer.Buffer, hints chunkstore.StageHints, done func(*protocol.Vote, error)) {
 	store, err := v.admitRequest(request, accessVote)
 	if err != nil {
 		done(nil, err)
 		return
 	}
-	store.Stage(request.TransactionId, request.Owner, request.Checksum, payload, func(err error) {
+	store.Stage(request.TransactionId, request.Owner, request.Checksum, payload, hints, func(err error) {
 		if err == nil {
 			done(v.castVote(request.Checksum))
 			return

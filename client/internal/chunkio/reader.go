@@ -73,9 +73,8 @@ func (r *Reader) Read(ctx context.Context, blocks BlockRange, silenceTimeout tim
 		healths = append(healths, r.volumes.getHealth(replica.VolumeId))
 	}
 	call := retry.HedgedCall[*protocol.ReadResponse]{
-		Targets: healths,
-		// The same blocks prefer the same replica's page cache, and consecutive ranges use all replicas.
-		Affinity:       uint64(blocks.Chunk.Checksum) + uint64(blocks.Start),
+		Targets:        healths,
+		Affinity:       uint64(selectReplica(blocks.Chunk.Checksum, blocks.Start, len(replicas))),
 		TransferTime:   computeTransferTime(size, expectedBytesPerSecond),
 		Timeout:        readTimeout + computeTransferTime(size, minBytesPerSecond),
 		SilenceTimeout: silenceTimeout,
@@ -99,6 +98,12 @@ func (r *Reader) Read(ctx context.Context, blocks BlockRange, silenceTimeout tim
 		return nil, fmt.Errorf("%w: %w", ErrAllReplicasDamaged, err)
 	}
 	return reply.Payload, err
+}
+
+// selectReplica returns the index of the replica that a read from offset tries first. The same blocks prefer the same
+// volume's memory, and consecutive ranges use all replicas.
+func selectReplica(chunkChecksum uint32, offset, replicaCount int) int {
+	return int((uint64(chunkChecksum) + uint64(offset)) % uint64(replicaCount))
 }
 
 func (r *Reader) startRead(blocks BlockRange, replica *protocol.Replica, callback func(*protocol.ReadResponse, *buffer.Buffer, error)) rpc.Call {

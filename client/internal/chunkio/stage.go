@@ -44,7 +44,7 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 		phase.pendingVolumeIDs[index] = route.VolumeId
 		calls = append(calls, protocol.MethodStage.Start(w.writer.volumes.rpcClient.GetPeer(route.Address), &protocol.StageRequest{
 			ClusterId: placement.ClusterId, VolumeId: route.VolumeId, TransactionId: placement.TransactionId,
-			Owner: w.description.Owner, Checksum: w.description.Checksum,
+			Owner: w.description.Owner, Checksum: w.description.Checksum, IsReadSoon: w.isReadSoon(index, volumeCount),
 		}, w.payload, retry.NewCallback[*protocol.Vote](waiter, index)))
 	}
 	if err := phase.collectVotes(ctx, waiter); err != nil {
@@ -55,6 +55,11 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 		return nil, err
 	}
 	return phase.votes, nil
+}
+
+// isReadSoon reports whether the chunk is a whole object whose readers will prefer the replica at replicaIndex.
+func (w *chunkWrite) isReadSoon(replicaIndex, replicaCount int) bool {
+	return w.description.Owner.UploadId == 0 && replicaIndex == selectReplica(w.description.Checksum, 0, replicaCount)
 }
 
 func (s *staging) collectVotes(ctx context.Context, waiter *retry.Waiter) (err error) {
