@@ -3,14 +3,29 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway"
 )
 
-const defaultGatewayCacheBytes = 2 << 30
+// defaultCacheDivisor is the ratio of the memory to the default cache size.
+const defaultCacheDivisor = 16
+
+// computeDefaultCacheBytes uses the memory of the machine, or the limit of the process's cgroup if that is lower.
+func computeDefaultCacheBytes() int64 {
+	memoryBytes, err := memlimit.FromSystem()
+	if err != nil {
+		return client.DefaultCacheBytes
+	}
+	if limitBytes, err := memlimit.FromCgroup(); err == nil {
+		memoryBytes = min(memoryBytes, limitBytes)
+	}
+	return int64(memoryBytes / defaultCacheDivisor)
+}
 
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -25,7 +40,7 @@ Every request needs an access key from 'zalstore key create'.`,
 	}
 	node := addNodeFlags(command, "127.0.0.1:9000", 512<<20)
 	config := gateway.Config{IdleTimeout: gateway.DefaultIdleTimeout}
-	clientConfig := client.Config{CacheBytes: defaultGatewayCacheBytes, BufferBytes: client.DefaultBufferBytes}
+	clientConfig := client.Config{CacheBytes: computeDefaultCacheBytes(), BufferBytes: client.DefaultBufferBytes}
 	flags := command.Flags()
 	flags.StringVar(&config.Region, "region", gateway.DefaultRegion, "S3 `region` to report")
 	flags.StringVar(&config.Domain, "domain", gateway.DefaultDomain, "`domain` for virtual-host addressing, as in BUCKET.domain")
@@ -34,6 +49,7 @@ Every request needs an access key from 'zalstore key create'.`,
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	flags.Var((*positiveDuration)(&config.IdleTimeout), "idle-timeout", "time that a transfer may make no progress")
 	flags.Var((*byteSize)(&clientConfig.CacheBytes), "cache-size", "memory for cached object content; 0 disables the cache")
+	flags.Lookup("cache-size").DefValue = fmt.Sprintf("1/%d of the memory", defaultCacheDivisor)
 	flags.Var((*byteSize)(&clientConfig.BufferBytes), "buffer-size", "memory for uploads in progress, and the same again for downloads")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) (err error) {
