@@ -53,8 +53,10 @@ func BenchmarkVideo(b *testing.B) {
 				return store.uploadWhole(ctx, key, io.TeeReader(bytes.NewReader(video), pacer), size)
 			}))
 		}
+		probe := cluster.NewCommand()
+		probe.Executable = "../../scripts/with-disk-probe"
 		for b.Loop() {
-			b.Log(cluster.MustRun("bench", "--rate=1000", "--keys=500", "--duration=5s"))
+			b.Log(probe.MustRun(b, testcluster.GetExecutable(b), "bench", "--rate=1000", "--keys=500", "--duration=5s"))
 		}
 		cancel()
 		require.ErrorIs(b, transfers.Wait(), context.Canceled)
