@@ -77,7 +77,7 @@ func (s *Store) reclaimSpace(ctx context.Context) (copiedBytes int64, err error)
 			return 0, err
 		}
 		for _, result := range surveys {
-			if err := cmp.Or(ctx.Err(), s.freeDeadPages(result)); err != nil {
+			if err := cmp.Or(ctx.Err(), s.freeDeadPages(ctx, result)); err != nil {
 				return 0, err
 			}
 			if result.needsCompaction() {
@@ -131,9 +131,13 @@ func (s *Store) surveySegments(targets []*segment) []*survey {
 	return surveys
 }
 
-func (s *Store) freeDeadPages(result *survey) error {
+func (s *Store) freeDeadPages(ctx context.Context, result *survey) error {
 	target := result.segment
 	if len(result.livePages) == 0 && !result.wasActive {
+		// Unlinking would free all remaining pages at once.
+		if err := s.punchHoles(ctx, target, []extent{{start: 0, end: roundUpToPage(target.size.Load())}}); ignoreFullDisk(err) != nil {
+			return err
+		}
 		return s.removeSegment(target)
 	}
 	var garbagePages pageSet
@@ -141,10 +145,8 @@ func (s *Store) freeDeadPages(result *survey) error {
 		garbagePages.addExtent(dead)
 	}
 	holes := garbagePages.subtract(result.livePages)
-	for _, hole := range holes {
-		if err := s.space.retryWithReserve(func() error { return target.file.PunchHole(hole.start, hole.end-hole.start) }); err != nil {
-			return err
-		}
+	if err := s.punchHoles(ctx, target, holes); err != nil {
+		return err
 	}
 	// Only the writer syncs the active segment, because the kernel reports a write error to just one caller.
 	if len(holes) > 0 && !target.isActive.Load() {

@@ -1,0 +1,38 @@
+package chunkstore
+
+import (
+	"context"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/async"
+)
+
+// A file system may discard freed blocks at once, and gigabytes of discards stall every sync on the disk. Punching
+// therefore pauses after each slice, in proportion to the time that the slice took (journal/background-work.md).
+const (
+	punchSliceBytes  = 2 << 20
+	punchPauseFactor = 7
+	// maxPunchPause allows 200 MiB/s, twice the rate at which a volume is designed to fill.
+	maxPunchPause = 10 * time.Millisecond
+)
+
+// punchHoles frees the page-aligned extents holes of target. A full store does not pause.
+func (s *Store) punchHoles(ctx context.Context, target *segment, holes []extent) error {
+	sliceBytes, sliceStartTime := int64(0), time.Now()
+	for _, hole := range holes {
+		for hole.start < hole.end {
+			length := min(hole.end-hole.start, punchSliceBytes)
+			if err := s.space.retryWithReserve(func() error { return target.file.PunchHole(hole.start, length) }); err != nil {
+				return err
+			}
+			if hole.start, sliceBytes = hole.start+length, sliceBytes+length; sliceBytes < punchSliceBytes || s.space.isFull() {
+				continue
+			}
+			if pause := min(punchPauseFactor*time.Since(sliceStartTime), maxPunchPause); pause > 0 && !async.Sleep(ctx, pause) {
+				return context.Cause(ctx)
+			}
+			sliceBytes, sliceStartTime = 0, time.Now()
+		}
+	}
+	return nil
+}
