@@ -24,13 +24,14 @@ at once, and of existing ones after 'zalstore rebalance'.`,
 	}
 	node := addNodeFlags(command, "127.0.0.1:7200", 16<<20)
 	node.addStorageFlags(command)
-	var config volume.Config
+	config := volume.Config{WriteCacheBytes: 256 << 20}
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "`name` shown to operators (default the advertised address)")
 	flags.StringVar(&config.FailureDomain, "failure-domain", "",
 		"`name` of the rack or machine; an object's replicas are in distinct domains (default the advertised host)")
 	flags.Float64Var(&config.Weight, "weight", 1, "relative share of new replicas; make it proportional to the capacity")
 	flags.Var((*byteSize)(&config.CapacityBytes), "capacity", "disk space to use at most (default the whole file system)")
+	flags.Var((*byteSize)(&config.WriteCacheBytes), "write-cache-size", "memory that serves reads of the latest writes, which are also on disk")
 	flags.Var((*clusterID)(&config.MoveToClusterID), "move-to-cluster", "`ID` that 'zalstore restore' or 'recover' printed; moves the volume there with all its replicas")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if math.IsNaN(config.Weight) || math.IsInf(config.Weight, 0) || config.Weight <= 0 {

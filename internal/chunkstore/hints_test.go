@@ -16,8 +16,8 @@ func TestRecentReplicaIsReadFromMemoryUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 3 * protocol.BlockBytes
 		fs := disktest.New()
-		store := openStore(t, fs)
-		for _, id := range listIDs(1, 2, 1) {
+		store := openStoreWithOptions(t, Options{FS: fs, Directory: testDirectory, WriteCacheBytes: 2 * size})
+		for _, id := range []protocol.TransactionID{3, 2, 1} {
 			require.NoError(t, <-store.startStageWithHints(id, newPayload(id, size), StageHints{IsReadSoon: true}))
 		}
 		var diskReadCount atomic.Int64
@@ -29,6 +29,8 @@ func TestRecentReplicaIsReadFromMemoryUntilItExpires(t *testing.T) {
 		})
 		store.requireReplica(1, size)
 		require.Zero(t, diskReadCount.Load())
+		store.requireReplica(3, size)
+		require.EqualValues(t, 1, diskReadCount.Load(), "the oldest replica exceeds the capacity")
 
 		store.Remove([]protocol.TransactionID{2})
 		store.requireNoReplica(2)

@@ -8,10 +8,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const (
-	maxRecentBytes = 256 << 20
-	recentLifetime = 10 * time.Second
-)
+const recentLifetime = 10 * time.Second
 
 type recentRecord struct {
 	payload        *buffer.Buffer
@@ -22,6 +19,8 @@ type recentRecord struct {
 // recentRecords keeps the buffers from which the latest large records were written. Their direct writes bypassed the
 // page cache, so the first read of a new photo would otherwise go to the disk (journal/payload-path.md).
 type recentRecords struct {
+	capacityBytes int
+
 	mutex   sync.Mutex
 	records map[protocol.TransactionID]recentRecord
 	// ids holds the keys of records, oldest first.
@@ -41,7 +40,7 @@ func (r *recentRecords) offer(write *pendingWrite) {
 	}
 	r.records[write.transactionID] = recentRecord{payload: write.payload.Retain(), blockChecksums: write.blockChecksums, writeTime: time.Now()}
 	r.ids = append(r.ids, write.transactionID)
-	for r.usedBytes += write.payload.Cap(); r.usedBytes > maxRecentBytes; {
+	for r.usedBytes += write.payload.Cap(); r.usedBytes > r.capacityBytes; {
 		r.removeOldest()
 	}
 }

@@ -35,8 +35,10 @@ type Options struct {
 	CapacityBytes int64
 	// SegmentBytes is the size at which a segment is sealed. 0 means 1 GiB.
 	SegmentBytes int64
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// WriteCacheBytes limits the memory of the payloads that were staged with StageHints.IsReadSoon.
+	WriteCacheBytes int64
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
 }
 
 // Store is safe for concurrent use. Its errors carry a protocol.Code.
@@ -76,7 +78,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 		metrics:        newMetrics(options.Registerer),
 		space:          space{fs: options.FS, directory: options.Directory, limitBytes: options.CapacityBytes},
 		queue:          writeQueue{wakeSignal: async.NewSignal()},
-		recent:         recentRecords{records: map[protocol.TransactionID]recentRecord{}},
+		recent:         recentRecords{capacityBytes: int(options.WriteCacheBytes), records: map[protocol.TransactionID]recentRecord{}},
 		syncRequests:   make(chan chan<- error),
 		longTailSignal: async.NewSignal(),
 		stopped:        make(chan struct{}),

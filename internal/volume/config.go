@@ -35,10 +35,11 @@ type Config struct {
 	CapacityBytes int64
 	// MoveToClusterID, if not 0, moves a volume of another cluster to this one. See retention.go.
 	MoveToClusterID protocol.ClusterID
-	// SegmentBytes is that of chunkstore.Options.
-	SegmentBytes int64
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// SegmentBytes and WriteCacheBytes are those of chunkstore.Options.
+	SegmentBytes    int64
+	WriteCacheBytes int64
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
 	// SetReady is told whether the volume is registered and serves client requests.
 	SetReady func(isReady bool)
 }

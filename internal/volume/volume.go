@@ -154,7 +154,8 @@ func (v *volume) runStore(ctx context.Context) error {
 	startTime := time.Now()
 	store, err := chunkstore.Open(ctx, chunkstore.Options{
 		FS: v.config.FS, Directory: v.config.FS.PathJoin(v.config.DataDirectory, StoreDirectoryName),
-		CapacityBytes: v.config.CapacityBytes, SegmentBytes: v.config.SegmentBytes, Logger: v.logger, Registerer: v.config.Registerer,
+		CapacityBytes: v.config.CapacityBytes, SegmentBytes: v.config.SegmentBytes, WriteCacheBytes: v.config.WriteCacheBytes,
+		Logger: v.logger, Registerer: v.config.Registerer,
 	})
 	if errors.Is(err, context.Canceled) {
 		return nil
