@@ -3,6 +3,7 @@
 package scale
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -10,14 +11,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
+
+var repairMebibytes = flag.Uint64("repair-mib", 0, "MiB/s of copies per volume in TestRepair (default that of the cluster)")
 
 // TestRepair measures the coordinators' side of repair: a failure domain is lost at the peak commit rate.
 func TestRepair(t *testing.T) {
 	g := startGroup(t, *coordinatorCount)
 	t.Logf("%.0f commits/s without a rate limit", g.commitFirstPhotos())
 	leader, results := []*testcluster.Node{g.coordinators[g.findLeaderIndex()]}, resultTable{t: t, fileName: "repair.csv"}
+	_, err := routing.CallLeader(t.Context(), g.admin.Router, protocol.MethodSetRepairRate,
+		&protocol.SetRepairRateRequest{VolumeBytesPerSecond: *repairMebibytes * mebibyte})
+	require.NoError(t, err)
 
 	load := g.startLoad(peakCommitRate, *lookupRate)
 	for _, runPhase := range []func(){func() { time.Sleep(*phaseDuration) }, g.repairFailureDomain} {

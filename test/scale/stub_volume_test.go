@@ -83,6 +83,10 @@ func (v *stubVolume) addHandlers(server *rpc.Server) {
 			v.copiedCount.Add(1)
 			reply.Send(v.newVote(request.Stage.TransactionId, request.Stage.Checksum), nil)
 		})
+	protocol.MethodDeleteReplicas.Handle(server,
+		func(context.Context, *protocol.DeleteReplicasRequest) (*protocol.Empty, error) {
+			return &protocol.Empty{}, nil
+		})
 	protocol.MethodCheckReplicas.Handle(server,
 		func(_ context.Context, request *protocol.CheckReplicasRequest) (*protocol.CheckReplicasResponse, error) {
 			v.auditedCount.Add(uint64(len(request.TransactionIds)))
