@@ -1,6 +1,7 @@
 package benchmarks_test
 
 import (
+	"context"
 	"flag"
 	"os"
 	"os/exec"
@@ -39,8 +40,7 @@ func runForOverloadSizes(b *testing.B, run func(*scenario)) {
 func BenchmarkOverload(b *testing.B) {
 	runForOverloadSizes(b, func(s *scenario) {
 		peak := s.measureClosedLoop("peak", peakConnectionCount)
-		overload := s.measurePhase("overload", bench.Load{Rate: overloadFactor * peak.Rate, Concurrency: *connectionCount, Duration: *overloadDuration})
-		recovery := s.measurePhase("recovery", bench.Load{Rate: recoveryFactor * peak.Rate, Concurrency: *connectionCount, Duration: recoveryDuration})
+		overload, recovery := s.measureOverloadAndRecovery(peak.Rate)
 		s.b.ReportMetric(peak.Rate, "peak-ops/s")
 		s.reportOverload(peak, overload)
 		s.b.ReportMetric(1000*(overload.Seconds-overloadDuration.Seconds()), "drained-ms")
@@ -48,6 +48,16 @@ func BenchmarkOverload(b *testing.B) {
 		s.b.ReportMetric(s.getMaxResidentBytes()/(1<<20), "max-process-MiB")
 		s.verifyKeys()
 	})
+}
+
+// measureOverloadAndRecovery lowers the load in one step, while the requests of the overload are still in flight. Those
+// that the generator has not sent by then are dropped, because sending them would prolong the overload.
+func (s *scenario) measureOverloadAndRecovery(peakRate float64) (overload, recovery *bench.Report) {
+	s.b.Helper()
+	finishOverload := s.startPhase("overload", bench.Load{Rate: overloadFactor * peakRate, Concurrency: *connectionCount, Duration: *overloadDuration})
+	time.Sleep(*overloadDuration)
+	recovery = s.startPhase("recovery", bench.Load{Rate: recoveryFactor * peakRate, Concurrency: *connectionCount, Duration: recoveryDuration})()
+	return finishOverload(), recovery
 }
 
 // BenchmarkClosedLoop requires that clients that wait for their answers are not refused, however long the queue.
@@ -59,30 +69,42 @@ func BenchmarkClosedLoop(b *testing.B) {
 
 func (s *scenario) measureClosedLoop(phase string, connectionCount int) *bench.Report {
 	s.b.Helper()
-	report := s.measurePhase(phase, bench.Load{Concurrency: connectionCount, Warmup: warmupDuration, Duration: closedLoopDuration})
+	report := s.startPhase(phase, bench.Load{Concurrency: connectionCount, Warmup: warmupDuration, Duration: closedLoopDuration})()
 	s.requireNoErrors(report)
 	return report
 }
 
-func (s *scenario) measurePhase(phase string, load bench.Load) *bench.Report {
-	s.b.Helper()
+// startPhase sends no request after the duration of load. finish waits for the last answer.
+func (s *scenario) startPhase(phase string, load bench.Load) (finish func() *bench.Report) {
 	for _, server := range s.GetNodes() {
 		load.Processes = append(load.Processes, bench.Process{Role: string(server.Role), PID: server.PID})
 	}
-	report, err := s.generator.Measure(s.b.Context(), load)
-	require.NoError(s.b, err)
-	require.Zero(s.b, report.WrongCount, "wrong answers: %v", report.ErrorMessages)
-	s.saveReport(report, phase)
-	return report
+	reports := make(chan *bench.Report, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(s.b.Context(), load.Warmup+load.Duration)
+		defer cancel()
+		report, _ := s.generator.Measure(ctx, load) // The only error is that of ctx.
+		reports <- report
+	}()
+	return func() *bench.Report {
+		s.b.Helper()
+		report := <-reports
+		require.Zero(s.b, report.WrongCount, "wrong answers: %v", report.ErrorMessages)
+		s.saveReport(report, phase)
+		return report
+	}
 }
 
 func (s *scenario) reportOverload(peak, overload *bench.Report) {
 	s.b.ReportMetric(100*overload.Rate/peak.Rate, "goodput-%")
+	var sentCount float64
 	for operation, statistics := range overload.Total {
+		sentCount += float64(statistics.Count + statistics.ErrorCount)
 		peakRate := float64(peak.Total[operation].Count) / peak.Seconds
 		s.b.ReportMetric(100*float64(statistics.Count)/overload.Seconds/peakRate, string(operation)+"-goodput-%")
 		s.b.ReportMetric(statistics.MaxMillis, "max-"+string(operation)+"-ms")
 	}
+	s.b.ReportMetric(100*(1-sentCount/overload.TargetRate/overloadDuration.Seconds()), "unsent-%")
 	settled := s.extractSettledPeriod(overload)
 	s.b.ReportMetric(100*settled.Rate/peak.Rate, "settled-goodput-%")
 	for operation, statistics := range settled.Total {
