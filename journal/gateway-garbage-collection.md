@@ -16,5 +16,22 @@ four heap objects. The generator also stalled for 64 ms, which counts as the sto
 | and 16 MiB memtables instead of 64 MiB (one run; not kept) | 26 |
 
 More headroom alone was the first guess and gained nothing. The three kept changes were measured only together. With
-512 MiB for gateways, 70,000 ops/s passes in two runs of three, and 85,000 still has a get p99 of 26 to 68 ms. The next
-step is to allocate less than the present 4 KB or so per request.
+512 MiB for gateways, 70,000 ops/s passes in two runs of three, and 85,000 still has a get p99 of 26 to 68 ms.
+
+## Allocating less
+
+One gateway under the 4 KB workload, one run each. Counts are from its metrics and bytes from a heap profile; both include
+connection setup and cache growth.
+
+| cumulative change | allocations per request | KB per request |
+|---|---|---|
+| none | 61 | 6.3 |
+| pooled requests and responses ([http-server.md](http-server.md)), and `GetOptions.Reuse` | 40 | 3.3 |
+| reused channel and ticker of a call | 30 | 2.0 |
+
+A third of the rest is the decoded lookup response, and a sixth the text of the request header. With the second row and a
+cheaper generator, 100,000 ops/s had a get p99 of 81; 15; 8 ms over 3 s.
+
+In short runs, first touches of the headroom's pages are about 8% of a gateway's CPU, so 128 MiB was tried instead of 512.
+The host was contended and the result inconclusive: 7,148; 6,214; 6,923 ops per server core-second against 6,781; 5,991;
+7,460. At 110,000 ops/s for 9 s both missed the limit, with a get p99 of 61; 115; 54 ms against 52; 967; 479 ms. The default stays.

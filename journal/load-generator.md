@@ -43,3 +43,6 @@ It is a fifth of the cores, applies only if all endpoints are on loopback, and `
 At 400 KB, content was encrypted in place in new buffers. Reading a new page maps the shared zero page, and writing it then
 flushes the TLB of every core, which was a tenth of the profile. The key stream is now only written. All changes together
 took the generator from 3.6; 3.8; 3.4 cores to 2.4; 2.6; 2.7 at about 11,400 ops/s.
+
+Using `tcp.Conn` then lowered its CPU per operation from 36; 39; 31 µs to 30; 36; 30 at 4 KB, and from 219; 237; 228 µs to
+212; 206; 208 at 400 KB. The host was contended during those runs, so the size of that gain is uncertain.

@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"syscall"
 	"time"
+
+	"github.com/zalvora/zalstore/internal/tcp"
 )
 
 const requestTimeout = 30 * time.Second
@@ -23,10 +25,10 @@ type httpConnection struct {
 	lastUseTime time.Time
 
 	// The state of sendAndWait is kept here so that a request does not allocate.
-	unsent        net.Buffers
-	unsentStorage [2][]byte
-	writeErr      error
-	onReadable    func(descriptor uintptr) bool
+	body       []byte
+	isSent     bool
+	writeErr   error
+	onReadable func(descriptor uintptr) bool
 }
 
 func dialEndpoint(ctx context.Context, endpoint *url.URL) (*httpConnection, error) {
@@ -36,10 +38,10 @@ func dialEndpoint(ctx context.Context, endpoint *url.URL) (*httpConnection, erro
 	if err != nil {
 		return nil, err
 	}
-	c := &httpConnection{socket: socket}
-	c.onReadable = c.sendUnsent
+	c := &httpConnection{socket: tcp.NewConn(socket)}
+	c.onReadable = c.sendOnce
 	if c.rawSocket, err = socket.(syscall.Conn).SyscallConn(); err == nil && endpoint.Scheme == "https" {
-		session := tls.Client(socket, &tls.Config{ServerName: endpoint.Hostname()})
+		session := tls.Client(c.socket, &tls.Config{ServerName: endpoint.Hostname()})
 		c.socket, err = session, session.HandshakeContext(ctx)
 	}
 	if err != nil {
@@ -68,15 +70,19 @@ func (c *httpConnection) sendRequest(body []byte, output io.Writer) (isReusable 
 // sendAndWait returns when the socket is readable or c.writeErr is set. This saves the read that would find nothing,
 // and a waiting request holds no buffer. The write happens inside RawConn.Read, which ignores earlier readiness.
 func (c *httpConnection) sendAndWait(body []byte) error {
-	c.unsent = append(c.unsentStorage[:0], c.header, body)
+	c.body, c.isSent = body, false
 	return c.rawSocket.Read(c.onReadable)
 }
 
-func (c *httpConnection) sendUnsent(uintptr) (isDone bool) {
-	if c.unsent == nil {
+func (c *httpConnection) sendOnce(uintptr) (isDone bool) {
+	if c.isSent {
 		return true
 	}
-	_, c.writeErr = c.unsent.WriteTo(c.socket)
-	c.unsent = nil
+	if socket, ok := c.socket.(*tcp.Conn); ok {
+		_, c.writeErr = socket.WriteWithPrefix(c.header, c.body)
+	} else {
+		_, c.writeErr = (&net.Buffers{c.header, c.body}).WriteTo(c.socket)
+	}
+	c.body, c.isSent = nil, true
 	return c.writeErr != nil
 }
