@@ -18,6 +18,8 @@ type Health struct {
 	suspicionDuration time.Duration
 	// suspicionEnd is nil while the node is trusted.
 	suspicionEnd atomic.Pointer[time.Time]
+	// slownessStart is nil unless SuspectGradually has been called since the last reply.
+	slownessStart atomic.Pointer[time.Time]
 	// probeStart is nil unless a probe is outstanding.
 	probeStart atomic.Pointer[time.Time]
 	// lastProbeSuccess is nil until a probe has succeeded.
@@ -31,12 +33,22 @@ func NewHealth(suspicionDuration time.Duration, probe Probe) *Health {
 
 // Suspect records that the node failed, or was slow compared with another.
 func (h *Health) Suspect() {
-	h.SuspectFor(h.suspicionDuration)
+	h.extendSuspicion(h.suspicionDuration)
 }
 
-// SuspectFor is Suspect for duration, if that is shorter. It does not shorten a suspicion in progress.
-func (h *Health) SuspectFor(duration time.Duration) {
-	end := time.Now().Add(min(duration, h.suspicionDuration))
+// SuspectGradually is Suspect for twice the time since its first call after the last RecordReply, if that is shorter.
+// One slow call then costs the node only the round trip of a probe.
+func (h *Health) SuspectGradually() {
+	start := h.slownessStart.Load()
+	if start == nil {
+		start = new(time.Now())
+		h.slownessStart.Store(start)
+	}
+	h.extendSuspicion(min(2*time.Since(*start), h.suspicionDuration))
+}
+
+func (h *Health) extendSuspicion(duration time.Duration) {
+	end := time.Now().Add(duration)
 	if previous := h.suspicionEnd.Load(); previous == nil || end.After(*previous) {
 		h.suspicionEnd.Store(&end)
 	}
@@ -52,6 +64,9 @@ func (h *Health) Trust() {
 // RecordReply records that the node answered some call, however late. An outstanding probe then counts as overdue only
 // from now on: it is waiting in a queue, possibly this process's own, and the node is not paused.
 func (h *Health) RecordReply() {
+	if h.slownessStart.Load() != nil {
+		h.slownessStart.Store(nil)
+	}
 	if start := h.probeStart.Load(); start != nil {
 		h.probeStart.CompareAndSwap(start, new(time.Now()))
 	}

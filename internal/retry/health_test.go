@@ -19,3 +19,26 @@ func TestNodeThatAnswersCallsIsResponsiveDespiteALateProbe(t *testing.T) {
 		require.True(t, health.IsUnresponsive())
 	})
 }
+
+func TestGradualSuspicionGrowsUntilReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		health := NewHealth(time.Second, func(done func(error)) { done(nil) })
+		requireSuspicion := func(expected time.Duration) {
+			health.SuspectGradually()
+			startTime := time.Now()
+			for health.IsSuspected() {
+				time.Sleep(time.Millisecond)
+			}
+			require.InDelta(t, expected, time.Since(startTime), float64(10*time.Millisecond))
+			time.Sleep(100 * time.Millisecond)
+		}
+		for _, expected := range []time.Duration{0, 200 * time.Millisecond, 800 * time.Millisecond, time.Second} {
+			requireSuspicion(expected)
+		}
+		health.RecordReply()
+		requireSuspicion(0)
+
+		health.Suspect()
+		requireSuspicion(time.Second)
+	})
+}

@@ -4,58 +4,30 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/retry"
 )
-
-// A volume is avoided for minAvoidance plus avoidanceFactor times as long as it has been failing, up to
-// writeSuspicionDuration. Every avoided second is a second's share of replicas that it never receives, so an isolated
-// slow sync must cost little (journal/write-avoidance.md).
-const (
-	minAvoidance    = 100 * time.Millisecond
-	avoidanceFactor = 2
-	// maxFailureGap is the time without a failure that ends a failurePeriod.
-	maxFailureGap = 2 * writeSuspicionDuration
-)
-
-// failurePeriod spans a volume's recent failed or slow votes.
-type failurePeriod struct {
-	firstTime, lastTime time.Time
-}
-
-// recordFailure returns for how long to avoid the volume.
-func (p *failurePeriod) recordFailure() time.Duration {
-	now := time.Now()
-	if now.Sub(p.lastTime) > maxFailureGap {
-		p.firstTime = now
-	}
-	p.lastTime = now
-	return minAvoidance + avoidanceFactor*now.Sub(p.firstTime)
-}
 
 // avoidanceList indexes the suspected volumes of a volumeSet, so that a write does not visit every volume.
 type avoidanceList struct {
 	volumes *volumeSet
-	// mutex guards failures, and serializes the replacement of volumeIDs, whose slices are immutable.
+	// mutex serializes the replacement of volumeIDs, whose slices are immutable.
 	mutex     sync.Mutex
-	failures  map[protocol.VolumeID]failurePeriod
 	volumeIDs atomic.Pointer[[]protocol.VolumeID]
 }
 
 func newAvoidanceList(volumes *volumeSet) *avoidanceList {
-	list := &avoidanceList{volumes: volumes, failures: map[protocol.VolumeID]failurePeriod{}}
+	list := &avoidanceList{volumes: volumes}
 	list.volumeIDs.Store(new([]protocol.VolumeID))
 	return list
 }
 
-// add suspects a volume.
-func (l *avoidanceList) add(volumeID protocol.VolumeID) {
+// add lists a volume for the duration of the suspicion that suspect starts.
+func (l *avoidanceList) add(volumeID protocol.VolumeID, suspect func(*retry.Health)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	period := l.failures[volumeID]
-	l.volumes.getHealth(volumeID).SuspectFor(period.recordFailure())
-	l.failures[volumeID] = period
+	suspect(l.volumes.getHealth(volumeID))
 	l.volumeIDs.Store(new(mergeVolumeIDs(*l.volumeIDs.Load(), volumeID)))
 }
 

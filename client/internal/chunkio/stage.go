@@ -89,7 +89,7 @@ func (s *staging) recordReply(reply retry.Reply[*protocol.Vote]) error {
 	if code == protocol.Code_OVERLOADED && !s.write.isPastAdmission() && !s.canAffordRetry(volumeID) {
 		return reply.Err
 	}
-	return s.abandonVolumes(reply.Err, volumeID)
+	return s.abandonVolumes(reply.Err, (*retry.Health).Suspect, volumeID)
 }
 
 // isRefusedBeforeWriting is false for a volume that is stopping or registering. It may have written the replica, and
@@ -110,13 +110,14 @@ func (s *staging) checkProgress() error {
 		if !writer.volumes.getHealth(volumeID).IsUnresponsive() {
 			areAllPaused = false
 		} else if !writer.router.GetVolumes().Routes[volumeID].GetIsLive() {
-			return s.abandonVolumes(fmt.Errorf("volume %d is down", volumeID), volumeID)
+			return s.abandonVolumes(fmt.Errorf("volume %d is down", volumeID), (*retry.Health).Suspect, volumeID)
 		}
 	}
 	// Without a vote there is nothing to compare with: the cause may be overload or this client's own link.
 	isSlow := len(s.votes) > 0 && time.Since(s.startTime) >= slowVoteFactor*s.lastVoteLatency+slowVoteMargin
 	if isSlow && s.hasAlternatives() && (areAllPaused || writer.retryBudget.TryRetry()) {
-		return s.abandonVolumes(s.newTimeoutError(), s.pendingVolumeIDs...)
+		// A volume never receives the replicas that it misses while it is avoided (journal/write-avoidance.md).
+		return s.abandonVolumes(s.newTimeoutError(), (*retry.Health).SuspectGradually, s.pendingVolumeIDs...)
 	}
 	return nil
 }
@@ -152,9 +153,9 @@ func (s *staging) hasAlternatives() bool {
 }
 
 // abandonVolumes makes later transactions avoid volumeIDs, and returns the error that ends this one.
-func (s *staging) abandonVolumes(cause error, volumeIDs ...protocol.VolumeID) error {
+func (s *staging) abandonVolumes(cause error, suspect func(*retry.Health), volumeIDs ...protocol.VolumeID) error {
 	for _, volumeID := range volumeIDs {
-		s.write.writer.avoided.add(volumeID)
+		s.write.writer.avoided.add(volumeID, suspect)
 	}
 	s.write.failedVolumeIDs = mergeVolumeIDs(s.write.failedVolumeIDs, volumeIDs...)
 	return fmt.Errorf("%w: %w", errTransactionFailed, cause)
