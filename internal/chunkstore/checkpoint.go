@@ -102,19 +102,22 @@ func (s *Store) SetScrubCursor(id protocol.TransactionID) {
 // Sync makes the effects of all completed calls durable.
 func (s *Store) Sync(ctx context.Context) error {
 	result := make(chan error, 1)
-	for requests := s.syncRequests; ; requests = nil {
-		select {
-		case requests <- result:
-		case err := <-result:
-			if disk.IsFull(err) {
-				return protocol.WithCode(protocol.Code_VOLUME_FULL, err)
-			}
-			return err
-		case <-s.stopped:
-			return errStopped
-		case <-ctx.Done():
-			return context.Cause(ctx)
+	select {
+	case s.syncRequests <- result:
+	case <-s.stopped:
+		return errStopped
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	// An accepted request always gets a result, which is more specific than errStopped.
+	select {
+	case err := <-result:
+		if disk.IsFull(err) {
+			return protocol.WithCode(protocol.Code_VOLUME_FULL, err)
 		}
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 
