@@ -48,6 +48,40 @@ Only the last option was built; the other figures are computed for 22.5 million 
 
 Commit 78274ed replaced the rows keyed by request ID, and raised the metadata format to version 3.
 
+## Three stages
+
+On separate machines the cluster saturated at 47,000 puts/s, close to what one coordinator reached alone. Of 13.6 µs per
+put in `Apply`, a profile gave 23% to decoding, 33% to executing commands and 33% to the memtable, all on one goroutine.
+
+One coordinator on 8 cores of an idle machine, with the stub volumes and the closed loop of `test/scale`, from an empty
+store. Each row adds to the one above. The cells hold seconds 4 to 8 of three alternating runs.
+
+| variant | slowest stage, µs per put | thousand commits/s | CPU, µs per put |
+|---|---|---|---|
+| before | 9.5, 11.2, 11.1 | 84, 74, 74 | 38, 46, 43 |
+| huge pages for 2 GiB of heap, not 512 MiB | 9.2, 9.7, 9.5 | 86, 85, 86 | 39, 38, 40 |
+| decode and read rows when an entry reaches the log | 8.3, 8.0, 9.0 | 87, 88, 83 | 40, 39, 45 |
+| execute a batch while the previous one commits | 5.8, 5.9, 5.8 | 92, 87, 91 | 41, 43, 41 |
+
+The slowest stage is now busy for half of the time, and the rate rose far less than its cost fell. The next limit in this
+test is probably the one goroutine that reads the generator's only connection, which took three quarters of `Apply`'s time
+in an earlier profile. That was not confirmed. The huge pages' gain is within the first row's range.
+
+Unlike the helper above, the new decoding runs during the log's sync, so `Apply` rarely waits for it. A row's read used to
+begin when its `Prepare` was applied, which leaves no time if the `Commit` is in the same batch, as it is whenever `Apply`
+is behind.
+
+CPU time and the 77 allocations per put did not fall. Two thirds of those come from decoding each message twice, as a
+request and as a command. Allocation is 9% of the CPU time, so a hand-written decoder was not built.
+
+## Stalls
+
+Timing each batch of 2.3 million puts found one stall within `Apply`: sealing a generation of outcomes took 17 and 33 ms,
+once per 2^20 puts. That delays under 0.1% of the puts at the peak rate, so it was left. No other batch took over 8 ms of
+CPU time or 60 ms in all, flushes and compactions included. The lag of 256 ms on separate machines and the slowdown of
+20 s in [scale.md](../docs/scale.md) were not reproduced. `Apply` also waits for the member's own log sync, so the disk
+remains a suspect. A stage that takes 100 ms is now logged.
+
 ## Also tried
 
 Transparent huge pages for the whole heap saved 14% and 20% of the CPU time in two side-by-side runs (57 against 67 µs, and

@@ -35,3 +35,4 @@ voter before it turns to the witnesses. It was wrong. One run each, all four at 
 
 The likely cause is the witness write itself (R17), a second sync in series for both commits of a put, which
 [about doubles a commit](coordinator-start-and-witnesses.md). It lasts until the follower is back, 0.6 to 1.4 s here.
+[witness-write-latency.md](witness-write-latency.md) confirms that and lists the options.
