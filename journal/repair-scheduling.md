@@ -12,7 +12,7 @@ Only the chosen ones were built; the others were rejected on paper.
 
 | question | rejected | chosen |
 |---|---|---|
-| order | one scan into a priority queue: about 200 B for each of 30 million owners is 6 GB, lost with the leader | one scan per class of urgency, each feeding 4,096 concurrent moves |
+| order | one scan into a priority queue: about 200 B for each of 30 million owners is 6 GB, lost with the leader | one scan per class of urgency, each feeding a [bounded pipeline](repair-pacing.md) |
 | a second loss during a scan | merge it into the running scan, which has already passed some of its chunks | cancel and start over; repaired rows no longer match |
 | the gauge | periodic scans: minutes late at 3 billion rows | a replica count per volume in the state machine, summed over unreadable volumes |
 | state across terms | a logged scan cursor | none; the logged volume states and counts imply the work |
