@@ -33,3 +33,24 @@ showed five separate wake-ups over 27 ms, because each ticker started after its 
 
 Summed RSS is mostly the shared executable, counted 306 times. It kept growing because idle garbage filled each volume's
 16 MiB of collector headroom, so `dev` gives none to the volumes of a large cluster.
+
+After that, RSS still rose by 4 MiB/s at the end of a 2-minute measurement, which looked like a leak. The measurement was
+too short: an idle volume collects about every 100 s, and its heap needs several cycles to touch all of its pages. One run
+of 30 minutes, in MiB:
+
+| minutes | 0 | 2 | 5 | 10 | 20 | 30 |
+|---|---|---|---|---|---|---|
+| summed RSS | 8,820 | 9,338 | 9,652 | 9,805 | 9,858 | 9,896 |
+| the executable in 300 volumes | 6,568 | 6,632 | 6,644 | 6,652 | 6,663 | 6,671 |
+| anonymous memory of 300 volumes | 1,691 | 1,954 | 2,246 | 2,391 | 2,431 | 2,460 |
+| anonymous memory of 5 coordinators | 400 | 585 | 595 | 596 | 597 | 597 |
+
+A volume still gained 10 KiB a minute at the end, which would reach the limit in half a day if it were a leak. Two
+accelerated runs found none, so no code changed:
+
+| run | result |
+|---|---|
+| a coordinator and 3 volumes idle on a fake clock | a live heap of 13,213,832 bytes after 4 hours and 13,213,752 after 28, with 324 goroutines throughout |
+| 4 volume processes with a heartbeat every 2 ms instead of 500 | 106 MiB of anonymous memory from 150 s until the end at 330 s |
+
+The second run had the default headroom. Its 26 MiB per volume, against 8 without, would put 300 volumes over the limit.

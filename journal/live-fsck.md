@@ -10,19 +10,42 @@ looks like an orphan. A check with false findings gets ignored.
    and the answer would be wrong whenever it is shorter than one page of a deep check.
 2. Run the check inside the leader, on repair's scan. It saves one lookup per key, but shares its code with what it
    should verify and dies with the leader. Not built, so not measured.
-3. Read keys as a client does, and look a suspect key up again. Replica names are never reused, so a name that is in the
+3. Read the rows from outside, and read a suspect row again. Replica names are never reused, so a name that is in the
    row before and after the volume's answer was live in between. Chosen.
 
 For orphans, "dead" is final (R6), so only time separates an orphan from a late discard. Dead replicas are polled for
 30 s and reported if they remain. A clean cluster does not wait.
 
-**Numbers.** `fsck --deep` over 17,969 keys (274 MiB) on 300 local volumes took 1.2 s in one run, with a warm page cache.
-At that rate 3 billion keys would take 2.3 days (an extrapolation that includes start-up and ignores disk reads), so
-option 2 or a split by key range may be needed later.
-
 **Wrong guess.** The first orphan test planted a published replica that no row names, and `fsck` reported nothing. It
 was right: on a nearly empty volume the scrubber removed the replica within the 30 s. The test now cuts the volume off
 from the coordinator's replies.
 
-**Limit.** Parts of open multipart uploads belong to no key yet. They are not taken for orphans, but their replica
-count is left to audits and the scrubber.
+## Billions of keys
+
+**Problem.** The first version listed keys and looked each one up. Its search for orphans then read the footer and the row
+of every replica. That is 4 point reads of metadata and 3 disk reads per key. It also skipped open multipart uploads, whose
+parts have been acknowledged.
+
+**Keys.** Any coordinator now returns pages of 1 MiB with objects and their chunks, and reads suspects again in batches.
+Finished parts of open uploads come first, so an upload that completes during the check is seen at least once.
+
+**Orphans.** Only the last option was built, and the sizes are computed.
+
+| option | verdict |
+|---|---|
+| compare a digest per volume and range of IDs | Deletes during a check of hours would spoil nearly every range. |
+| the exact set of names per volume | About 18 GB for 9 billion replicas. |
+| one bit per transaction whose 3 replicas a row names | Chosen: 375 MB for 3 billion writes. Volumes list IDs from their index, and only those without a bit are resolved. |
+
+The bit relies on a transaction being staged only on the volumes of its `Prepare`. A chunk that repair or a rebalance has
+moved gets none, so its replicas still cost a footer and a row each. So does every replica outside `--prefix`.
+
+**Numbers.** 550,496 keys on 12 local volumes, without `--deep`, in the order old, new, old. The machine had a load average
+of 340, and the series was cut off before its other three runs, so only the order of magnitude counts.
+
+| version | seconds | CPU seconds of the nodes | of `fsck` |
+|---|---|---|---|
+| point reads | 20.7; 17.0 | 74.4; 50.5 | 26.4; 25.9 |
+| pages and bits | 3.4 | 6.1 | 4.0 |
+
+At that rate 3 billion keys would take 5 hours. This extrapolation includes start-up and ignores disk reads.
