@@ -79,6 +79,8 @@ def start_nodes(machine: Machine, wipe: bool) -> None:
 
 
 def is_first_node_ready(machine: Machine) -> bool:
+    # The command line of a process that has just started is still empty.
+    time.sleep(POLL_SECONDS)
     if len(list_node_pids(machine)) < machine.node_count:
         raise MeasurementError(f"a node is not running; see {machine.output_directory}/nodes.log")
     try:
