@@ -33,7 +33,7 @@ func TestReadsSpreadEvenlyOverTrustedMembers(t *testing.T) {
 			}
 			members.addresses, members.healths = append(members.addresses, fmt.Sprint(index)), append(members.healths, health)
 		}
-		const keyCount = 10_000
+		const keyCount = 100_000
 		shares := make([]float64, len(test.expectedShares))
 		for key := range keyCount {
 			shares[members.selectReader(xxh3.HashString(fmt.Sprint(key)), "0")] += 1.0 / keyCount
