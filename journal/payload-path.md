@@ -28,6 +28,16 @@ On a second machine, whose host was busier:
 Readers prefer one replica, so the writer asks only that volume to keep its buffer. Buffered writes would cache all three
 and copy each ([direct-io.md](direct-io.md)).
 
+On a third machine, with the larger batch second in each pair:
+
+| large records per batch | ops/s | ops per server core-second | put p99, ms | get p99, ms |
+|---|---|---|---|---|
+| 2 MiB | 14,190; 11,804; 10,645 | 742; 707; 689 | 185; 283; 352 | 11; 10; 9 |
+| 6 MiB | 15,740; 14,185; 12,921 | 793; 769; 763 | 156; 187; 204 | 19; 16; 17 |
+
+Longer writes delay reads and small records, so a batch takes 6 MiB only while several photos wait. The table is for a
+fixed 6 MiB.
+
 ## Not kept
 
 Compare these with the fourth row of the first table. One more run of that row, under a profiler, gave 757, so all are
@@ -66,7 +76,12 @@ An uncached get takes 1,650 µs, of which copies in the kernel are 19%, AES-GCM 
 `crypto/tls` makes one copy on each side, and batching its records into large system calls takes another. Kernel TLS would
 remove them, but this kernel lacks it and `crypto/tls` does not use it.
 
+One run of `scripts/measure-uncached-gets` gave 11,710 gets/s with a warm page cache, and 4,351 with a cold one: about 77% of
+the 2,247 MB/s at which `dd` read the same files.
+
 ## Small calls
 
 A pending call no longer allocates, the table of pending calls is sharded, most writes skip the deadline's timer, and
-calls reuse the channel and ticker on which they wait. Their effect on throughput was not measured by itself.
+calls reuse the channel and ticker on which they wait. Together with `internal/tcp`, that took `BenchmarkCallAny` in
+`internal/routing` (8 cores, 2,048 callers) from 3,089, 2,907 and 2,620 ns per call to 1,750, 1,766 and 1,489, and from 11
+allocations to 4. The changes were not measured separately.

@@ -107,6 +107,17 @@ func (q *writeQueue) tryPush(write *pendingWrite) error {
 	return nil
 }
 
+// selectLargeBudget returns the bytes of large records that the next batch may hold. A batch never spans segments, so
+// a larger one would overshoot a small segmentBytes.
+func (q *writeQueue) selectLargeBudget(segmentBytes int64) int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.large.writes) > 1 && segmentBytes >= backlogBudgetBytes {
+		return backlogBudgetBytes
+	}
+	return largeBudgetBytes
+}
+
 // take moves writes into b, up to a budget for each lane.
 func (q *writeQueue) take(b *batch, smallBudgetBytes, largeBudgetBytes int64) {
 	q.mutex.Lock()

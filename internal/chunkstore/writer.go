@@ -16,6 +16,8 @@ const (
 	// The budgets bound the duration of a batch, and so the time that a small record waits behind large ones.
 	smallBudgetBytes = 1 << 20
 	largeBudgetBytes = 2 << 20
+	// A saturated disk gains from fewer syncs (journal/payload-path.md).
+	backlogBudgetBytes = 6 << 20
 	// A checkpoint starts when the tail, which a restart replays, reaches either limit.
 	maxTailBytes   = 256 << 20
 	maxTailRecords = 64 << 10
@@ -70,11 +72,11 @@ func (w *writer) failPendingWrites() {
 
 // writeNextBatch holds the durability order: allocate, write, sync, update the index, acknowledge.
 func (w *writer) writeNextBatch() error {
-	startTime := time.Now()
-	if err := w.fillBatch(); err != nil {
+	startTime, budgetBytes := time.Now(), w.store.queue.selectLargeBudget(w.segmentBytes)
+	if err := w.fillBatch(budgetBytes); err != nil {
 		return err
 	}
-	w.batch.layOut(largeBudgetBytes)
+	w.batch.layOut(budgetBytes)
 	for _, run := range w.batch.runs {
 		if err := w.writeRun(run); err != nil {
 			return err
@@ -107,8 +109,8 @@ func (w *writer) isSealDue() bool {
 }
 
 // fillBatch takes the next writes from the queue, and rejects those for which there is no space.
-func (w *writer) fillBatch() error {
-	remainingBudgetBytes := largeBudgetBytes - w.batch.getUnfinishedBytes()
+func (w *writer) fillBatch(budgetBytes int64) error {
+	remainingBudgetBytes := budgetBytes - w.batch.getUnfinishedBytes()
 	if w.isSealDue() {
 		if w.batch.unfinished != nil {
 			remainingBudgetBytes = 0
