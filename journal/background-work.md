@@ -22,7 +22,8 @@ With the lane, in two clusters with three 5 s runs each:
 
 The disk stalled, but always in the third run, which contains the first reclamation pass after several videos were
 overwritten. The file system is mounted with `discard`. Holes are therefore punched in slices of 2 MiB, each followed by a
-pause of 7 times its duration, at most 10 ms.
+pause of 7 times its duration, at most 10 ms. In three clusters with four runs each, the put p99 was then 20 to 25 ms in
+all twelve, and the plain writer's maximum 7 to 11 ms.
 
 ## Deletes, compaction, scrubbing and repair
 
