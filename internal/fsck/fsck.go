@@ -57,17 +57,22 @@ func CheckCluster(ctx context.Context, admin *operator.Client, options Options) 
 	if err != nil {
 		return nil, err
 	}
+	if err := options.Scope.validateFailureDomains(ctx, admin); err != nil {
+		return nil, err
+	}
 	if err := c.checkPrefixes(ctx, prefixes); err != nil {
 		return nil, err
 	}
-	volumes, err := options.Scope.selectVolumes(ctx, &c.volumeSet)
+	volumes, err := c.listVolumes(ctx)
 	if err != nil {
 		return nil, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(volumeConcurrency)
 	for _, volume := range volumes {
-		group.Go(func() error { return c.scanVolume(ctx, volume) })
+		if options.Scope.selectsVolume(volume) {
+			group.Go(func() error { return c.scanVolume(ctx, volume) })
+		}
 	}
 	return &c.result, group.Wait()
 }

@@ -141,7 +141,7 @@ func checkKeysAreReadable(ctx context.Context, admin *operator.Client, onProgres
 		return err
 	}
 	return fmt.Errorf("nothing was erased: the retained replicas may be the only copies of %s with no readable replica; "+
-		"first put again or delete the keys that 'zalstore fsck' reports, and abort its open uploads", english.Plural(result.UnreadableChunkCount, "chunk", ""))
+		"first put again or delete the keys that 'zalstore fsck' reports, and abort the uploads that it reports", english.Plural(result.UnreadableChunkCount, "chunk", ""))
 }
 
 func (s *retentionScan) releaseVolume(ctx context.Context, volume *volumeHandle) error {

@@ -1,9 +1,11 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zalvora/zalstore/internal/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -21,6 +23,10 @@ type Scope struct {
 type Prefix struct {
 	Bucket    string
 	KeyPrefix string
+}
+
+func (p Prefix) isWithin(outer Prefix) bool {
+	return p.Bucket == outer.Bucket && strings.HasPrefix(p.KeyPrefix, outer.KeyPrefix)
 }
 
 func (s Scope) isWholeCluster() bool {
@@ -46,19 +52,37 @@ func (s Scope) selectPrefixes(ctx context.Context, admin *operator.Client) ([]Pr
 			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket %q does not exist", prefix.Bucket)
 		}
 	}
-	return s.Prefixes, nil
+	return removeNestedPrefixes(s.Prefixes), nil
 }
 
-// selectVolumes rejects a failure domain without volumes.
-func (s Scope) selectVolumes(ctx context.Context, set *volumeSet) ([]*volumeHandle, error) {
-	volumes, err := set.listVolumes(ctx)
-	if err != nil || s.isWholeCluster() {
-		return volumes, err
+// removeNestedPrefixes returns prefixes that select the same keys, each of them once.
+func removeNestedPrefixes(prefixes []Prefix) (disjoint []Prefix) {
+	compareLengths := func(left, right Prefix) int { return cmp.Compare(len(left.KeyPrefix), len(right.KeyPrefix)) }
+	for _, prefix := range slices.SortedStableFunc(slices.Values(prefixes), compareLengths) {
+		if !slices.ContainsFunc(disjoint, prefix.isWithin) {
+			disjoint = append(disjoint, prefix)
+		}
+	}
+	return disjoint
+}
+
+// validateFailureDomains rejects a domain without volumes before the check of the keys, which can take hours.
+func (s Scope) validateFailureDomains(ctx context.Context, admin *operator.Client) error {
+	if len(s.FailureDomains) == 0 {
+		return nil
+	}
+	volumes, err := (&volumeSet{admin: admin}).listVolumes(ctx)
+	if err != nil {
+		return err
 	}
 	for _, domain := range s.FailureDomains {
 		if !slices.ContainsFunc(volumes, func(volume *volumeHandle) bool { return volume.FailureDomain == domain }) {
-			return nil, fmt.Errorf("failure domain %q has no volumes", domain)
+			return fmt.Errorf("failure domain %q has no volumes", domain)
 		}
 	}
-	return slices.DeleteFunc(volumes, func(volume *volumeHandle) bool { return !slices.Contains(s.FailureDomains, volume.FailureDomain) }), nil
+	return nil
+}
+
+func (s Scope) selectsVolume(volume *volumeHandle) bool {
+	return s.isWholeCluster() || slices.Contains(s.FailureDomains, volume.FailureDomain)
 }

@@ -23,11 +23,27 @@ func TestScopeSelectsKeysAndVolumes(t *testing.T) {
 	})
 }
 
-func TestScopeWithUnknownNameIsRejected(t *testing.T) {
+func TestOverlappingPrefixesCheckEachKeyOnce(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
-		for _, scope := range []Scope{{Prefixes: []Prefix{{Bucket: "unknown"}}}, {FailureDomains: []string{"unknown"}}} {
-			_, err := CheckCluster(t.Context(), f.admin, Options{Scope: scope})
+		for _, key := range []string{"a1", "a2", "b1", "c1"} {
+			f.putObject(key, 1)
+		}
+		scope := Scope{Prefixes: []Prefix{{"photos", "a1"}, {"photos", "b"}, {"photos", "a"}, {"photos", "b"}}}
+		require.Equal(t, 3, f.checkCluster(Options{Scope: scope}).KeyCount)
+	})
+}
+
+func TestScopeWithUnknownNameIsRejectedBeforeAnyKeyIsChecked(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		f.putObject("a1", 1)
+		for _, scope := range []Scope{
+			{Prefixes: []Prefix{{Bucket: "photos"}, {Bucket: "unknown"}}},
+			{Prefixes: []Prefix{{Bucket: "photos"}}, FailureDomains: []string{"unknown"}},
+		} {
+			var lastProgress string
+			_, err := CheckCluster(t.Context(), f.admin, Options{Scope: scope, OnProgress: func(message string) { lastProgress = message }})
 			require.ErrorContains(t, err, `"unknown"`)
+			require.Empty(t, lastProgress)
 		}
 	})
 }
