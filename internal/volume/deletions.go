@@ -2,7 +2,6 @@ package volume
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"os"
 
@@ -12,11 +11,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// The deletions file is a state file that holds deletionProgress in little-endian byte order.
-const (
-	deletionsFileName      = "deletions"
-	deletionsFormatVersion = 1
-)
+var deletionsFile = stateFile[deletionProgress]{name: "deletions", formatVersion: 1}
 
 // deletionProgress shows whether a disk is older than a deletion that its volume has confirmed. Deletions do not advance
 // the log position, so such a disk may need no audit. Progress that is lost costs only a sweep.
@@ -27,23 +22,12 @@ type deletionProgress struct {
 }
 
 // readDeletionProgress returns the zero value if the file is missing or corrupt.
-func readDeletionProgress(fs vfs.FS, directory string) (progress deletionProgress, err error) {
-	content, err := disk.ReadStateFile(fs, fs.PathJoin(directory, deletionsFileName), deletionsFormatVersion)
+func readDeletionProgress(fs vfs.FS, directory string) (deletionProgress, error) {
+	progress, err := deletionsFile.read(fs, directory)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
-		return progress, nil
-	}
-	if err == nil {
-		_, err = binary.Decode(content, binary.LittleEndian, &progress)
+		return deletionProgress{}, nil
 	}
 	return progress, err
-}
-
-func writeDeletionProgress(fs vfs.FS, directory string, progress deletionProgress) error {
-	content, err := binary.Append(nil, binary.LittleEndian, progress)
-	if err != nil {
-		return err
-	}
-	return disk.WriteStateFile(fs, fs.PathJoin(directory, deletionsFileName), deletionsFormatVersion, content)
 }
 
 // addRequest returns the progress after request, and whether the disk has missed entries before it.
@@ -70,7 +54,7 @@ func (v *volume) recordDeletions(ctx context.Context, request *protocol.DeleteRe
 		return ctx.Err()
 	}
 	v.deletions = next
-	if err := writeDeletionProgress(v.config.FS, v.config.DataDirectory, next); err != nil {
+	if err := deletionsFile.write(v.config.FS, v.config.DataDirectory, next); err != nil {
 		v.logger.Warn("deletion progress was not recorded", "error", err)
 	}
 	return nil

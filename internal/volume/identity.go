@@ -2,23 +2,18 @@ package volume
 
 import (
 	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const (
-	identityFileName      = "identity"
-	identityFormatVersion = 1
-)
+var identityFile = stateFile[identity]{name: "identity", formatVersion: 1}
 
-// identity is stored in a state file, with its fields in this order and little-endian.
+// identity is the content of identityFile.
 type identity struct {
 	DiskID [16]byte
 	// ClusterID and VolumeID are 0 until the first registration, and afterwards change only by a move.
@@ -28,7 +23,7 @@ type identity struct {
 
 // loadIdentity reads the identity in directory, or creates one if the directory is new.
 func loadIdentity(fs vfs.FS, directory string) (identity, error) {
-	stored, err := readIdentity(fs, directory)
+	stored, err := identityFile.read(fs, directory)
 	if !errors.Is(err, os.ErrNotExist) {
 		return stored, err
 	}
@@ -37,23 +32,7 @@ func loadIdentity(fs vfs.FS, directory string) (identity, error) {
 		return identity{}, fmt.Errorf("data directory %s has a chunk store but no identity; restore that file or empty the directory: %w", directory, err)
 	}
 	_, _ = rand.Read(stored.DiskID[:]) // It never fails.
-	return stored, writeIdentity(fs, directory, stored)
-}
-
-func readIdentity(fs vfs.FS, directory string) (stored identity, err error) {
-	content, err := disk.ReadStateFile(fs, fs.PathJoin(directory, identityFileName), identityFormatVersion)
-	if err == nil {
-		_, err = binary.Decode(content, binary.LittleEndian, &stored)
-	}
-	return stored, err
-}
-
-func writeIdentity(fs vfs.FS, directory string, stored identity) error {
-	content, err := binary.Append(nil, binary.LittleEndian, stored)
-	if err != nil {
-		return err
-	}
-	return disk.WriteStateFile(fs, fs.PathJoin(directory, identityFileName), identityFormatVersion, content)
+	return stored, identityFile.write(fs, directory, stored)
 }
 
 // State describes the state files of a volume.
@@ -69,7 +48,7 @@ type State struct {
 
 // ReadState reads the state files in dataDirectory.
 func ReadState(fs vfs.FS, dataDirectory string) (State, error) {
-	stored, err := readIdentity(fs, dataDirectory)
+	stored, err := identityFile.read(fs, dataDirectory)
 	if err != nil {
 		return State{}, err
 	}

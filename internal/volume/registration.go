@@ -104,7 +104,7 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 func (v *volume) adoptIdentity(stored, assigned identity) error {
 	switch {
 	case stored.VolumeID == 0:
-		return writeIdentity(v.config.FS, v.config.DataDirectory, assigned)
+		return identityFile.write(v.config.FS, v.config.DataDirectory, assigned)
 	case stored != assigned:
 		return fmt.Errorf("data directory %s belongs to volume %d of cluster %016x, but was registered as volume %d of cluster %016x",
 			v.config.DataDirectory, stored.VolumeID, stored.ClusterID, assigned.VolumeID, assigned.ClusterID)

@@ -2,24 +2,19 @@ package volume
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // Restored metadata calls every replica dead that was written after the backup. A volume that moves to a restored
 // cluster therefore retains all replicas that it holds at that moment, until an operator ends the retention (R7).
-//
-// The retention file is a state file that holds the last retained transaction ID as a little-endian uint64.
-const (
-	retentionFileName      = "retention"
-	retentionFormatVersion = 1
-)
+
+// retentionFile holds the last retained transaction ID.
+var retentionFile = stateFile[protocol.TransactionID]{name: "retention", formatVersion: 1}
 
 // withMove returns the identity under which the volume asks to join clusterID. It is never stored, so the disk stays
 // in its cluster until the other one has accepted it.
@@ -35,20 +30,16 @@ func (i identity) isMoving() bool {
 }
 
 // readRetention returns 0 if the volume retains nothing.
-func readRetention(fs vfs.FS, directory string) (lastID protocol.TransactionID, err error) {
-	content, err := disk.ReadStateFile(fs, fs.PathJoin(directory, retentionFileName), retentionFormatVersion)
+func readRetention(fs vfs.FS, directory string) (protocol.TransactionID, error) {
+	lastID, err := retentionFile.read(fs, directory)
 	if errors.Is(err, os.ErrNotExist) {
 		return 0, nil
-	}
-	if err == nil {
-		_, err = binary.Decode(content, binary.LittleEndian, &lastID)
 	}
 	return lastID, err
 }
 
 func (v *volume) setRetention(lastID protocol.TransactionID) error {
-	fs, content := v.config.FS, binary.LittleEndian.AppendUint64(nil, lastID)
-	if err := disk.WriteStateFile(fs, fs.PathJoin(v.config.DataDirectory, retentionFileName), retentionFormatVersion, content); err != nil {
+	if err := retentionFile.write(v.config.FS, v.config.DataDirectory, lastID); err != nil {
 		return err
 	}
 	v.lastRetainedID.Store(lastID)
