@@ -12,7 +12,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-func TestRecentReplicaIsReadFromMemoryUntilItExpires(t *testing.T) {
+func TestCachedReplicaIsReadFromMemoryUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 3 * protocol.BlockBytes
 		fs := disktest.New()
@@ -40,7 +40,7 @@ func TestRecentReplicaIsReadFromMemoryUntilItExpires(t *testing.T) {
 			require.Equal(t, newPayload(1, size)[blockIndex*protocol.BlockBytes:][:protocol.BlockBytes], block.Bytes())
 		}
 
-		time.Sleep(recentLifetime + 2*spaceRefreshInterval)
+		time.Sleep(writeCacheLifetime + 2*spaceRefreshInterval)
 		diskReadCount.Store(0)
 		store.requireReplica(1, size)
 		require.EqualValues(t, 1, diskReadCount.Load())

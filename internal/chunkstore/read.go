@@ -22,7 +22,7 @@ func (s *Store) Read(id protocol.TransactionID, firstBlock, blockCount uint32) (
 		selection.end = selection.start + int64(blockCount)*protocol.BlockBytes
 	}
 	if s.HasReplica(id) {
-		if payload, blockChecksums := s.recent.get(id, selection); payload != nil {
+		if payload, blockChecksums := s.writeCache.get(id, selection); payload != nil {
 			return payload, blockChecksums, nil
 		}
 	}

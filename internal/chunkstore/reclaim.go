@@ -49,7 +49,7 @@ func (s *Store) runReclamation(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		s.recent.removeExpired()
+		s.writeCache.removeExpired()
 		if isCompacting || s.space.isFull() || time.Since(lastPassTime) >= reclaimInterval {
 			copiedBytes, err := s.reclaimSpace(ctx)
 			if ignoreFullDisk(err) != nil && ctx.Err() == nil {

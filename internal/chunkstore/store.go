@@ -43,15 +43,15 @@ type Options struct {
 
 // Store is safe for concurrent use. Its errors carry a protocol.Code.
 type Store struct {
-	fs        disk.FS
-	directory string
-	logger    *slog.Logger
-	metrics   metrics
-	marker    marker
-	space     space
-	queue     writeQueue
-	writer    writer
-	recent    recentRecords
+	fs         disk.FS
+	directory  string
+	logger     *slog.Logger
+	metrics    metrics
+	marker     marker
+	space      space
+	queue      writeQueue
+	writer     writer
+	writeCache writeCache
 
 	// syncRequests carries the channel for the result of each waiting Sync.
 	syncRequests chan chan<- error
@@ -78,7 +78,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 		metrics:        newMetrics(options.Registerer),
 		space:          space{fs: options.FS, directory: options.Directory, limitBytes: options.CapacityBytes},
 		queue:          writeQueue{wakeSignal: async.NewSignal()},
-		recent:         recentRecords{capacityBytes: int(options.WriteCacheBytes), records: map[protocol.TransactionID]recentRecord{}},
+		writeCache:     writeCache{capacityBytes: int(options.WriteCacheBytes), records: map[protocol.TransactionID]cachedRecord{}},
 		syncRequests:   make(chan chan<- error),
 		longTailSignal: async.NewSignal(),
 		stopped:        make(chan struct{}),

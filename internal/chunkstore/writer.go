@@ -89,7 +89,7 @@ func (w *writer) writeNextBatch() error {
 		w.store.metrics.batchSeconds.Observe(time.Since(startTime).Seconds())
 		w.store.indexBatch(&w.batch)
 		for _, write := range w.batch.finished {
-			w.store.recent.offer(write)
+			w.store.writeCache.offer(write)
 			write.finish(write.result)
 		}
 	}
