@@ -38,6 +38,8 @@ func serveTestRequest(writer http.ResponseWriter, request *http.Request) {
 		}
 	case "/header":
 		writer.Header().Set("X-Value", request.URL.Query().Get("value"))
+	case "/describe":
+		fmt.Fprint(writer, request.Host, request.URL, request.ContentLength, request.Header)
 	case "/unmodified":
 		writer.WriteHeader(http.StatusNotModified)
 	case "/slow":
@@ -128,6 +130,24 @@ func TestResponsesMatchStandardLibrary(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPooledExchangeKeepsNothingOfEarlierRequests(t *testing.T) {
+	const minimalRequest = "GET /describe HTTP/1.1\r\nHost: h\r\n\r\n"
+	earlierRequests := []string{
+		"PUT /describe?query HTTP/1.1\r\nHost: other\r\nAuthorization: secret\r\nContent-Length: 3\r\n\r\nabc",
+		"GET /header?value=secret HTTP/1.1\r\nHost: h\r\n\r\n",
+		// plainRequest stores the first fields of this one before it leaves it to http.ReadRequest.
+		"GET /describe HTTP/1.1\r\nHost: other\r\nAuthorization: secret\r\nName: 1\r\nName: 2\r\n\r\n",
+	}
+	// The race detector makes sync.Pool drop some of its items.
+	const repeatCount = 8
+	input := strings.Repeat(strings.Join(earlierRequests, minimalRequest)+minimalRequest, repeatCount)
+	synctest.Test(t, func(t *testing.T) {
+		expected := sendInput(t.Context(), t, serveWithStandardLibrary, input)
+		require.Len(t, expected, 2*len(earlierRequests)*repeatCount)
+		require.Equal(t, expected, sendInput(t.Context(), t, serveWithPackage, input))
+	})
 }
 
 func TestIncompleteHeaderTimesOut(t *testing.T) {
