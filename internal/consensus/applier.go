@@ -86,7 +86,7 @@ func (g appliedGroup) encode() (AppliedState, error) {
 func (a *applier) prefetchEntries(logEntries []*raftpb.Entry) {
 	for _, logEntry := range logEntries {
 		entry := Entry{Index: logEntry.GetIndex(), Term: logEntry.GetTerm()}
-		// applyEntries reports a malformed entry.
+		// startEntries reports a malformed entry.
 		if logEntry.GetType() == raftpb.EntryNormal && decodeCommands(&entry, logEntry.Data) == nil {
 			a.stateMachine.Prefetch(entry)
 		}

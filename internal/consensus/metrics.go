@@ -40,7 +40,7 @@ func newMetrics(node *Node) *metrics {
 	return &metrics{
 		syncSeconds:         addHistogram("log_sync_seconds", "Duration of one synced log write."),
 		readRoundSeconds:    addHistogram("read_round_seconds", "Duration of one ReadIndex round."),
-		readWaitSeconds:     addHistogram("read_wait_seconds", "Time from the end of a ReadIndex round until its index is applied."),
+		readWaitSeconds:     addHistogram("read_wait_seconds", "Time from the end of a ReadIndex round until its last read may run."),
 		witnessWrites:       addCounter("witness_writes_total", "Witness writes that a commit waited for because a member was late."),
 		restoredCheckpoints: addCounter("checkpoints_restored_total", "Checkpoints restored from another member."),
 		sentBytes:           addCounter("sent_bytes_total", "Bytes of Raft messages sent."),

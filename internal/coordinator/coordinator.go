@@ -132,7 +132,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 	return err
 }
 
-// applyEffects runs on the apply goroutine.
+// applyEffects runs in the second stage of Apply, so its calls are in log order.
 func (c *coordinator) applyEffects(effects *metadata.Effects) {
 	if effects.VolumesChanged || effects.IsRestored {
 		c.liveness.SetVolumes(c.store.ListVolumes())

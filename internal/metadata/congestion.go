@@ -9,8 +9,8 @@ import (
 const (
 	// TargetCongestion is the result of GetCongestion above which background work slows down.
 	TargetCongestion = 1.0 / 3
-	// Commands that arrive during an Apply form the next batch, so batches grow long when the apply goroutine is short of
-	// time, whatever the cause. Its utilization says less, because small batches keep it busy too.
+	// Commands that arrive during an Apply form the next batch, so batches grow long when Apply is saturated, whatever
+	// the cause. Its utilization says less, because small batches keep it busy too.
 	longApplyDuration = 5 * time.Millisecond
 	// congestionTimeConstant is that of the exponential moving average.
 	congestionTimeConstant = 250 * time.Millisecond

@@ -20,7 +20,7 @@ const (
 	pacerBurstCopies = 128
 )
 
-// pacer gives copies the time of the apply goroutine that clients leave unused (journal/repair-pacing.md).
+// pacer gives copies the capacity of Apply that clients leave unused (journal/repair-pacing.md).
 type pacer struct {
 	getCongestion func() float64
 	// turn lets one caller at a time reserve tokens, so that a change of the rate affects all that are waiting.

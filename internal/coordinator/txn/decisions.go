@@ -9,8 +9,8 @@ import (
 	"github.com/zalvora/zalstore/internal/metadata"
 )
 
-// decisionQueue keeps the apply goroutine, which limits the commit rate, from waiting for the manager's mutex and from
-// doing its bookkeeping. maxTransactionCount bounds the queue, because a transaction counts until it is consumed.
+// decisionQueue keeps Apply, which limits the commit rate, from waiting for the manager's mutex and from doing its
+// bookkeeping. maxTransactionCount bounds the queue, because a transaction counts until it is consumed.
 type decisionQueue struct {
 	wakeup  async.Signal
 	mutex   sync.Mutex
