@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -48,19 +47,6 @@ func NewS3Store(config S3Config) (Store, error) {
 		return nil, fmt.Errorf("endpoint %q must have the form http://host:port or https://host:port", config.Endpoint)
 	}
 	return &s3Store{config: config, endpoint: endpoint, signer: sigv4.NewSigner(config.AccessKeyID, config.SecretAccessKey, config.Region)}, nil
-}
-
-// ComputeCoreLimit returns how many of the machine's coreCount cores a generator for endpoints should use. Beside its
-// servers, one with all cores spends much of its time on waking idle threads (journal/load-generator.md).
-func ComputeCoreLimit(endpoints []string, coreCount int) int {
-	const shareDivisor, minShare = 5, 2
-	for _, endpoint := range endpoints {
-		parsed, err := url.Parse(endpoint)
-		if err != nil || parsed.Hostname() != "localhost" && !net.ParseIP(parsed.Hostname()).IsLoopback() {
-			return coreCount
-		}
-	}
-	return min(max(coreCount/shareDivisor, minShare), coreCount)
 }
 
 func hasErrorCode(err error, code string) bool {

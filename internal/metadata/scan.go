@@ -29,13 +29,13 @@ type ownedChunk struct {
 }
 
 // ScanChunks calls visit, from up to parallelism goroutines, for each chunk that has a replica on a volume that
-// wantsVolume selects. visit may block and may retain its arguments; the owner always has bucket and key set.
+// isVolumeSelected selects. visit may block and may retain its arguments; the owner always has bucket and key set.
 //
 // The scan uses no snapshot. It visits once every chunk that qualifies from its start to its end, in some state that
 // the row had in between. It skips the chunks of removed uploads, which are about to be freed. It slows down
 // while Apply is congested.
 func (s *Store) ScanChunks(
-	ctx context.Context, parallelism int, wantsVolume func(protocol.VolumeID) bool,
+	ctx context.Context, parallelism int, isVolumeSelected func(protocol.VolumeID) bool,
 	visit func(*protocol.Owner, *protocol.Chunk) error,
 ) error {
 	defer s.logScan(time.Now())
@@ -49,7 +49,7 @@ func (s *Store) ScanChunks(
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelism)
 	for _, bounds := range ranges {
-		group.Go(func() error { return s.scanChunksInRange(ctx, bounds, wantsVolume, visit) })
+		group.Go(func() error { return s.scanChunksInRange(ctx, bounds, isVolumeSelected, visit) })
 	}
 	return group.Wait()
 }
@@ -90,7 +90,7 @@ func (d *database) splitOwnerTables(rangeCount int) ([]keyRange, error) {
 }
 
 func (s *Store) scanChunksInRange(
-	ctx context.Context, bounds keyRange, wantsVolume func(protocol.VolumeID) bool,
+	ctx context.Context, bounds keyRange, isVolumeSelected func(protocol.VolumeID) bool,
 	visit func(*protocol.Owner, *protocol.Chunk) error,
 ) error {
 	for bounds.start != nil {
@@ -99,7 +99,7 @@ func (s *Store) scanChunksInRange(
 		}
 		startTime := time.Now()
 		page, err := readStore(s, func(_ *database, r *reader) (page []ownedChunk, _ error) {
-			page, bounds.start = r.readChunkPage(bounds, wantsVolume)
+			page, bounds.start = r.readChunkPage(bounds, isVolumeSelected)
 			return page, nil
 		})
 		if err != nil {
@@ -118,8 +118,8 @@ func (s *Store) scanChunksInRange(
 }
 
 // readChunkPage returns the selected chunks among the first scanPageRows rows of bounds, and the key of the next row.
-func (r *reader) readChunkPage(bounds keyRange, wantsVolume func(protocol.VolumeID) bool) (page []ownedChunk, nextKey rowKey) {
-	isSelected := func(replica replicaName) bool { return wantsVolume(replica.volumeID) }
+func (r *reader) readChunkPage(bounds keyRange, isVolumeSelected func(protocol.VolumeID) bool) (page []ownedChunk, nextKey rowKey) {
+	isSelected := func(replica replicaName) bool { return isVolumeSelected(replica.volumeID) }
 	rowCount := 0
 	for key, value := range r.scanRange(bounds.start, bounds.end) {
 		if rowCount++; rowCount > scanPageRows {

@@ -3,8 +3,6 @@ package txn
 import (
 	"context"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/buffer"
@@ -97,42 +95,4 @@ func (m *Manager) newCopyRequest(prepare *protocol.Prepare, sources []*protocol.
 		Size:    prepare.Write.Size,
 		Sources: sources,
 	}
-}
-
-// proposeAll is runStep for commands. An outcome other than Code_OK is an error.
-func proposeAll(ctx context.Context, previousErrs []error, propose func(index int, callback proposer.Callback)) []error {
-	return runStep(ctx, previousErrs, func(index int, finish func(error)) {
-		propose(index, func(outcome *protocol.Outcome, err error) { finish(proposer.RequireSuccess(outcome, err)) })
-	})
-}
-
-var errStepUnfinished = protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "copy timed out or was cancelled")
-
-// runStep calls start for each index that has no error in previousErrs, and waits until each has called finish or ctx
-// is done. It returns previousErrs merged with the errors of this step.
-func runStep(ctx context.Context, previousErrs []error, start func(index int, finish func(error))) []error {
-	var mutex sync.Mutex
-	errs, pendingCount, done := slices.Repeat([]error{errStepUnfinished}, len(previousErrs)), len(previousErrs), make(chan struct{})
-	for index, previousErr := range previousErrs {
-		finish := func(err error) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			errs[index] = err
-			if pendingCount--; pendingCount == 0 {
-				close(done)
-			}
-		}
-		if previousErr != nil {
-			finish(previousErr)
-		} else {
-			start(index, finish)
-		}
-	}
-	select {
-	case <-done:
-	case <-ctx.Done():
-	}
-	mutex.Lock()
-	defer mutex.Unlock()
-	return slices.Clone(errs)
 }
