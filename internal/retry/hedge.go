@@ -66,11 +66,9 @@ type HedgedCall[Response any] struct {
 func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[Response], error) {
 	startTime, delay := time.Now(), hedger.getDelay()+c.TransferTime
 	waiter := hedger.waiters.Get(len(c.Targets), delay)
+	defer hedger.waiters.Release(waiter)
 	attempts := newAttemptSet(c.Targets, c.Affinity, waiter.attempts)
-	defer func() {
-		attempts.cancelPending()
-		hedger.waiters.Release(waiter, !attempts.hasPending())
-	}()
+	defer attempts.cancelPending()
 	for c.startAttempt(attempts, attempts.findUncalled(), waiter); attempts.hasPending(); {
 		switch reply, hasReply := WaitForReply[Response](ctx, waiter); {
 		case hasReply:

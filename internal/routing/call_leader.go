@@ -100,7 +100,7 @@ func (c *leaderCall) waitForLeader(ctx context.Context) (*leaderState, error) {
 			c.router.RequestViews()
 			return nil, rpc.ErrWrongSecret
 		default:
-			if _, err := waitWithPolls[struct{}](ctx, c, leader, nil); !errors.Is(err, errLeaderReplaced) {
+			if _, err := waitWithPolls(ctx, c, leader, nil); !errors.Is(err, errLeaderReplaced) {
 				return nil, err
 			}
 		}
@@ -109,34 +109,33 @@ func (c *leaderCall) waitForLeader(ctx context.Context) (*leaderState, error) {
 
 func runAttempt[Response any](ctx context.Context, call *leaderCall, leader *leaderState, start startFunc[Response]) retry.Reply[Response] {
 	waiter := call.router.waiters.Get(1, delayedCallTimeout)
+	defer call.router.waiters.Release(waiter)
 	attempt := start(leader, retry.NewCallback[Response](waiter, 0))
 	// The common case selects on no channel that calls share, and so takes no shared lock.
-	reply, hasReply := retry.WaitForReply[Response](ctx, waiter)
-	var err error
-	if !hasReply {
-		reply, err = waitWithPolls[Response](ctx, call, leader, waiter.Replies)
+	if reply, hasReply := retry.WaitForReply[Response](ctx, waiter); hasReply {
+		return reply
 	}
-	call.router.waiters.Release(waiter, err == nil)
+	reply, err := waitWithPolls(ctx, call, leader, waiter.Replies)
 	if err != nil {
 		attempt.Cancel()
 		// The attempt may have executed, so the result must not wrap the code of another call, such as an unsent poll.
-		reply.Err = errors.New(err.Error())
+		return retry.Reply[Response]{Err: errors.New(err.Error())}
 	}
-	return reply
+	return retry.AcceptReply[Response](waiter, reply)
 }
 
 // waitWithPolls keeps the router polling until a reply arrives. It fails if leader is replaced or the call has to give up.
-func waitWithPolls[Response any](
+func waitWithPolls(
 	ctx context.Context, call *leaderCall, leader *leaderState, replies <-chan retry.Reply[any],
-) (reply retry.Reply[Response], err error) {
+) (reply retry.Reply[any], err error) {
 	router := call.router
 	router.delayedCallCount.Add(1)
 	defer router.delayedCallCount.Add(-1)
 	router.RequestViews()
 	for call.getRemainingTime() > 0 {
 		select {
-		case received := <-replies:
-			return retry.ConvertReply[Response](received), nil
+		case reply = <-replies:
+			return reply, nil
 		case <-leader.replaced:
 			// Another call's failure says nothing about a pending attempt, until there is a different leader.
 			successor := router.leader.Load()

@@ -39,7 +39,7 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 		pendingVolumeIDs: make([]protocol.VolumeID, volumeCount), votes: make([]*protocol.Vote, 0, volumeCount),
 	}
 	waiter, calls := w.writer.waiters.Get(volumeCount, stageCheckInterval), make([]rpc.Call, 0, protocol.ReplicaCount)
-	defer func() { w.writer.waiters.Release(waiter, len(phase.pendingVolumeIDs) == 0) }()
+	defer w.writer.waiters.Release(waiter)
 	for index, route := range placement.Volumes {
 		phase.pendingVolumeIDs[index] = route.VolumeId
 		calls = append(calls, protocol.MethodStage.Start(w.writer.volumes.rpcClient.GetPeer(route.Address), &protocol.StageRequest{
