@@ -59,6 +59,7 @@ func runWithManager(t *testing.T, volumes string, inDoubt []*protocol.Prepare, t
 			server := rpc.NewServer(logger)
 			protocol.MethodPollVotes.Handle(server, h.servePoll)
 			protocol.MethodApplyDecisions.Handle(server, h.serveDecisions)
+			protocol.MethodCopy.Handle(server, serveCopy)
 			goroutines.Go(func() { server.Serve(t.Context(), listener) })
 		}
 		client := rpc.NewClient(h.fabric.NewHost("leader"))
