@@ -104,25 +104,3 @@ func TestRemovalThatLosesTheMajorityIsRefused(t *testing.T) {
 		c.waitForConvergence()
 	})
 }
-
-// A deposed leader forwards a late read request under the ID of its origin, which may be the new leader itself.
-func TestForwardedReadDoesNotChangeAMembersAddress(t *testing.T) {
-	runWithCluster(t, 3, 0, func(t *testing.T, c *cluster) {
-		deposed, followers := c.waitForRoles()
-		successor := followers[0]
-		c.write(1)
-		require.NoError(t, c.readWithin(successor, time.Second))
-		// The request is delayed for so long that a new connection overtakes it.
-		const requestDelay = 20 * time.Second
-		c.fabric.SetDelay(successor.name, deposed.name, requestDelay)
-		require.Error(t, c.readWithin(successor, 5*networkDelay))
-		c.fabric.SetDelay(successor.name, deposed.name, networkDelay)
-		time.Sleep(requestDelay / 2)
-		require.NoError(t, deposed.getNode().TransferLeadership(t.Context(), successor.name))
-		time.Sleep(requestDelay)
-
-		require.NoError(t, successor.getNode().TransferLeadership(t.Context(), deposed.name))
-		require.NoError(t, c.waitForLeader().getNode().TransferLeadership(t.Context(), successor.name))
-		require.Equal(t, successor.name, c.waitForLeader().getNode().GetStatus().LeaderAddress)
-	})
-}

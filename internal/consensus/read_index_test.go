@@ -1,0 +1,48 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+)
+
+func TestReadIndexNeedsAMajorityOfVotersInTheLeadersTerm(t *testing.T) {
+	type states = []*consensuspb.MemberState
+	voterIDs := []uint64{1, 2, 3, 4, 5}
+	leader := &consensuspb.MemberState{MemberId: 1, Term: 7, CommitIndex: 100, VoterIds: voterIDs}
+	successor := &consensuspb.MemberState{MemberId: 5, Term: 8, CommitIndex: 200, VoterIds: voterIDs}
+	for name, testCase := range map[string]struct {
+		states   states
+		expected uint64
+	}{
+		"majority":       {states{{MemberId: 2, Term: 7}, {MemberId: 3, Term: 7}, leader}, 100},
+		"no leader":      {states{{MemberId: 2, Term: 7}, {MemberId: 3, Term: 7}, {MemberId: 4, Term: 7}}, 0},
+		"repeated reply": {states{leader, {MemberId: 2, Term: 7}, {MemberId: 2, Term: 7}}, 0},
+		"learner":        {states{leader, {MemberId: 2, Term: 7}, {MemberId: 6, Term: 7}}, 0},
+		"later term":     {states{leader, {MemberId: 2, Term: 7}, {MemberId: 3, Term: 8}}, 0},
+		"two leaders":    {states{leader, successor, {MemberId: 2, Term: 8}, {MemberId: 3, Term: 8}}, 200},
+	} {
+		require.Equal(t, testCase.expected, findReadIndex(testCase.states), name)
+	}
+}
+
+func TestReplyConfirmsOnlyReadsThatPrecededItsRequest(t *testing.T) {
+	node := &Node{}
+	node.metrics = newMetrics(node)
+	r := &replica{node: node, appliedIndex: 100, reads: readRounds{nonce: 2}}
+	var confirmed []string
+	for _, name := range []string{"first", "second", "third"} {
+		r.reads.addRound([]read{{callback: func(err error) {
+			require.NoError(t, err)
+			confirmed = append(confirmed, name)
+		}}})
+	}
+	soleVoter := &consensuspb.MemberState{MemberId: 1, Term: 7, CommitIndex: 100, VoterIds: []uint64{1}}
+
+	r.receiveMemberState(&consensuspb.ReadIndexReply{Nonce: 1, Sequence: 2, State: soleVoter})
+	require.Empty(t, confirmed, "the reply answers a request from before a restart")
+	r.receiveMemberState(&consensuspb.ReadIndexReply{Nonce: 2, Sequence: 2, State: soleVoter})
+	require.Equal(t, []string{"first", "second"}, confirmed)
+}
