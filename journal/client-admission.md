@@ -64,3 +64,15 @@ random order, so some would time out in a closed loop.
 Open: at 4 KB the answers, refusals included, stay behind the offered rate. Refusing before the signature check, and
 counting runnable goroutines as backlog, have not been tried. Goroutine dumps also show up to 3,700 goroutines queued on
 the mutexes of the RPC connections.
+
+## Recovery
+
+After twice the load at 4 KB, the last answer came 3.7 s late, and the p99 limits held 2 s after that. Most of the first
+figure was the generator's: its 12,000 connections were all in use, it had fallen seconds behind its schedule, and it
+went on sending at full speed. The benchmark now drops that backlog, a third of the requests, and lowers the load in one
+step. The last answer then comes after 0.43, 0.65 and 0.46 s, which is the time to serve 12,000 requests. The limiter did
+not change. In three of six runs the limits still did not hold in the third second, for a reason that is not known.
+
+A gateway that is short of CPU refused nothing in those runs. Its queue is in the sockets, where the limiter cannot count
+it. Refusing there was not built: in a profile, reading, authenticating and answering are about 45% of a request's CPU time,
+so answering twice the capacity on time would leave a goodput of (1 - 2 x 0.45) / (1 - 0.45), or 18%.
