@@ -53,6 +53,7 @@ Set GOMAXPROCS to change that.`,
 	target, output, options := addBenchTargetFlags(command), addJSONFlag(command), addBenchFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		defer runtime.KeepAlive(make([]byte, benchGCHeadroom))
+		requestHugePages(2 * benchGCHeadroom)
 		if err := options.resolveDefaults(); err != nil {
 			return err
 		}
