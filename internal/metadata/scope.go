@@ -45,7 +45,7 @@ func (s *Store) GetWriteScope(encoded []byte) (scope consensus.Scope, isWrite bo
 	if id, size := protowire.ConsumeFixed64(prepareIDPath.find(encoded)); size > 0 {
 		// Apply refuses an ID that does not ascend.
 		if slot := &s.transactionScopes[id%transactionScopeCount]; id > slot.id {
-			slot.id, slot.scope = id, getKeyScope(string(prepareKeyPath.find(encoded)))
+			slot.id, slot.scope = id, getTransactionScope(encoded)
 		}
 		return 0, false
 	}
@@ -65,6 +65,15 @@ func (s *Store) GetWriteScope(encoded []byte) (scope consensus.Scope, isWrite bo
 	default:
 		return consensus.WholeState, true
 	}
+}
+
+// getTransactionScope returns the scope that the commit of a Prepare command can change. The copy of an upload's chunk
+// names no key, but changes the replicas in the lookup of that upload's object.
+func getTransactionScope(encodedPrepare []byte) consensus.Scope {
+	if key := prepareKeyPath.find(encodedPrepare); len(key) > 0 {
+		return getKeyScope(string(key))
+	}
+	return consensus.WholeState
 }
 
 func getMutationScope(mutation *protocol.Mutation) (scope consensus.Scope, isWrite bool) {

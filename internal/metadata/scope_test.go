@@ -54,4 +54,6 @@ func TestCommitHasTheScopeOfItsPrepare(t *testing.T) {
 	require.Equal(t, GetReadScope(&protocol.LookupRequest{Key: "first"}), getCommitScope(id))
 	prepare(id+transactionScopeCount, "second")
 	require.Equal(t, consensus.WholeState, getCommitScope(id), "a later Prepare has taken the slot")
+	prepare(id+1, "")
+	require.Equal(t, consensus.WholeState, getCommitScope(id+1), "the Prepare names no key")
 }
