@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"syscall"
 )
 
 // The ports lie outside the ephemeral range, so no outgoing connection can take the port of a node that is starting.
@@ -41,9 +42,7 @@ func Reserve(count int) (port int, release func(), err error) {
 			continue
 		}
 		port = firstLockPort + lockPortCount + firstBlock*blockPorts
-		var closeProbes func()
-		if closeProbes, err = listenOnRange(port, count); err == nil {
-			closeProbes()
+		if err = checkPortsFree(port, count); err == nil {
 			return port, release, nil
 		}
 		release()
@@ -67,4 +66,29 @@ func listenOnRange(port, count int) (closeAll func(), err error) {
 		listeners = append(listeners, listener)
 	}
 	return closeAll, nil
+}
+
+func checkPortsFree(port, count int) error {
+	for offset := range count {
+		if err := probePort(port + offset); err != nil {
+			return fmt.Errorf("probe port %d: %w", port+offset, err)
+		}
+	}
+	return nil
+}
+
+// probePort excludes forks, because a child keeps the socket bound until it calls exec. It cannot use package net,
+// which takes ForkLock itself on macOS.
+func probePort(port int) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	defer syscall.Close(socket)
+	if err := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
+		return err
+	}
+	return syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: port})
 }
