@@ -1,140 +1,92 @@
 /*
- * Linearizable lookups (R8): a follower batches reads into ReadIndex rounds while writes commit, the
- * leader changes and the follower restarts. Defining a WITHOUT_* macro removes one rule.
+ * Linearizable lookups (R8): one member runs ReadIndex rounds while writes commit, leaders and
+ * voters change and members restart. Defining a WITHOUT_* macro removes one rule.
+ *
+ * Reads do not affect each other, so the model follows one, which arrives at any time. It must
+ * reflect every write that had committed by then, acknowledged or not. No member applies an
+ * uncommitted entry, so that includes whatever an earlier read saw on any member.
  */
 
 #include "../common.pml"
 
-#define WRITES 2
-#define ROUNDS 3
-#define RESTARTS 1
+#ifndef MEMBERS
+#define MEMBERS 3                     /* A fourth member is a learner until a leader promotes it. */
+#endif
+#ifndef TERMS
 #define TERMS 2
+#endif
+#ifndef LOG_SIZE
+#define LOG_SIZE 1
+#endif
+#ifndef ROUNDS
+#define ROUNDS 1
+#endif
+#ifndef RESTARTS
+#define RESTARTS 0
+#endif
+#ifndef ALL_SCOPES
+#define ALL_SCOPES 0                  /* If 0, every write is to the key of the read. */
+#endif
+
+#define READER (MEMBERS - 1)
 
 /* Goals. */
-mtype = { read_after_leader_change, read_after_restart, read_waited_for_next_round }
-
-/* The leader of each term. It goes on taking requests after it has been deposed. */
-typedef Leader {
-  byte commit_index;
-  bool has_committed_in_term
+mtype = {
+  read_on_leader, read_after_leader_change, read_after_restart, confirmed_by_later_round,
+  confirmed_by_deposed_leader, confirmed_by_old_voters, confirmed_by_new_voters, read_before_apply
 }
 
-/* One ReadIndex request. Its reply stays in flight, so it can arrive late and more than once. */
-typedef Request {
-  byte context;
-  byte term;                          /* The leader that took it, or 0. */
-  byte read_index;
-  bool is_confirmed
-}
+#include "raft.pml"
+#include "rounds.pml"
 
-Leader leaders[TERMS + 1];
-Request requests[ROUNDS];
-byte current_term = 1;
-byte acknowledged_index;              /* The last write that a client knows to be committed. */
-byte round_count, restart_count;
-
-/*
- * The follower. A batch of reads is represented by 1 plus the highest index that had been
- * acknowledged when one of them arrived, or by 0 if it is empty.
- */
-byte applied_index, sequence;
-byte queued_batch, current_batch, confirmed_batch, confirmed_index;
-
-#ifdef WITHOUT_NONCE
-#define CONTEXT sequence
-#else
-#define CONTEXT (restart_count * 8 + sequence)
-#endif
-
-inline receive_read() {
-#ifdef WITHOUT_NEW_ROUND
-  WHEN(current_batch != 0, current_batch = acknowledged_index + 1);
-#endif
-  GOAL(read_waited_for_next_round, current_batch != 0 && current_batch <= acknowledged_index);
-  queued_batch = acknowledged_index + 1
-}
-
-inline start_round() {
-  sequence++;
-  requests[round_count].context = CONTEXT;
-  round_count++;
-  current_batch = queued_batch;
-  queued_batch = 0
-}
-
-#ifdef WITHOUT_APPLY_WAIT
-#define CAN_SERVE (confirmed_batch != 0)
-#else
-#define CAN_SERVE (confirmed_batch != 0 && applied_index >= confirmed_index)
-#endif
-inline serve_reads() {
-  REQUIRE(no_stale_read, applied_index + 1 >= confirmed_batch);
-  GOAL(read_after_leader_change, confirmed_batch > 1 && current_term > 1);
-  GOAL(read_after_restart, confirmed_batch > 1 && restart_count > 0);
-  confirmed_batch = 0;
-  confirmed_index = 0
-}
-
-inline restart_follower() {
+inline restart_member(m) {
   restart_count++;
-  applied_index = 0;
-  sequence = 0;
-  queued_batch = 0;
-  current_batch = 0;
-  confirmed_batch = 0
+  load_old_disk(m);
+  WHEN(m == READER, reset_reader())
 }
-
-/* A new leader's commit index is behind until an entry of its own term commits. */
-inline commit_entry(write_count) {
-  acknowledged_index = acknowledged_index + write_count;
-  leaders[current_term].commit_index = acknowledged_index;
-  leaders[current_term].has_committed_in_term = true
-}
-
-#ifdef WITHOUT_OWN_TERM_ENTRY
-#define TAKES_REQUESTS(term) (term <= current_term)
-#else
-#define TAKES_REQUESTS(term) leaders[term].has_committed_in_term
-#endif
-
-/* ../restart shows that no majority answers a deposed leader's heartbeats. */
-#ifdef WITHOUT_QUORUM_CHECK
-#define HAS_QUORUM(term) (term != 0)
-#else
-#define HAS_QUORUM(term) (term == current_term)
-#endif
 
 #define STEP(guard, step) :: d_step { guard -> step }
-#define REQUEST requests[_pid]
-#define TAKE_STEP(leader_term) \
-  STEP(REQUEST.context != 0 && REQUEST.term == 0 && TAKES_REQUESTS(leader_term), \
-    REQUEST.term = leader_term; REQUEST.read_index = leaders[leader_term].commit_index)
+#define SELF members[_pid]
 
-active [ROUNDS] proctype read_index_request() {
+active [MEMBERS] proctype member() {
   do
-  TAKE_STEP(1)
-  TAKE_STEP(2)
-  STEP(HAS_QUORUM(REQUEST.term), REQUEST.is_confirmed = true)
-  STEP(REQUEST.is_confirmed && REQUEST.context == CONTEXT && current_batch != 0 && confirmed_batch == 0,
-    confirmed_batch = current_batch; confirmed_index = REQUEST.read_index; current_batch = 0)
+  STEP(SELF.is_joined && SELF.term < TERMS, raise_term(_pid))
+  STEP(CAN_WIN_ELECTION(_pid), elected_term = SELF.term; SELF.is_leader = true)
+  STEP(CAN_COMMIT(_pid), advance_commit_index(_pid))
+  STEP(CAN_APPEND(_pid), commit_entry(_pid, READ_KEY))
+  STEP(CAN_APPEND(_pid) && ALL_SCOPES, commit_entry(_pid, OTHER_KEY))
+  STEP(CAN_APPEND(_pid) && ALL_SCOPES, commit_entry(_pid, WHOLE_STATE))
+  STEP(CAN_COMMIT(_pid) && MEMBERS > 3, is_promotion_committed = true; advance_commit_index(_pid))
+  STEP(USES_VOTERS(_pid) && is_promotion_committed, SELF.has_applied_promotion = true)
+  STEP(true, publish_state(_pid))
+  STEP(CAN_REPLY(_pid) && round_count > 0, send_reply(_pid, 0))
+#if ROUNDS > 1
+  STEP(CAN_REPLY(_pid) && round_count > 1, send_reply(_pid, 1))
+#endif
+  STEP(restart_count < RESTARTS, restart_member(_pid))
+  STEP(!SELF.is_joined, join_group(_pid))
   od
 }
 
-active proctype follower() {
+/* Each process completes rounds with the replies of one term. */
+#define REPLY_TERM (_pid - MEMBERS + 1)
+active [TERMS] proctype confirmation() {
   do
-  STEP(true, receive_read())
-  STEP(queued_batch != 0 && current_batch == 0 && round_count < ROUNDS, start_round())
-  STEP(current_batch != 0, current_batch = 0)     /* The round times out and its reads fail. */
-  STEP(applied_index < acknowledged_index, applied_index++)
-  STEP(CAN_SERVE, serve_reads())
-  STEP(restart_count < RESTARTS, restart_follower())
+  STEP(CAN_CONFIRM(0, REPLY_TERM), confirm_read(0, REPLY_TERM))
+#if ROUNDS > 1
+  STEP(CAN_CONFIRM(1, REPLY_TERM), confirm_read(1, REPLY_TERM))
+#endif
   od
 }
 
-active proctype leadership() {
+/* The last round is reserved for the read, which nothing could confirm otherwise. */
+#define HAS_ROUNDS_LEFT(count) (members[READER].is_joined && round_count + (count) <= ROUNDS)
+active proctype reader() {
   do
-  STEP(true, commit_entry(0))
-  STEP(acknowledged_index < WRITES, commit_entry(1))
-  STEP(current_term < TERMS, current_term++)
+  STEP(HAS_ROUNDS_LEFT(1) && read_phase == ABSENT, receive_read())
+  STEP(HAS_ROUNDS_LEFT(read_phase == ABSENT -> 2 : 1), start_round())
+  STEP(received_index < last_index, received_index++)
+  STEP(applied_index < received_index, applied_index++)
+  STEP(read_phase == CONFIRMED && (applied_index >= read_index || CAN_SKIP_APPLY), serve_read())
   od
 }
