@@ -22,5 +22,5 @@ Only the last was built. The costs of the others are computed, not measured.
 The leader sends the positions with every delivery, and an empty delivery once per epoch and term. Comparing them at
 registration would miss a disk that is swapped between its confirmation and the `DeletionsDone` entry.
 
-The volume writes one more state file per delivery, of which there is one a second unless 8,192 entries are due. A missing or
+The volume writes one more state file per delivery, of which there is one a second unless a full batch is due. A missing or
 corrupt file costs one sweep, so a volume from an earlier release sweeps once.

@@ -101,3 +101,6 @@ Two later runs, of 18,000 and 11,400 seeds, each had one seed that never ended (
 was stopping while Pebble started one compaction after another, so the fake clock could not advance. Six more runs of seed
 16976 passed, so the hang was reproduced in a unit test instead. [metadata-storage-failures.md](metadata-storage-failures.md)
 has the cause and the fix.
+
+With the fix, seeds 100,001 to 122,000 all passed, in eight runs on successive commits from 921a867 to 2a5a78f. That alone
+proves little: at the earlier rate, about one such series in four would have had no hang.
