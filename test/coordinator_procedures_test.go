@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
@@ -18,6 +19,18 @@ type coordinatorGroup struct {
 func changeGroup(cluster *testcluster.Cluster, arguments ...string) (group coordinatorGroup) {
 	cluster.RunJSON(&group, append([]string{"coordinator"}, arguments...)...)
 	return group
+}
+
+// startNewCoordinator returns once the coordinator answers calls. It becomes ready only after it has joined the group.
+func startNewCoordinator(t *testing.T, cluster *testcluster.Cluster) *testcluster.Node {
+	t.Helper()
+	node := cluster.AddNode(manifest.RoleCoordinator)
+	peer := cluster.NewOperator().RPC.GetPeer(node.Address)
+	testcluster.WaitUntil(t, func() error {
+		_, err := protocol.MethodGetActivity.Call(t.Context(), peer, &protocol.Empty{})
+		return err
+	})
+	return node
 }
 
 func TestTransferLeadershipUnderLoad(t *testing.T) {
@@ -39,7 +52,7 @@ func TestGrowAndShrinkCoordinatorGroupUnderLoad(t *testing.T) {
 	unusedAddress := fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t, 1))
 	requireFailure(t, cluster.Run("coordinator", "add", unusedAddress), exitUnavailable, "no coordinator is running")
 	for _, expectedCount := range []int{4, 5} {
-		added := cluster.AddNode(manifest.RoleCoordinator)
+		added := startNewCoordinator(t, cluster)
 		require.Len(t, changeGroup(cluster, "add", added.Address).Coordinators, expectedCount)
 
 		// This makes 4 addresses, with which no new cluster could form.
@@ -70,7 +83,7 @@ func TestReplaceEveryCoordinatorUnderLoad(t *testing.T) {
 	contents := putObjects(t, cluster, 20)
 	load := cluster.StartLoad()
 	replace := func(old *testcluster.Node) {
-		added := cluster.AddNode(manifest.RoleCoordinator)
+		added := startNewCoordinator(t, cluster)
 		group := changeGroup(cluster, "replace", old.Address, added.Address, "--yes")
 		require.Len(t, group.Coordinators, 3)
 		require.Contains(t, group.Coordinators, added.Address)

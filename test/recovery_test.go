@@ -218,7 +218,7 @@ func TestRestoreCannotHarmWorkingCluster(t *testing.T) {
 	requireFailure(t, restore(), exitFailure, "has not lost its majority")
 
 	// Now only the volumes can tell that the cluster works.
-	changeGroup(cluster, "replace", old.Address, cluster.AddNode(manifest.RoleCoordinator).Address, "--yes")
+	changeGroup(cluster, "replace", old.Address, startNewCoordinator(t, cluster).Address, "--yes")
 	old.Kill()
 	load.WaitForRequests()
 	requireFailure(t, restore(), exitFailure, "still hear a leader")
