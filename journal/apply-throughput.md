@@ -86,3 +86,9 @@ remains a suspect. A stage that takes 100 ms is now logged.
 
 Transparent huge pages for the whole heap saved 14% and 20% of the CPU time in two side-by-side runs (57 against 67 µs, and
 59 against 75 µs). Go has no supported way to request them, so this is left to the kernel's `transparent_hugepage=always`.
+
+## Ten minutes on a store larger than memory
+
+Before the two-stage `Apply`, the pipelined catch-up and paced scans, ten minutes at 25,000 commits/s from 62 million keys had a
+commit p99 of 1,139 ms, from one unexplained slowdown of 20 s. One run with all three had 90 ms, and a maximum of 356 ms.
+Pacing did not help the scan of 60 million keys: the commit p99 during it was 395 ms before and 856 ms after, in one run each.

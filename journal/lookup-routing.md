@@ -10,3 +10,16 @@ Commit ddff8f8 sends every lookup to the leader, and 9e687c4 returns to routing 
 The leader saves a round trip, 0.4 ms on loopback, at equal throughput. Routing by hash is kept for large clusters: at the
 peak rate the leader of 5 was already the busiest machine, with 18 to 33% idle time, while it served a fifth of the
 lookups. Routing by hash also divides the cached rows among the coordinators. The leader form was not run at that size.
+
+## Five coordinators with one down
+
+Lookups of a failed coordinator went to the next one in address order, which is also the first to campaign. On 45 machines
+the new leader so served 72,000 lookups/s and each follower 36,000. It had 15 to 20% idle time, and repair stayed at 4,000 to
+9,000 copies/s. Reads now spread evenly, and avoid the leader while 3 followers are trusted.
+
+| the run with four faults, once each | put p99, ms | get p99, ms | repair, copies/s |
+|---|---|---|---|
+| next in order | 428 | 120 | about 5,700 |
+| spread, and none on the leader | 137 | 54 | about 17,000 |
+
+This overstates the gain: for most of the first run another benchmark competed for the same hosts.

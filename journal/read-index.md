@@ -36,3 +36,24 @@ sent after a partition by the number of queued heartbeats, so it stays.
 
 The last row was measured with the leader's calls to volumes unpaced too; those are still paced. The p99 did not move,
 so on one machine it is set elsewhere.
+
+## 45 machines
+
+Ten minutes at the peak rate had a get p50 of 14 ms and p99 of 51 ms, against 25 and 103 ms. That run includes the faster
+`Apply` and the cheaper gateway, so it does not isolate these changes. A follower's round now takes 5.6 ms on average, and
+the wait for `Apply` 0.3 ms. Single runs of 15 s tried two more settings, and neither was kept:
+
+| | get p50 | get p99 | put p99 |
+|---|---|---|---|
+| defaults | 13.4 | 30.1 | 70 |
+| write pause of at most 0.9 ms | 14.8 | 32.6 | 195 |
+| 2 GiB of collector headroom on coordinators | 13.6 | 29.4 | 65 |
+
+The p99 doubles after four minutes, about when the store outgrows the block cache. More headroom or cache might help only
+then, which a 15 s run cannot show.
+
+## A bug that the review found
+
+A repair copy of an upload's chunk names no object key, so its `Commit` got the scope of the empty key, and a lookup could
+return a replica that had just been replaced. Such a `Commit` now makes all lookups wait. The randomized test had missed it
+because its copies carried the key.

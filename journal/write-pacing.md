@@ -29,6 +29,4 @@ A fixed pause would limit one sequential caller to 500 calls/s. The pause is the
 process, from 96 calls up to 2 ms. Pacing only ReadIndex rounds and proposals gained 1% in one run.
 
 Ten minutes at that rate had a get p99 of 103 ms. What remains: a follower's ReadIndex takes two round trips, 14 ms here,
-and the leader's reads waited up to 256 ms for `Apply` late in the run. Two untried options are to let a follower collect
-the quorum itself, in one round trip, and to let a lookup skip the wait when no unapplied entry touches its key. Both
-change R8 and need a model first.
+and the leader's reads waited up to 256 ms for `Apply` late in the run. [read-index.md](read-index.md) removes both waits.
