@@ -70,3 +70,20 @@ A deep `fsck` then found exactly 3 intact replicas of each of the 164,031 chunks
 The whole run was not repeated after this fix. These power losses keep direct writes, which are those of 128 KiB and more.
 The abort won all 139 races with a completion. An old disk that lacks no committed vote causes no audit;
 [old-disk-deletions.md](old-disk-deletions.md) covers that case.
+
+## The run at 7e2b04e
+
+The workload ran for 30.5 minutes on 3 coordinators, 7 volumes and 2 gateways. The last part of the fault schedule started
+about 8 minutes late. So about 22 minutes had both load and faults, and 7 minutes of faults followed the workload.
+
+`historycheck` **failed**. At the end of its 5 minutes for recovery, 2 volumes had just been wiped, and its final read was
+refused while no coordinator led. One of nine shorter histories, recorded beside it, also had a final read refused during a
+fault. None reported a wrong answer.
+
+Eight minutes after the last fault, the cluster was healthy with nothing in doubt or staged, and a deep `fsck` found no
+problem in 450,506 keys and 1,329,699 replicas. The earlier leak did not recur. A temporary patch of `historycheck` then
+appended a read of every key to the saved history, and all 1,582,635 operations passed the same check. They include 400,847
+acknowledged puts and 21,684 with an unknown outcome. The longest time without an acknowledged put was 13.2 s.
+
+The run does not show reclamation within 5 minutes of the last fault, and it has to be repeated with the whole schedule
+inside the workload.
