@@ -36,7 +36,8 @@ var (
 // Entry is one committed log entry. Every index is delivered, so Commands may be empty.
 type Entry struct {
 	Index, Term uint64
-	// LogTime is the number of milliseconds for which the cluster has had a leader (R5). It never falls.
+	// LogTime is the number of milliseconds for which the cluster has had a leader (R5), without the time between
+	// the last command of a term and its end. It never falls.
 	LogTime int64
 	// UnixMillis is the proposing leader's wall clock. It is 0 in an entry without commands.
 	UnixMillis int64

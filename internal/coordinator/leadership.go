@@ -2,22 +2,14 @@ package coordinator
 
 import (
 	"context"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator/admin"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/protocol"
-)
-
-const (
-	expiryInterval = time.Second
-	// maxExpiryCommands bounds the share of the log that expiry takes in one interval.
-	maxExpiryCommands = 64
 )
 
 // leadership is all that a coordinator holds for one term as the leader. It is discarded when the term ends, so no
@@ -43,7 +35,7 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 	leader := c.newLeadership(term, cancel)
 	c.leadership.Store(leader)
 	for _, runDuty := range []func(context.Context){
-		leader.transactions.Run, leader.repair.Run, leader.maintainWitnesses, leader.expireUploads, leader.resignIfUnfit,
+		leader.transactions.Run, leader.repair.Run, leader.maintainWitnesses, leader.runExpiry, leader.resignIfUnfit,
 	} {
 		c.goroutines.Go(func() { runDuty(ctx) })
 	}
@@ -86,17 +78,4 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 	})
 	leader.admin = &admin.Service{Node: c.node, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer, Repair: leader.repair}
 	return leader
-}
-
-// expireUploads logs Expire commands while the state machine holds uploads whose time has passed.
-func (l *leadership) expireUploads(ctx context.Context) {
-	command := &protocol.Command{Operation: &protocol.Command_Expire{Expire: &protocol.Expire{}}}
-	async.RunPeriodically(ctx, expiryInterval, func() {
-		for count := 0; count < maxExpiryCommands && l.store.HasExpiredState(l.proposer.GetLogTime()); count++ {
-			if _, err := l.proposer.Apply(ctx, command); err != nil {
-				l.config.Logger.Debug("expiry was not logged", "error", err)
-				return
-			}
-		}
-	})
 }

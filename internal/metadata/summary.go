@@ -11,6 +11,9 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// noTaskLogTime is the nextTaskLogTime of a store without tasks.
+const noTaskLogTime = math.MaxInt64
+
 // summary is the copy of the machine's memory that other goroutines read. It changes once per Apply.
 type summary struct {
 	mutex sync.RWMutex
@@ -51,7 +54,7 @@ func newSummary(m *machine) *summary {
 func (m *machine) describeChange(effects *Effects, changedVolumes []*volume) summaryChange {
 	change := summaryChange{effects: effects, counters: make([]changedCounters, len(changedVolumes))}
 	change.summaryState = summaryState{
-		applied: toAppliedState(m.state), repairSettings: m.state.RepairSettings, nextTaskLogTime: math.MaxInt64, watermark: m.state.Watermark,
+		applied: toAppliedState(m.state), repairSettings: m.state.RepairSettings, nextTaskLogTime: noTaskLogTime, watermark: m.state.Watermark,
 	}
 	if len(m.state.FirstTaskKey) > 0 {
 		change.nextTaskLogTime = parseTaskLogTime(m.state.FirstTaskKey)
@@ -169,4 +172,9 @@ func (s *Store) GetRepairSettings() *protocol.RepairSettings {
 // HasExpiredState reports whether an Expire command at nowLogTime has work to do.
 func (s *Store) HasExpiredState(nowLogTime int64) bool {
 	return readSummary(s, func(s *summary) bool { return s.nextTaskLogTime <= nowLogTime })
+}
+
+// IsWaitingForLogTime reports whether any task is scheduled or any deletion is queued.
+func (s *Store) IsWaitingForLogTime() bool {
+	return readSummary(s, func(s *summary) bool { return s.nextTaskLogTime != noTaskLogTime }) || s.CountQueuedDeletions() > 0
 }
