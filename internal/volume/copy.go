@@ -19,7 +19,7 @@ const (
 )
 
 // handleCopy stages a replica that it reads from another volume (R13).
-func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) (vote *protocol.Vote, err error) {
+func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) (*protocol.Vote, error) {
 	if _, err := v.admitRequest(request.Stage, accessVote); err != nil {
 		return nil, err
 	}
@@ -38,13 +38,23 @@ func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) 
 		return nil, err
 	}
 	defer payload.Release()
-	staged := make(chan struct{})
-	v.stageReplica(request.Stage, payload, chunkstore.StageHints{IsBackground: true}, func(stageVote *protocol.Vote, stageErr error) {
-		vote, err = stageVote, stageErr
-		close(staged)
+	return v.stageCopy(ctx, request.Stage, payload)
+}
+
+// stageCopy waits for the vote or for ctx, because a stopping volume drops the read job that would repeat a vote.
+func (v *volume) stageCopy(ctx context.Context, request *protocol.StageRequest, payload *buffer.Buffer) (*protocol.Vote, error) {
+	var vote *protocol.Vote
+	results := make(chan error, 1)
+	v.stageReplica(request, payload, chunkstore.StageHints{IsBackground: true}, func(stageVote *protocol.Vote, err error) {
+		vote = stageVote
+		results <- err
 	})
-	<-staged
-	return vote, err
+	select {
+	case err := <-results:
+		return vote, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func (v *volume) readFirstIntactSource(ctx context.Context, request *protocol.CopyRequest) (*buffer.Buffer, error) {

@@ -1,6 +1,7 @@
 package volume_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -120,6 +121,37 @@ func TestCopySkipsUnusableSources(t *testing.T) {
 		require.Equal(t, request.Stage.Checksum, vote.Checksum)
 		require.NoError(t, coordinator.startVolume(1, destination.losePower()).tryRead(1))
 		coordinator.withState(func(state *coordinatorState) { require.EqualValues(t, 3, state.damagedKeys[formatKey(1)]) })
+	})
+}
+
+func TestVolumeStopsWhileARepeatedCopyWaitsForAReadWorker(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, coordinator *fakeCoordinator, destination *testVolume) {
+		source := coordinator.startVolume(2, disktest.New())
+		source.mustStage(1)
+		destination.mustStage(1)
+		destination.fs.SetInjector(func(operation disktest.Operation) error {
+			if operation.Kind == disktest.Read {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		for range 1000 {
+			require.NoError(t, protocol.MethodRead.Send(destination.peer, &protocol.ReadRequest{ClusterId: testClusterID, VolumeId: 1, TransactionId: 1}, nil))
+		}
+		time.Sleep(100 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := protocol.MethodCopy.Call(ctx, destination.peer, &protocol.CopyRequest{
+			Stage: destination.newStageRequest(1), Size: payloadBytes,
+			Sources: []*protocol.CopySource{{Address: source.config.ListenAddress, Replica: &protocol.Replica{VolumeId: 2, TransactionId: 1}}},
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		results := make(chan error, 1)
+		go func() { results <- destination.stop() }()
+		time.Sleep(time.Minute)
+		require.Len(t, results, 1, "Run has not returned")
+		require.NoError(t, <-results)
 	})
 }
 
