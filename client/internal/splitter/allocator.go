@@ -2,6 +2,7 @@ package splitter
 
 import (
 	"context"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 )
 
 const (
-	// A chunk that is cut short has at least minChunkBytes, and 1/minChunkDivisor of the bytes before it. The largest
-	// body then has under 10,000 chunks, which the metadata store accepts.
+	// A chunk that is cut short has at least minChunkBytes, and 1/minChunkDivisor of the bytes before it if the budget
+	// allows. The largest body then stays within the 16,384 chunks that the metadata store accepts for a part.
 	minChunkBytes   = protocol.BlockBytes
 	minChunkDivisor = 2048
 	growthFactor    = 2
@@ -56,6 +57,13 @@ type Allocator struct {
 // NewAllocator returns an allocator that draws on budget.
 func NewAllocator(budget *memory.Budget) *Allocator {
 	return &Allocator{budget: budget}
+}
+
+// computeMinChunkBytes returns the size below which the chunk that follows splitBytes of a body may not end.
+func (a *Allocator) computeMinChunkBytes(splitBytes int64) int {
+	// Buffer sizes are powers of two, and the budget must hold a buffer together with the one that it replaces.
+	maxBufferBytes := int64(1) << (bits.Len64(uint64(a.budget.GetCapacity()/2)) - 1)
+	return int(max(minChunkBytes, min(splitBytes/minChunkDivisor, maxBufferBytes)))
 }
 
 // exceedsShare reports whether chunk would deprive faster bodies of memory with a buffer of size bytes.

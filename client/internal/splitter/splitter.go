@@ -72,7 +72,7 @@ func (s *Splitter) Finish() (size int64, md5 []byte, err error) {
 // ReadChunk returns the next chunk, which the caller releases. The last one is returned only after the body has
 // returned io.EOF at its declared size.
 func (s *Splitter) ReadChunk(ctx context.Context) (*Chunk, error) {
-	chunk := &Chunk{minBytes: int(max(minChunkBytes, s.splitBytes/minChunkDivisor)), startTime: time.Now()}
+	chunk := &Chunk{minBytes: s.allocator.computeMinChunkBytes(s.splitBytes), startTime: time.Now()}
 	if err := s.fillChunk(ctx, chunk); err != nil {
 		chunk.Release()
 		return nil, err

@@ -133,3 +133,25 @@ func TestExhaustedBudgetIsReportedAsOverload(t *testing.T) {
 		require.Equal(t, protocol.Code_OVERLOADED, protocol.GetCode(err))
 	})
 }
+
+func TestSmallBudgetReceivesTheEndOfTheLargestBody(t *testing.T) {
+	const remainingBytes = 2 * streamChunkBytes
+	for _, budgetBytes := range []int64{1 << 20, 1_400_000, 4 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			splitter := NewAllocator(memory.NewBudget(budgetBytes)).NewSplitter(newRandomReader(remainingBytes), protocol.MaxPartBytes, nil)
+			defer splitter.Close()
+			splitter.splitBytes = protocol.MaxPartBytes - remainingBytes
+			_, err := drainSplitter(t.Context(), splitter, io.Discard)
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestShortestChunksOfTheLargestBodyFitInOnePart(t *testing.T) {
+	const maxChunksPerPart = 1 << 14
+	allocator, chunkCount := NewAllocator(memory.NewBudget(1<<20)), 0
+	for splitBytes := int64(0); splitBytes < protocol.MaxPartBytes; chunkCount++ {
+		splitBytes += int64(allocator.computeMinChunkBytes(splitBytes))
+	}
+	require.LessOrEqual(t, chunkCount, maxChunksPerPart)
+}
