@@ -28,7 +28,9 @@ type Client struct {
 	allocator      *splitter.Allocator
 	limiter        admission.Limiter
 	// writingBytes is the payload of the chunks that have been received and wait for the cluster.
-	writingBytes      atomic.Int64
+	writingBytes atomic.Int64
+	// maxLookupBytes bounds the response to a lookup. Only tests lower it.
+	maxLookupBytes    uint32
 	unregisterMetrics func()
 }
 
@@ -52,6 +54,7 @@ func New(config Config) (*Client, error) {
 		cache:          chunkcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
 		uploadBudget:   memory.NewBudget(bufferBytes),
 		downloadBudget: memory.NewBudget(bufferBytes),
+		maxLookupBytes: rpc.MaxMessageBytes,
 	}
 	client.allocator = splitter.NewAllocator(client.uploadBudget)
 	if err := client.registerMetrics(config.Registerer); err != nil {

@@ -50,6 +50,7 @@ type download struct {
 	source versionSource
 	budget *memory.Budget
 	// chunks[0] starts at the object offset chunkOffset and contains nextOffset, the first byte not yet requested.
+	// chunks ends before endOffset if the range has more chunks than one lookup returns.
 	chunks                             []*protocol.Chunk
 	chunkOffset, nextOffset, endOffset int64
 
@@ -99,6 +100,12 @@ func (d *download) readNext() (segment, error) {
 
 // readInline may wait for memory, which cannot deadlock because the download holds none.
 func (d *download) readInline() (segment, error) {
+	if len(d.chunks) == 0 {
+		var err error
+		if d.chunks, err = d.source.findChunks(d.ctx, d.chunkOffset, d.endOffset-d.chunkOffset); err != nil {
+			return segment{}, err
+		}
+	}
 	next := d.planRange(d.getSegmentBytes())
 	reservation, ok := d.budget.TryReserve(next.countBlockBytes(), segmentUtilization)
 	if !ok {
@@ -118,7 +125,7 @@ func (d *download) readInline() (segment, error) {
 }
 
 func (d *download) startReadAhead() {
-	for len(d.readAhead) < d.readAheadDepth && d.nextOffset < d.endOffset {
+	for len(d.readAhead) < d.readAheadDepth && d.nextOffset < d.endOffset && len(d.chunks) > 0 {
 		next := d.planRange(d.getSegmentBytes())
 		reservation, ok := d.budget.TryReserve(next.countBlockBytes(), readAheadUtilization)
 		if !ok {

@@ -159,3 +159,24 @@ func TestReusedObjectKeepsNothingOfEarlierGet(t *testing.T) {
 		}
 	})
 }
+
+func TestObjectWithMoreChunksThanOneLookupReturns(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.SetMaxLookupBytes(300)
+		// The smallest budget divides the content into 19 chunks, of which 300 bytes describe at most 4.
+		content, uploader := generateContent(videoBytes), store.connect(client.Config{BufferBytes: 1 << 20})
+		uploader.putContent("video", content)
+		store.requireContent("video", content)
+		store.requireRange("video", &client.GetOptions{Offset: 700_000, Length: 6_000_000}, content[700_000:6_700_000])
+		store.requireRange("video", &client.GetOptions{Offset: -5_000_000}, content[videoBytes-5_000_000:])
+
+		object, err := store.Get(t.Context(), bucket, "video", nil)
+		require.NoError(t, err)
+		defer object.Close()
+		uploader.putContent("video", make([]byte, videoBytes))
+		prefix, err := io.ReadAll(object)
+		require.ErrorIs(t, err, client.ErrUnreadable)
+		require.True(t, bytes.HasPrefix(content, prefix), "the download mixed two versions")
+		store.requireNoReservedMemory()
+	})
+}

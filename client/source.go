@@ -89,23 +89,24 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 		if err := backoff.Wait(ctx); err != nil {
 			return nil, err
 		}
-		current, err := s.findChunk(ctx, selection.chunkOffset)
+		current, err := s.findChunks(ctx, selection.chunkOffset, 1)
 		if err != nil {
 			return nil, err
 		}
 		isFutile := errors.Is(readError, chunkio.ErrAllReplicasDamaged) || time.Since(startTime) >= routing.UnavailableTimeout
-		if isFutile && hasSameReplicas(current, blocks.Chunk) {
+		if isFutile && hasSameReplicas(current[0], blocks.Chunk) {
 			return nil, newErrorf(ErrUnreadable, "chunk at offset %d of key %q is unreadable: %v", selection.chunkOffset, s.key, readError)
 		}
-		blocks.Chunk = current
+		blocks.Chunk = current[0]
 	}
 }
 
-func (s *versionSource) findChunk(ctx context.Context, chunkOffset int64) (*protocol.Chunk, error) {
-	response, err := s.client.lookUpObject(ctx, &protocol.LookupRequest{Bucket: s.bucket, Key: s.key, Offset: chunkOffset, Length: 1})
+// findChunks returns at least the first of the chunks that hold length bytes from chunkOffset on.
+func (s *versionSource) findChunks(ctx context.Context, chunkOffset, length int64) ([]*protocol.Chunk, error) {
+	response, err := s.client.lookUpObject(ctx, &protocol.LookupRequest{Bucket: s.bucket, Key: s.key, Offset: chunkOffset, Length: uint64(length)})
 	switch code := protocol.GetCode(err); {
 	case err == nil && response.Object.Version == s.version:
-		return response.Chunks[0], nil
+		return response.Chunks, nil
 	case err == nil || code == protocol.Code_KEY_NOT_FOUND || code == protocol.Code_BUCKET_NOT_FOUND:
 		return nil, errVersionReclaimed
 	default:

@@ -140,9 +140,9 @@ func (r *reader) newObjectEntry(owner *protocol.Owner, object *objectRow) *proto
 		entry.Chunks = []*protocol.Chunk{object.chunk.toMessage()}
 	} else if object.kind == objectUploaded && object.size > 0 {
 		if upload := r.getCompletedUpload(object.uploadID); upload != nil {
-			whole := &protocol.LookupResponse{RangeLength: object.size}
-			r.addUploadChunks(whole, upload)
-			entry.Chunks = whole.Chunks
+			for _, chunk := range r.scanUploadChunks(upload, 0, object.size) {
+				entry.Chunks = append(entry.Chunks, chunk)
+			}
 		}
 	}
 	return entry

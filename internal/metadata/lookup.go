@@ -2,7 +2,12 @@ package metadata
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"iter"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -127,42 +132,58 @@ func (r *reader) lookUpUploadedObject(object *objectRow, request *protocol.Looku
 		return nil, r.err
 	}
 	response, err := newLookupResponse(object, request, upload.PartSizes)
-	if err == nil && !request.OmitChunks && response.RangeLength > 0 {
-		r.addUploadChunks(response, upload)
-	}
 	if err == nil && request.IncludeParts && object.partCount > 0 {
 		for part := range r.scanParts(object.uploadID, 1, protocol.MaxPartCount) {
 			response.Parts = append(response.Parts, part.Description)
 		}
 	}
+	if err == nil && !request.OmitChunks && response.RangeLength > 0 {
+		r.addUploadChunks(response, upload, cmp.Or(int(request.MaxResponseBytes), math.MaxInt))
+	}
 	return response, err
 }
 
-// addUploadChunks adds the chunks that overlap the range of response, which is not empty.
-func (r *reader) addUploadChunks(response *protocol.LookupResponse, upload *metadatapb.Upload) {
-	uploadID, rangeEnd := upload.Description.UploadId, response.RangeOffset+response.RangeLength
-	var offset uint64
-	for index, partID := range upload.PartIds {
-		partEnd := offset + upload.PartSizes[index]
-		if partEnd <= response.RangeOffset {
-			offset = partEnd
-			continue
+// addUploadChunks adds the chunks that overlap the range of response, which is not empty. After the first one, it stops
+// before the encoded response exceeds maxResponseBytes.
+func (r *reader) addUploadChunks(response *protocol.LookupResponse, upload *metadatapb.Upload, maxResponseBytes int) {
+	const tagBytes = 1
+	responseBytes := 0
+	for offset, chunk := range r.scanUploadChunks(upload, response.RangeOffset, response.RangeOffset+response.RangeLength) {
+		isFirst := len(response.Chunks) == 0
+		if isFirst {
+			response.FirstChunkOffset = offset
+			responseBytes = response.SizeVT()
 		}
-		for key, value := range r.scanPrefix(makeChunkPrefix(uploadID, partID)) {
-			chunk, _ := r.decodeChunk(key, value)
-			if offset <= response.RangeOffset {
-				response.FirstChunkOffset = offset
-			}
-			if offset += uint64(chunk.size); offset > response.RangeOffset {
-				response.Chunks = append(response.Chunks, chunk.toOwnedMessage(key))
-			}
-			if offset >= rangeEnd {
-				return
-			}
+		if responseBytes += tagBytes + protowire.SizeBytes(chunk.SizeVT()); responseBytes > maxResponseBytes && !isFirst {
+			return
 		}
-		if offset != partEnd {
-			break
-		}
+		response.Chunks = append(response.Chunks, chunk)
 	}
-	r.recordError(fmt.Errorf("upload %d has no chunk at offset %d", uploadID, offset))
+}
+
+// scanUploadChunks yields the chunks that overlap the bytes from rangeStart to rangeEnd, with their object offsets.
+func (r *reader) scanUploadChunks(upload *metadatapb.Upload, rangeStart, rangeEnd uint64) iter.Seq2[uint64, *protocol.Chunk] {
+	return func(yield func(uint64, *protocol.Chunk) bool) {
+		uploadID := upload.Description.UploadId
+		var offset uint64
+		for index, partID := range upload.PartIds {
+			partEnd := offset + upload.PartSizes[index]
+			if partEnd <= rangeStart {
+				offset = partEnd
+				continue
+			}
+			for key, value := range r.scanPrefix(makeChunkPrefix(uploadID, partID)) {
+				chunk, _ := r.decodeChunk(key, value)
+				chunkEnd := offset + uint64(chunk.size)
+				if chunkEnd > rangeStart && !yield(offset, chunk.toOwnedMessage(key)) || chunkEnd >= rangeEnd {
+					return
+				}
+				offset = chunkEnd
+			}
+			if offset != partEnd {
+				break
+			}
+		}
+		r.recordError(fmt.Errorf("upload %d has no chunk at offset %d", uploadID, offset))
+	}
 }

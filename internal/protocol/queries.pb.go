@@ -32,10 +32,12 @@ type LookupRequest struct {
 	// 0 selects everything from offset on.
 	Length uint64 `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
 	// If not 0, selects this part (counted from 1) instead of offset and length.
-	PartNumber    uint32 `protobuf:"varint,6,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
-	IncludeParts  bool   `protobuf:"varint,7,opt,name=include_parts,json=includeParts,proto3" json:"include_parts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartNumber   uint32 `protobuf:"varint,6,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	IncludeParts bool   `protobuf:"varint,7,opt,name=include_parts,json=includeParts,proto3" json:"include_parts,omitempty"`
+	// If not 0, the response omits the trailing chunks with which it would exceed this size. It keeps the first chunk.
+	MaxResponseBytes uint32 `protobuf:"varint,8,opt,name=max_response_bytes,json=maxResponseBytes,proto3" json:"max_response_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -117,13 +119,20 @@ func (x *LookupRequest) GetIncludeParts() bool {
 	return false
 }
 
+func (x *LookupRequest) GetMaxResponseBytes() uint32 {
+	if x != nil {
+		return x.MaxResponseBytes
+	}
+	return 0
+}
+
 type LookupResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
 	// The selected range, clamped to the object. range_length is 0 if no byte of the object is selected.
 	RangeOffset uint64 `protobuf:"varint,2,opt,name=range_offset,json=rangeOffset,proto3" json:"range_offset,omitempty"`
 	RangeLength uint64 `protobuf:"varint,3,opt,name=range_length,json=rangeLength,proto3" json:"range_length,omitempty"`
-	// Consecutive chunks that cover the range, and the object offset at which the first one starts.
+	// Consecutive chunks that cover the range up to max_response_bytes, and the object offset at which the first starts.
 	Chunks           []*Chunk `protobuf:"bytes,4,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	FirstChunkOffset uint64   `protobuf:"varint,5,opt,name=first_chunk_offset,json=firstChunkOffset,proto3" json:"first_chunk_offset,omitempty"`
 	// The parts of a multipart object, if the request has include_parts.
@@ -999,7 +1008,7 @@ var File_internal_protocol_queries_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/protocol/queries.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xd0\x01\n" +
+	"\x1finternal/protocol/queries.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xfe\x01\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1f\n" +
@@ -1009,7 +1018,8 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x06length\x18\x05 \x01(\x04R\x06length\x12\x1f\n" +
 	"\vpart_number\x18\x06 \x01(\rR\n" +
 	"partNumber\x12#\n" +
-	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\"\x86\x02\n" +
+	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\x12,\n" +
+	"\x12max_response_bytes\x18\b \x01(\rR\x10maxResponseBytes\"\x86\x02\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\x06object\x18\x01 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12!\n" +
 	"\frange_offset\x18\x02 \x01(\x04R\vrangeOffset\x12!\n" +

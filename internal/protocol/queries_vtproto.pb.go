@@ -31,6 +31,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.Length = m.Length
 	r.PartNumber = m.PartNumber
 	r.IncludeParts = m.IncludeParts
+	r.MaxResponseBytes = m.MaxResponseBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -431,6 +432,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.IncludeParts != that.IncludeParts {
+		return false
+	}
+	if this.MaxResponseBytes != that.MaxResponseBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1091,6 +1095,11 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxResponseBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxResponseBytes))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IncludeParts {
 		i--
@@ -2033,6 +2042,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.IncludeParts {
 		n += 2
 	}
+	if m.MaxResponseBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxResponseBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2583,6 +2595,25 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeParts = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxResponseBytes", wireType)
+			}
+			m.MaxResponseBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxResponseBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
