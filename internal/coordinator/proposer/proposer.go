@@ -41,17 +41,13 @@ func (p *Proposer) GetLogTime() int64 {
 	return p.node.GetStatus().LogTime
 }
 
-type proposal struct {
-	proposer *Proposer
-	callback Callback
-}
-
-func (p *proposal) OnApplied(result any, err error) {
+// OnApplied implements consensus.Proposal.
+func (c Callback) OnApplied(result any, err error) {
 	if err != nil {
-		p.callback(nil, ConvertError(err))
+		c(nil, ConvertError(err))
 		return
 	}
-	p.callback(result.(*protocol.Outcome), nil)
+	c(result.(*protocol.Outcome), nil)
 }
 
 // Start proposes command without blocking. Accepted commands enter the log in call order. If Start returns nil,
@@ -61,7 +57,7 @@ func (p *Proposer) Start(command *protocol.Command, callback Callback) error {
 	if err != nil {
 		return fmt.Errorf("encode command: %w", err)
 	}
-	return ConvertError(p.node.Propose(p.term, encoded, &proposal{proposer: p, callback: callback}))
+	return ConvertError(p.node.Propose(p.term, encoded, callback))
 }
 
 // Submit is Start that reports a refusal through callback.
@@ -73,15 +69,9 @@ func (p *Proposer) Submit(command *protocol.Command, callback Callback) {
 
 // Apply proposes command and waits until it has been applied. An outcome other than Code_OK is an error.
 func (p *Proposer) Apply(ctx context.Context, command *protocol.Command) (*protocol.Outcome, error) {
-	return WaitForOutcome(ctx, func(callback Callback) error { return p.Start(command, callback) })
-}
-
-// WaitForOutcome calls start, which has the contract of Proposer.Start, and waits for its callback or for ctx. An
-// outcome other than Code_OK is an error.
-func WaitForOutcome(ctx context.Context, start func(Callback) error) (*protocol.Outcome, error) {
 	var outcome *protocol.Outcome
 	result := make(chan error, 1)
-	err := start(func(applied *protocol.Outcome, err error) {
+	err := p.Start(command, func(applied *protocol.Outcome, err error) {
 		outcome = applied
 		result <- RequireSuccess(applied, err)
 	})
