@@ -101,7 +101,7 @@ func (m *machine) abortWritesToBucket(bucketName string) {
 	}
 	slices.Sort(keys)
 	for _, key := range keys {
-		m.abortPredecessors(objectName{bucketName, key}, afterAllTransactions)
+		m.abortPredecessors(ObjectName{bucketName, key}, afterAllTransactions)
 	}
 }
 

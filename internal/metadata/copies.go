@@ -32,7 +32,7 @@ func (m *machine) getChunk(owner *protocol.Owner) (chunk chunkRow, hasChunk bool
 	if owner.UploadId != 0 {
 		return m.batch.getChunk(owner)
 	}
-	object := m.getObject(objectName{owner.Bucket, owner.Key})
+	object := m.getObject(ObjectName{owner.Bucket, owner.Key})
 	return object.chunk, object.kind == objectInline && isKeyComponent(owner.Bucket)
 }
 
@@ -42,7 +42,7 @@ func (m *machine) setChunk(owner *protocol.Owner, chunk *chunkRow) {
 		m.batch.set(makeOwnerKey(owner), chunk.appendTo(nil))
 		return
 	}
-	name := objectName{owner.Bucket, owner.Key}
+	name := ObjectName{owner.Bucket, owner.Key}
 	object := m.getObject(name)
 	object.chunk = *chunk
 	m.setObject(name, &object)

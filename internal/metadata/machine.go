@@ -33,7 +33,7 @@ type machine struct {
 	volumes []*volume
 	inDoubt map[protocol.TransactionID]*protocol.Prepare
 	// lockQueues holds the in-doubt client writes of each object row, in Prepare order (R4).
-	lockQueues map[objectName][]*protocol.Prepare
+	lockQueues map[ObjectName][]*protocol.Prepare
 	// generations is in ascending ID. The last one is open.
 	generations []generation
 	deltaLog    deltaLog
@@ -44,7 +44,7 @@ type machine struct {
 	// The current batch.
 	batch          *batch
 	effects        *Effects
-	changedObjects map[objectName]changedRow
+	changedObjects map[ObjectName]changedRow
 	changedBuckets map[string]*bucket
 	changedVolumes []*volume
 	counterBuffer  []byte
@@ -59,7 +59,7 @@ type machine struct {
 // can commit it while the machine executes the next batch.
 type executedBatch struct {
 	batch   *batch
-	objects map[objectName]changedRow
+	objects map[ObjectName]changedRow
 	change  summaryChange
 }
 
@@ -71,7 +71,7 @@ func loadMachine(r *reader, cache *rowCache, limits limits) *machine {
 		state:          r.getState(),
 		buckets:        map[string]*bucket{},
 		inDoubt:        map[protocol.TransactionID]*protocol.Prepare{},
-		lockQueues:     map[objectName][]*protocol.Prepare{},
+		lockQueues:     map[ObjectName][]*protocol.Prepare{},
 		changedBuckets: map[string]*bucket{},
 		previous:       &executedBatch{},
 	}
@@ -104,7 +104,7 @@ func toAppliedState(state *metadatapb.State) consensus.AppliedState {
 
 func (m *machine) beginBatch(db *pebble.DB, commandCount int) {
 	putCount := commandCount / 2 // An estimate, since a put has two commands.
-	m.batch, m.changedObjects = newBatch(db, m.previous.batch), make(map[objectName]changedRow, putCount)
+	m.batch, m.changedObjects = newBatch(db, m.previous.batch), make(map[ObjectName]changedRow, putCount)
 	m.effects = &Effects{Prepared: make([]*protocol.Prepare, 0, putCount), Decided: make([]Decision, 0, putCount)}
 	clear(m.changedBuckets)
 	m.changedVolumes = m.changedVolumes[:0]

@@ -14,8 +14,24 @@ const (
 	stackBufferBytes = 256
 )
 
-type objectName struct {
+// ObjectName identifies an object row and its lock (R4). It is comparable.
+type ObjectName struct {
 	bucket, key string
+}
+
+// GetWrittenName returns the object that mutation replaces or deletes, and so whose in-doubt transactions it aborts.
+func GetWrittenName(mutation *protocol.Mutation) (name ObjectName, writesObject bool) {
+	switch operation := mutation.Operation.(type) {
+	case *protocol.Mutation_PutEmptyObject:
+		return ObjectName{operation.PutEmptyObject.GetBucket(), operation.PutEmptyObject.GetKey()}, true
+	case *protocol.Mutation_DeleteObject:
+		return ObjectName{operation.DeleteObject.GetBucket(), operation.DeleteObject.GetKey()}, true
+	case *protocol.Mutation_CompleteUpload:
+		upload := operation.CompleteUpload.GetUpload()
+		return ObjectName{upload.GetBucket(), upload.GetKey()}, true
+	default:
+		return ObjectName{}, false
+	}
 }
 
 // changedRow is an object row that the current batch has written, or deleted if value is nil.
@@ -24,8 +40,8 @@ type changedRow struct {
 }
 
 // getObject returns the current row of name. Its slices are valid until the next read.
-func (m *machine) getObject(name objectName) objectRow {
-	for _, changedObjects := range [...]map[objectName]changedRow{m.changedObjects, m.previous.objects} {
+func (m *machine) getObject(name ObjectName) objectRow {
+	for _, changedObjects := range [...]map[ObjectName]changedRow{m.changedObjects, m.previous.objects} {
 		if row, isChanged := changedObjects[name]; isChanged {
 			return m.batch.decodeObject(row.key, row.value)
 		}
@@ -39,7 +55,7 @@ func (m *machine) getObject(name objectName) objectRow {
 }
 
 // setObject writes or deletes the row of name. Only the batch's last version of a row reaches Pebble.
-func (m *machine) setObject(name objectName, object *objectRow) {
+func (m *machine) setObject(name ObjectName, object *objectRow) {
 	key := appendObjectKey(make(rowKey, 0, stackBufferBytes), name.bucket, name.key)
 	encoded := bytes.Clone(object.appendTo(key))
 	row := changedRow{key: encoded[:len(key)]}
@@ -63,7 +79,7 @@ func (m *machine) writeObjects() {
 // object, which may be absent, the version of name, frees the previous version and aborts the transactions that queue
 // on name before writerID. Otherwise it returns a refusal.
 func (m *machine) replaceObject(
-	name objectName, object *objectRow, condition *protocol.Condition, writerID protocol.TransactionID,
+	name ObjectName, object *objectRow, condition *protocol.Condition, writerID protocol.TransactionID,
 ) *protocol.Outcome {
 	b := m.buckets[name.bucket]
 	if b == nil {
@@ -92,7 +108,7 @@ func (m *machine) replaceObject(
 	return nil
 }
 
-func checkCondition(name objectName, current *objectRow, condition *protocol.Condition) *protocol.Outcome {
+func checkCondition(name ObjectName, current *objectRow, condition *protocol.Condition) *protocol.Outcome {
 	exists, expectedETag := current.kind != objectAbsent, condition.GetIfMatch()
 	switch {
 	case exists && condition.GetIfAbsent():
@@ -112,7 +128,7 @@ func (m *machine) putInlineObject(prepare *protocol.Prepare) *protocol.Outcome {
 	write := prepare.Write
 	object := objectRow{kind: objectInline, chunk: newChunkRow(prepare)}
 	object.setAttributes(m.unixMillis, write.Digests, write.Headers)
-	name := objectName{write.Owner.Bucket, write.Owner.Key}
+	name := ObjectName{write.Owner.Bucket, write.Owner.Key}
 	if refusal := m.replaceObject(name, &object, write.Condition, prepare.TransactionId); refusal != nil {
 		return refusal
 	}
@@ -125,7 +141,7 @@ func (m *machine) putInlineObject(prepare *protocol.Prepare) *protocol.Outcome {
 func (m *machine) putEmptyObject(put *protocol.PutEmptyObject) *protocol.Outcome {
 	object := objectRow{kind: objectEmpty}
 	object.setAttributes(m.unixMillis, put.Digests, put.Headers)
-	if refusal := m.replaceObject(objectName{put.Bucket, put.Key}, &object, put.Condition, afterAllTransactions); refusal != nil {
+	if refusal := m.replaceObject(ObjectName{put.Bucket, put.Key}, &object, put.Condition, afterAllTransactions); refusal != nil {
 		return refusal
 	}
 	return newContentOutcome(0, m.unixMillis, put.Digests)
@@ -139,7 +155,7 @@ func newContentOutcome(size uint64, modifiedUnixMillis int64, digests *protocol.
 }
 
 func (m *machine) deleteObject(deletion *protocol.DeleteObject) *protocol.Outcome {
-	name := objectName{deletion.Bucket, deletion.Key}
+	name := ObjectName{deletion.Bucket, deletion.Key}
 	if refusal := m.replaceObject(name, &objectRow{}, deletion.Condition, afterAllTransactions); refusal != nil {
 		return refusal
 	}

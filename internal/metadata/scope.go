@@ -77,13 +77,10 @@ func getTransactionScope(encodedPrepare []byte) consensus.Scope {
 }
 
 func getMutationScope(mutation *protocol.Mutation) (scope consensus.Scope, isWrite bool) {
-	switch operation := mutation.Operation.(type) {
-	case *protocol.Mutation_PutEmptyObject:
-		return getKeyScope(operation.PutEmptyObject.GetKey()), true
-	case *protocol.Mutation_DeleteObject:
-		return getKeyScope(operation.DeleteObject.GetKey()), true
-	case *protocol.Mutation_CompleteUpload:
-		return getKeyScope(operation.CompleteUpload.GetUpload().GetKey()), true
+	if name, writesObject := GetWrittenName(mutation); writesObject {
+		return getKeyScope(name.key), true
+	}
+	switch mutation.Operation.(type) {
 	case *protocol.Mutation_CreateUpload, *protocol.Mutation_BeginPart, *protocol.Mutation_RenewLease,
 		*protocol.Mutation_FinishPart, *protocol.Mutation_AbortPart, *protocol.Mutation_AbortUpload:
 		// These change only open uploads, which no lookup reads.

@@ -9,15 +9,15 @@ import (
 // preparedOutcome is shared by all accepted Prepares.
 var preparedOutcome = &protocol.Outcome{}
 
-// getLockName returns the key on whose lock a transaction queues. Copies and the chunks of uploads take no lock.
-func getLockName(prepare *protocol.Prepare) (name objectName, takesLock bool) {
+// GetLockName returns the key on whose lock a transaction queues. Copies and the chunks of uploads take no lock.
+func GetLockName(prepare *protocol.Prepare) (name ObjectName, takesLock bool) {
 	owner := prepare.Write.Owner
-	return objectName{owner.Bucket, owner.Key}, owner.UploadId == 0 && prepare.Replaces == nil
+	return ObjectName{owner.Bucket, owner.Key}, owner.UploadId == 0 && prepare.Replaces == nil
 }
 
 func (m *machine) addTransaction(prepare *protocol.Prepare) {
 	m.inDoubt[prepare.TransactionId] = prepare
-	if name, takesLock := getLockName(prepare); takesLock {
+	if name, takesLock := GetLockName(prepare); takesLock {
 		m.lockQueues[name] = append(m.lockQueues[name], prepare)
 	}
 }
@@ -26,13 +26,13 @@ func (m *machine) addTransaction(prepare *protocol.Prepare) {
 // finds the transaction in doubt (R2).
 func (m *machine) recordDecision(prepare *protocol.Prepare, isCommitted bool, outcome *protocol.Outcome) {
 	delete(m.inDoubt, prepare.TransactionId)
-	if name, takesLock := getLockName(prepare); takesLock {
+	if name, takesLock := GetLockName(prepare); takesLock {
 		m.leaveLockQueue(name, prepare)
 	}
 	m.effects.Decided = append(m.effects.Decided, Decision{Prepare: prepare, IsCommitted: isCommitted, Outcome: outcome})
 }
 
-func (m *machine) leaveLockQueue(name objectName, prepare *protocol.Prepare) {
+func (m *machine) leaveLockQueue(name ObjectName, prepare *protocol.Prepare) {
 	queue := m.lockQueues[name]
 	if len(queue) == 1 {
 		delete(m.lockQueues, name)
@@ -45,7 +45,7 @@ func (m *machine) leaveLockQueue(name objectName, prepare *protocol.Prepare) {
 }
 
 // abortPredecessors aborts the transactions that queue on name with an ID below successorID (R4).
-func (m *machine) abortPredecessors(name objectName, successorID protocol.TransactionID) {
+func (m *machine) abortPredecessors(name ObjectName, successorID protocol.TransactionID) {
 	for queue := m.lockQueues[name]; len(queue) > 0 && queue[0].TransactionId < successorID; queue = queue[1:] {
 		m.recordDecision(queue[0], false, newAborted(queue[0].TransactionId, "a later write to its key took effect"))
 	}

@@ -83,5 +83,5 @@ func (m *machine) putUploadedObject(
 		object.partCount = uint32(len(partSizes))
 	}
 	object.setAttributes(m.unixMillis, completion.Digests, upload.Headers)
-	return object, m.replaceObject(objectName{upload.Bucket, upload.Key}, object, completion.Condition, afterAllTransactions)
+	return object, m.replaceObject(ObjectName{upload.Bucket, upload.Key}, object, completion.Condition, afterAllTransactions)
 }

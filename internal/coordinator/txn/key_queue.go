@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -16,25 +17,6 @@ const (
 
 func computeStallTimeout(retryCount uint32) time.Duration {
 	return baseStallTimeout << min(retryCount, maxDoublingCount)
-}
-
-type objectKey struct {
-	bucket, key string
-}
-
-// getWrittenKey returns the key whose in-doubt transactions mutation aborts when it applies.
-func getWrittenKey(mutation *protocol.Mutation) (objectKey, bool) {
-	switch operation := mutation.Operation.(type) {
-	case *protocol.Mutation_PutEmptyObject:
-		return objectKey{operation.PutEmptyObject.GetBucket(), operation.PutEmptyObject.GetKey()}, true
-	case *protocol.Mutation_DeleteObject:
-		return objectKey{operation.DeleteObject.GetBucket(), operation.DeleteObject.GetKey()}, true
-	case *protocol.Mutation_CompleteUpload:
-		upload := operation.CompleteUpload.GetUpload()
-		return objectKey{upload.GetBucket(), upload.GetKey()}, true
-	default:
-		return objectKey{}, false
-	}
 }
 
 // waitingCommand is a command that would abort an earlier transaction on its key if it were proposed now.
@@ -50,7 +32,7 @@ func newWaitingCommand(command *protocol.Command, callback proposer.Callback) wa
 
 // keyQueue orders the proposals for one key. It exists while transactions is not empty.
 type keyQueue struct {
-	key objectKey
+	key metadata.ObjectName
 	// transactions are those without a proposed decision, in Prepare order.
 	transactions []*transaction
 	// mutations follow all transactions, even later ones, because they abort whatever was prepared before they apply.
@@ -82,13 +64,12 @@ func (t *transaction) hasPredecessor() bool {
 	return t.queue != nil && t.queue.transactions[0] != t
 }
 
-// enqueueOnKey appends txn to its key's queue. Copies and the chunks of uploads take no key lock.
+// enqueueOnKey appends txn to its key's queue, if it takes the key's lock.
 func (m *Manager) enqueueOnKey(txn *transaction) {
-	owner := txn.prepare.Write.Owner
-	if owner.UploadId != 0 || txn.prepare.Replaces != nil {
+	key, takesLock := metadata.GetLockName(txn.prepare)
+	if !takesLock {
 		return
 	}
-	key := objectKey{owner.Bucket, owner.Key}
 	txn.queue = m.queues[key]
 	if txn.queue == nil {
 		txn.queue = &keyQueue{key: key}
