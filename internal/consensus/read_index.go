@@ -14,7 +14,8 @@ import (
 // member that serves the reads asks for both at once. etcd/raft's own ReadIndex asks for one after the other, through
 // the leader, which doubles the time of a follower's round (journal/read-index.md).
 
-// findReadIndex returns the read index that states prove, or 0 if more of them are needed.
+// findReadIndex returns the read index that states prove, or 0 if more of them are needed. Only a leader that has
+// committed an entry of its term reports voters, so no other state can have a majority.
 func findReadIndex(states []*consensuspb.MemberState) uint64 {
 	for _, leader := range states {
 		isInLeaderTerm := func(voterID uint64) bool {
@@ -42,6 +43,7 @@ func (r *replica) publishMemberState() {
 func (r *replica) requestMemberStates(sequence uint64) {
 	config := &r.node.config
 	request := &consensuspb.ReadIndexRequest{ClusterId: r.node.getClusterID(), Sender: config.Address, Nonce: r.reads.nonce, Sequence: sequence}
+	// A follower of 3 voters forms a majority with the leader, so it does not ask the third.
 	needsOnlyLeader := r.configurations.holdsForVoterMajorities(func(address string) bool {
 		return address == config.Address || address == r.state.leaderAddress
 	})

@@ -78,7 +78,7 @@ func (s *volumeSet) getVolume(ctx context.Context, id protocol.VolumeID) (*volum
 	return s.storeHandle(removed), nil
 }
 
-// callVolume repeats a read-only call until it succeeds or callTimeout has passed.
+// callVolume repeats an idempotent call until it succeeds or callTimeout has passed.
 func callVolume[Request, Response rpc.Message](
 	ctx context.Context, volume *volumeHandle, method rpc.Method[Request, Response], request Request,
 ) (response Response, err error) {

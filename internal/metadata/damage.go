@@ -5,7 +5,7 @@ import "github.com/zalvora/zalstore/internal/protocol"
 // DamagedReplica is a missing or corrupt replica that its owner row still names.
 type DamagedReplica struct {
 	Replica *protocol.Replica
-	// Owner has bucket and key set, also for the chunk of an upload.
+	// Owner has bucket and key set, also for the chunk of an upload, unless the upload has been removed.
 	Owner *protocol.Owner
 }
 

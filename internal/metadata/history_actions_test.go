@@ -97,8 +97,10 @@ func (h *history) copyReplica(t *rapid.T) {
 	h.replicas[replaced].isDamaged = true
 
 	prepare := h.newPrepare("")
-	// Repair derives the owner from a row's key, so the owner of an upload's chunk has no object key.
-	prepare.Write = &protocol.ChunkWrite{Owner: parseOwnerKey(makeOwnerKey(source.owner)), Size: source.size, Checksum: prepare.Write.Checksum}
+	prepare.Write = &protocol.ChunkWrite{Owner: source.owner, Size: source.size, Checksum: prepare.Write.Checksum}
+	if rapid.Bool().Draw(t, "omits the key of an upload") {
+		prepare.Write.Owner = parseOwnerKey(makeOwnerKey(source.owner))
+	}
 	prepare.VolumeIds = []protocol.VolumeID{testVolumeCount - rapid.Uint32Max(testVolumeCount-1).Draw(t, "destination")}
 	prepare.Replaces = &protocol.Replica{VolumeId: replaced.volumeID, TransactionId: replaced.transactionID}
 	if transaction := h.prepare(&modelTransaction{prepare: prepare, source: source}); rapid.Bool().Draw(t, "commits") {

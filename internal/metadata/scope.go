@@ -67,8 +67,8 @@ func (s *Store) GetWriteScope(encoded []byte) (scope consensus.Scope, isWrite bo
 	}
 }
 
-// getTransactionScope returns the scope that the commit of a Prepare command can change. The copy of an upload's chunk
-// names no key, but changes the replicas in the lookup of that upload's object.
+// getTransactionScope returns the scope that the commit of a Prepare command can change. Apply does not require the
+// copy of an upload's chunk to name its object's key, and repair omits it once the upload's row is gone.
 func getTransactionScope(encodedPrepare []byte) consensus.Scope {
 	if key := prepareKeyPath.find(encodedPrepare); len(key) > 0 {
 		return getKeyScope(string(key))
