@@ -11,14 +11,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/internal/async"
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 )
 
 const (
 	joinRetryDelay  = 50 * time.Millisecond
 	joinLogInterval = 5 * time.Second
-	// witnessStartDelay gives witnesses that restart together with the coordinators time to come up.
-	witnessStartDelay = 2 * time.Second
 )
 
 // retryableError is an error that other members can resolve. Any other error while joining stops the node.
@@ -36,28 +33,6 @@ func isRetryable(err error) bool {
 }
 
 var errNotMember = newRetryableError("this coordinator is not a member of the cluster")
-
-// floor bounds everything that the node may have promised and forgotten: its votes, and its acknowledgments of entries
-// that can commit.
-type floor struct {
-	term     uint64
-	position *consensuspb.Position
-	// leaderTerm is the highest term whose leader has reported.
-	leaderTerm uint64
-}
-
-func (f *floor) raise(term uint64, position *consensuspb.Position) {
-	f.term, f.position = max(f.term, term), getLaterPosition(f.position, position)
-}
-
-func (f *floor) addReports(received reports) {
-	for _, report := range received {
-		f.raise(report.Term, report.Last)
-		if report.IsLeader {
-			f.leaderTerm = max(f.leaderTerm, report.Term)
-		}
-	}
-}
 
 // joiner brings a node that distrusts its disk up to its floor (R16, R17). Afterwards the node is equivalent to one that
 // never lost anything, so Raft needs no further rule.
@@ -168,93 +143,4 @@ func (j *joiner) findCluster(ctx context.Context) (reports, error) {
 		return nil, errNotMember
 	}
 	return received, nil
-}
-
-// reachFloor computes the floor, extends the log to its position and returns its term.
-func (j *joiner) reachFloor(ctx context.Context, active configurations, firstReports reports) (uint64, error) {
-	// One round is not enough: an entry can move to a member that has replied from one that then loses its disk.
-	received := j.requestReports(ctx, active.listMembers(), 0, queryTimeout, nil)
-	j.removeForeignReports(received)
-	state := j.log.GetState()
-	floor := floor{term: state.Term, position: getLastPosition(state)}
-	floor.addReports(firstReports)
-	floor.addReports(received)
-
-	hasAllVoters := active.holdsForAllVoters(func(address string) bool {
-		return address == j.config.Address || firstReports[address] != nil && received[address] != nil
-	})
-	if !hasAllVoters {
-		if err := j.checkWitnessesCanSubstitute(active, firstReports, received); err != nil {
-			return 0, err
-		}
-	}
-	if !hasAllVoters || floor.leaderTerm != floor.term {
-		outcome := j.readWitnesses(ctx, active, 0)
-		if j.isSuperseded.Load() {
-			return 0, errSuperseded
-		}
-		if !outcome.hasMajority && (!hasAllVoters || j.mustConsultWitnesses()) {
-			return 0, newRetryableError("most witnesses are unreachable, and so is a coordinator or the leader")
-		}
-		floor.raise(outcome.term, outcome.position)
-	}
-	if err := j.reachPosition(ctx, active, received, floor.position); err != nil {
-		return 0, err
-	}
-	// The leader of the highest term has every entry whose acknowledgment still counts.
-	if hasAllVoters || floor.leaderTerm == floor.term {
-		return floor.term, nil
-	}
-	return floor.term + 1, j.fenceTerms(ctx, active, floor.term+1)
-}
-
-// mustConsultWitnesses applies when every voter has reported but none leads. R16 then needs no witness, but only they
-// can show that a majority has lost its disks. A node with a log waits for them only briefly, so that the loss of the
-// witnesses does not keep the cluster from restarting.
-func (j *joiner) mustConsultWitnesses() bool {
-	return j.wasEmpty || time.Since(j.startTime) < witnessStartDelay
-}
-
-func (j *joiner) checkWitnessesCanSubstitute(active configurations, rounds ...reports) error {
-	hasLog := func(address string) bool {
-		return address == j.config.Address || holdsForAll(rounds, func(received reports) bool { return received[address].GetLast().GetIndex() > 0 })
-	}
-	missing := slices.DeleteFunc(active.listMembers(), hasLog)
-	if !active.holdsForVoterMajorities(hasLog) {
-		return newRetryableError("there is no majority while the coordinators %q are unreachable or empty", missing)
-	}
-	if !holdsForAll(active, func(configuration *consensuspb.Configuration) bool { return len(configuration.Witnesses) > 0 }) {
-		return newRetryableError("the coordinators %q are unreachable or empty, and the cluster has no witnesses", missing)
-	}
-	return nil
-}
-
-// fenceTerms ends all terms below term, so that a leader which did not report cannot commit with an acknowledgment
-// that this node has forgotten. It then extends the log by whatever committed before the fence.
-func (j *joiner) fenceTerms(ctx context.Context, active configurations, term uint64) error {
-	outcome := j.readWitnesses(ctx, active, term)
-	if !outcome.hasMajority {
-		return newRetryableError("most witnesses did not record term %d", term)
-	}
-	// The members are fenced too, because the leader may have moved on to other witnesses.
-	received, ok := j.raiseMemberTerms(ctx, active.listMembers(), term, active.holdsForVoterMajorities)
-	if !ok {
-		return newRetryableError("most coordinators did not record term %d", term)
-	}
-	floor := floor{position: outcome.position}
-	floor.addReports(received)
-	return j.reachPosition(ctx, active, received, floor.position)
-}
-
-// reachPosition copies the log up to target. It fails if that reveals a configuration that is not among active,
-// because target was derived from their quorums.
-func (j *joiner) reachPosition(ctx context.Context, active configurations, received reports, target *consensuspb.Position) error {
-	if err := j.copyThrough(ctx, received, target); err != nil {
-		return err
-	}
-	current, err := j.refreshConfigurations()
-	if err == nil && !current.isEqual(active) {
-		return newRetryableError("the configuration has changed")
-	}
-	return err
 }

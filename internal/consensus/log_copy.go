@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -224,38 +223,4 @@ func (j *joiner) storeEntries(ctx context.Context, entries []*raftpb.Entry, term
 		}
 		return j.log.Append(state, entries)
 	})
-}
-
-// replayLog applies the log up to its commit index. A log that a restored checkpoint has overtaken is emptied first.
-func (j *joiner) replayLog(ctx context.Context) error {
-	applied := j.applier.getState()
-	if !j.log.HasEntry(applied.index, applied.term) {
-		return j.logLock.run(ctx, func() error {
-			state := withMinTerm(j.log.GetState().HardState, applied.term)
-			state.Commit = applied.index
-			return j.log.Reset(state, applied.index, applied.term)
-		})
-	}
-	return j.scanLog(applied.index+1, j.log.GetState().Commit, func(entries []*raftpb.Entry) error {
-		return cmp.Or(j.applier.applyEntries(entries), ctx.Err())
-	})
-}
-
-// scanLog reads the entries from firstIndex to lastIndex from disk, in batches.
-func (n *Node) scanLog(firstIndex, lastIndex uint64, visit func([]*raftpb.Entry) error) error {
-	for firstIndex <= lastIndex {
-		slice, err := n.log.ReadEntries(firstIndex, copyBatchBytes)
-		if err != nil {
-			return err
-		}
-		if slice.State.LastIndex < lastIndex {
-			return fmt.Errorf("the log ends at index %d, expected at least %d", slice.State.LastIndex, lastIndex)
-		}
-		entries := slice.Entries[:min(uint64(len(slice.Entries)), lastIndex-firstIndex+1)]
-		if err := visit(entries); err != nil {
-			return err
-		}
-		firstIndex += uint64(len(entries))
-	}
-	return nil
 }
