@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/rpc/rpctest"
 	"github.com/zalvora/zalstore/test/history"
 )
@@ -81,7 +82,7 @@ func (w *workload) startClientProcess(ctx context.Context, host *clientHost, ran
 		defer started.Close()
 		var workers sync.WaitGroup
 		defer workers.Wait()
-		sleep(processContext, time.Millisecond) // The other hosts get their first clients meanwhile.
+		async.Sleep(processContext, time.Millisecond) // The other hosts get their first clients meanwhile.
 		for range workersPerClient {
 			workers.Go(func() { w.requests.RunWorker(processContext, w.newStore(started)) })
 		}

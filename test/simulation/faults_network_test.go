@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/rpc/rpctest"
 )
 
@@ -67,7 +68,7 @@ func (f *fault) delayHost() {
 func (f *fault) resetConnections() {
 	name := f.drawHostName()
 	f.logStart(name)
-	for isActive := true; isActive; isActive = sleep(f.ctx, drawLogUniform(f.random, time.Millisecond, 2*time.Second)) {
+	for isActive := true; isActive; isActive = async.Sleep(f.ctx, drawLogUniform(f.random, time.Millisecond, 2*time.Second)) {
 		f.fabric.ResetConnections(name)
 	}
 }
@@ -78,7 +79,7 @@ func (f *fault) flapHost() {
 	for f.ctx.Err() == nil {
 		for _, changeLinks := range []func(string){f.fabric.Isolate, f.fabric.Reconnect} {
 			changeLinks(name)
-			sleep(f.ctx, drawLogUniform(f.random, 50*time.Millisecond, 3*time.Second))
+			async.Sleep(f.ctx, drawLogUniform(f.random, 50*time.Millisecond, 3*time.Second))
 		}
 	}
 }

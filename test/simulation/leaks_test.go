@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -72,7 +73,7 @@ func (s *simulation) checkVolumesAreEmpty(ctx context.Context) error {
 }
 
 func (s *simulation) checkFilesAreRemoved(ctx context.Context) error {
-	sleep(ctx, expensiveCheckInterval)
+	async.Sleep(ctx, expensiveCheckInterval)
 	for _, member := range s.listNodes() {
 		fs := member.getDisk().Clone()
 		for name := range listFileSizes(fs, dataDirectory) {

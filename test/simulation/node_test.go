@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/disk/disktest"
@@ -209,7 +210,7 @@ func (n *node) stopGracefully() {
 // interceptDiskOperation adds latency, so that a crash can fall between a write and its sync, and applies diskFault.
 func (n *node) interceptDiskOperation(ctx context.Context, caller *process, operation disktest.Operation) error {
 	if operation.Kind == disktest.Sync && canBlock(operation) {
-		sleep(ctx, rand.N(n.cluster.MaxDiskDelay))
+		async.Sleep(ctx, rand.N(n.cluster.MaxDiskDelay))
 	}
 	inject := n.diskFault.Load()
 	if inject == nil || ctx.Err() != nil {

@@ -1,10 +1,8 @@
 package simulation
 
 import (
-	"context"
 	"math"
 	"math/rand/v2"
-	"time"
 )
 
 // generator is not safe for concurrent use, so each goroutine forks its own.
@@ -41,14 +39,4 @@ func drawWeighted[Element any](random generator, elements []Element, getWeight f
 		}
 	}
 	return drawn
-}
-
-// sleep reports whether duration passed before ctx was done.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

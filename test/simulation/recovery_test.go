@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -130,7 +131,7 @@ func (s *simulation) verifyReplicas(ctx context.Context) error {
 			return err
 		}
 		if damagedIDs := response.DamagedTransactionIds; len(damagedIDs) > 0 {
-			sleep(ctx, expensiveCheckInterval)
+			async.Sleep(ctx, expensiveCheckInterval)
 			return fmt.Errorf("volume %d lacks %d replicas, first %s", volumeID, len(damagedIDs), protocol.FormatTransactionID(damagedIDs[0]))
 		}
 	}

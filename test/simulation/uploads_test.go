@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/test/history"
 )
 
@@ -21,7 +22,7 @@ const (
 // runUploads completes uploads with one part, because a second requires 5 MiB. history.Workload sends the large ones.
 func (w *workload) runUploads(ctx context.Context, random generator) {
 	prefix := fmt.Sprintf("upload/%08x/", random.Uint32())
-	for index := 0; sleep(ctx, 3*w.cluster.ThinkTime); index++ {
+	for index := 0; async.Sleep(ctx, 3*w.cluster.ThinkTime); index++ {
 		uploadContext, cancel := context.WithTimeout(context.Background(), uploadTimeout)
 		w.raceUploadSteps(uploadContext, fmt.Sprint(prefix, index/uploadsPerKey), random)
 		cancel()
