@@ -56,4 +56,4 @@ then, which a 15 s run cannot show.
 
 A repair copy of an upload's chunk names no object key, so its `Commit` got the scope of the empty key, and a lookup could
 return a replica that had just been replaced. Such a `Commit` now makes all lookups wait. The randomized test had missed it
-because its copies carried the key.
+because its copies carried the key. A later review found that repair's copies carry it too (design-review-control-plane.md).
