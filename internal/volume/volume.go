@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -75,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	storedIdentity, err := loadIdentity(config.FS, config.DataDirectory)
+	stored, err := loadStoredState(config.FS, config.DataDirectory)
 	if err != nil {
 		return err
 	}
@@ -83,18 +84,11 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	lastRetainedID, err := readRetention(config.FS, config.DataDirectory)
-	if err != nil {
-		return err
-	}
-	deletions, err := readDeletionProgress(config.FS, config.DataDirectory)
-	if err != nil {
-		return err
-	}
+	v := newVolume(config, stored)
+	return errors.Join(v.runServices(ctx, listener, register), v.close())
+}
 
-	v := newVolume(config, storedIdentity.withMove(config.MoveToClusterID))
-	v.lastRetainedID.Store(lastRetainedID)
-	v.deletions = deletions
+func (v *volume) runServices(ctx context.Context, listener net.Listener, register *witness.Witness) error {
 	register.CheckEnrollment = v.checkEnrollment
 	server := rpc.NewServer(v.logger)
 	register.Serve(server)
@@ -114,23 +108,25 @@ func Run(ctx context.Context, config Config) error {
 	case <-serviceContext.Done():
 	}
 	stopServices()
-	return errors.Join(services.Wait(), v.close())
+	return services.Wait()
 }
 
-func newVolume(config Config, storedIdentity identity) *volume {
+func newVolume(config Config, stored storedState) *volume {
 	v := &volume{
 		config:            config,
 		logger:            config.Logger,
 		rpcClient:         rpc.NewClient(config.Network),
 		sweepLock:         semaphore.NewWeighted(1),
 		deletionsLock:     semaphore.NewWeighted(1),
+		deletions:         stored.deletions,
 		heartbeatRequests: async.NewSignal(),
 		loggedStates:      make(chan *protocol.Volume, maxQueuedHeartbeatReplies),
 		readJobs:          make(chan func(), maxQueuedReads),
 		copyBytes:         semaphore.NewWeighted(maxCopyBytes),
 	}
 	v.router = routing.New(v.rpcClient, config.Coordinators)
-	v.status.Store(&status{identity: storedIdentity})
+	v.status.Store(&status{identity: stored.identity.withMove(config.MoveToClusterID)})
+	v.lastRetainedID.Store(stored.lastRetainedID)
 	v.leaderHeardTime.Store(&time.Time{})
 	v.metrics = newMetrics(config.Registerer, v.getUsage)
 	return v

@@ -1,0 +1,61 @@
+package volume
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// storedState is the content of a volume's state files.
+type storedState struct {
+	identity       identity
+	lastRetainedID protocol.TransactionID
+	deletions      deletionProgress
+}
+
+// loadStoredState is readStoredState that first gives a new directory its identity.
+func loadStoredState(fs vfs.FS, directory string) (storedState, error) {
+	if err := ensureIdentity(fs, directory); err != nil {
+		return storedState{}, err
+	}
+	return readStoredState(fs, directory)
+}
+
+func readStoredState(fs vfs.FS, directory string) (stored storedState, err error) {
+	if stored.identity, err = identityFile.read(fs, directory); err != nil {
+		return stored, err
+	}
+	if stored.lastRetainedID, err = readRetention(fs, directory); err != nil {
+		return stored, err
+	}
+	stored.deletions, err = readDeletionProgress(fs, directory)
+	return stored, err
+}
+
+// State describes the state files of a volume.
+type State struct {
+	ClusterID string            `json:"cluster_id"`
+	VolumeID  protocol.VolumeID `json:"volume_id"`
+	DiskID    string            `json:"disk_id"`
+	// LastRetainedTransaction is "0.0" if the volume retains nothing.
+	LastRetainedTransaction string `json:"last_retained_transaction"`
+	// DeletionQueuePositions counts the confirmed entries of each deletion queue.
+	DeletionQueuePositions []uint64 `json:"deletion_queue_positions"`
+}
+
+// ReadState reads the state files in dataDirectory.
+func ReadState(fs vfs.FS, dataDirectory string) (State, error) {
+	stored, err := readStoredState(fs, dataDirectory)
+	if err != nil {
+		return State{}, err
+	}
+	return State{
+		ClusterID:               protocol.FormatClusterID(stored.identity.ClusterID),
+		VolumeID:                stored.identity.VolumeID,
+		DiskID:                  fmt.Sprintf("%x", stored.identity.DiskID),
+		LastRetainedTransaction: protocol.FormatTransactionID(stored.lastRetainedID),
+		DeletionQueuePositions:  stored.deletions.QueuePositions[:],
+	}, nil
+}
