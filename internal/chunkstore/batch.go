@@ -66,11 +66,11 @@ func (b *batch) rejectWrites(err error, isSelected func(*pendingWrite) bool) {
 	b.small, b.large = slices.DeleteFunc(b.small, reject), slices.DeleteFunc(b.large, reject)
 }
 
-// layOut turns the writes into runs. Only the last large write may exceed largeBudgetBytes.
-func (b *batch) layOut(largeBudgetBytes int64) {
+// layOut turns the writes into runs. budgetBytes applies to the large writes, and only the last one may exceed it.
+func (b *batch) layOut(budgetBytes int64) {
 	if write := b.unfinished; write != nil {
 		b.unfinished = nil
-		largeBudgetBytes -= b.addLargeWrite(write, largeBudgetBytes)
+		budgetBytes -= b.addLargeWrite(write, budgetBytes)
 	}
 	if len(b.small) > 0 {
 		startOffset := b.endOffset
@@ -85,7 +85,7 @@ func (b *batch) layOut(largeBudgetBytes int64) {
 	for _, write := range b.large {
 		write.entry = write.newEntry(b.codec.segmentID, b.endOffset)
 		b.endOffset = roundUpToPage(write.entry.GetEndOffset())
-		largeBudgetBytes -= b.addLargeWrite(write, largeBudgetBytes)
+		budgetBytes -= b.addLargeWrite(write, budgetBytes)
 	}
 	b.small, b.large = clearSlice(b.small), clearSlice(b.large)
 }

@@ -53,38 +53,6 @@ func (s *Store) decodeMetadata(metadata []byte) error {
 	return nil
 }
 
-// Position identifies how recent the content of a store is (R12). Only Stage and StartEpoch advance it.
-type Position struct {
-	Epoch uint64
-	// Sequence is the highest number up to which all staged records have been durable.
-	Sequence uint64
-	// UnauditedLossCount is positive if replicas were lost in a way that only an audit can repair.
-	UnauditedLossCount uint64
-}
-
-// GetPosition returns a position that includes every replica that is readable.
-func (s *Store) GetPosition() Position {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return Position{Epoch: s.state.Epoch, Sequence: s.state.Sequence, UnauditedLossCount: s.state.UnauditedLossCount}
-}
-
-// StartEpoch records that the volume has registered with the position reported and obtained epoch. The volume must not
-// vote in that epoch until a later Sync has succeeded.
-func (s *Store) StartEpoch(epoch uint64, reported Position) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.state.Epoch = epoch
-	s.state.UnauditedLossCount -= reported.UnauditedLossCount
-}
-
-// RequestAudit raises Position.UnauditedLossCount.
-func (s *Store) RequestAudit() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.state.UnauditedLossCount++
-}
-
 // GetScrubCursor returns the last argument of SetScrubCursor, or an earlier one after a crash.
 func (s *Store) GetScrubCursor() protocol.TransactionID {
 	s.mutex.RLock()

@@ -54,7 +54,7 @@ func TestBackgroundRecordsYieldWithoutStarving(t *testing.T) {
 	}
 	var taken batch
 	for range 10 {
-		queue.take(&taken, smallBudgetBytes, largeBudgetBytes)
+		queue.take(&taken, largeBudgetBytes)
 	}
 	var actual []protocol.TransactionID
 	for _, write := range taken.large {

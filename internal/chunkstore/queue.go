@@ -118,11 +118,11 @@ func (q *writeQueue) selectLargeBudget(segmentBytes int64) int64 {
 	return largeBudgetBytes
 }
 
-// take moves writes into b, up to a budget for each lane.
-func (q *writeQueue) take(b *batch, smallBudgetBytes, largeBudgetBytes int64) {
+// take moves writes into b, up to smallBudgetBytes of small records and budgetBytes of large ones.
+func (q *writeQueue) take(b *batch, budgetBytes int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	b.small, b.large = q.small.take(b.small, smallBudgetBytes), q.takeLarge(b.large, largeBudgetBytes)
+	b.small, b.large = q.small.take(b.small, smallBudgetBytes), q.takeLarge(b.large, budgetBytes)
 	if len(q.small.writes)+len(q.large.writes)+len(q.background.writes) > 0 {
 		q.wakeSignal.Notify()
 	}

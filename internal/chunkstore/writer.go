@@ -118,7 +118,7 @@ func (w *writer) fillBatch(budgetBytes int64) error {
 			return err
 		}
 	}
-	w.store.queue.take(&w.batch, smallBudgetBytes, remainingBudgetBytes)
+	w.store.queue.take(&w.batch, remainingBudgetBytes)
 	err := w.allocateSpace(false)
 	if !disk.IsFull(err) {
 		return err

@@ -19,7 +19,7 @@ import (
 // StartProgress returns a writer that receives a copy of the transferred bytes. totalBytes is 0 if unknown.
 type StartProgress func(totalBytes int64) io.Writer
 
-// Upload stores the rest of file, which may be a pipe. Without a content-type header, the type is derived from the
+// Upload stores the rest of file, which may be a pipe. If options.Headers is nil, the content type is derived from the
 // extension of key. A regular file that changes its size meanwhile is not stored.
 func Upload(
 	ctx context.Context, store *client.Client, file *os.File, bucket, key string, options client.PutOptions, startProgress StartProgress,
