@@ -46,7 +46,7 @@ leadership first. The status page is at / on --metrics-listen.`,
 			addresses := slices.Sorted(slices.Values(append([]string{config.AdvertiseAddress}, environment.coordinators...)))
 			admin := operator.NewClient(environment.network, slices.Compact(addresses))
 			defer admin.Close()
-			environment.monitor.HandleProtected("GET /{$}", statuspage.NewHandler(admin.GetReport))
+			environment.monitor.HandleProtected("GET /{$}", statuspage.NewHandler(admin.ProbeCluster))
 			return coordinator.Run(ctx, config)
 		})
 	}

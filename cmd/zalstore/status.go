@@ -16,7 +16,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show the cluster's health, coordinators and volumes.
 
 A cluster is healthy if every coordinator has caught up, every volume is writable
-or draining, and every chunk has 3 available replicas. Any one node may then stop.`,
+or draining and answers at its address, and every chunk has 3 available replicas.
+Any one node may then stop.`,
 		Example: `  zalstore status
   systemctl restart zalstore-coordinator@1 && zalstore status --wait 5m   # one step of a rolling restart`,
 		Args: cobra.NoArgs,
@@ -31,7 +32,7 @@ or draining, and every chunk has 3 available replicas. Any one node may then sto
 				return err
 			}
 		}
-		report, err := admin.GetReport(ctx)
+		report, err := admin.ProbeCluster(ctx)
 		if err != nil {
 			return err
 		}

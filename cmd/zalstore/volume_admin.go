@@ -14,7 +14,7 @@ func newVolumeListCommand(cluster *clusterFlags) *cobra.Command {
 	command := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List all volumes", Args: cobra.NoArgs}
 	output := addJSONFlag(command)
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
-		report, err := admin.GetReport(ctx)
+		report, err := admin.ProbeCluster(ctx)
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -29,6 +30,8 @@ const (
 	StateDraining State = "draining"
 	StateDrained  State = "drained"
 	StateLost     State = "lost"
+	// StateUnreachable is a volume that sends heartbeats but does not answer at its address.
+	StateUnreachable State = "unreachable"
 )
 
 func getCoordinatorState(status *protocol.CoordinatorStatus, activity *protocol.Activity) State {
@@ -71,6 +74,11 @@ func (v VolumeReport) IsRetired() bool {
 	return v.State == StateDrained || v.State == StateLost && v.ReplicaCount == 0
 }
 
+// isInService reports whether the leader expects the volume to serve reads.
+func (v VolumeReport) isInService() bool {
+	return v.State == StateWritable || v.State == StateReadOnly || v.State == StateDraining
+}
+
 // CountVolumes returns the number of volumes in each state, without the retired ones.
 func (r *Report) CountVolumes() map[State]int {
 	counts := make(map[State]int)
@@ -80,6 +88,11 @@ func (r *Report) CountVolumes() map[State]int {
 		}
 	}
 	return counts
+}
+
+func (r *Report) assessHealth() {
+	r.Problems, r.Warnings = r.findProblems(), r.findWarnings()
+	r.IsHealthy = len(r.Problems) == 0
 }
 
 func (r *Report) findProblems() []string {
@@ -98,8 +111,26 @@ func (r *Report) findProblems() []string {
 			problems = append(problems, english.Plural(counts[state], "volume is ", "volumes are ")+string(state))
 		}
 	}
+	if index := slices.IndexFunc(r.Volumes, func(volume VolumeReport) bool { return volume.State == StateUnreachable }); index >= 0 {
+		problems = append(problems, fmt.Sprintf("%s unreachable despite heartbeats: %s",
+			english.Plural(counts[StateUnreachable], "volume is", "volumes are"), r.Volumes[index].ProbeError))
+	}
 	if count := int(r.Repair.UnderReplicatedCount); count > 0 {
 		problems = append(problems, english.Plural(count, "chunk has", "chunks have")+" an unavailable or damaged replica")
 	}
 	return problems
+}
+
+func (r *Report) findWarnings() []string {
+	writableDomains := make(map[string]bool)
+	for _, volume := range r.Volumes {
+		if volume.State == StateWritable {
+			writableDomains[volume.FailureDomain] = true
+		}
+	}
+	if !r.AcceptsPuts || len(writableDomains) == 0 || len(writableDomains) >= protocol.ReplicaCount {
+		return []string{}
+	}
+	return []string{fmt.Sprintf("writable volumes are in only %s, so replicas of a new object share one",
+		english.Plural(len(writableDomains), "failure domain", ""))}
 }

@@ -2,20 +2,18 @@ package operator
 
 import (
 	"context"
-	"sync"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
-
-const probeTimeout = time.Second
 
 // Report is the status of a cluster. Its JSON form is the output of 'zalstore status --json'.
 type Report struct {
 	ClusterID string `json:"cluster_id"`
 	// IsHealthy means that Problems is empty, so any one node may be stopped.
-	IsHealthy    bool                `json:"healthy"`
-	Problems     []string            `json:"problems"`
+	IsHealthy bool     `json:"healthy"`
+	Problems  []string `json:"problems"`
+	// Warnings name risks that do not make it unsafe to stop a node.
+	Warnings     []string            `json:"warnings"`
 	AcceptsPuts  bool                `json:"accepts_puts"`
 	Leader       string              `json:"leader"`
 	Term         uint64              `json:"term"`
@@ -25,6 +23,8 @@ type Report struct {
 	Repair       RepairReport        `json:"repair"`
 	Coordinators []CoordinatorReport `json:"coordinators"`
 	Volumes      []VolumeReport      `json:"volumes"`
+
+	clusterID uint64
 }
 
 // CoordinatorReport is the status of one coordinator.
@@ -48,6 +48,8 @@ type VolumeReport struct {
 	IsWitness     bool              `json:"witness"`
 	// IsRetaining means that the volume frees none of the replicas that it held before a restore.
 	IsRetaining bool `json:"retaining"`
+	// ProbeError is the cause of StateUnreachable.
+	ProbeError string `json:"probe_error,omitempty"`
 	Usage
 }
 
@@ -104,25 +106,11 @@ func (c *Client) GetReport(ctx context.Context) (*Report, error) {
 	return NewReport(status, activities), nil
 }
 
-// probeCoordinators returns either an activity or an error for each address.
-func (c *Client) probeCoordinators(ctx context.Context, addresses []string) ([]*protocol.Activity, []error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	activities, errs := make([]*protocol.Activity, len(addresses)), make([]error, len(addresses))
-	var group sync.WaitGroup
-	for index, address := range addresses {
-		group.Go(func() {
-			activities[index], errs[index] = protocol.MethodGetActivity.Call(ctx, c.RPC.GetPeer(address), &protocol.Empty{})
-		})
-	}
-	group.Wait()
-	return activities, errs
-}
-
 // NewReport interprets status. activities has one element per coordinator of status, nil for one that is down.
 func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) *Report {
 	repair := status.Repair
 	report := &Report{
+		clusterID: status.ClusterId,
 		ClusterID: protocol.FormatClusterID(status.ClusterId), AcceptsPuts: status.AcceptsPuts, Leader: status.LeaderAddress,
 		Term: status.Term, AppliedIndex: status.AppliedIndex, InDoubtCount: status.InDoubtCount, Volumes: []VolumeReport{},
 		Repair: RepairReport{
@@ -145,8 +133,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 			report.Usage.Add(volume.Usage)
 		}
 	}
-	report.Problems = report.findProblems()
-	report.IsHealthy = len(report.Problems) == 0
+	report.assessHealth()
 	return report
 }
 

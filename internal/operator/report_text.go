@@ -20,6 +20,9 @@ func (r *Report) WriteText(table io.Writer) {
 	for _, problem := range r.Problems {
 		fmt.Fprintf(table, "Problem\t%s\n", problem)
 	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintf(table, "Warning\t%s\n", warning)
+	}
 	fmt.Fprintf(table, "Storage\t%s in %d replicas; %s of %s free\n", humanize.IBytes(r.Usage.LiveBytes), r.Usage.ReplicaCount,
 		humanize.IBytes(r.Usage.FreeBytes), humanize.IBytes(r.Usage.CapacityBytes))
 	fmt.Fprintf(table, "Writes\t%d in doubt, %s staged\n", r.InDoubtCount, humanize.IBytes(r.Usage.StagedBytes))

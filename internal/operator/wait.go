@@ -39,7 +39,7 @@ func WaitUntil(ctx context.Context, check func() error) error {
 func (c *Client) WaitUntilHealthy(ctx context.Context, onProgress ProgressFunc) error {
 	lastProblemTime := time.Now()
 	return WaitUntil(ctx, func() error {
-		report, err := c.GetReport(ctx)
+		report, err := c.ProbeCluster(ctx)
 		if err == nil && !report.IsHealthy {
 			err = errors.New(strings.Join(report.Problems, "; "))
 		}
