@@ -150,6 +150,15 @@ func TestNodeRejectsDirectoryOfAnotherCluster(t *testing.T) {
 	require.Empty(t, other.MustRun("ls"))
 }
 
+func TestNodeWarnsAboutMisspelledVariable(t *testing.T) {
+	cluster := startCluster(t, smallCluster)
+	volume := cluster.Volumes[0]
+	volume.Environment = []string{"ZALSTORE_FAILURE_DOMIAN=rack-2", "ZALSTORE_WEIGHT=2", "ZALSTORE_CLUSTER=" + cluster.ManifestPath}
+	volume.Restart()
+	require.Contains(t, volume.ReadLog(), "variable=ZALSTORE_FAILURE_DOMIAN")
+	require.Equal(t, 1, strings.Count(volume.ReadLog(), "variable is ignored"))
+}
+
 func TestWrongSecretIsRejected(t *testing.T) {
 	cluster := startCluster(t, smallCluster)
 	secretFile := writeFile(t, "secret", []byte(rpc.GenerateSecret().Encode()))

@@ -9,9 +9,11 @@ import (
 	"github.com/spf13/pflag"
 )
 
+const variablePrefix = "ZALSTORE_"
+
 // getVariableName returns the environment variable that supplies the flag flagName.
 func getVariableName(flagName string) string {
-	return "ZALSTORE_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
 // flagsWithoutVariable are actions, not settings. An exported ZALSTORE_YES would confirm every destructive command,
@@ -40,4 +42,16 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 		}
 	}
 	return nil
+}
+
+// listIgnoredVariables returns the names of the variables that start with variablePrefix and supply none of flags.
+func listIgnoredVariables(flags *pflag.FlagSet) (names []string) {
+	isKnown := make(map[string]bool)
+	flags.VisitAll(func(flag *pflag.Flag) { isKnown[getVariableName(flag.Name)] = true })
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(strings.ToUpper(name), variablePrefix) && !isKnown[name] {
+			names = append(names, name)
+		}
+	}
+	return names
 }

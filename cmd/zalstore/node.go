@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/manifest"
@@ -21,6 +22,7 @@ import (
 // nodeFlags are the flags that all roles share.
 type nodeFlags struct {
 	role           manifest.Role
+	flagSet        *pflag.FlagSet
 	cluster        *clusterFlags
 	log            *logFlags
 	listenAddress  string
@@ -36,6 +38,7 @@ type nodeFlags struct {
 func addNodeFlags(command *cobra.Command, defaultListenAddress string, defaultGCHeadroom byteSize) *nodeFlags {
 	f := &nodeFlags{role: manifest.Role(command.Name()), cluster: addClusterFlags(command), log: addLogFlags(command), gcHeadroom: defaultGCHeadroom}
 	flags := command.Flags()
+	f.flagSet = flags
 	flags.StringVar(&f.listenAddress, "listen", defaultListenAddress, "`host:port` to serve on")
 	flags.StringVar(&f.metricsAddress, "metrics-listen", "",
 		"`host:port` of /metrics, /healthz, /readyz and /debug/pprof/ (default 127.0.0.1 and the port after --listen)")
@@ -109,6 +112,7 @@ func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, n
 
 	logger.Info("node starting", "role", f.role, "version", getVersion(), "pid", os.Getpid(),
 		"listen", f.listenAddress, "metrics_listen", listener.Addr().String())
+	f.warnAboutSettings(ctx, logger, net.DefaultResolver.LookupHost)
 	server := monitor.NewServer(access.secret, string(f.role), getVersion())
 	monitorContext, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
