@@ -42,3 +42,16 @@ func TestStoppingGatewayFinishesUpload(t *testing.T) {
 	require.Contains(t, gateway.ReadLog(), "node stopped")
 	require.Equal(t, "before after", cluster.MustRun("get", "photos/a"))
 }
+
+func TestStoppingGatewayServesUntilLoadBalancerNotices(t *testing.T) {
+	cluster := startCluster(t, smallCluster)
+	gateway := cluster.Gateways[0]
+	gateway.Argv = append(gateway.Argv, "--shutdown-delay=1h")
+	gateway.Restart()
+	gateway.SendSignal(syscall.SIGTERM)
+	cluster.WaitForMetric("zalstore_node_ready", 0, gateway)
+
+	cluster.StartLoad().StopAndVerify()
+	status, _ := fetchMonitoringPath(t, gateway, "/readyz", "")
+	require.Equal(t, http.StatusServiceUnavailable, status)
+}

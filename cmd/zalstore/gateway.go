@@ -51,6 +51,7 @@ Every request needs an access key from 'zalstore key create'.`,
 	flags.Var((*byteSize)(&clientConfig.CacheBytes), "cache-size", "memory for cached object content; 0 disables the cache")
 	flags.Lookup("cache-size").DefValue = fmt.Sprintf("1/%d of the memory", defaultCacheDivisor)
 	flags.Var((*byteSize)(&clientConfig.BufferBytes), "buffer-size", "memory for uploads in progress, and the same again for downloads")
+	shutdownDelay := flags.Duration("shutdown-delay", 0, "time to keep serving after SIGTERM while /readyz fails, for a load balancer to notice")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) (err error) {
 			clientConfig.CacheBytes = cmp.Or(clientConfig.CacheBytes, client.CacheDisabled)
@@ -62,7 +63,7 @@ Every request needs an access key from 'zalstore key create'.`,
 			defer config.Client.Close()
 			config.ListenAddress, config.Logger = node.listenAddress, environment.logger
 			config.Registerer, config.SetReady = environment.monitor.Registry, environment.monitor.SetReady
-			return gateway.Run(ctx, config)
+			return gateway.Run(environment.monitor.DelayShutdown(ctx, *shutdownDelay), config)
 		})
 	}
 	return command

@@ -34,6 +34,8 @@ ZALSTORE_WEIGHT=1
 
 const gatewayEnvironment = `# Flags of zalstore-gateway.service. 'zalstore gateway --help' lists the others.
 ZALSTORE_LISTEN=127.0.0.1:9000
+# Longer than the load balancer takes to notice that /readyz fails. Above 25s, raise the unit's TimeoutStopSec too.
+ZALSTORE_SHUTDOWN_DELAY=10s
 
 # To serve other machines, over HTTPS:
 #ZALSTORE_LISTEN=0.0.0.0:443

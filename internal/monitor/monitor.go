@@ -37,9 +37,10 @@ type Server struct {
 	// Registry is published at /metrics.
 	Registry *prometheus.Registry
 
-	password string
-	mux      *http.ServeMux
-	isReady  atomic.Bool
+	password   string
+	mux        *http.ServeMux
+	isReady    atomic.Bool
+	isStopping atomic.Bool
 }
 
 // NewServer returns a server on which /metrics, /healthz and /readyz are public and /debug/pprof/ is protected.
@@ -66,6 +67,21 @@ func NewServer(secret rpc.Secret, role, version string) *Server {
 // SetReady sets the answer of /readyz.
 func (s *Server) SetReady(isReady bool) {
 	s.isReady.Store(isReady)
+}
+
+// DelayShutdown returns a context that ends delay after ctx. /readyz fails from the end of ctx, so that a load balancer
+// stops selecting the node while the node still serves requests.
+func (s *Server) DelayShutdown(ctx context.Context, delay time.Duration) context.Context {
+	delayedContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		s.isStopping.Store(true)
+		time.AfterFunc(delay, cancel)
+	})
+	return delayedContext
+}
+
+func (s *Server) acceptsRequests() bool {
+	return s.isReady.Load() && !s.isStopping.Load()
 }
 
 // HandleProtected registers a handler that requires UserName and the result of DerivePassword.
@@ -97,14 +113,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) getReadyValue() float64 {
-	if s.isReady.Load() {
+	if s.acceptsRequests() {
 		return 1
 	}
 	return 0
 }
 
 func (s *Server) serveReadiness(response http.ResponseWriter, request *http.Request) {
-	if !s.isReady.Load() {
+	if !s.acceptsRequests() {
 		http.Error(response, "not ready", http.StatusServiceUnavailable)
 		return
 	}
@@ -113,17 +129,4 @@ func (s *Server) serveReadiness(response http.ResponseWriter, request *http.Requ
 
 func serveOK(response http.ResponseWriter, _ *http.Request) {
 	fmt.Fprintln(response, "ok")
-}
-
-// probeClient ignores proxy variables and keeps no connection open.
-var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 2 * time.Second}
-
-// IsReady reports whether the node whose monitoring server listens on address is ready.
-func IsReady(address string) bool {
-	response, err := probeClient.Get("http://" + address + "/readyz")
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
 }

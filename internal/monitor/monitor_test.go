@@ -1,0 +1,31 @@
+package monitor
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+func TestNodeIsNotReadyDuringShutdownDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := NewServer(rpc.GenerateSecret(), "gateway", "test")
+		signalContext, sendSignal := context.WithCancel(t.Context())
+		ctx := server.DelayShutdown(signalContext, time.Minute)
+		server.SetReady(true)
+		time.Sleep(time.Hour)
+		require.True(t, server.acceptsRequests())
+
+		sendSignal()
+		signalTime := time.Now()
+		synctest.Wait()
+		server.SetReady(true)
+		require.False(t, server.acceptsRequests())
+		<-ctx.Done()
+		require.Equal(t, time.Minute, time.Since(signalTime))
+	})
+}
