@@ -88,7 +88,8 @@ func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
 		if err := admin.RemoveVolume(ctx, volume.ID); err != nil {
 			return err
 		}
-		return output.printLine(volume, "Removed volume %s; stop its process", volume.Name)
+		// A replacement disk has the same name and process, so only the ID identifies what was removed.
+		return output.printLine(volume, "Removed volume %s (ID %d)", volume.Name, volume.ID)
 	})
 	return command
 }
