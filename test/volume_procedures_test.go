@@ -82,7 +82,9 @@ func TestAddVolumeAndRebalanceUnderLoad(t *testing.T) {
 	added.WaitUntilReady()
 	waitUntilHealthy(cluster)
 
-	requireFailure(t, cluster.Run("rebalance"), exitFailure, "This moves")
+	unconfirmed := cluster.Run("rebalance", "--json")
+	requireFailure(t, unconfirmed, exitFailure, "This moves")
+	require.Regexp(t, `^{"preview":{.*"planned_move_count":[1-9]`, unconfirmed.Stdout)
 	require.Equal(t, oldPlacement, getPlacement(cluster, contents))
 	// An election resets the count.
 	require.LessOrEqual(t, getReport(cluster).Repair.CopiedCount, oldCopiedCount)

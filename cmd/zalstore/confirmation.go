@@ -14,24 +14,35 @@ import (
 // confirmation guards a destructive step.
 type confirmation struct {
 	isGiven bool
+	output  *printer
 }
 
-func addYesFlag(command *cobra.Command) *confirmation {
-	var c confirmation
+func addYesFlag(command *cobra.Command, output *printer) *confirmation {
+	c := confirmation{output: output}
 	command.Flags().BoolVarP(&c.isGiven, "yes", "y", false, "proceed after the preview without asking")
 	return &c
 }
 
-// confirmPreview prints preview, and returns nil if --yes was given or the user at the terminal agrees.
-func (c *confirmation) confirmPreview(ctx context.Context, preview string) error {
+// confirmPreview prints preview, and returns nil if --yes was given or the user at the terminal agrees. A script
+// that passes --json without --yes receives plan, which holds the facts of preview.
+func (c *confirmation) confirmPreview(ctx context.Context, plan any, preview string) error {
 	progress.finish()
 	fmt.Fprintln(os.Stderr, preview)
 	if c.isGiven {
 		return nil
 	}
-	if !isTerminal(os.Stdin) {
-		return errors.New("nothing was changed; repeat the command with --yes to proceed")
+	if isTerminal(os.Stdin) {
+		return readConfirmation(ctx)
 	}
+	if c.output.isJSON {
+		if err := c.output.printJSON(map[string]any{"preview": plan}); err != nil {
+			return err
+		}
+	}
+	return errors.New("nothing was changed; repeat the command with --yes to proceed")
+}
+
+func readConfirmation(ctx context.Context) error {
 	fmt.Fprint(os.Stderr, "Proceed? [y/N] ")
 	answers := make(chan string, 1)
 	go func() {

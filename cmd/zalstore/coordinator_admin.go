@@ -13,11 +13,9 @@ import (
 const updateManifestHelp = `Afterwards, update "coordinators" in every machine's cluster.json. Running nodes
 need no restart.`
 
-// newGroupCommand completes command with a function that changes the coordinator group, given the addresses in the
-// arguments, and then prints the group.
-func newGroupCommand(cluster *clusterFlags, command *cobra.Command, change func(context.Context, *operator.Client, []string) error) *cobra.Command {
-	output := addJSONFlag(command)
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
+// withGroupChange adapts change to cobra, gives it the addresses in the arguments, and then prints the coordinator group.
+func withGroupChange(cluster *clusterFlags, output *printer, change func(context.Context, *operator.Client, []string) error) runFunction {
+	return cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
 		addresses, err := parseCoordinatorAddresses(arguments)
 		if err != nil {
 			return err
@@ -33,11 +31,10 @@ func newGroupCommand(cluster *clusterFlags, command *cobra.Command, change func(
 		return output.printLine(map[string]any{"leader": report.Leader, "coordinators": members},
 			"Leader:        %s\nCoordinators:  %s", report.Leader, strings.Join(members, ","))
 	})
-	return command
 }
 
 func newCoordinatorAddCommand(cluster *clusterFlags) *cobra.Command {
-	return newGroupCommand(cluster, &cobra.Command{
+	command := &cobra.Command{
 		Use:   "add ADDRESS",
 		Short: "Add a running coordinator to the group",
 		Long: `Add a coordinator that was started with an empty --data-dir and the current
@@ -45,9 +42,11 @@ cluster.json. It copies the metadata as a learner and votes once it has caught u
 
 ` + updateManifestHelp,
 		Args: expectArguments(1, 1),
-	}, func(ctx context.Context, admin *operator.Client, addresses []string) error {
+	}
+	command.RunE = withGroupChange(cluster, addJSONFlag(command), func(ctx context.Context, admin *operator.Client, addresses []string) error {
 		return admin.AddCoordinator(ctx, addresses[0], progress.showMessage)
 	})
+	return command
 }
 
 func newCoordinatorRemoveCommand(cluster *clusterFlags) *cobra.Command {
@@ -73,8 +72,9 @@ A coordinator that keeps its address needs only a restart, even on an empty disk
 
 // newRemovalCommand completes a command that removes its first argument after it has added the second, if any.
 func newRemovalCommand(cluster *clusterFlags, command *cobra.Command) *cobra.Command {
-	confirmation := addYesFlag(command)
-	return newGroupCommand(cluster, command, func(ctx context.Context, admin *operator.Client, addresses []string) error {
+	output := addJSONFlag(command)
+	confirmation := addYesFlag(command, output)
+	command.RunE = withGroupChange(cluster, output, func(ctx context.Context, admin *operator.Client, addresses []string) error {
 		oldAddress, newAddresses := addresses[0], addresses[1:]
 		report, err := admin.GetReport(ctx)
 		if err != nil {
@@ -84,9 +84,10 @@ func newRemovalCommand(cluster *clusterFlags, command *cobra.Command) *cobra.Com
 		if err != nil {
 			return err
 		}
+		plan := map[string]any{"removed": oldAddress, "added": newAddresses, "voter_count": voterCount}
 		preview := fmt.Sprintf("This removes coordinator %s. The group will have %d members, of which %d may fail.",
 			oldAddress, voterCount, (voterCount-1)/2)
-		if err := confirmation.confirmPreview(ctx, preview); err != nil {
+		if err := confirmation.confirmPreview(ctx, plan, preview); err != nil {
 			return err
 		}
 		for _, address := range newAddresses {
@@ -96,17 +97,20 @@ func newRemovalCommand(cluster *clusterFlags, command *cobra.Command) *cobra.Com
 		}
 		return admin.RemoveCoordinator(ctx, oldAddress)
 	})
+	return command
 }
 
 func newTransferLeadershipCommand(cluster *clusterFlags) *cobra.Command {
-	return newGroupCommand(cluster, &cobra.Command{
+	command := &cobra.Command{
 		Use:   "transfer-leadership [ADDRESS]",
 		Short: "Make another coordinator the leader (default the one with the least lag)",
 		Args:  expectArguments(0, 1),
-	}, func(ctx context.Context, admin *operator.Client, addresses []string) error {
+	}
+	command.RunE = withGroupChange(cluster, addJSONFlag(command), func(ctx context.Context, admin *operator.Client, addresses []string) error {
 		if len(addresses) == 0 {
 			return admin.TransferLeadership(ctx, "")
 		}
 		return admin.TransferLeadership(ctx, addresses[0])
 	})
+	return command
 }

@@ -101,7 +101,7 @@ func newKeyListCommand(cluster *clusterFlags, output *printer) *cobra.Command {
 
 func newKeyRevokeCommand(cluster *clusterFlags, output *printer) *cobra.Command {
 	command := &cobra.Command{Use: "revoke ACCESS_KEY_ID", Short: "Revoke an access key on every gateway", Args: expectArguments(1, 1)}
-	confirmation := addYesFlag(command)
+	confirmation := addYesFlag(command, output)
 	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) error {
 		keys, err := store.ListAccessKeys(ctx)
 		if err != nil {
@@ -114,7 +114,7 @@ func newKeyRevokeCommand(cluster *clusterFlags, output *printer) *cobra.Command 
 		key := newAccessKeyResult(keys[index])
 		preview := fmt.Sprintf("This permanently revokes access key %s (%q; read: %s; read-write: %s) and its presigned URLs.",
 			key.ID, key.Name, formatBuckets(key.ReadBuckets), formatBuckets(key.ReadWriteBuckets))
-		if err := confirmation.confirmPreview(ctx, preview); err != nil {
+		if err := confirmation.confirmPreview(ctx, key, preview); err != nil {
 			return err
 		}
 		if err := store.RevokeAccessKey(ctx, key.ID); err != nil {

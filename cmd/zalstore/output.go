@@ -25,11 +25,15 @@ func addJSONFlag(command *cobra.Command) *printer {
 	return p
 }
 
+func (p *printer) printJSON(result any) error {
+	return json.NewEncoder(p.command.OutOrStdout()).Encode(result)
+}
+
 // printResult prints result as one line of JSON, or calls writeText with a writer that aligns tab-separated columns.
 func (p *printer) printResult(result any, writeText func(io.Writer)) error {
 	progress.finish()
 	if p.isJSON {
-		return json.NewEncoder(p.command.OutOrStdout()).Encode(result)
+		return p.printJSON(result)
 	}
 	table := tabwriter.NewWriter(p.command.OutOrStdout(), 0, 0, 2, ' ', 0)
 	writeText(table)
@@ -40,7 +44,7 @@ func (p *printer) printResult(result any, writeText func(io.Writer)) error {
 func (p *printer) printLine(result any, format string, arguments ...any) error {
 	progress.finish()
 	if p.isJSON {
-		return p.printResult(result, nil)
+		return p.printJSON(result)
 	}
 	_, err := fmt.Fprintf(p.command.OutOrStdout(), format+"\n", arguments...)
 	return err

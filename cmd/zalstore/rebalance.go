@@ -19,7 +19,8 @@ adding volumes or changing weights. Nothing else moves. The rebalance runs at th
 'zalstore repair-rate', behind repairs, and continues if this command is interrupted.`,
 		Args: cobra.NoArgs,
 	}
-	cluster, output, confirmation := addClusterFlags(command), addJSONFlag(command), addYesFlag(command)
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	confirmation := addYesFlag(command, output)
 	isDetached, isCancel := addBackgroundFlags(command)
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
 		if *isCancel {
@@ -34,20 +35,21 @@ adding volumes or changing weights. Nothing else moves. The rebalance runs at th
 		}
 		result := map[string]any{
 			"chunk_count": plan.ScannedChunkCount, "planned_move_count": plan.MoveCount, "planned_move_bytes": plan.MoveBytes,
-			"rebalancing": *isDetached && plan.MoveCount > 0,
+			"rebalancing": false,
 		}
 		if plan.MoveCount == 0 {
 			return output.printLine(result, "All %d chunks are on their highest-ranked volumes", plan.ScannedChunkCount)
 		}
 		preview := fmt.Sprintf("This moves %d replicas (%s) of %d chunks between %d volumes.",
 			plan.MoveCount, humanize.IBytes(plan.MoveBytes), plan.ScannedChunkCount, len(plan.Volumes))
-		if err := confirmation.confirmPreview(ctx, preview); err != nil {
+		if err := confirmation.confirmPreview(ctx, result, preview); err != nil {
 			return err
 		}
 		if err := admin.SetRebalancing(ctx, true); err != nil {
 			return err
 		}
 		if *isDetached {
+			result["rebalancing"] = true
 			return output.printLine(result, "Rebalance started")
 		}
 		if err := admin.WaitForRebalance(ctx, progress.showMessage); err != nil {

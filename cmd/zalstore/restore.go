@@ -41,7 +41,8 @@ func newRecoverCommand() *cobra.Command {
 }
 
 func newRecoveryCommand(run func(context.Context, recovery.Config, string) (*recovery.Plan, error), command *cobra.Command) *cobra.Command {
-	cluster, output, confirmation := addClusterFlags(command), addJSONFlag(command), addYesFlag(command)
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	confirmation := addYesFlag(command, output)
 	config := recovery.Config{FS: disk.OS, OnProgress: progress.showMessage}
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "new data `directory` of this coordinator (required)")
@@ -56,7 +57,7 @@ func newRecoveryCommand(run func(context.Context, recovery.Config, string) (*rec
 			return err
 		}
 		config.Coordinators, config.Client = admin.GetConfiguredCoordinators(), admin.RPC
-		config.ConfirmPlan = func(plan *recovery.Plan) error { return confirmation.confirmPreview(ctx, plan.FormatPreview()) }
+		config.ConfirmPlan = func(plan *recovery.Plan) error { return confirmation.confirmPreview(ctx, plan, plan.FormatPreview()) }
 		plan, err := run(ctx, config, arguments[0])
 		if err != nil {
 			return err

@@ -67,7 +67,8 @@ func newRetainedGetCommand(cluster *clusterFlags) *cobra.Command {
 
 func newRetainedReleaseCommand(cluster *clusterFlags) *cobra.Command {
 	command := &cobra.Command{Use: "release", Short: "Erase the listed replicas for good", Args: cobra.NoArgs}
-	output, confirmation := addJSONFlag(command), addYesFlag(command)
+	output := addJSONFlag(command)
+	confirmation := addYesFlag(command, output)
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
 		summary, err := fsck.ListRetained(ctx, admin, progress.showMessage, func(fsck.RetainedReplica) error { return nil })
 		if err != nil {
@@ -77,7 +78,7 @@ func newRetainedReleaseCommand(cluster *clusterFlags) *cobra.Command {
 			return output.printLine(summary, "No live volume retains replicas.")
 		}
 		preview := fmt.Sprintf("This erases %s.\nThey include the only copies of the objects that were written or moved after the backup.", summary)
-		if err := confirmation.confirmPreview(ctx, preview); err != nil {
+		if err := confirmation.confirmPreview(ctx, summary, preview); err != nil {
 			return err
 		}
 		if err := fsck.ReleaseRetained(ctx, admin, summary, progress.showMessage); err != nil {

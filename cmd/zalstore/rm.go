@@ -21,7 +21,8 @@ func newRemoveCommand() *cobra.Command {
   zalstore rm --recursive photos/2026/`,
 		Args: expectArguments(1, 1),
 	}
-	cluster, output, confirmation := addClusterFlags(command), addJSONFlag(command), addYesFlag(command)
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	confirmation := addYesFlag(command, output)
 	var options client.DeleteOptions
 	addIfMatchFlag(command, &options.Condition)
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "delete every key that starts with KEY, after a preview")
@@ -48,9 +49,10 @@ func deletePrefix(ctx context.Context, store *client.Client, prefixPath string, 
 	if err != nil {
 		return err
 	}
+	plan := map[string]any{"bucket": bucket, "prefix": prefix, "object_count": objectCount, "object_bytes": totalBytes}
 	preview := fmt.Sprintf("This permanently deletes %s (%s): every key in bucket %s that starts with %q.",
 		english.Plural(objectCount, "object", ""), humanize.IBytes(totalBytes), bucket, prefix)
-	if err := confirmation.confirmPreview(ctx, preview); err != nil {
+	if err := confirmation.confirmPreview(ctx, plan, preview); err != nil {
 		return err
 	}
 	deletedCount, err := transfer.DeletePrefix(ctx, store, bucket, prefix, func(count int) {

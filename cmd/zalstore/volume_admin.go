@@ -70,7 +70,8 @@ func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
 		Short: "Remove a drained or lost volume that holds no replica",
 		Args:  expectArguments(1, 1),
 	}
-	output, confirmation := addJSONFlag(command), addYesFlag(command)
+	output := addJSONFlag(command)
+	confirmation := addYesFlag(command, output)
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
 		volume, err := admin.FindVolume(ctx, arguments[0], true)
 		if err != nil {
@@ -82,7 +83,7 @@ func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
 		}
 		preview := fmt.Sprintf("This permanently removes the %s volume %s (ID %d, %s), which holds no replica.\n"+
 			"Its data directory cannot join the cluster again.", volume.State, volume.Name, volume.ID, volume.Address)
-		if err := confirmation.confirmPreview(ctx, preview); err != nil {
+		if err := confirmation.confirmPreview(ctx, volume, preview); err != nil {
 			return err
 		}
 		if err := admin.RemoveVolume(ctx, volume.ID); err != nil {
