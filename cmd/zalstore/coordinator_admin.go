@@ -72,6 +72,7 @@ A coordinator that keeps its address needs only a restart, even on an empty disk
 
 // newRemovalCommand completes a command that removes its first argument after it has added the second, if any.
 func newRemovalCommand(cluster *clusterFlags, command *cobra.Command) *cobra.Command {
+	command.ValidArgsFunction = cluster.completeFromStatus(listCoordinatorAddresses)
 	output := addJSONFlag(command)
 	confirmation := addYesFlag(command, output)
 	command.RunE = withGroupChange(cluster, output, func(ctx context.Context, admin *operator.Client, addresses []string) error {
@@ -106,6 +107,7 @@ func newTransferLeadershipCommand(cluster *clusterFlags) *cobra.Command {
 		Short: "Make another coordinator the leader (default the one with the least lag)",
 		Args:  expectArguments(0, 1),
 	}
+	command.ValidArgsFunction = cluster.completeFromStatus(listCoordinatorAddresses)
 	command.RunE = withGroupChange(cluster, addJSONFlag(command), func(ctx context.Context, admin *operator.Client, addresses []string) error {
 		if len(addresses) == 0 {
 			return admin.TransferLeadership(ctx, "")

@@ -41,6 +41,7 @@ The drain continues if this command is interrupted.`,
 		Example: `  zalstore volume drain volume-4 && zalstore volume remove volume-4`,
 		Args:    expectArguments(1, 1),
 	}
+	command.ValidArgsFunction = cluster.completeFromStatus(listVolumeNames)
 	output := addJSONFlag(command)
 	isDetached, isCancel := addBackgroundFlags(command)
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
@@ -70,6 +71,7 @@ func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
 		Short: "Remove a drained or lost volume that holds no replica",
 		Args:  expectArguments(1, 1),
 	}
+	command.ValidArgsFunction = cluster.completeFromStatus(listVolumeNames)
 	output := addJSONFlag(command)
 	confirmation := addYesFlag(command, output)
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, arguments []string) error {
