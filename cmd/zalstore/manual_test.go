@@ -55,7 +55,7 @@ func TestConfigurationPageListsEveryNodeFlag(t *testing.T) {
 
 func TestManualUsesExistingCommandsAndFlags(t *testing.T) {
 	text := readPage(t, "operations.md") + readPage(t, "monitoring.md") + readPage(t, "configuration.md")
-	matches := regexp.MustCompile("(?m)(?:`|^ +(?:\\./)?|&& )zalstore ([a-z][^`#&>\n]*)").FindAllStringSubmatch(text, -1)
+	matches := regexp.MustCompile("(?m)(?:`|^ +(?:\\./)?|&& |-- )zalstore ([a-z][^`#&>\n]*)").FindAllStringSubmatch(text, -1)
 	require.NotEmpty(t, matches)
 	for _, match := range matches {
 		command, arguments, err := newRootCommand().Find(strings.Fields(match[1]))
