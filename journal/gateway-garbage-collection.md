@@ -35,3 +35,26 @@ cheaper generator, 100,000 ops/s had a get p99 of 81; 15; 8 ms over 3 s.
 In short runs, first touches of the headroom's pages are about 8% of a gateway's CPU, so 128 MiB was tried instead of 512.
 The host was contended and the result inconclusive: 7,148; 6,214; 6,923 ops per server core-second against 6,781; 5,991;
 7,460. At 110,000 ops/s for 9 s both missed the limit, with a get p99 of 61; 115; 54 ms against 52; 967; 479 ms. The default stays.
+
+## A late spike after a leader fault
+
+At 59,000 ops/s, the limits held again 2 s after the leader's fault, and were then exceeded in one second, 5 or 6 s after it.
+The suspects were the generator, which closes connections after 4 idle seconds, and its own collections. Neither is the
+cause: the spike also occurred in 2 runs of 3 with an idle time of 40 s, and a trace of a run with the spike showed no
+collection in the generator.
+
+The outage makes the generator open up to 4,000 connections per gateway. In a traced run, each gateway's first
+collection came 5 to 8 s after the load began and marked for 41, 67 and 131 ms, with 5 to 34 MB of stacks. Without a fault
+it marks for 9 to 42 ms. That is the probable cause, but it is not proven: with 4 GiB of headroom, 2 runs of 3 still had a late
+spike, on a host that withheld a third of the CPU time.
+
+**Wrong guess: start collections early.** The runtime starts one 4 MB below the heap goal, so requests do most of the
+marking as assists. A goroutine instead forced a collection at two thirds of the way to the goal. Three alternating runs of
+25 s at 70,000 ops/s:
+
+| | assist CPU per gateway collection, ms | put p99, ms | get p99, ms |
+|---|---|---|---|
+| the runtime's trigger (kept) | 27 to 39 | 18; 25; 23 | 7; 12; 10 |
+| forced early | 19 to 46 | 23; 29; 22 | 10; 12; 11 |
+
+It gains nothing, presumably because each goroutine that allocates does a minimum of 64 KB of scan work, however distant the goal.
