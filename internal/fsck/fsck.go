@@ -98,22 +98,6 @@ func (c *checker) checkPrefixes(ctx context.Context, prefixes []Prefix) error {
 	return group.Wait()
 }
 
-// listEntries calls visit with each page of the inventory of prefix.
-func (c *checker) listEntries(ctx context.Context, prefix Prefix, visit func([]*protocol.InventoryEntry)) error {
-	request := &protocol.ListInventoryRequest{Bucket: prefix.Bucket, Prefix: prefix.KeyPrefix}
-	for {
-		page, err := callCoordinator(ctx, c.admin, protocol.MethodListInventory, request)
-		if err != nil {
-			return err
-		}
-		visit(page.Entries)
-		if !page.IsTruncated {
-			return nil
-		}
-		request.StartAfter = page.Entries[len(page.Entries)-1].Owner
-	}
-}
-
 func (c *checker) checkEntries(ctx context.Context, entries []*protocol.InventoryEntry) error {
 	reports, err := c.inspectEntries(ctx, entries, maxConfirmations)
 	if err != nil {

@@ -76,20 +76,6 @@ func (i *inspector) inspectEntries(ctx context.Context, entries []*protocol.Inve
 	return append(confirmed, repeated...), err
 }
 
-// getEntries returns one entry per owner.
-func (i *inspector) getEntries(ctx context.Context, owners []*protocol.Owner) ([]*protocol.InventoryEntry, error) {
-	var entries []*protocol.InventoryEntry
-	for len(entries) < len(owners) {
-		batch := owners[len(entries):min(len(owners), len(entries)+protocol.MaxListEntries)]
-		page, err := callCoordinator(ctx, i.admin, protocol.MethodGetInventory, &protocol.GetInventoryRequest{Owners: batch})
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, page.Entries...)
-	}
-	return entries, nil
-}
-
 // newReports returns reports without health for those of entries that exist.
 func (i *inspector) newReports(ctx context.Context, entries []*protocol.InventoryEntry) ([]*ObjectReport, error) {
 	reports := make([]*ObjectReport, 0, len(entries))

@@ -2,7 +2,9 @@ package metadata
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,7 +52,7 @@ func (s *Store) GetInventory(request *protocol.GetInventoryRequest) (*protocol.I
 	return readStore(s, func(_ *database, r *reader) (*protocol.Inventory, error) {
 		page := new(inventoryPage)
 		for _, owner := range request.Owners {
-			if !page.addEntry(r.getInventoryEntry(owner)) {
+			if !page.addEntry(r.getInventoryEntry(owner, request.MaxEntryBytes)) {
 				break
 			}
 		}
@@ -58,7 +60,7 @@ func (s *Store) GetInventory(request *protocol.GetInventoryRequest) (*protocol.I
 	})
 }
 
-func (r *reader) getInventoryEntry(owner *protocol.Owner) *protocol.InventoryEntry {
+func (r *reader) getInventoryEntry(owner *protocol.Owner, maxEntryBytes uint32) *protocol.InventoryEntry {
 	if owner.UploadId != 0 {
 		return r.getPartEntry(owner)
 	}
@@ -69,7 +71,7 @@ func (r *reader) getInventoryEntry(owner *protocol.Owner) *protocol.InventoryEnt
 	}
 	headers, err := object.decodeHeaders()
 	r.checkRow(key, err)
-	entry := r.newObjectEntry(owner, &object)
+	entry := r.newObjectEntry(owner, &object, maxEntryBytes)
 	entry.Object.Headers = headers
 	return entry
 }
@@ -104,7 +106,7 @@ func (r *reader) listObjectEntries(page *inventoryPage, request *protocol.ListIn
 	}
 	for key, value := range r.scanWithReads(makeObjectKey(request.Bucket, request.Prefix), start) {
 		object := r.decodeObject(key, value)
-		if !page.addEntry(r.newObjectEntry(parseOwnerKey(key), &object)) {
+		if !page.addEntry(r.newObjectEntry(parseOwnerKey(key), &object, request.MaxEntryBytes)) {
 			return
 		}
 	}
@@ -134,15 +136,15 @@ func (r *reader) getPartEntry(owner *protocol.Owner) *protocol.InventoryEntry {
 	return entry
 }
 
-func (r *reader) newObjectEntry(owner *protocol.Owner, object *objectRow) *protocol.InventoryEntry {
+func (r *reader) newObjectEntry(owner *protocol.Owner, object *objectRow, maxEntryBytes uint32) *protocol.InventoryEntry {
 	entry := &protocol.InventoryEntry{Owner: owner, Object: object.toMessage()}
 	if object.kind == objectInline {
 		entry.Chunks = []*protocol.Chunk{object.chunk.toMessage()}
 	} else if object.kind == objectUploaded && object.size > 0 {
 		if upload := r.getCompletedUpload(object.uploadID); upload != nil {
-			for _, chunk := range r.scanUploadChunks(upload, 0, object.size) {
-				entry.Chunks = append(entry.Chunks, chunk)
-			}
+			whole := &protocol.LookupResponse{RangeLength: object.size}
+			r.addUploadChunks(whole, upload, cmp.Or(int(maxEntryBytes), math.MaxInt))
+			entry.Chunks = whole.Chunks
 		}
 	}
 	return entry

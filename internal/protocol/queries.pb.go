@@ -779,7 +779,9 @@ type ListInventoryRequest struct {
 	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The owner of the last entry of the previous page.
-	StartAfter    *Owner `protobuf:"bytes,3,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	StartAfter *Owner `protobuf:"bytes,3,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	// Limits the chunks of each object as LookupRequest.max_response_bytes does. Lookups return the others.
+	MaxEntryBytes uint32 `protobuf:"varint,4,opt,name=max_entry_bytes,json=maxEntryBytes,proto3" json:"max_entry_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,10 +837,19 @@ func (x *ListInventoryRequest) GetStartAfter() *Owner {
 	return nil
 }
 
+func (x *ListInventoryRequest) GetMaxEntryBytes() uint32 {
+	if x != nil {
+		return x.MaxEntryBytes
+	}
+	return 0
+}
+
 // GetInventoryRequest is answered with one entry per owner, in order, up to the size of a page.
 type GetInventoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owners        []*Owner               `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Owners []*Owner               `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	// As in ListInventoryRequest.
+	MaxEntryBytes uint32 `protobuf:"varint,2,opt,name=max_entry_bytes,json=maxEntryBytes,proto3" json:"max_entry_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +889,13 @@ func (x *GetInventoryRequest) GetOwners() []*Owner {
 		return x.Owners
 	}
 	return nil
+}
+
+func (x *GetInventoryRequest) GetMaxEntryBytes() uint32 {
+	if x != nil {
+		return x.MaxEntryBytes
+	}
+	return 0
 }
 
 type Inventory struct {
@@ -933,7 +951,7 @@ func (x *Inventory) GetIsTruncated() bool {
 	return false
 }
 
-// InventoryEntry is an object or a part with all of its chunks. With neither object nor chunks, it stores nothing.
+// InventoryEntry is an object or a part with its chunks. With neither object nor chunks, it stores nothing.
 type InventoryEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Has upload_id and part_id only for a part.
@@ -1064,14 +1082,16 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x12start_after_number\x18\x02 \x01(\rR\x10startAfterNumber\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
 	"\x11include_completed\x18\x04 \x01(\bR\x10includeCompleted\"\x10\n" +
-	"\x0eListAccessKeys\"{\n" +
+	"\x0eListAccessKeys\"\xa3\x01\n" +
 	"\x14ListInventoryRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x123\n" +
 	"\vstart_after\x18\x03 \x01(\v2\x12.zalstore.v1.OwnerR\n" +
-	"startAfter\"A\n" +
+	"startAfter\x12&\n" +
+	"\x0fmax_entry_bytes\x18\x04 \x01(\rR\rmaxEntryBytes\"i\n" +
 	"\x13GetInventoryRequest\x12*\n" +
-	"\x06owners\x18\x01 \x03(\v2\x12.zalstore.v1.OwnerR\x06owners\"e\n" +
+	"\x06owners\x18\x01 \x03(\v2\x12.zalstore.v1.OwnerR\x06owners\x12&\n" +
+	"\x0fmax_entry_bytes\x18\x02 \x01(\rR\rmaxEntryBytes\"e\n" +
 	"\tInventory\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.zalstore.v1.InventoryEntryR\aentries\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\xb4\x01\n" +

@@ -323,6 +323,7 @@ func (m *ListInventoryRequest) CloneVT() *ListInventoryRequest {
 	r.Bucket = m.Bucket
 	r.Prefix = m.Prefix
 	r.StartAfter = m.StartAfter.CloneVT()
+	r.MaxEntryBytes = m.MaxEntryBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -339,6 +340,7 @@ func (m *GetInventoryRequest) CloneVT() *GetInventoryRequest {
 		return (*GetInventoryRequest)(nil)
 	}
 	r := new(GetInventoryRequest)
+	r.MaxEntryBytes = m.MaxEntryBytes
 	if rhs := m.Owners; rhs != nil {
 		tmpContainer := make([]*Owner, len(rhs))
 		for k, v := range rhs {
@@ -945,6 +947,9 @@ func (this *ListInventoryRequest) EqualVT(that *ListInventoryRequest) bool {
 	if !this.StartAfter.EqualVT(that.StartAfter) {
 		return false
 	}
+	if this.MaxEntryBytes != that.MaxEntryBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -977,6 +982,9 @@ func (this *GetInventoryRequest) EqualVT(that *GetInventoryRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.MaxEntryBytes != that.MaxEntryBytes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1816,6 +1824,11 @@ func (m *ListInventoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxEntryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEntryBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.StartAfter != nil {
 		size, err := m.StartAfter.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1872,6 +1885,11 @@ func (m *GetInventoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxEntryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEntryBytes))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Owners) > 0 {
 		for iNdEx := len(m.Owners) - 1; iNdEx >= 0; iNdEx-- {
@@ -2339,6 +2357,9 @@ func (m *ListInventoryRequest) SizeVT() (n int) {
 		l = m.StartAfter.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxEntryBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxEntryBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2354,6 +2375,9 @@ func (m *GetInventoryRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxEntryBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxEntryBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4181,6 +4205,25 @@ func (m *ListInventoryRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryBytes", wireType)
+			}
+			m.MaxEntryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEntryBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4266,6 +4309,25 @@ func (m *GetInventoryRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryBytes", wireType)
+			}
+			m.MaxEntryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEntryBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

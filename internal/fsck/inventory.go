@@ -1,0 +1,87 @@
+package fsck
+
+import (
+	"context"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// maxEntryBytes is about 1,000 chunks. An object can have more chunks than one message holds.
+const maxEntryBytes = 64 << 10
+
+// listEntries calls visit with each page of the inventory of prefix.
+func (i *inspector) listEntries(ctx context.Context, prefix Prefix, visit func([]*protocol.InventoryEntry)) error {
+	request := &protocol.ListInventoryRequest{Bucket: prefix.Bucket, Prefix: prefix.KeyPrefix, MaxEntryBytes: maxEntryBytes}
+	for {
+		page, err := callCoordinator(ctx, i.admin, protocol.MethodListInventory, request)
+		if err != nil {
+			return err
+		}
+		if err := i.completeEntries(ctx, page.Entries); err != nil {
+			return err
+		}
+		visit(page.Entries)
+		if !page.IsTruncated {
+			return nil
+		}
+		request.StartAfter = page.Entries[len(page.Entries)-1].Owner
+	}
+}
+
+// getEntries returns one entry per owner.
+func (i *inspector) getEntries(ctx context.Context, owners []*protocol.Owner) ([]*protocol.InventoryEntry, error) {
+	var entries []*protocol.InventoryEntry
+	for len(entries) < len(owners) {
+		batch := owners[len(entries):min(len(owners), len(entries)+protocol.MaxListEntries)]
+		request := &protocol.GetInventoryRequest{Owners: batch, MaxEntryBytes: maxEntryBytes}
+		page, err := callCoordinator(ctx, i.admin, protocol.MethodGetInventory, request)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, page.Entries...)
+	}
+	return entries, i.completeEntries(ctx, entries)
+}
+
+// completeEntries gives entries all of their chunks. It replaces one whose object is overwritten or deleted meanwhile.
+func (i *inspector) completeEntries(ctx context.Context, entries []*protocol.InventoryEntry) error {
+	for index, entry := range entries {
+		isComplete, err := i.addOmittedChunks(ctx, entry)
+		if err != nil {
+			return err
+		}
+		if !isComplete {
+			current, err := i.getEntries(ctx, []*protocol.Owner{entry.Owner})
+			if err != nil {
+				return err
+			}
+			entries[index] = current[0]
+		}
+	}
+	return nil
+}
+
+// addOmittedChunks looks up the chunks beyond maxEntryBytes. It returns false if the version of entry is gone.
+func (i *inspector) addOmittedChunks(ctx context.Context, entry *protocol.InventoryEntry) (isComplete bool, err error) {
+	for offset := sumChunkBytes(entry.Chunks); offset < entry.Object.GetSize(); {
+		response, err := callCoordinator(ctx, i.admin, protocol.MethodLookup, &protocol.LookupRequest{
+			Bucket: entry.Owner.Bucket, Key: entry.Owner.Key, Offset: int64(offset), MaxResponseBytes: maxEntryBytes,
+		})
+		if code := protocol.GetCode(err); code == protocol.Code_KEY_NOT_FOUND || code == protocol.Code_BUCKET_NOT_FOUND {
+			return false, nil
+		}
+		if err != nil || response.Object.Version != entry.Object.Version {
+			return false, err
+		}
+		entry.Chunks = append(entry.Chunks, response.Chunks...)
+		offset += sumChunkBytes(response.Chunks)
+	}
+	return true, nil
+}
+
+func sumChunkBytes(chunks []*protocol.Chunk) (totalBytes uint64) {
+	for _, chunk := range chunks {
+		totalBytes += uint64(chunk.Size)
+	}
+	return totalBytes
+}
