@@ -36,7 +36,7 @@ func (f *floor) addReports(received reports) {
 // reachFloor computes the floor, extends the log to its position and returns its term.
 func (j *joiner) reachFloor(ctx context.Context, active configurations, firstReports reports) (uint64, error) {
 	// One round is not enough: an entry can move to a member that has replied from one that then loses its disk.
-	received := j.requestReports(ctx, active.listMembers(), 0, queryTimeout, nil)
+	received, _ := j.requestReports(ctx, active.listMembers(), 0, queryTimeout, nil)
 	j.removeForeignReports(received)
 	state := j.log.GetState()
 	floor := floor{term: state.Term, position: getLastPosition(state)}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -9,12 +10,13 @@ import (
 )
 
 // gatherResponses starts one call per target and returns the successful responses once all calls have completed,
-// timeout has passed, ctx is done, or isEnough, which may be nil, accepts them.
+// timeout has passed, ctx is done, or isEnough, which may be nil, accepts them. The error is that of the
+// first failed call, and leaves the responses valid.
 func gatherResponses[Target comparable, Response any](
 	ctx context.Context, timeout time.Duration, targets []Target,
 	start func(Target, func(Response, *buffer.Buffer, error)) rpc.Call,
 	isEnough func(map[Target]Response) bool,
-) map[Target]Response {
+) (map[Target]Response, error) {
 	type result struct {
 		target   Target
 		response Response
@@ -28,6 +30,7 @@ func gatherResponses[Target comparable, Response any](
 		defer call.Cancel()
 	}
 	responses := make(map[Target]Response, len(targets))
+	var firstError error
 	for range targets {
 		if isEnough != nil && isEnough(responses) {
 			break
@@ -37,9 +40,10 @@ func gatherResponses[Target comparable, Response any](
 			if result.err == nil {
 				responses[result.target] = result.response
 			}
+			firstError = cmp.Or(firstError, result.err)
 		case <-ctx.Done():
-			return responses
+			return responses, firstError
 		}
 	}
-	return responses
+	return responses, firstError
 }

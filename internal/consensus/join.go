@@ -45,6 +45,8 @@ type joiner struct {
 	limiter   *rate.Limiter
 	// checkpointID is the last checkpoint that was restored.
 	checkpointID uint64
+	// reportError tells the operator why a coordinator did not answer the last attempt.
+	reportError error
 }
 
 // join returns nil once the node may take part in Raft.
@@ -63,6 +65,9 @@ func (n *Node) join(ctx context.Context) error {
 		}
 		if !async.Sleep(ctx, joinRetryDelay) {
 			return ctx.Err()
+		}
+		if j.reportError != nil {
+			err = fmt.Errorf("%w (%w)", err, j.reportError)
 		}
 		logLimiter.Do(func() { n.config.Logger.Info("waiting to join the Raft group", "reason", err) })
 	}
@@ -129,7 +134,8 @@ func (j *joiner) findCluster(ctx context.Context) (reports, error) {
 	if sender := j.lastSender.Load(); sender != nil {
 		j.addresses = mergeAddresses(j.addresses, []string{*sender})
 	}
-	received := j.requestReports(ctx, j.addresses, 0, queryTimeout, nil)
+	var received reports
+	received, j.reportError = j.requestReports(ctx, j.addresses, 0, queryTimeout, nil)
 	if err := j.resolveCluster(received); err != nil {
 		return nil, err
 	}

@@ -71,7 +71,9 @@ func (n *Node) RaiseTerm(ctx context.Context, term uint64) error {
 	}
 }
 
-func (n *Node) requestReports(ctx context.Context, addresses []string, minTerm uint64, timeout time.Duration, isEnough func(reports) bool) reports {
+func (n *Node) requestReports(
+	ctx context.Context, addresses []string, minTerm uint64, timeout time.Duration, isEnough func(reports) bool,
+) (reports, error) {
 	request := &consensuspb.ReportRequest{ClusterId: n.getClusterID(), MinTerm: minTerm, Sender: n.config.Address}
 	start := func(address string, callback func(*consensuspb.Report, *buffer.Buffer, error)) rpc.Call {
 		return consensuspb.MethodReport.Start(n.config.Client.GetPeer(address), request, nil, callback)
@@ -94,6 +96,6 @@ func (n *Node) raiseMemberTerms(ctx context.Context, addresses []string, term ui
 		n.removeForeignReports(received)
 		return hasQuorum(func(address string) bool { return address == n.config.Address || received[address].GetTerm() >= term })
 	}
-	received := n.requestReports(ctx, addresses, term, syncTimeout, isEnough)
+	received, _ := n.requestReports(ctx, addresses, term, syncTimeout, isEnough)
 	return received, isEnough(received) && n.RaiseTerm(ctx, term) == nil
 }

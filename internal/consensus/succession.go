@@ -97,7 +97,7 @@ func (s *Succession) ProbePredecessor(ctx context.Context) PredecessorStatus {
 	// The request names no cluster, so that an empty coordinator does not take the sender for a member.
 	probe := &Node{config: Config{Client: s.node.config.Client}}
 	probe.cluster.Store(&consensuspb.Cluster{})
-	received := probe.requestReports(ctx, mergeAddresses(s.configuration.Voters, s.node.config.Peers), 0, syncTimeout, nil)
+	received, _ := probe.requestReports(ctx, mergeAddresses(s.configuration.Voters, s.node.config.Peers), 0, syncTimeout, nil)
 	s.node.removeForeignReports(received)
 	witnesses := s.node.updateWitnesses(ctx, configurations{s.configuration}, 0, nil, syncTimeout, nil)
 

@@ -75,7 +75,7 @@ func (n *Node) updateWitnesses(
 		request := &consensuspb.WitnessRegister{RegisterId: witness.RegisterId, Term: term, Position: position}
 		return consensuspb.MethodUpdateWitness.Start(n.config.Client.GetPeer(witness.Address), request, nil, callback)
 	}
-	replies := gatherResponses(ctx, timeout, witnesses, start, isEnough)
+	replies, _ := gatherResponses(ctx, timeout, witnesses, start, isEnough)
 	outcome := summarizeWitnesses(active, replies)
 	outcome.replyCount = len(replies)
 	if holdsForMajority(active.getApplied().Witnesses, func(witness *consensuspb.Witness) bool {
@@ -153,7 +153,8 @@ func enrollRegisters(ctx context.Context, client *rpc.Client, clusterID uint64, 
 	start := func(address string, callback witnessCallback) rpc.Call {
 		return consensuspb.MethodEnrollWitness.Start(client.GetPeer(address), request, nil, callback)
 	}
-	return gatherResponses(ctx, syncTimeout, addresses, start, nil)
+	registers, _ := gatherResponses(ctx, syncTimeout, addresses, start, nil)
+	return registers
 }
 
 // renewWitnessRegisters logs a new register for each witness that has lost its own, so that it counts again.
