@@ -219,3 +219,12 @@ func TestVolumeThatDoesNotAnswerFailsTheCheck(t *testing.T) {
 		require.Equal(t, ProblemUncheckedVolume, problems[1].Kind)
 	})
 }
+
+func TestInspectObjectNamesWhatIsAbsent(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		for bucket, expected := range map[string]protocol.Code{"photos": protocol.Code_KEY_NOT_FOUND, "videos": protocol.Code_BUCKET_NOT_FOUND} {
+			_, err := InspectObject(t.Context(), f.admin, bucket, "absent")
+			require.Equal(t, expected, protocol.GetCode(err))
+		}
+	})
+}

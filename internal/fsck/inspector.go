@@ -35,10 +35,19 @@ func InspectObject(ctx context.Context, admin *operator.Client, bucket, key stri
 		return nil, err
 	}
 	if len(reports) == 0 {
-		return nil, protocol.Errorf(protocol.Code_KEY_NOT_FOUND, "object %q does not exist", bucket+"/"+key)
+		return nil, newNotFoundError(ctx, admin, bucket, key)
 	}
 	reports[0].addDescription()
 	return reports[0], nil
+}
+
+// newNotFoundError tells an absent bucket from an absent key, which the inventory does not.
+func newNotFoundError(ctx context.Context, admin *operator.Client, bucket, key string) error {
+	query := &protocol.Query{Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: bucket}}}
+	if _, err := callCoordinator(ctx, admin, protocol.MethodQuery, query); protocol.GetCode(err) == protocol.Code_BUCKET_NOT_FOUND {
+		return err
+	}
+	return protocol.Errorf(protocol.Code_KEY_NOT_FOUND, "object %q does not exist", bucket+"/"+key)
 }
 
 // inspectEntries returns a report for each of entries that still exists, in any order.

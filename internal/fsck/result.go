@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -110,8 +111,8 @@ func (r *Result) addChunkProblems(report *ObjectReport, chunkIndex int) {
 }
 
 func (r *Result) formatSummary() string {
-	return fmt.Sprintf("%d keys (%s) and %d stored replicas checked, problems: %d",
-		r.KeyCount, humanize.IBytes(r.ObjectBytes), r.StoredReplicaCount, r.ProblemCount)
+	return fmt.Sprintf("%d %s (%s) and %d stored replicas checked, problems: %d",
+		r.KeyCount, english.PluralWord(r.KeyCount, "key", ""), humanize.IBytes(r.ObjectBytes), r.StoredReplicaCount, r.ProblemCount)
 }
 
 // WriteText writes the result with tab-separated columns.
