@@ -19,6 +19,13 @@ missed it because its clients write throughout the faults.
 The cost is one entry a second for 10 minutes after a delete, for 24 hours after a multipart upload begins, and until a lost
 volume with queued deletions is removed.
 
+## A bug: an inventory entry larger than a message
+
+An entry held all chunks of its object, and a client that is short of memory writes small chunks. With one object of 278,528
+chunks, the reply exceeded the 16 MiB limit of a message and `stat` failed with "connection failed: EOF". `fsck` lists the same
+entries. Both requests now take an optional `max_entry_bytes`, and `fsck` gets the other chunks from lookups of the same version.
+Truncating without that field was rejected, because an older `fsck` would then pass an object of which it had checked a part.
+
 ## No defect found
 
 - **ReadIndex in one round trip.** A member publishes its term and commit index before any message or `Apply` that depends on
@@ -38,6 +45,8 @@ test had come to cover only copies without a key, and now draws both forms.
 - The floor left `join.go`, and the replay of the local log left `log_copy.go`.
 - Removed: the proposer's wrapper with an unused field, `WaitForOutcome`, and the simulation's copy of `async.Sleep`.
 - Four wrong comments were corrected.
+- A starting coordinator logs why a peer does not answer, such as a wrong cluster secret. `status` shows no lag for the leader,
+  and `stat` names an absent bucket.
 
 ## Not changed
 
@@ -45,6 +54,7 @@ test had come to cover only copies without a key, and now draws both forms.
 |---|---|
 | `Resolve` refuses a whole batch if one owner has no bucket, and `Begin` does not check the bucket | The client validates it first. |
 | a coordinator serves no reads under a leader that predates the `ReadIndex` method | From reading, not tested. It affects only an upgrade from before 487f87c, and the older members still serve. |
+| a removed coordinator logs that it is no member only if it has applied its removal | Telling it would need a new message, and the operator stops it anyway. |
 | only tests use `ComputeDigest` and `InspectStore` | The simulation needs them from another package. |
 | only tests name `ProblemDamaged` and `ProblemUnreachable` | They list values of the JSON output. |
 | several packages have a short `addGauge` closure | A shared package would be no shorter. |
