@@ -1,8 +1,8 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/buffer"
@@ -10,8 +10,8 @@ import (
 )
 
 // gatherResponses starts one call per target and returns the successful responses once all calls have completed,
-// timeout has passed, ctx is done, or isEnough, which may be nil, accepts them. The error is that of the
-// first failed call, and leaves the responses valid.
+// timeout has passed, ctx is done, or isEnough, which may be nil, accepts them. The error joins those of the
+// failed calls, and leaves the responses valid.
 func gatherResponses[Target comparable, Response any](
 	ctx context.Context, timeout time.Duration, targets []Target,
 	start func(Target, func(Response, *buffer.Buffer, error)) rpc.Call,
@@ -30,7 +30,7 @@ func gatherResponses[Target comparable, Response any](
 		defer call.Cancel()
 	}
 	responses := make(map[Target]Response, len(targets))
-	var firstError error
+	var callErrors error
 	for range targets {
 		if isEnough != nil && isEnough(responses) {
 			break
@@ -40,10 +40,10 @@ func gatherResponses[Target comparable, Response any](
 			if result.err == nil {
 				responses[result.target] = result.response
 			}
-			firstError = cmp.Or(firstError, result.err)
+			callErrors = errors.Join(callErrors, result.err)
 		case <-ctx.Done():
-			return responses, firstError
+			return responses, callErrors
 		}
 	}
-	return responses, firstError
+	return responses, callErrors
 }

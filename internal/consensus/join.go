@@ -45,7 +45,7 @@ type joiner struct {
 	limiter   *rate.Limiter
 	// checkpointID is the last checkpoint that was restored.
 	checkpointID uint64
-	// reportError tells the operator why a coordinator did not answer the last attempt.
+	// reportError tells the operator why coordinators did not answer the last attempt.
 	reportError error
 }
 
