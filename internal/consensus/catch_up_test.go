@@ -193,11 +193,9 @@ func TestStalledTransferLeavesTheLogBounded(t *testing.T) {
 
 func TestLogIsRetainedForTheReceiverOfACheckpoint(t *testing.T) {
 	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
-		leader, followers := c.waitForRoles()
+		_, followers := c.waitForRoles()
 		receiver, source := followers[0], followers[1]
-		// A large state makes the log worth retaining.
-		node := leader.getNode()
-		require.NoError(t, node.Propose(node.GetStatus().Term, []byte(strings.Repeat("x", logRetentionBytes/2)), nil))
+		c.enlargeState()
 		c.overflowLog()
 		observeCheckpointReads(source, func(*disktest.FS, string) { c.fabric.Isolate(receiver.name) })
 		c.restartOn(receiver, disktest.New())

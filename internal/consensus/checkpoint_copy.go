@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,6 +32,8 @@ const (
 	openCheckpointTimeout = 30 * time.Second
 	// A part of a file is requested for up to partRetryTimeout before another source is tried.
 	partRetryTimeout = 10 * time.Second
+	// leaseRenewalInterval also keeps a backup from replacing the checkpoint.
+	leaseRenewalInterval = checkpointBusyDuration / 5
 )
 
 // copyCheckpoint replaces the state with a checkpoint of source.
@@ -53,7 +56,26 @@ func (j *joiner) copyCheckpoint(ctx context.Context, source string) error {
 		return err
 	}
 	j.checkpointID = checkpoint.Id
+	defer j.startLeaseRenewal(ctx, source, checkpoint)()
 	return j.storeLock.run(ctx, func() error { return j.restoreCheckpoint(ctx, directory) })
+}
+
+// startLeaseRenewal makes source retain the log after checkpoint until stop is called. Restoring a large checkpoint
+// takes longer than checkpointIdleTimeout, because every block is verified.
+func (j *joiner) startLeaseRenewal(ctx context.Context, source string, checkpoint *consensuspb.Checkpoint) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	// A read past the last file renews the lease, and then fails without a transfer.
+	request := &consensuspb.ReadCheckpointRequest{CheckpointId: checkpoint.Id, FileIndex: uint32(len(checkpoint.Files))}
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		async.RunPeriodically(ctx, leaseRenewalInterval, func() {
+			_, _ = consensuspb.MethodReadCheckpoint.Call(ctx, j.config.Client.GetPeer(source), request)
+		})
+	})
+	return func() {
+		cancel()
+		renewal.Wait()
+	}
 }
 
 func (j *joiner) removeIncomingCheckpoint() error {

@@ -32,10 +32,19 @@ func (n *Node) compactLog() error {
 	maxIndex := stateMachine.GetFlushedIndex()
 	if checkpoint, retainedIndex, isIdle := n.checkpoints.getCheckpoint(); checkpoint != nil {
 		// Once the retained log outgrows the checkpoint, a slow receiver is better served by a new checkpoint.
-		if !isIdle && n.log.GetBytesAfter(retainedIndex) <= retentionBytes+getCheckpointBytes(checkpoint) {
+		canRetainAfter := func(index uint64) bool {
+			return !isIdle && n.log.GetBytesAfter(index) <= retentionBytes+getCheckpointBytes(checkpoint)
+		}
+		switch {
+		case canRetainAfter(checkpoint.Applied.Index):
+			// Receivers share the checkpoint, and another may be behind the one that set retainedIndex.
+			maxIndex = min(maxIndex, checkpoint.Applied.Index)
+		case canRetainAfter(retainedIndex):
 			maxIndex = min(maxIndex, retainedIndex)
-		} else if err := n.removeCheckpoint(); err != nil {
-			return err
+		default:
+			if err := n.removeCheckpoint(); err != nil {
+				return err
+			}
 		}
 	}
 	return n.log.Compact(maxIndex, retentionBytes)
