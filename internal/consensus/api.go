@@ -80,6 +80,8 @@ type StateMachine interface {
 	GetAppliedState() AppliedState
 	// GetFlushedIndex returns an applied index that survives a crash (R15). It is concurrent with Apply.
 	GetFlushedIndex() uint64
+	// GetStateBytes returns the approximate size of a checkpoint. It is concurrent with Apply.
+	GetStateBytes() int64
 	// Flush makes everything that was applied before the call durable. It is concurrent with Apply.
 	Flush() error
 	// CreateCheckpoint creates directory, which does not exist, as a flat directory of files that hold a copy of the
@@ -116,7 +118,7 @@ type Config struct {
 	OnLeadership func(term uint64, isLeader bool)
 	// GetVolumeClusterID returns a cluster ID that some volume has named, or 0. It may be nil.
 	GetVolumeClusterID func() uint64
-	// LogRetentionBytes is the size of the log that is kept for lagging members. 0 means 512 MiB.
+	// LogRetentionBytes is the minimum size of the log that is kept for lagging members. 0 means 512 MiB.
 	LogRetentionBytes int64
 	Logger            *slog.Logger
 	Registerer        prometheus.Registerer

@@ -78,6 +78,24 @@ func TestFollowerCatchesUpWithoutElection(t *testing.T) {
 	}
 }
 
+func TestLargeStateExtendsTheLogRetention(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		for _, m := range c.members {
+			m.getNode().machine.stateBytes.Store(256 * logRetentionBytes)
+		}
+		leader, followers := c.waitForRoles()
+		c.kill(followers[0])
+		c.overflowLog()
+		c.start(followers[0])
+		c.waitForConvergence()
+		require.Zero(t, c.getMetric(followers[0], "checkpoints_restored_total"))
+		for range 4 {
+			c.overflowLog()
+		}
+		require.LessOrEqual(t, c.getMetric(leader, "log_bytes"), 4*logRetentionBytes)
+	})
+}
+
 func TestEmptyMemberPrefersACheckpointToALongLog(t *testing.T) {
 	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
 		c.logRetentionBytes *= 16

@@ -36,6 +36,7 @@ func (m *discardingMachine) StartApply(entries []consensus.Entry, state consensu
 }
 
 func (m *discardingMachine) GetAppliedState() consensus.AppliedState      { return consensus.AppliedState{} }
+func (m *discardingMachine) GetStateBytes() int64                         { return 0 }
 func (m *discardingMachine) GetFlushedIndex() uint64                      { return m.appliedIndex.Load() }
 func (m *discardingMachine) Prefetch(consensus.Entry)                     {}
 func (m *discardingMachine) GetWriteScope([]byte) (consensus.Scope, bool) { return 0, false }

@@ -8,7 +8,12 @@ import (
 	"github.com/zalvora/zalstore/internal/async"
 )
 
-const compactionInterval = 500 * time.Millisecond
+const (
+	compactionInterval = 500 * time.Millisecond
+	// stateBytesPerLogByte extends the retention with the cost of a checkpoint. 300 GB of state keep 11 minutes of the
+	// peak load, so a member whose machine reboots catches up from the log.
+	stateBytesPerLogByte = 64
+)
 
 // runCompaction keeps the log within its size until ctx is done.
 func (n *Node) runCompaction(ctx context.Context) error {
@@ -47,5 +52,5 @@ func (n *Node) compactLog() error {
 			}
 		}
 	}
-	return n.log.Compact(maxIndex, retentionBytes)
+	return n.log.Compact(maxIndex, max(retentionBytes, stateMachine.GetStateBytes()/stateBytesPerLogByte))
 }

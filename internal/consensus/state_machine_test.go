@@ -69,6 +69,8 @@ type listMachine struct {
 	applyDelay atomic.Int64
 	// commandDuration is the time that Apply takes for each command.
 	commandDuration time.Duration
+	// stateBytes is the size that the machine reports.
+	stateBytes atomic.Int64
 
 	mutex        sync.Mutex
 	state        listState
@@ -143,6 +145,10 @@ func (m *listMachine) Prefetch(consensus.Entry) {}
 
 func (m *listMachine) GetAppliedState() consensus.AppliedState {
 	return m.getState().Applied
+}
+
+func (m *listMachine) GetStateBytes() int64 {
+	return m.stateBytes.Load()
 }
 
 func (m *listMachine) GetFlushedIndex() uint64 {

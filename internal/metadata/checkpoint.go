@@ -55,6 +55,11 @@ func prepareDirectory(options *Options) (uint64, error) {
 	return current, nil
 }
 
+// GetStateBytes returns the size of the current table files.
+func (s *Store) GetStateBytes() int64 {
+	return int64(s.getPebbleMetrics().Table.Local.LiveSize)
+}
+
 // CreateCheckpoint creates directory with a durable copy of the state, made of hard links where possible. It returns
 // the applied state that it reads from the copy (R15), which includes everything applied before the call. Any
 // error but a full disk fails the store, because the copy shares its files.

@@ -25,7 +25,7 @@ func newMetrics(s *Store) *metrics {
 	addGauge("disk_bytes", "Size of the metadata on disk.",
 		func() uint64 { return s.getPebbleMetrics().DiskSpaceUsage() })
 	addGauge("live_bytes", "Size of the current table files, without those that compactions are writing or have replaced.",
-		func() uint64 { return s.getPebbleMetrics().Table.Local.LiveSize })
+		func() uint64 { return uint64(s.GetStateBytes()) })
 	addGauge("compaction_debt_bytes", "Estimated bytes that compactions have yet to rewrite.",
 		func() uint64 { return s.getPebbleMetrics().Compact.EstimatedDebt })
 	addGauge("read_amplification", "Sorted runs that a read may consult.",
