@@ -1,11 +1,13 @@
 package chunkstore
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/disk/disktest"
@@ -36,5 +38,40 @@ func TestSlowPunchingLeavesTheDiskMostlyIdle(t *testing.T) {
 			require.Equal(t, (1+punchPauseFactor)*punchLatency, punchTime.Sub(previousTime))
 			previousTime = punchTime
 		}
+	})
+}
+
+// A segment takes 5 s to punch here, as one of 1 GiB does at maxPunchPause.
+func TestAbortedWriteIsFreedAheadOfABacklogOfRemovals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const segmentCount, punchLatency, abortedID = 100, 5 * time.Second, 1000
+		fs := disktest.New()
+		store := openStoreWithOptions(t, Options{FS: fs, Directory: testDirectory, SegmentBytes: 1})
+		backlogIDs := listIDs(1, segmentCount, 1)
+		for _, id := range backlogIDs {
+			store.mustStage(id, 100)
+		}
+		synctest.Wait()
+		lastBacklogPath, _ := store.locateByte(segmentCount, 0)
+		fs.SetInjector(func(operation disktest.Operation) error {
+			if operation.Kind == disktest.Deallocate && operation.Path <= lastBacklogPath {
+				time.Sleep(punchLatency)
+			}
+			return nil
+		})
+		store.Remove(backlogIDs)
+		time.Sleep(2 * reclaimInterval)
+
+		store.mustStage(abortedID, 100)
+		abortedPath, _ := store.locateByte(abortedID, 0)
+		store.Remove([]protocol.TransactionID{abortedID})
+		previousFreeBytes := store.GetUsage().FreeBytes
+		time.Sleep(time.Minute)
+		_, err := fs.Stat(abortedPath)
+		assert.ErrorIs(t, err, os.ErrNotExist)
+		assert.Greater(t, store.GetUsage().FreeBytes, previousFreeBytes)
+
+		time.Sleep(segmentCount * punchLatency)
+		require.Zero(t, store.space.segmentBytes.Load())
 	})
 }

@@ -13,6 +13,9 @@ const (
 	spaceRefreshInterval = time.Second
 	// reclaimInterval spaces the passes, each of which scans the index. A full store does not wait for it.
 	reclaimInterval = 10 * time.Second
+	// maxPassDuration keeps a backlog of removals, which can take hours to punch, from delaying newer garbage and the
+	// measurement of the free space.
+	maxPassDuration = 30 * time.Second
 	// maxSurveyedSegments bounds the memory of one scan to 32 MiB of bitmaps.
 	maxSurveyedSegments = 1024
 )
@@ -43,19 +46,19 @@ func (s *Store) listReclaimableSegments() []*segment {
 func (s *Store) runReclamation(ctx context.Context) error {
 	ticker := time.NewTicker(spaceRefreshInterval)
 	defer ticker.Stop()
-	for lastPassTime, isCompacting := time.Now(), false; ; {
+	for lastPassTime, hasMoreWork := time.Now(), false; ; {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return nil
 		}
 		s.writeCache.removeExpired()
-		if isCompacting || s.space.isFull() || time.Since(lastPassTime) >= reclaimInterval {
-			copiedBytes, err := s.reclaimSpace(ctx)
+		if hasMoreWork || s.space.isFull() || time.Since(lastPassTime) >= reclaimInterval {
+			isUnfinished, err := s.reclaimSpace(ctx)
 			if ignoreFullDisk(err) != nil && ctx.Err() == nil {
 				return err
 			}
-			lastPassTime, isCompacting = time.Now(), copiedBytes > 0
+			lastPassTime, hasMoreWork = time.Now(), isUnfinished
 		}
 		if err := s.refreshSpace(); err != nil {
 			return err
@@ -65,27 +68,44 @@ func (s *Store) runReclamation(ctx context.Context) error {
 
 // reclaimSpace frees the pages that hold only garbage, and compacts some segments whose garbage shares pages with live
 // records. The next pass frees what compaction has copied.
-func (s *Store) reclaimSpace(ctx context.Context) (copiedBytes int64, err error) {
+func (s *Store) reclaimSpace(ctx context.Context) (isUnfinished bool, err error) {
+	deadline := time.Now().Add(maxPassDuration)
+	candidates, err := s.freeGarbage(ctx, deadline)
+	if err != nil {
+		return false, err
+	}
+	slices.Reverse(candidates)
+	copiedBytes, err := s.compactSegments(ctx, candidates)
+	return copiedBytes > 0 || time.Now().After(deadline), err
+}
+
+// freeGarbage visits segments in descending order until deadline, because aborted writes are in the newest ones. It
+// returns those that need compaction.
+func (s *Store) freeGarbage(ctx context.Context, deadline time.Time) (candidates []compactionCandidate, err error) {
 	s.mutex.RLock()
 	targets := s.listReclaimableSegments()
 	s.mutex.RUnlock()
-	var candidates []compactionCandidate
+	slices.Reverse(targets)
+
 	for group := range slices.Chunk(targets, maxSurveyedSegments) {
 		surveys := s.surveySegments(group)
 		// Every removal and move that the surveys reflect must be durable before its bytes are freed (R11).
 		if err := s.Sync(ctx); err != nil {
-			return 0, err
+			return nil, err
 		}
 		for _, result := range surveys {
 			if err := cmp.Or(ctx.Err(), s.freeDeadPages(ctx, result)); err != nil {
-				return 0, err
+				return nil, err
 			}
 			if result.needsCompaction() {
 				candidates = append(candidates, compactionCandidate{segment: result.segment, movableBytes: result.movableBytes})
 			}
+			if time.Now().After(deadline) {
+				return candidates, nil
+			}
 		}
 	}
-	return s.compactSegments(ctx, candidates)
+	return candidates, nil
 }
 
 // survey describes the live records of a segment. Computing it from the index, instead of maintaining reference counts
