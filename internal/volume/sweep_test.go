@@ -1,11 +1,13 @@
 package volume_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -51,5 +53,26 @@ func TestOnlyAGapInTheDeletionQueuesCausesASweep(t *testing.T) {
 		require.NoError(t, fs.FlipBit(dataDirectory+"/deletions", 20))
 		v = coordinator.startVolume(1, fs)
 		require.True(t, causesSweep(8, 8), "the progress is corrupt")
+	})
+}
+
+func TestSweepSkipsRetainedReplicas(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, coordinator *fakeCoordinator, v *testVolume) {
+		const lastRetainedID protocol.TransactionID = 48 << 20 / payloadBytes // The scrubber needs over 4 s to reach it.
+		for id := protocol.TransactionID(1); id <= lastRetainedID+1; id++ {
+			v.commitReplica(id)
+		}
+		require.NoError(t, v.stop())
+		require.NoError(t, disk.WriteStateFile(v.fs, dataDirectory+"/retention", 1, binary.LittleEndian.AppendUint64(nil, lastRetainedID)))
+		coordinator.updateVolumes(func(logged *protocol.Volume) { logged.NeedsAudit = true })
+		coordinator.withState(func(state *coordinatorState) { state.resolvedIDs = nil })
+
+		deadline := time.Now().Add(4 * time.Second)
+		coordinator.startVolume(1, v.fs)
+		time.Sleep(time.Until(deadline))
+		coordinator.withState(func(state *coordinatorState) {
+			require.Contains(t, state.resolvedIDs, lastRetainedID+1)
+			require.NotContains(t, state.resolvedIDs, lastRetainedID)
+		})
 	})
 }
