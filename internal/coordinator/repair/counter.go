@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -86,13 +87,30 @@ func (c *Counter) Run(ctx context.Context) {
 		if previous = current; !isStable || startTime.Before(nextScanTime) || c.lastScan.Load().isValidFor(current) {
 			return
 		}
-		if overlapCount, err := c.measureOverlap(ctx, current); err == nil {
-			c.lastScan.Store(&overlapScan{deficit: current, overlapCount: overlapCount})
-		} else if ctx.Err() == nil {
-			c.Logger.Warn("under-replicated chunks were not counted", "error", err)
-		}
+		c.runScan(ctx, current)
 		nextScanTime = time.Now().Add(stuckIdleRatio * time.Since(startTime))
 	})
+}
+
+// runScan gives up once the set of unreadable volumes changes. Its result would be discarded, and a flap of seconds
+// must not cost a whole scan of a large store.
+func (c *Counter) runScan(ctx context.Context, current deficit) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watcher.Go(func() {
+		async.RunPeriodically(ctx, recountInterval, func() {
+			if !maps.Equal(c.getDeficit().unreadableIDs, current.unreadableIDs) {
+				cancel()
+			}
+		})
+	})
+	if overlapCount, err := c.measureOverlap(ctx, current); err == nil {
+		c.lastScan.Store(&overlapScan{deficit: current, overlapCount: overlapCount})
+	} else if ctx.Err() == nil {
+		c.Logger.Warn("under-replicated chunks were not counted", "error", err)
+	}
 }
 
 // isValidFor reports whether another scan would measure the same overlap. s may be nil.

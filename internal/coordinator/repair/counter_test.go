@@ -1,7 +1,9 @@
 package repair
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,4 +20,17 @@ func TestOverlapIsScannedOnlyIfItCanHaveChanged(t *testing.T) {
 	require.False(t, disjoint.isValidFor(deficit{unreadableIDs: ids, replicaCount: 50, damagedCount: 1}))
 	require.False(t, disjoint.isValidFor(deficit{unreadableIDs: ids, replicaCount: 101}))
 	require.False(t, disjoint.isValidFor(deficit{unreadableIDs: map[protocol.VolumeID]bool{1: true, 3: true}, replicaCount: 50}))
+}
+
+func TestOverlapScanEndsWhenTheVolumesReturn(t *testing.T) {
+	runWithSlowStore(t, func(t *testing.T, s *slowStore) {
+		counter := &Counter{Store: s.Store, Liveness: s.newTracker(), Logger: s.logger}
+		readsPerScan := s.readCount.Swap(0)
+		time.AfterFunc(3*time.Second, func() { s.reportLive(counter.Liveness, 1, 2, 3) })
+		ctx, cancel := context.WithTimeout(t.Context(), 2*s.scanDuration)
+		defer cancel()
+		counter.Run(ctx)
+		require.Positive(t, s.readCount.Load())
+		require.Less(t, s.readCount.Load(), readsPerScan/2)
+	})
 }
