@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/zalvora/zalstore/internal/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -19,7 +21,8 @@ type auditBatch map[protocol.TransactionID]*protocol.Owner
 
 // volumeAudit is the state of one volume during an audit scan.
 type volumeAudit struct {
-	volume *liveness.Volume
+	volume    *liveness.Volume
+	startTime time.Time
 	// ctx is cancelled, with the cause, once a batch has failed. The audits of other volumes continue.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -60,7 +63,7 @@ func (m *Manager) runAuditPass(ctx context.Context) (hasProgressed bool) {
 	for _, volume := range m.listAuditableVolumes() {
 		auditContext, fail := context.WithCancelCause(ctx)
 		defer fail(nil)
-		audits[volume.VolumeId] = &volumeAudit{volume: volume, ctx: auditContext, fail: fail, batch: auditBatch{}}
+		audits[volume.VolumeId] = &volumeAudit{volume: volume, startTime: time.Now(), ctx: auditContext, fail: fail, batch: auditBatch{}}
 	}
 	isAudited := func(id protocol.VolumeID) bool { return audits[id] != nil }
 	err := m.config.Store.ScanChunks(ctx, getScanParallelism(), isAudited, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
@@ -69,7 +72,7 @@ func (m *Manager) runAuditPass(ctx context.Context) (hasProgressed bool) {
 				m.checkBatch(audit, audit.addReplica(replica.TransactionId, owner))
 			}
 		}
-		return nil
+		return requireRunningAudit(audits)
 	})
 	if err != nil {
 		m.logFailure(ctx, err, "audit scan failed")
@@ -81,6 +84,17 @@ func (m *Manager) runAuditPass(ctx context.Context) (hasProgressed bool) {
 		hasProgressed = hasProgressed || err == nil
 	}
 	return hasProgressed
+}
+
+// requireRunningAudit returns the failure of one of audits if all have failed.
+func requireRunningAudit(audits map[protocol.VolumeID]*volumeAudit) error {
+	var audit *volumeAudit
+	for _, audit = range audits {
+		if audit.ctx.Err() == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("volume %d: %w", audit.volume.VolumeId, context.Cause(audit.ctx))
 }
 
 func (m *Manager) finishAudit(audit *volumeAudit) error {
@@ -101,17 +115,17 @@ func (m *Manager) checkBatch(audit *volumeAudit, batch auditBatch) {
 	if len(batch) == 0 || audit.ctx.Err() != nil {
 		return
 	}
-	if err := m.markMissingReplicas(audit.ctx, audit.volume, batch); err != nil {
+	if err := m.markMissingReplicas(audit, batch); err != nil {
 		audit.fail(err)
 	}
 }
 
-func (m *Manager) markMissingReplicas(ctx context.Context, volume *liveness.Volume, batch auditBatch) error {
-	ctx, cancel := context.WithTimeout(ctx, batchCallTimeout)
+func (m *Manager) markMissingReplicas(audit *volumeAudit, batch auditBatch) error {
+	volume := audit.volume
+	ctx, cancel := context.WithTimeout(audit.ctx, batchCallTimeout)
 	defer cancel()
-	response, err := protocol.MethodCheckReplicas.Call(ctx, m.config.Client.GetPeer(volume.Address), &protocol.CheckReplicasRequest{
-		ClusterId: m.config.ClusterID, VolumeId: volume.VolumeId, TransactionIds: slices.Sorted(maps.Keys(batch)),
-	})
+	// Waiting for the volume is worth as much time as repeating the scan so far would take.
+	response, err := m.checkReplicas(ctx, volume, slices.Sorted(maps.Keys(batch)), time.Since(audit.startTime))
 	switch {
 	case err != nil:
 		return err
@@ -126,4 +140,17 @@ func (m *Manager) markMissingReplicas(ctx context.Context, volume *liveness.Volu
 	}
 	_, err = m.config.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_MarkDamaged{MarkDamaged: mark}})
 	return err
+}
+
+// checkReplicas repeats a failed call for up to retryDuration.
+func (m *Manager) checkReplicas(
+	ctx context.Context, volume *liveness.Volume, ids []protocol.TransactionID, retryDuration time.Duration,
+) (*protocol.CheckReplicasResponse, error) {
+	request := &protocol.CheckReplicasRequest{ClusterId: m.config.ClusterID, VolumeId: volume.VolumeId, TransactionIds: ids}
+	for deadline := time.Now().Add(retryDuration); ; {
+		response, err := protocol.MethodCheckReplicas.Call(ctx, m.config.Client.GetPeer(volume.Address), request)
+		if err == nil || time.Until(deadline) < pollInterval || !async.Sleep(ctx, pollInterval) {
+			return response, err
+		}
+	}
 }
