@@ -88,6 +88,27 @@ func TestOldDiskIsAuditedAndRepairedInPlace(t *testing.T) {
 	})
 }
 
+func TestLargeDamageIsRepairedOnSeveralVolumes(t *testing.T) {
+	runWithCluster(t, 8, func(t *testing.T, c *testCluster) {
+		const copyDuration = 500 * time.Millisecond // A volume receives 2 small copies per second at this rate.
+		callLeader(c, protocol.MethodSetRepairRate, &protocol.SetRepairRateRequest{VolumeBytesPerSecond: repair.MinVolumeBytesPerSecond})
+		c.putPhotos(300)
+		report := &protocol.MarkDamaged{VolumeId: 1}
+		for _, key := range c.keys {
+			for _, replica := range c.listReplicas(key) {
+				if replica.VolumeId == report.VolumeId {
+					owner := &protocol.Owner{Bucket: testBucket, Key: key}
+					report.Replicas = append(report.Replicas, &protocol.OwnedReplica{TransactionId: replica.TransactionId, Owner: owner})
+				}
+			}
+		}
+		startTime := time.Now()
+		callLeader(c, protocol.MethodReportDamage, report)
+		require.EqualValues(t, len(report.Replicas), c.waitUntilRepaired().Repair.CopiedCount)
+		require.Less(t, time.Since(startTime), time.Duration(len(report.Replicas))*copyDuration/2)
+	})
+}
+
 func TestReportedDamageIsRepaired(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.putPhotos(1)

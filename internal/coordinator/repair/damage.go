@@ -7,14 +7,20 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const damagePageSize = 1024
+const (
+	damagePageSize = 1024
+	// maxInPlaceSeconds bounds the backlog, counted as the smallest copies, that is repaired on the damaged volumes
+	// themselves. An old disk can lack terabytes, which it would take days to receive, so a larger backlog is spread.
+	maxInPlaceSeconds = 10
+)
 
 // runDamagePass replaces the replicas that a read, a scrubber or an audit has reported. They are queued with their
 // owners, so they need no scan and wait for none.
 func (m *mover) runDamagePass(ctx context.Context) (hasProgressed bool) {
 	return m.runPipeline(ctx, "damaged", func(submit submitFunc) error {
 		return visitDamaged(ctx, m.config.Store, func(damaged metadata.DamagedReplica, chunk *protocol.Chunk) error {
-			submit(damaged.Owner, chunk, planReplacement(damaged.Replica))
+			isBacklogLarge := m.config.Store.CountDamaged()*minCopyCostBytes/maxInPlaceSeconds > m.throttle.bytesPerSecond
+			submit(damaged.Owner, chunk, planReplacement(damaged.Replica, isBacklogLarge))
 			return nil
 		})
 	}).movedCount > 0

@@ -13,6 +13,8 @@ type move struct {
 	replica *protocol.Replica
 	// destinationID is 0 if the highest-ranked writable volume should receive the copy.
 	destinationID protocol.VolumeID
+	// avoidsOwnVolume prefers the next-ranked volume to that of replica, if that costs no failure domain.
+	avoidsOwnVolume bool
 }
 
 // planner returns the moves that a chunk still needs, in order. It is a pure function.
@@ -48,12 +50,12 @@ func planSecondCopy(volumes *liveness.Snapshot, _ *protocol.Owner, chunk *protoc
 }
 
 // planReplacement moves the replica damaged while the chunk still has it.
-func planReplacement(damaged *protocol.Replica) planner {
+func planReplacement(damaged *protocol.Replica, avoidsOwnVolume bool) planner {
 	return func(_ *liveness.Snapshot, _ *protocol.Owner, chunk *protocol.Chunk) []move {
 		if !slices.ContainsFunc(chunk.Replicas, damaged.EqualVT) {
 			return nil
 		}
-		return []move{{replica: damaged}}
+		return []move{{replica: damaged, avoidsOwnVolume: avoidsOwnVolume}}
 	}
 }
 
@@ -97,20 +99,34 @@ func planRebalance(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *pro
 func selectDestination(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk, step move) *liveness.Volume {
 	id := step.destinationID
 	if id == 0 {
-		var keptIDs []protocol.VolumeID
-		for _, replica := range chunk.Replicas {
-			if replica.VolumeId != step.replica.VolumeId {
-				keptIDs = append(keptIDs, replica.VolumeId)
-			}
-		}
-		if selected := volumes.SelectWritable(owner, 1, keptIDs, nil); len(selected) > 0 {
-			id = selected[0]
-		}
+		id = selectByRank(volumes, owner, chunk, step)
 	}
 	if destination := volumes.GetVolume(id); destination.IsWritable {
 		return destination
 	}
 	return nil
+}
+
+// selectByRank returns the highest-ranked writable volume for step, or 0.
+func selectByRank(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk, step move) protocol.VolumeID {
+	isOwn := func(id protocol.VolumeID) bool { return id == step.replica.VolumeId }
+	var keptIDs []protocol.VolumeID
+	for _, replica := range chunk.Replicas {
+		if !isOwn(replica.VolumeId) {
+			keptIDs = append(keptIDs, replica.VolumeId)
+		}
+	}
+	best := volumes.SelectWritable(owner, 1, keptIDs, nil)
+	if len(best) == 0 {
+		return 0
+	}
+	if step.avoidsOwnVolume && isOwn(best[0]) {
+		next := volumes.SelectWritable(owner, 1, keptIDs, isOwn)
+		if volumes.CountSharedDomains(slices.Concat(next, keptIDs)) <= volumes.CountSharedDomains(slices.Concat(best, keptIDs)) {
+			return next[0]
+		}
+	}
+	return best[0]
 }
 
 // listSources returns the readable replicas of chunk in random order, which spreads the reads. replaced, which may be

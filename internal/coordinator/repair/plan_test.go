@@ -42,6 +42,17 @@ func TestDestinationKeepsVolumesAndFailureDomainsDistinct(t *testing.T) {
 	require.Nil(t, selectDestination(livenesstest.ParseSnapshot("a b c:lost d:full"), testOwner, chunk, step))
 }
 
+func TestOwnVolumeIsAvoidedOnlyIfThatCostsNoFailureDomain(t *testing.T) {
+	chunk := newChunk(1, 2, 3)
+	step := move{replica: chunk.Replicas[2], avoidsOwnVolume: true}
+	for volumes, expectedID := range map[string]protocol.VolumeID{"a b c c": 4, "a b c a d": 5, "a b c a": 3, "a b c": 3} {
+		for index := range 20 {
+			owner := &protocol.Owner{Bucket: "photos", Key: strconv.Itoa(index)}
+			require.Equal(t, expectedID, selectDestination(livenesstest.ParseSnapshot(volumes), owner, chunk, step).VolumeId, volumes)
+		}
+	}
+}
+
 func TestReplacedReplicaIsTheLastSource(t *testing.T) {
 	chunk := newChunk(1, 2, 3)
 	for range 20 {
