@@ -55,7 +55,7 @@ test had come to cover only copies without a key, and now draws both forms.
 | `Resolve` refuses a whole batch if one owner has no bucket, and `Begin` does not check the bucket | The client validates it first. |
 | a coordinator serves no reads under a leader that predates the `ReadIndex` method | From reading, not tested. It affects only an upgrade from before 487f87c, and the older members still serve. |
 | a removed coordinator logs that it is no member only if it has applied its removal | Telling it would need a new message, and the operator stops it anyway. |
-| the leader counts a volume as live if it sends heartbeats but cannot be dialed, so no repair starts | Open. `status` reports it. Acting on it changes the liveness rule, and one blocked link from the leader could start a needless repair. |
+| the leader counts a volume as live if it sends heartbeats but cannot be dialed, so no repair starts | `status` and an alert report it, and its replicas are intact. Acting on it changes the liveness rule, and one blocked link from the leader could start a needless repair. |
 | only tests use `ComputeDigest` and `InspectStore` | The simulation needs them from another package. |
 | only tests name `ProblemDamaged` and `ProblemUnreachable` | They list values of the JSON output. |
 | several packages have a short `addGauge` closure | A shared package would be no shorter. |

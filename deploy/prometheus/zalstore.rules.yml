@@ -54,6 +54,13 @@ groups:
         annotations:
           summary: Fewer than 3 volumes are writable, so puts are refused.
           action: Restart volumes that are down, or add volumes if the others are full.
+      - alert: ZalstoreVolumesUnreachable
+        expr: max(zalstore_volumes_unreachable) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes send heartbeats but do not answer, so their replicas are neither served nor repaired."
+          action: Find them with 'zalstore status'. Correct the firewall or --advertise, or stop them so that repair begins.
       - alert: ZalstoreVolumeAlmostFull
         expr: zalstore_volume_free_bytes / zalstore_volume_capacity_bytes < 0.1
         for: 10m

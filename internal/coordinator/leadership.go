@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -23,6 +24,8 @@ type leadership struct {
 	admin            *admin.Service
 	mutationDuration prometheus.Observer
 	cancel           context.CancelFunc
+
+	unreachableVolumeCount atomic.Uint64
 }
 
 // changeLeadership is serialized with applyEffects, so the transaction manager misses no decision.
@@ -35,7 +38,7 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 	leader := c.newLeadership(term, cancel)
 	c.leadership.Store(leader)
 	for _, runDuty := range []func(context.Context){
-		leader.transactions.Run, leader.repair.Run, leader.maintainWitnesses, leader.runExpiry, leader.resignIfUnfit,
+		leader.transactions.Run, leader.repair.Run, leader.maintainWitnesses, leader.runExpiry, leader.resignIfUnfit, leader.probeVolumes,
 	} {
 		c.goroutines.Go(func() { runDuty(ctx) })
 	}

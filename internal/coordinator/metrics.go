@@ -43,6 +43,7 @@ func (c *coordinator) registerMetrics() {
 		func() uint64 { return uint64(c.liveness.GetSnapshot().ServingCount) })
 	addGauge("zalstore_volumes_writable", "Live volumes that accept new replicas.",
 		func() uint64 { return uint64(c.liveness.GetSnapshot().WritableCount) })
+	addGauge("zalstore_volumes_unreachable", "Live volumes that do not answer at their address; 0 on a follower.", c.countUnreachableVolumes)
 	addGauge("zalstore_chunks_under_replicated", "Chunks with fewer than 3 intact replicas on live volumes.",
 		func() uint64 { return c.getRepairStatus().UnderReplicatedCount })
 	addGauge("zalstore_repair_backlog_replicas", "Replicas that are damaged or on a lost or draining volume.",

@@ -18,6 +18,7 @@ tests:
       - {series: zalstore_repair_backlog_replicas, values: 90000-100x150}
       - {series: zalstore_repair_copies_total, values: 0+100x150}
       - {series: zalstore_volumes_writable, values: 3+0x150}
+      - {series: zalstore_volumes_unreachable, values: 0+0x150}
       - {series: zalstore_volume_damaged_replicas, values: 0+0x150}
       - {series: zalstore_volume_free_bytes, values: 20+0x150}
       - {series: zalstore_volume_capacity_bytes, values: 100+0x150}
@@ -43,6 +44,7 @@ tests:
       - {series: zalstore_repair_backlog_replicas, values: 1+0x150}
       - {series: zalstore_repair_copies_total, values: 7+0x150}
       - {series: zalstore_volumes_writable, values: 2+0x150}
+      - {series: zalstore_volumes_unreachable, values: 1+0x150}
       - {series: zalstore_volume_damaged_replicas, values: 0+0x100 1 0+0x50}
       - {series: zalstore_volume_free_bytes, values: 5+0x150}
       - {series: zalstore_volume_capacity_bytes, values: 100+0x150}
@@ -61,6 +63,7 @@ tests:
           - {labels: '{alertname="ZalstoreNoLeader"}', value: 1}
           - {labels: '{alertname="ZalstoreFrequentElections"}', value: 1}
           - {labels: '{alertname="ZalstoreTooFewWritableVolumes"}', value: 1}
+          - {labels: '{alertname="ZalstoreVolumesUnreachable"}', value: 1}
           - {labels: '{alertname="ZalstoreVolumeAlmostFull"}', value: 1}
           - {labels: '{alertname="ZalstoreRequestsFailing"}', value: 1}
           - {labels: '{alertname="ZalstoreCoordinatorLagging"}', value: 1}

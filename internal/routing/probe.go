@@ -1,0 +1,37 @@
+package routing
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// volumeProbeTimeout leaves time for a TLS handshake with each of 1,000 volumes.
+const volumeProbeTimeout = 3 * time.Second
+
+// ProbeVolumes returns an error for each volume that does not answer at its address. Heartbeats cannot show that,
+// because they travel on connections that the volume opens.
+func ProbeVolumes(
+	ctx context.Context, client *rpc.Client, clusterID protocol.ClusterID, addresses map[protocol.VolumeID]string,
+) map[protocol.VolumeID]error {
+	ctx, cancel := context.WithTimeout(ctx, volumeProbeTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	failures := map[protocol.VolumeID]error{}
+	for id, address := range addresses {
+		group.Go(func() {
+			_, err := protocol.MethodPollVotes.Call(ctx, client.GetPeer(address), &protocol.PollVotesRequest{ClusterId: clusterID, VolumeId: id})
+			if err != nil && protocol.GetCode(err) != protocol.Code_OVERLOADED {
+				mutex.Lock()
+				defer mutex.Unlock()
+				failures[id] = err
+			}
+		})
+	}
+	group.Wait()
+	return failures
+}
