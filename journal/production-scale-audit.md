@@ -46,7 +46,7 @@ These are from reading, and were not changed.
 |---|---|
 | transaction IDs overflow | The leader starts a new term at half of 2^40, after 250 days. 2^24 terms are one election a minute for 32 years. |
 | other counters overflow | Part IDs have 48 bits, segment IDs cover 4 EiB per volume, and outcome generations 2^52 requests. Call IDs, queue positions and log time have 64 bits. |
-| a message exceeds 16 MiB | Deletions, audits, `Resolve` and fsck send at most 1,024 replicas of about 1 KiB. An inventory page ends at 1 MiB, unless one object has about 250,000 chunks. A checkpoint lists thousands of files of 20 bytes each. |
+| a message exceeds 16 MiB | Deletions, audits, `Resolve` and fsck send at most 1,024 replicas of about 1 KiB. Inventories and lookups are paged by size. A checkpoint lists thousands of files of 20 bytes each. |
 | file descriptors | 11,200 segments, or 8 times as many when sparse, and 16,384 for Pebble, against `LimitNOFILE=524288`. |
 | a checkpoint pins disk without bound | There is one, and its log is bounded by its size: 900 GB of 2 TB at worst. Scans hold no snapshot. |
 | a backup outlasts its lease | It takes 37 minutes, and the bound on the log allows 12 hours. |
