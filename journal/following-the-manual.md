@@ -15,8 +15,8 @@ heartbeat connections itself, so with a wrong address it was `writable` and the 
 | The leader probes volumes and counts a silent one as down | Not built: it changes liveness, and with it placement and repair. |
 | `status` and the status page probe each volume | Chosen. With 300 local volumes, `status` on 2 cores took 0.22, 0.30 and 0.30 s. |
 
-The cost is that `status` needs a route to the volumes. The leader still starts no repair for such a volume, and no
-alert covers it.
+The cost is that `status` needs a route to the volumes. The leader still starts no repair for such a volume, but it
+runs the same probe every 30 s for the alert `ZalstoreVolumesUnreachable`.
 
 ## Restarting a gateway
 

@@ -36,6 +36,7 @@ func TestInvalidCommandLinesChangeNothing(t *testing.T) {
 		"volume":                              `"data-dir" not set`,
 		"volume --data-dir d --weight 0":      "--weight is 0",
 		"volume --data-dir d --capacity 1,5T": "expected a size",
+		"volume --data-dir d --capacity 12":   "add a unit",
 		"volume --data-dir d --listen :7200":  "set --advertise",
 		"init --coordinator-addresses a,b,c":  "must have the form host:port",
 

@@ -79,8 +79,9 @@ func TestDevStopsItsNodesAndReopensTheirData(t *testing.T) {
 		requireFailure(t, cluster.Run("dev", "--dir", cluster.Directory, flag), exitFailure, "but the stored cluster has")
 	}
 
-	cluster.StartDev()
+	cluster.StartDev("--json")
 	require.Equal(t, access, cluster.Manifest.S3)
+	waitForText(t, cluster.DevLogFile, fmt.Sprintf(`"access_key_id":%q`, access.AccessKeyID))
 	requireObjects(t, cluster, contents)
 }
 

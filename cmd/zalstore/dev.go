@@ -16,8 +16,8 @@ func newDevCommand() *cobra.Command {
 		Long: `Run a whole cluster on 127.0.0.1, one process per node, until SIGINT or SIGTERM.
 
 Once a put would succeed, DIR/cluster.json holds the S3 endpoints, an access key
-and every node's pid, command line, log file and metrics URL. A node that exits
-is reported and not restarted; run its command line to restart it.
+and every node's pid, command line, log file and metrics URL; --json also prints it.
+A node that exits is reported and not restarted; run its command line to restart it.
 
 An existing DIR is reopened with its stored counts and ports. Volumes and
 gateways can be added to it.
@@ -28,7 +28,7 @@ to the nodes' command lines, except those that set addresses, names or paths.`,
   zalstore dev --dir /tmp/large --coordinators 5 --volumes 300 --failure-domains 15`,
 		Args: cobra.NoArgs,
 	}
-	log := addLogFlags(command)
+	log, output := addLogFlags(command), addJSONFlag(command)
 	config := devcluster.Config{Layout: devcluster.DefaultLayout}
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "dir", defaultDevDirectory, "`DIR` for data, logs, secrets and the manifest")
@@ -64,7 +64,11 @@ to the nodes' command lines, except those that set addresses, names or paths.`,
 			return usageError{err}
 		}
 		config.OnReady = func(path string, cluster *manifest.Manifest) {
-			printDevInstructions(command.OutOrStdout(), path, cluster)
+			if !output.isJSON {
+				printDevInstructions(command.OutOrStdout(), path, cluster)
+			} else if err := output.printJSON(cluster); err != nil {
+				config.Logger.Warn("cannot print the manifest", "error", err)
+			}
 		}
 		return devcluster.Run(command.Context(), config)
 	}

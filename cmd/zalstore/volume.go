@@ -10,6 +10,9 @@ import (
 	"github.com/zalvora/zalstore/internal/volume"
 )
 
+// minCapacityBytes detects a capacity whose unit was omitted.
+const minCapacityBytes = 1 << 20
+
 func newVolumeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "volume",
@@ -36,6 +39,9 @@ at once, and of existing ones after 'zalstore rebalance'.`,
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if math.IsNaN(config.Weight) || math.IsInf(config.Weight, 0) || config.Weight <= 0 {
 			return newUsageError("--weight is %v, expected a positive number", config.Weight)
+		}
+		if config.CapacityBytes > 0 && config.CapacityBytes < minCapacityBytes {
+			return newUsageError("--capacity is %d bytes, expected at least 1MiB; add a unit, as in 12TB", config.CapacityBytes)
 		}
 		if config.AdvertiseAddress, err = node.getAdvertiseAddress(); err != nil {
 			return err
