@@ -17,7 +17,7 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options *
 		return Upload{}, err
 	}
 	reference, err := c.createUpload(ctx, identity{"CreateUpload", bucket, key}, &protocol.Upload{
-		Bucket: bucket, Key: key, IsMultipart: true, Headers: headers,
+		Bucket: bucket, Key: key, IsMultipart: true, Headers: headers, Condition: encodeCondition(settings.Condition),
 		ChecksumAlgorithm: settings.ChecksumAlgorithm, ChecksumIsComposite: settings.ChecksumIsComposite,
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"strings"
@@ -37,7 +38,7 @@ func (c *Client) newCompleteCommand(ctx context.Context, upload Upload, parts []
 	if err != nil {
 		return nil, err
 	}
-	command := &protocol.CompleteUpload{Upload: reference, Condition: encodeCondition(options.Condition)}
+	command := &protocol.CompleteUpload{Upload: reference, Condition: encodeCondition(cmp.Or(options.Condition, info.Condition))}
 	digest, selectedParts := md5.New(), make([]Part, len(parts))
 	for index, requested := range parts {
 		stored := storedParts[requested.Number]

@@ -60,6 +60,7 @@ func decodeUpload(upload *protocol.Upload) UploadInfo {
 		Upload: Upload{Bucket: upload.Bucket, Key: upload.Key, ID: protocol.FormatUploadID(upload.UploadId)},
 		UploadOptions: UploadOptions{
 			Headers: decodeHeadersInto(nil, upload.Headers), ChecksumAlgorithm: upload.ChecksumAlgorithm, ChecksumIsComposite: upload.ChecksumIsComposite,
+			Condition: Condition{IfMatch: upload.Condition.GetIfMatch(), IfAbsent: upload.Condition.GetIfAbsent()},
 		},
 		Created: time.UnixMilli(upload.CreatedUnixMs),
 	}

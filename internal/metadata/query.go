@@ -91,9 +91,9 @@ func (d *database) queryUploads(r *reader, query *protocol.ListUploads) (*protoc
 		addRow:     func(_ string, key, _ []byte) { uploadIDs = append(uploadIDs, parseLastUint64(key)) },
 	})
 	for _, id := range uploadIDs {
-		// The headers of a full page could take 8 MiB.
+		// With headers and conditions, a full page might not fit in one message.
 		if upload := r.getUpload(id); upload != nil {
-			upload.Description.Headers = nil
+			upload.Description.Headers, upload.Description.Condition = nil, nil
 			result.Uploads = append(result.Uploads, upload.Description)
 		}
 	}

@@ -955,8 +955,10 @@ type Upload struct {
 	Headers             []*Header              `protobuf:"bytes,6,rep,name=headers,proto3" json:"headers,omitempty"`
 	ChecksumAlgorithm   string                 `protobuf:"bytes,7,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3" json:"checksum_algorithm,omitempty"`
 	ChecksumIsComposite bool                   `protobuf:"varint,8,opt,name=checksum_is_composite,json=checksumIsComposite,proto3" json:"checksum_is_composite,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only stored. The client copies it into a CompleteUpload that has no condition of its own.
+	Condition     *Condition `protobuf:"bytes,9,opt,name=condition,proto3" json:"condition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
@@ -1043,6 +1045,13 @@ func (x *Upload) GetChecksumIsComposite() bool {
 		return x.ChecksumIsComposite
 	}
 	return false
+}
+
+func (x *Upload) GetCondition() *Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
 }
 
 // Part is a finished part of an upload.
@@ -1474,7 +1483,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12-\n" +
-	"\x12cors_configuration\x18\x03 \x01(\fR\x11corsConfiguration\"\xac\x02\n" +
+	"\x12cors_configuration\x18\x03 \x01(\fR\x11corsConfiguration\"\xe2\x02\n" +
 	"\x06Upload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +
@@ -1483,7 +1492,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x0fcreated_unix_ms\x18\x05 \x01(\x03R\rcreatedUnixMs\x12-\n" +
 	"\aheaders\x18\x06 \x03(\v2\x13.zalstore.v1.HeaderR\aheaders\x12-\n" +
 	"\x12checksum_algorithm\x18\a \x01(\tR\x11checksumAlgorithm\x122\n" +
-	"\x15checksum_is_composite\x18\b \x01(\bR\x13checksumIsComposite\"\xa5\x01\n" +
+	"\x15checksum_is_composite\x18\b \x01(\bR\x13checksumIsComposite\x124\n" +
+	"\tcondition\x18\t \x01(\v2\x16.zalstore.v1.ConditionR\tcondition\"\xa5\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\x04R\x06partId\x12\x12\n" +
@@ -1594,14 +1604,15 @@ var file_internal_protocol_types_proto_depIdxs = []int32{
 	10, // 3: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
 	9,  // 4: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
 	9,  // 5: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
-	10, // 6: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
-	15, // 7: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
-	1,  // 8: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 6: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
+	10, // 7: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
+	15, // 8: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
+	1,  // 9: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_types_proto_init() }

@@ -276,6 +276,7 @@ func (m *Upload) CloneVT() *Upload {
 	r.CreatedUnixMs = m.CreatedUnixMs
 	r.ChecksumAlgorithm = m.ChecksumAlgorithm
 	r.ChecksumIsComposite = m.ChecksumIsComposite
+	r.Condition = m.Condition.CloneVT()
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([]*Header, len(rhs))
 		for k, v := range rhs {
@@ -770,6 +771,9 @@ func (this *Upload) EqualVT(that *Upload) bool {
 		return false
 	}
 	if this.ChecksumIsComposite != that.ChecksumIsComposite {
+		return false
+	}
+	if !this.Condition.EqualVT(that.Condition) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1611,6 +1615,16 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Condition != nil {
+		size, err := m.Condition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.ChecksumIsComposite {
 		i--
 		if m.ChecksumIsComposite {
@@ -2284,6 +2298,10 @@ func (m *Upload) SizeVT() (n int) {
 	}
 	if m.ChecksumIsComposite {
 		n += 2
+	}
+	if m.Condition != nil {
+		l = m.Condition.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4163,6 +4181,42 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChecksumIsComposite = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Condition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Condition == nil {
+				m.Condition = &Condition{}
+			}
+			if err := m.Condition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

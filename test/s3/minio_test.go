@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -58,4 +59,21 @@ func (s *s3Suite) TestMinioPostsCopiesListsAndRemoves() {
 	}
 	s.Equal([]string{"a b+é", "c/d"}, removedKeys)
 	s.NoError(minioClient.RemoveBucket(s.ctx, s.bucket))
+}
+
+// For a large object, minio-go sends the condition only in CreateMultipartUpload.
+func (s *s3Suite) TestMinioConditionalMultipartPut() {
+	minioClient, content := s.newMinioClient(s.plain, false), testcluster.GenerateContent(17<<20)
+	var ifAbsent, ifOtherETag, ifCurrentETag minio.PutObjectOptions
+	ifAbsent.SetMatchETagExcept("*")
+	ifOtherETag.SetMatchETag("other")
+	ifCurrentETag.SetMatchETag(strings.Trim(s.putObject("video", []byte("original")), `"`))
+	for _, options := range []minio.PutObjectOptions{ifAbsent, ifOtherETag} {
+		_, err := minioClient.PutObject(s.ctx, s.bucket, "video", bytes.NewReader(content), int64(len(content)), options)
+		s.Equal("PreconditionFailed", minio.ToErrorResponse(err).Code, err)
+		s.requireContent("video", []byte("original"))
+	}
+	_, err := minioClient.PutObject(s.ctx, s.bucket, "video", bytes.NewReader(content), int64(len(content)), ifCurrentETag)
+	s.NoError(err)
+	s.requireContent("video", content)
 }
