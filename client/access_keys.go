@@ -58,8 +58,17 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 
 // ListAccessKeys returns all access keys, with their secrets.
 func (c *Client) ListAccessKeys(ctx context.Context) ([]AccessKey, error) {
-	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListAccessKeys{ListAccessKeys: &protocol.ListAccessKeys{}}})
-	return convertSlice(result.GetAccessKeys(), decodeAccessKey), exportError(err)
+	var keys []AccessKey
+	for {
+		request := &protocol.ListAccessKeys{Page: &protocol.Page{StartAfter: getLast(keys).ID}}
+		result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListAccessKeys{ListAccessKeys: request}})
+		if err != nil {
+			return nil, exportError(err)
+		}
+		if keys = append(keys, convertSlice(result.AccessKeys, decodeAccessKey)...); !result.IsTruncated {
+			return keys, nil
+		}
+	}
 }
 
 // RevokeAccessKey removes an access key, or fails with [ErrAccessKeyNotFound].

@@ -58,8 +58,17 @@ func (c *Client) GetBucket(ctx context.Context, bucket string) (BucketInfo, erro
 
 // ListBuckets returns all buckets in order of name.
 func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
-	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{}}})
-	return convertSlice(result.GetBuckets(), decodeBucket), exportError(err)
+	var buckets []BucketInfo
+	for {
+		request := &protocol.ListBuckets{Page: &protocol.Page{StartAfter: getLast(buckets).Name}}
+		result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: request}})
+		if err != nil {
+			return nil, exportError(err)
+		}
+		if buckets = append(buckets, convertSlice(result.Buckets, decodeBucket)...); !result.IsTruncated {
+			return buckets, nil
+		}
+	}
 }
 
 func decodeBucket(bucket *protocol.Bucket) BucketInfo {

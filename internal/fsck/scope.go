@@ -36,7 +36,7 @@ func (s Scope) isWholeCluster() bool {
 // selectPrefixes rejects an unknown bucket, so that a misspelled name does not pass as a clean check.
 func (s Scope) selectPrefixes(ctx context.Context, admin *operator.Client) ([]Prefix, error) {
 	listing, err := callCoordinator(ctx, admin, protocol.MethodQuery,
-		&protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{}}})
+		&protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{OmitCors: true}}})
 	if err != nil {
 		return nil, err
 	}

@@ -2,10 +2,15 @@ package metadata
 
 import (
 	"bytes"
+	"iter"
 	"strings"
 
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
+
+// maxTablePageBytes leaves room in a message for the framing of its entries.
+const maxTablePageBytes = rpc.MaxMessageBytes / 2
 
 // listing adapts a table that is sorted by object key, here called name, to listPage.
 type listing struct {
@@ -61,4 +66,18 @@ func findCommonPrefix(name string, query *protocol.ListObjects) string {
 		return ""
 	}
 	return name[:len(query.Prefix)+index+len(query.Delimiter)]
+}
+
+// scanTablePage yields the rows that page selects from a table keyed by name, or all rows if page is nil. It sets
+// IsTruncated in result.
+func (r *reader) scanTablePage(table byte, page *protocol.Page, result *protocol.QueryResult) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		pageBytes := 0
+		for key, value := range r.scanRange(newKey(table).addString(page.GetStartAfter()).addByte(0), makePrefixEnd(newKey(table))) {
+			pageBytes += len(value)
+			if result.IsTruncated = page != nil && pageBytes > maxTablePageBytes; result.IsTruncated || !yield(key, value) {
+				return
+			}
+		}
+	}
 }

@@ -16,7 +16,7 @@ func (s *Store) Query(query *protocol.Query) (*protocol.QueryResult, error) {
 		case *protocol.Query_GetBucket:
 			return r.queryBucket(operation.GetBucket.GetBucket())
 		case *protocol.Query_ListBuckets:
-			return r.queryBuckets(), nil
+			return r.queryBuckets(operation.ListBuckets), nil
 		case *protocol.Query_ListObjects:
 			return d.queryObjects(r, operation.ListObjects)
 		case *protocol.Query_ListUploads:
@@ -24,8 +24,7 @@ func (s *Store) Query(query *protocol.Query) (*protocol.QueryResult, error) {
 		case *protocol.Query_ListParts:
 			return r.queryParts(operation.ListParts)
 		case *protocol.Query_ListAccessKeys:
-			accessKeys := decodeRecords[protocol.AccessKey](r, r.scanPrefix(newKey(tableAccessKey)))
-			return &protocol.QueryResult{AccessKeys: slices.Collect(accessKeys)}, nil
+			return r.queryAccessKeys(operation.ListAccessKeys), nil
 		default:
 			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "query has no known operation")
 		}
@@ -47,11 +46,20 @@ func (r *reader) queryBucket(name string) (*protocol.QueryResult, error) {
 	return &protocol.QueryResult{Buckets: []*protocol.Bucket{b.Description}}, nil
 }
 
-func (r *reader) queryBuckets() *protocol.QueryResult {
+func (r *reader) queryBuckets(query *protocol.ListBuckets) *protocol.QueryResult {
 	result := &protocol.QueryResult{}
-	for _, b := range r.listBuckets() {
+	for b := range decodeRecords[metadatapb.Bucket](r, r.scanTablePage(tableBucket, query.GetPage(), result)) {
+		if query.GetOmitCors() {
+			b.Description.CorsConfiguration = nil
+		}
 		result.Buckets = append(result.Buckets, b.Description)
 	}
+	return result
+}
+
+func (r *reader) queryAccessKeys(query *protocol.ListAccessKeys) *protocol.QueryResult {
+	result := &protocol.QueryResult{}
+	result.AccessKeys = slices.Collect(decodeRecords[protocol.AccessKey](r, r.scanTablePage(tableAccessKey, query.GetPage(), result)))
 	return result
 }
 

@@ -498,15 +498,64 @@ func (x *GetBucket) GetBucket() string {
 	return ""
 }
 
-type ListBuckets struct {
+// Page selects the entries whose names sort after start_after, as far as they fit in one message. A query without it
+// comes from a client that ignores is_truncated, and so gets all entries.
+type Page struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartAfter    string                 `protobuf:"bytes,1,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Page) Reset() {
+	*x = Page{}
+	mi := &file_internal_protocol_queries_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Page) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Page) ProtoMessage() {}
+
+func (x *Page) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_queries_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Page.ProtoReflect.Descriptor instead.
+func (*Page) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Page) GetStartAfter() string {
+	if x != nil {
+		return x.StartAfter
+	}
+	return ""
+}
+
+type ListBuckets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Page  *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// Without their CORS configurations, all buckets fit in one message.
+	OmitCors      bool `protobuf:"varint,2,opt,name=omit_cors,json=omitCors,proto3" json:"omit_cors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[5]
+	mi := &file_internal_protocol_queries_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +567,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[5]
+	mi := &file_internal_protocol_queries_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +580,21 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListBuckets) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListBuckets) GetOmitCors() bool {
+	if x != nil {
+		return x.OmitCors
+	}
+	return false
 }
 
 // ListObjects returns the first limit keys and common prefixes that sort after start_after, in byte order. The next
@@ -549,7 +612,7 @@ type ListObjects struct {
 
 func (x *ListObjects) Reset() {
 	*x = ListObjects{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[6]
+	mi := &file_internal_protocol_queries_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +624,7 @@ func (x *ListObjects) String() string {
 func (*ListObjects) ProtoMessage() {}
 
 func (x *ListObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[6]
+	mi := &file_internal_protocol_queries_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +637,7 @@ func (x *ListObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjects.ProtoReflect.Descriptor instead.
 func (*ListObjects) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListObjects) GetBucket() string {
@@ -624,7 +687,7 @@ type ListUploads struct {
 
 func (x *ListUploads) Reset() {
 	*x = ListUploads{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[7]
+	mi := &file_internal_protocol_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +699,7 @@ func (x *ListUploads) String() string {
 func (*ListUploads) ProtoMessage() {}
 
 func (x *ListUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[7]
+	mi := &file_internal_protocol_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +712,7 @@ func (x *ListUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploads.ProtoReflect.Descriptor instead.
 func (*ListUploads) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListUploads) GetRange() *ListObjects {
@@ -680,7 +743,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[8]
+	mi := &file_internal_protocol_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +755,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[8]
+	mi := &file_internal_protocol_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +768,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListParts) GetUpload() *UploadReference {
@@ -736,15 +799,17 @@ func (x *ListParts) GetIncludeCompleted() bool {
 	return false
 }
 
+// ListAccessKeys lists access keys by ID.
 type ListAccessKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAccessKeys) Reset() {
 	*x = ListAccessKeys{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[9]
+	mi := &file_internal_protocol_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +821,7 @@ func (x *ListAccessKeys) String() string {
 func (*ListAccessKeys) ProtoMessage() {}
 
 func (x *ListAccessKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[9]
+	mi := &file_internal_protocol_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +834,14 @@ func (x *ListAccessKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccessKeys.ProtoReflect.Descriptor instead.
 func (*ListAccessKeys) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListAccessKeys) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
 }
 
 // ListInventoryRequest lists the finished parts of the open multipart uploads of the keys with prefix, and then their
@@ -788,7 +860,7 @@ type ListInventoryRequest struct {
 
 func (x *ListInventoryRequest) Reset() {
 	*x = ListInventoryRequest{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[10]
+	mi := &file_internal_protocol_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +872,7 @@ func (x *ListInventoryRequest) String() string {
 func (*ListInventoryRequest) ProtoMessage() {}
 
 func (x *ListInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[10]
+	mi := &file_internal_protocol_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +885,7 @@ func (x *ListInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInventoryRequest.ProtoReflect.Descriptor instead.
 func (*ListInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListInventoryRequest) GetBucket() string {
@@ -856,7 +928,7 @@ type GetInventoryRequest struct {
 
 func (x *GetInventoryRequest) Reset() {
 	*x = GetInventoryRequest{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[11]
+	mi := &file_internal_protocol_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +940,7 @@ func (x *GetInventoryRequest) String() string {
 func (*GetInventoryRequest) ProtoMessage() {}
 
 func (x *GetInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[11]
+	mi := &file_internal_protocol_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +953,7 @@ func (x *GetInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInventoryRequest.ProtoReflect.Descriptor instead.
 func (*GetInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetInventoryRequest) GetOwners() []*Owner {
@@ -909,7 +981,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[12]
+	mi := &file_internal_protocol_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +993,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[12]
+	mi := &file_internal_protocol_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1006,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Inventory) GetEntries() []*InventoryEntry {
@@ -966,7 +1038,7 @@ type InventoryEntry struct {
 
 func (x *InventoryEntry) Reset() {
 	*x = InventoryEntry{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[13]
+	mi := &file_internal_protocol_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1050,7 @@ func (x *InventoryEntry) String() string {
 func (*InventoryEntry) ProtoMessage() {}
 
 func (x *InventoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[13]
+	mi := &file_internal_protocol_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1063,7 @@ func (x *InventoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryEntry.ProtoReflect.Descriptor instead.
 func (*InventoryEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InventoryEntry) GetOwner() *Owner {
@@ -1065,8 +1137,13 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"accessKeys\x12!\n" +
 	"\fis_truncated\x18\a \x01(\bR\visTruncated\"#\n" +
 	"\tGetBucket\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"\r\n" +
-	"\vListBuckets\"\x92\x01\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"'\n" +
+	"\x04Page\x12\x1f\n" +
+	"\vstart_after\x18\x01 \x01(\tR\n" +
+	"startAfter\"Q\n" +
+	"\vListBuckets\x12%\n" +
+	"\x04page\x18\x01 \x01(\v2\x11.zalstore.v1.PageR\x04page\x12\x1b\n" +
+	"\tomit_cors\x18\x02 \x01(\bR\bomitCors\"\x92\x01\n" +
 	"\vListObjects\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1c\n" +
@@ -1081,8 +1158,9 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x06upload\x18\x01 \x01(\v2\x1c.zalstore.v1.UploadReferenceR\x06upload\x12,\n" +
 	"\x12start_after_number\x18\x02 \x01(\rR\x10startAfterNumber\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
-	"\x11include_completed\x18\x04 \x01(\bR\x10includeCompleted\"\x10\n" +
-	"\x0eListAccessKeys\"\xa3\x01\n" +
+	"\x11include_completed\x18\x04 \x01(\bR\x10includeCompleted\"7\n" +
+	"\x0eListAccessKeys\x12%\n" +
+	"\x04page\x18\x01 \x01(\v2\x11.zalstore.v1.PageR\x04page\"\xa3\x01\n" +
 	"\x14ListInventoryRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x123\n" +
@@ -1114,59 +1192,62 @@ func file_internal_protocol_queries_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_queries_proto_rawDescData
 }
 
-var file_internal_protocol_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_protocol_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_queries_proto_goTypes = []any{
 	(*LookupRequest)(nil),        // 0: zalstore.v1.LookupRequest
 	(*LookupResponse)(nil),       // 1: zalstore.v1.LookupResponse
 	(*Query)(nil),                // 2: zalstore.v1.Query
 	(*QueryResult)(nil),          // 3: zalstore.v1.QueryResult
 	(*GetBucket)(nil),            // 4: zalstore.v1.GetBucket
-	(*ListBuckets)(nil),          // 5: zalstore.v1.ListBuckets
-	(*ListObjects)(nil),          // 6: zalstore.v1.ListObjects
-	(*ListUploads)(nil),          // 7: zalstore.v1.ListUploads
-	(*ListParts)(nil),            // 8: zalstore.v1.ListParts
-	(*ListAccessKeys)(nil),       // 9: zalstore.v1.ListAccessKeys
-	(*ListInventoryRequest)(nil), // 10: zalstore.v1.ListInventoryRequest
-	(*GetInventoryRequest)(nil),  // 11: zalstore.v1.GetInventoryRequest
-	(*Inventory)(nil),            // 12: zalstore.v1.Inventory
-	(*InventoryEntry)(nil),       // 13: zalstore.v1.InventoryEntry
-	(*Object)(nil),               // 14: zalstore.v1.Object
-	(*Chunk)(nil),                // 15: zalstore.v1.Chunk
-	(*Part)(nil),                 // 16: zalstore.v1.Part
-	(*Bucket)(nil),               // 17: zalstore.v1.Bucket
-	(*Upload)(nil),               // 18: zalstore.v1.Upload
-	(*AccessKey)(nil),            // 19: zalstore.v1.AccessKey
-	(*UploadReference)(nil),      // 20: zalstore.v1.UploadReference
-	(*Owner)(nil),                // 21: zalstore.v1.Owner
+	(*Page)(nil),                 // 5: zalstore.v1.Page
+	(*ListBuckets)(nil),          // 6: zalstore.v1.ListBuckets
+	(*ListObjects)(nil),          // 7: zalstore.v1.ListObjects
+	(*ListUploads)(nil),          // 8: zalstore.v1.ListUploads
+	(*ListParts)(nil),            // 9: zalstore.v1.ListParts
+	(*ListAccessKeys)(nil),       // 10: zalstore.v1.ListAccessKeys
+	(*ListInventoryRequest)(nil), // 11: zalstore.v1.ListInventoryRequest
+	(*GetInventoryRequest)(nil),  // 12: zalstore.v1.GetInventoryRequest
+	(*Inventory)(nil),            // 13: zalstore.v1.Inventory
+	(*InventoryEntry)(nil),       // 14: zalstore.v1.InventoryEntry
+	(*Object)(nil),               // 15: zalstore.v1.Object
+	(*Chunk)(nil),                // 16: zalstore.v1.Chunk
+	(*Part)(nil),                 // 17: zalstore.v1.Part
+	(*Bucket)(nil),               // 18: zalstore.v1.Bucket
+	(*Upload)(nil),               // 19: zalstore.v1.Upload
+	(*AccessKey)(nil),            // 20: zalstore.v1.AccessKey
+	(*UploadReference)(nil),      // 21: zalstore.v1.UploadReference
+	(*Owner)(nil),                // 22: zalstore.v1.Owner
 }
 var file_internal_protocol_queries_proto_depIdxs = []int32{
-	14, // 0: zalstore.v1.LookupResponse.object:type_name -> zalstore.v1.Object
-	15, // 1: zalstore.v1.LookupResponse.chunks:type_name -> zalstore.v1.Chunk
-	16, // 2: zalstore.v1.LookupResponse.parts:type_name -> zalstore.v1.Part
+	15, // 0: zalstore.v1.LookupResponse.object:type_name -> zalstore.v1.Object
+	16, // 1: zalstore.v1.LookupResponse.chunks:type_name -> zalstore.v1.Chunk
+	17, // 2: zalstore.v1.LookupResponse.parts:type_name -> zalstore.v1.Part
 	4,  // 3: zalstore.v1.Query.get_bucket:type_name -> zalstore.v1.GetBucket
-	5,  // 4: zalstore.v1.Query.list_buckets:type_name -> zalstore.v1.ListBuckets
-	6,  // 5: zalstore.v1.Query.list_objects:type_name -> zalstore.v1.ListObjects
-	7,  // 6: zalstore.v1.Query.list_uploads:type_name -> zalstore.v1.ListUploads
-	8,  // 7: zalstore.v1.Query.list_parts:type_name -> zalstore.v1.ListParts
-	9,  // 8: zalstore.v1.Query.list_access_keys:type_name -> zalstore.v1.ListAccessKeys
-	17, // 9: zalstore.v1.QueryResult.buckets:type_name -> zalstore.v1.Bucket
-	14, // 10: zalstore.v1.QueryResult.objects:type_name -> zalstore.v1.Object
-	18, // 11: zalstore.v1.QueryResult.uploads:type_name -> zalstore.v1.Upload
-	16, // 12: zalstore.v1.QueryResult.parts:type_name -> zalstore.v1.Part
-	19, // 13: zalstore.v1.QueryResult.access_keys:type_name -> zalstore.v1.AccessKey
-	6,  // 14: zalstore.v1.ListUploads.range:type_name -> zalstore.v1.ListObjects
-	20, // 15: zalstore.v1.ListParts.upload:type_name -> zalstore.v1.UploadReference
-	21, // 16: zalstore.v1.ListInventoryRequest.start_after:type_name -> zalstore.v1.Owner
-	21, // 17: zalstore.v1.GetInventoryRequest.owners:type_name -> zalstore.v1.Owner
-	13, // 18: zalstore.v1.Inventory.entries:type_name -> zalstore.v1.InventoryEntry
-	21, // 19: zalstore.v1.InventoryEntry.owner:type_name -> zalstore.v1.Owner
-	14, // 20: zalstore.v1.InventoryEntry.object:type_name -> zalstore.v1.Object
-	15, // 21: zalstore.v1.InventoryEntry.chunks:type_name -> zalstore.v1.Chunk
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	6,  // 4: zalstore.v1.Query.list_buckets:type_name -> zalstore.v1.ListBuckets
+	7,  // 5: zalstore.v1.Query.list_objects:type_name -> zalstore.v1.ListObjects
+	8,  // 6: zalstore.v1.Query.list_uploads:type_name -> zalstore.v1.ListUploads
+	9,  // 7: zalstore.v1.Query.list_parts:type_name -> zalstore.v1.ListParts
+	10, // 8: zalstore.v1.Query.list_access_keys:type_name -> zalstore.v1.ListAccessKeys
+	18, // 9: zalstore.v1.QueryResult.buckets:type_name -> zalstore.v1.Bucket
+	15, // 10: zalstore.v1.QueryResult.objects:type_name -> zalstore.v1.Object
+	19, // 11: zalstore.v1.QueryResult.uploads:type_name -> zalstore.v1.Upload
+	17, // 12: zalstore.v1.QueryResult.parts:type_name -> zalstore.v1.Part
+	20, // 13: zalstore.v1.QueryResult.access_keys:type_name -> zalstore.v1.AccessKey
+	5,  // 14: zalstore.v1.ListBuckets.page:type_name -> zalstore.v1.Page
+	7,  // 15: zalstore.v1.ListUploads.range:type_name -> zalstore.v1.ListObjects
+	21, // 16: zalstore.v1.ListParts.upload:type_name -> zalstore.v1.UploadReference
+	5,  // 17: zalstore.v1.ListAccessKeys.page:type_name -> zalstore.v1.Page
+	22, // 18: zalstore.v1.ListInventoryRequest.start_after:type_name -> zalstore.v1.Owner
+	22, // 19: zalstore.v1.GetInventoryRequest.owners:type_name -> zalstore.v1.Owner
+	14, // 20: zalstore.v1.Inventory.entries:type_name -> zalstore.v1.InventoryEntry
+	22, // 21: zalstore.v1.InventoryEntry.owner:type_name -> zalstore.v1.Owner
+	15, // 22: zalstore.v1.InventoryEntry.object:type_name -> zalstore.v1.Object
+	16, // 23: zalstore.v1.InventoryEntry.chunks:type_name -> zalstore.v1.Chunk
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_queries_proto_init() }
@@ -1190,7 +1271,7 @@ func file_internal_protocol_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_queries_proto_rawDesc), len(file_internal_protocol_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
