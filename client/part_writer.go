@@ -15,6 +15,8 @@ const (
 	// Beyond pipelineUtilization of the upload budget, a body is not read while its chunks are being written.
 	pipelineUtilization  = 0.25
 	leaseRenewalInterval = protocol.LeaseDuration / 6
+	// At maxLeaseAge, the rest of a lease still covers a request's timeout and the error of the estimated log time.
+	maxLeaseAge = protocol.LeaseDuration / 2
 	// cleanupTimeout bounds the delay of a failed write's error. The lease frees what the cleanup does not.
 	cleanupTimeout = 250 * time.Millisecond
 )
@@ -27,25 +29,27 @@ type partWriter struct {
 	body   *putBody
 	// partID is 0 until the part has begun.
 	partID uint64
+	// lastRenewal is the request of the last BeginPart or RenewLease that succeeded.
+	lastRenewal *protocol.Request
 }
 
 // write begins the part and commits first, which it releases, and the rest of the body. Nothing becomes visible.
 func (w *partWriter) write(ctx context.Context, first *splitter.Chunk) error {
-	outcome, err := w.client.mutate(ctx, nil, &protocol.Mutation{Operation: &protocol.Mutation_BeginPart{
-		BeginPart: &protocol.BeginPart{Upload: w.upload, Number: w.number},
-	}})
+	begin := &protocol.Mutation{Operation: &protocol.Mutation_BeginPart{BeginPart: &protocol.BeginPart{Upload: w.upload, Number: w.number}}}
+	outcome, err := w.client.mutate(ctx, nil, begin)
 	if err != nil {
 		first.Release()
 		return protocol.WithoutEffect(err)
 	}
-	w.partID = outcome.PartId
+	w.partID, w.lastRenewal = outcome.PartId, begin.Request
 	if first.Payload == nil {
 		return nil // An empty part has no chunk.
 	}
 
 	ctx, fail := context.WithCancelCause(ctx)
 	var renewer sync.WaitGroup
-	renewer.Go(func() { w.renewLease(ctx) })
+	// The lease outlasts several failed renewals, and its expiry fails the part's next command.
+	renewer.Go(func() { async.RunPeriodically(ctx, leaseRenewalInterval, func() { _ = w.renewLease(ctx) }) })
 	defer renewer.Wait()
 	defer fail(nil)
 	w.writeChunks(ctx, first, fail)
@@ -88,18 +92,32 @@ func (w *partWriter) writeChunk(ctx context.Context, index uint32, chunk *splitt
 	return err
 }
 
-func (w *partWriter) renewLease(ctx context.Context) {
-	async.RunPeriodically(ctx, leaseRenewalInterval, func() {
-		// The lease outlasts several failed renewals, and its expiry fails the part's next command.
-		_, _ = w.client.mutate(ctx, nil, &protocol.Mutation{Operation: &protocol.Mutation_RenewLease{
-			RenewLease: &protocol.RenewLease{Upload: w.upload, PartId: w.partID},
-		}})
-	})
+func (w *partWriter) renewLease(ctx context.Context) error {
+	renewal := &protocol.Mutation{Operation: &protocol.Mutation_RenewLease{RenewLease: &protocol.RenewLease{Upload: w.upload, PartId: w.partID}}}
+	if _, err := w.client.mutate(ctx, nil, renewal); err != nil {
+		return protocol.WithoutEffect(err)
+	}
+	w.lastRenewal = renewal.Request
+	return nil
+}
+
+// mutateUnderLease sends mutation only under a lease that outlasts its deadline. The refusal for an expired lease
+// would otherwise be the stored outcome of every retry under the same idempotency token.
+func (w *partWriter) mutateUnderLease(ctx context.Context, fields identity, mutation *protocol.Mutation) (_ *protocol.Outcome, err error) {
+	if mutation.Request, err = w.client.newRequest(ctx, fields, 0); err != nil {
+		return nil, err
+	}
+	if mutation.Request.DeadlineLogTime-w.lastRenewal.DeadlineLogTime > maxLeaseAge.Milliseconds() {
+		if err := w.renewLease(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return w.client.mutate(ctx, fields, mutation)
 }
 
 // finish makes the written chunks the upload's current part of this number.
 func (w *partWriter) finish(ctx context.Context, fields identity) (*protocol.Outcome, error) {
-	return w.client.mutate(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_FinishPart{
+	return w.mutateUnderLease(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_FinishPart{
 		FinishPart: &protocol.FinishPart{Upload: w.upload, PartId: w.partID, Size: uint64(w.body.size), Digests: w.body.digests},
 	}})
 }

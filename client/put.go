@@ -106,7 +106,7 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 		_, err = part.finish(ctx, nil)
 	}
 	if err = protocol.WithoutEffect(err); err == nil {
-		outcome, err = p.client.mutate(ctx, p.getIdentity(), &protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{
+		outcome, err = part.mutateUnderLease(ctx, p.getIdentity(), &protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{
 			CompleteUpload: &protocol.CompleteUpload{
 				Upload: upload, PartIds: []uint64{part.partID}, Digests: p.body.digests, Condition: p.condition,
 			},

@@ -58,13 +58,16 @@ func (c *Client) newRequest(ctx context.Context, fields identity, payloadBytes i
 	return request, nil
 }
 
-// mutate applies mutation at most once. An outcome other than Code_OK is returned as an error.
+// mutate applies mutation at most once, and first derives its Request from fields unless it has one. An outcome other
+// than Code_OK is returned as an error.
 func (c *Client) mutate(ctx context.Context, fields identity, mutation *protocol.Mutation) (outcome *protocol.Outcome, err error) {
 	c.limiter.RecordStart(admission.Write)
 	defer func() { c.recordWriteEnd(outcome, err) }()
 	startTime := time.Now()
-	if mutation.Request, err = c.newRequest(ctx, fields, 0); err != nil {
-		return nil, err
+	if mutation.Request == nil {
+		if mutation.Request, err = c.newRequest(ctx, fields, 0); err != nil {
+			return nil, err
+		}
 	}
 	var backoff retry.Backoff
 	for {
