@@ -40,15 +40,16 @@ func (r *request) selectObjectParts(parts []client.Part) (_ *objectParts, err er
 		return nil, err
 	}
 	page.MaxParts = min(page.MaxParts, client.MaxListEntries)
-	for _, part := range parts {
-		if part.Number <= page.PartNumberMarker {
+	for index, part := range parts {
+		number := index + 1 // As in GetObject, whatever gaps the upload's numbers had.
+		if number <= page.PartNumberMarker {
 			continue
 		}
 		if page.IsTruncated = len(page.Parts) == page.MaxParts; page.IsTruncated {
 			break
 		}
-		page.NextPartNumberMarker = part.Number
-		page.Parts = append(page.Parts, objectPart{PartNumber: part.Number, Size: part.Size, Checksum: newChecksumElements(part.Checksum, 0).Value})
+		page.NextPartNumberMarker = number
+		page.Parts = append(page.Parts, objectPart{PartNumber: number, Size: part.Size, Checksum: newChecksumElements(part.Checksum, 0).Value})
 	}
 	return page, nil
 }

@@ -147,12 +147,12 @@ func (r *request) sendObjectHeaders(object *client.Object, isPartial, selectsPar
 		r.setHeader("X-Amz-Mp-Parts-Count", strconv.Itoa(object.PartCount))
 	}
 	if isPartial {
-		// The SDKs would compare the object's checksum with the range's content, so it is omitted.
 		r.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", object.Offset, object.Offset+object.Length-1, object.Size))
 		r.sendStatus(http.StatusPartialContent)
 		return
 	}
-	if strings.EqualFold(joinHeader(r.Header, "X-Amz-Checksum-Mode"), "ENABLED") {
+	// The SDKs would compare the object's checksum with the content of a range or a part, even an empty one.
+	if object.Length == object.Size && strings.EqualFold(joinHeader(r.Header, "X-Amz-Checksum-Mode"), "ENABLED") {
 		r.setChecksumHeaders(object.Checksum, object.PartCount)
 	}
 	r.sendStatus(http.StatusOK)

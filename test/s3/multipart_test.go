@@ -269,3 +269,17 @@ func (s *s3Suite) TestUploadResultNeverNamesAnotherKey() {
 	s.NotEmpty(upload.UploadId)
 	s.Nil(upload.Key)
 }
+
+func (s *s3Suite) TestEveryPartInObjectAttributesIsReadableByItsNumber() {
+	upload := s.createUpload("video", types.ChecksumAlgorithmCrc32, types.ChecksumTypeFullObject)
+	contents := [][]byte{testcluster.GenerateContent(5 << 20), {}}
+	_, err := s.completeUpload(upload, s.uploadPart(upload, 2, contents[0]), s.uploadPart(upload, 5, contents[1]))
+	s.NoError(err)
+	parts := s.getAttributes("video").ObjectParts.Parts
+	s.Len(parts, len(contents))
+	for index, part := range parts {
+		actual := s.sendSigned(http.MethodGet, fmt.Sprint("video?partNumber=", *part.PartNumber), "", headers{"X-Amz-Checksum-Mode": "ENABLED"})
+		s.Equal(computeETag(contents[index]), computeETag([]byte(actual.body)), "part %d", *part.PartNumber)
+		s.Empty(actual.header.Get("X-Amz-Checksum-Crc32"), "an SDK compares the checksum with the part")
+	}
+}
