@@ -1,8 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/base32"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -33,12 +38,18 @@ type Grant struct {
 	CanWrite bool
 }
 
-// CreateAccessKey generates and stores a credential for the S3 gateway. name is a label for operators.
+// CreateAccessKey generates and stores a credential for the S3 gateway. name is a label for operators. A repetition under
+// an idempotency token returns the first key, or [ErrAccessKeyNotFound] if that has been revoked.
 func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Grant) (AccessKey, error) {
 	key := &protocol.AccessKey{
 		Id:     (accessKeyIDPrefix + rand.Text())[:accessKeyIDLength],
 		Secret: (rand.Text() + rand.Text())[:accessKeySecretLength],
 		Name:   name,
+	}
+	fields, token := identity{"CreateAccessKey", name, fmt.Sprint(grants)}, getIdempotencyToken(ctx)
+	if token != "" {
+		// An outcome does not contain the key, so a repetition has to find it by its ID.
+		key.Id = (accessKeyIDPrefix + base32.StdEncoding.EncodeToString(fields.deriveRequestID(token)))[:accessKeyIDLength]
 	}
 	for _, grant := range grants {
 		if err := validateBucketName(grant.Bucket); err != nil && grant.Bucket != AllBuckets {
@@ -46,14 +57,30 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 		}
 		key.Grants = append(key.Grants, &protocol.Grant{Bucket: grant.Bucket, CanWrite: grant.CanWrite})
 	}
-	outcome, err := c.mutate(ctx, nil, &protocol.Mutation{Operation: &protocol.Mutation_CreateAccessKey{
+	outcome, err := c.mutate(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateAccessKey{
 		CreateAccessKey: &protocol.CreateAccessKey{AccessKey: key},
 	}})
 	if err != nil {
 		return AccessKey{}, exportError(err)
 	}
+	if token != "" {
+		return c.readCreatedKey(ctx, key.Id)
+	}
 	key.CreatedUnixMs = outcome.ModifiedUnixMs
 	return decodeAccessKey(key), nil
+}
+
+// readCreatedKey reports a failed read as ErrOutcomeUnknown, because ErrUnavailable would deny that the key exists.
+func (c *Client) readCreatedKey(ctx context.Context, id string) (AccessKey, error) {
+	keys, err := c.ListAccessKeys(ctx)
+	if err != nil {
+		return AccessKey{}, classifyError(ErrOutcomeUnknown, cmp.Or(ctx.Err(), errors.New(err.Error())))
+	}
+	index := slices.IndexFunc(keys, func(key AccessKey) bool { return key.ID == id })
+	if index < 0 {
+		return AccessKey{}, newErrorf(ErrAccessKeyNotFound, "access key %q has been revoked", id)
+	}
+	return keys[index], nil
 }
 
 // ListAccessKeys returns all access keys, with their secrets.

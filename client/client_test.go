@@ -92,6 +92,26 @@ func TestAccessKeys(t *testing.T) {
 	})
 }
 
+func TestRepeatedCreationOfAccessKeyReturnsTheFirstKey(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		ctx, grants := client.WithIdempotencyToken(t.Context(), "token"), []client.Grant{{Bucket: bucket}}
+		expected, err := store.CreateAccessKey(ctx, "web", grants)
+		require.NoError(t, err)
+		actual, err := store.connect(client.Config{}).CreateAccessKey(ctx, "web", grants)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+
+		writer, err := store.CreateAccessKey(ctx, "web", []client.Grant{{Bucket: bucket, CanWrite: true}})
+		require.NoError(t, err)
+		require.NoError(t, store.RevokeAccessKey(ctx, expected.ID))
+		_, err = store.CreateAccessKey(ctx, "web", grants)
+		require.ErrorIs(t, err, client.ErrAccessKeyNotFound)
+		keys, err := store.ListAccessKeys(ctx)
+		require.NoError(t, err)
+		require.Equal(t, []client.AccessKey{writer}, keys)
+	})
+}
+
 func TestListPagination(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		var expected, actual []string
