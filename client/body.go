@@ -72,6 +72,11 @@ func (b *putBody) checkDigests() error {
 			return callbackError{err}
 		}
 	}
+	// The leader would abort the transaction without a reason, and the client would retry it.
+	if len(checksum.Value) > protocol.MaxChecksumBytes || len(checksum.Algorithm) > protocol.MaxChecksumAlgorithmBytes {
+		return newErrorf(ErrInvalidArgument, "checksum value and algorithm have %d and %d bytes, expected at most %d and %d",
+			len(checksum.Value), len(checksum.Algorithm), protocol.MaxChecksumBytes, protocol.MaxChecksumAlgorithmBytes)
+	}
 	b.size, b.digests = size, encodeDigests(md5, checksum)
 	return nil
 }

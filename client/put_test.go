@@ -62,6 +62,7 @@ func TestFailedPutChangesNothing(t *testing.T) {
 				client.ErrPreconditionFailed: {Condition: client.Condition{IfAbsent: true}},
 				client.ErrTooLarge:           {Size: client.MaxPartBytes + 1},
 				client.ErrInvalidHeaders:     {Headers: map[string]string{"name": "1", "Name": "2"}},
+				client.ErrInvalidArgument:    {Verify: func() (client.Checksum, error) { return client.Checksum{Value: make([]byte, 65)}, nil }},
 				errCaller:                    {Verify: func() (client.Checksum, error) { return client.Checksum{}, errCaller }},
 			} {
 				_, err := store.Put(t.Context(), bucket, "key", bytes.NewReader(content), options)

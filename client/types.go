@@ -41,7 +41,8 @@ type ObjectInfo struct {
 type Checksum struct {
 	// Algorithm is a name such as "CRC32".
 	Algorithm string
-	Value     []byte
+	// Value has at most 64 bytes.
+	Value []byte
 	// IsComposite means that Value covers the parts' checksums instead of the content.
 	IsComposite bool
 }

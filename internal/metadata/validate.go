@@ -14,7 +14,6 @@ import (
 // These limits bound the size of rows and the work of one command.
 const (
 	maxNameBytes     = 512
-	maxChecksumBytes = 64
 	maxCORSBytes     = 64 << 10
 	maxGrantCount    = 1000
 	maxChunksPerPart = 1 << 14
@@ -39,12 +38,12 @@ func validateRequest(request *protocol.Request) error {
 func validateDigests(digests *protocol.Digests) error {
 	return cmp.Or(
 		validateRange("MD5 length", len(digests.GetMd5()), 0, md5.Size),
-		validateRange("checksum length", len(digests.GetChecksum()), 0, maxChecksumBytes),
+		validateRange("checksum length", len(digests.GetChecksum()), 0, protocol.MaxChecksumBytes),
 		validateChecksumAlgorithm(digests.GetChecksumAlgorithm()))
 }
 
 func validateChecksumAlgorithm(name string) error {
-	return validateRange("length of the checksum algorithm", len(name), 0, maxNameBytes)
+	return validateRange("length of the checksum algorithm", len(name), 0, protocol.MaxChecksumAlgorithmBytes)
 }
 
 func validatePrepare(prepare *protocol.Prepare) error {

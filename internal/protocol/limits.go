@@ -10,6 +10,9 @@ const (
 	MaxKeyBytes    = 1024
 	// MaxHeaderBytes bounds the names and values of all headers of an object together.
 	MaxHeaderBytes = 8 << 10
+	// MaxChecksumBytes and MaxChecksumAlgorithmBytes bound the value and the name of an application's checksum.
+	MaxChecksumBytes          = 64
+	MaxChecksumAlgorithmBytes = 512
 	// MinPartBytes applies to every part of a multipart upload except the last.
 	MinPartBytes = 5 << 20
 	// MaxPartBytes also bounds a single put.
