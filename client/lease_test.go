@@ -46,7 +46,8 @@ func requireRetryAfterEveryPause(t *testing.T, write func(context.Context) error
 
 func TestExpiredLeaseDoesNotFailRetriesOfPut(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
-		content := generateContent(videoBytes)
+		// With this budget, a small object has several chunks.
+		store, content := store.connect(client.Config{BufferBytes: 1 << 20}), generateContent(1<<20)
 		requireRetryAfterEveryPause(t, func(ctx context.Context) error {
 			_, err := store.Put(ctx, bucket, "video", bytes.NewReader(content), nil)
 			return err
