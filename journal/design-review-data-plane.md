@@ -50,7 +50,7 @@ defect was latent.
 
 | Finding | Why it stays |
 |---|---|
-| If a lease expires just before the last command of a large put or part, that refusal is the stored outcome of its idempotency token. Retries under the token fail for 15 minutes. | It needs a stall of about 60 s at that step, and the answer "no effect" is true. Not storing it would make coordinators of different releases diverge. |
+| If a lease expires just before the last command of a large put or part, that refusal is the stored outcome of its idempotency token. Retries under the token fail for 15 minutes. | It needs a stall of about 60 s at that step, and the answer "no effect" is true. Not storing it would make coordinators of different releases diverge. [It was later fixed in the client](limits-of-the-api.md#an-expired-lease-failed-every-retry). |
 | A read ahead can outlive the gateway's pooled `Object` | `Close` waits for every read ahead, and runs before the request returns to its pool. |
 | The digest goroutines can outlive a pooled request | `Splitter.Close` waits for them, and each queued segment holds a reference to its buffer. |
 | A late reply can reach a pooled `retry.Waiter` | A waiter with an outstanding callback is not pooled. |
