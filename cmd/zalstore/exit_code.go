@@ -53,7 +53,11 @@ func getExitCode(err error, isInterrupted bool) int {
 		return exitNotFound
 	case protocol.Code_UNAVAILABLE:
 		return exitUnavailable
-	default:
-		return exitFailure
+	case protocol.Code_OUTCOME_UNKNOWN:
+		// GetCode also returns this for a local error, which has no code.
+		if _, hasCode := errors.AsType[*rpc.Error](err); hasCode {
+			return exitOutcomeUnknown
+		}
 	}
+	return exitFailure
 }
