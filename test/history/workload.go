@@ -31,6 +31,9 @@ const (
 	requestTimeout     = 30 * time.Second
 	maxAbandonmentTime = 10 * time.Millisecond
 	failureBackoff     = 100 * time.Millisecond
+
+	minAbortDelayRange   = 2 * time.Millisecond
+	abortDelayRangeCount = 6
 )
 
 // Workload generates requests for two sets of keys. All workers contend for a few hot keys, which exposes wrong
@@ -47,8 +50,8 @@ type Workload struct {
 	// MinOperationsPerLargeWrite keeps large writes from displacing all other requests on a slow machine.
 	MinOperationsPerLargeWrite int
 
-	workerCount, hotKeyUseCount, coldKeyCount, largeWriteCount atomic.Uint64
-	lastLargeWriteTime                                         atomic.Int64
+	workerCount, hotKeyUseCount, coldKeyCount, largeWriteCount, abortRaceCount atomic.Uint64
+	lastLargeWriteTime                                                         atomic.Int64
 }
 
 type worker struct {
@@ -155,7 +158,8 @@ func (w worker) finishUpload(ctx context.Context, write Write, upload Upload, ra
 	var abort sync.WaitGroup
 	defer abort.Wait()
 	if racesWithAbort {
-		delay := w.drawDuration(2 * time.Millisecond)
+		// The races cycle through doubling ranges of the delay, so that a completion can also win on a slower cluster.
+		delay := w.drawDuration(minAbortDelayRange << ((w.abortRaceCount.Add(1) - 1) % abortDelayRangeCount))
 		abort.Go(func() {
 			time.Sleep(delay)
 			w.Recorder.AbortUpload(ctx, w.store, upload)
