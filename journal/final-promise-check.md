@@ -87,3 +87,56 @@ acknowledged puts and 21,684 with an unknown outcome. The longest time without a
 
 The run does not show reclamation within 5 minutes of the last fault, and it has to be repeated with the whole schedule
 inside the workload.
+
+## The run at 01affc2
+
+This time the workload had no fixed end: SIGINT ended it 23 s after the last fault was undone. Faults and load overlapped
+for 31.7 minutes, on 12 machines with the same roles. It was the only attempt, and `historycheck` **passed**.
+
+- One history had 30 workers on both gateways and on a Go client patched to send each lookup to a random coordinator, because
+  affinity by key could hide a stale follower. A second had 6 workers on the unmodified client. `-max-outage` was 30 s.
+- `zalstore bench` offered 4,000 requests per second beside them.
+- Four of the 7 volumes were built without direct I/O, so that a power loss also dropped their large unsynced writes.
+- The abort's delay now ranges up to 64 ms instead of 2 ms. 98 aborts won against a completion, and 36 were refused.
+
+| fault or procedure | count |
+|---|---|
+| power loss of all nodes; all coordinators; all volumes; one node | 8; 11; 13; 17 |
+| SIGKILL; SIGTERM; pause | 141; 24; 134 |
+| partitions of 6 to 12 s, also one-way and partial | 69 |
+| 5% or 20% packet loss, with reordering or delay; a disk limited to 20 or 40 operations per second | 17; 26 |
+| empty and old disks of coordinators; of volumes | 6 and 3; 10 and 9 |
+| all clocks redrawn, up to a year off (gateways 5 minutes) | 25 |
+| leadership transfers; backups; rebalances and drains, each cancelled after 10 to 15 s | 43; 29; 25 and 24 |
+
+27 further disk losses were skipped, because the cluster was not healthy and they could have exceeded the fault bound.
+
+| promise | result |
+|---|---|
+| linearizable keys, right bytes, nothing lost or resurrected, retries apply once | held in 1,163,236 operations, with 315,764 acknowledged puts and 16,971 with an unknown outcome; `bench` had no wrong answer in 6.8 million |
+| a put is synced on 3 volumes | only volumes with an old disk needed an audit, or lacked a replica that a gateway read |
+| no write without a majority | none succeeded in 20 such partitions, and no read either |
+| no write with 2 live volumes | in 13 such partitions only 15 deletes and 2 empty puts succeeded, all called within the documented 2 s |
+| an upload is completed or aborted, never both | held |
+| nothing stays in doubt or staged; exactly 3 intact replicas | held 74 s after the last fault, for 1,284,714 replicas |
+| a backup has every write acknowledged before it began | all 29 agreed with the first history, key by key, in up to 149,329 keys |
+| service resumes | the longest time without an acknowledged put was 13.0 s, faults included; no node logged an error or panicked |
+| a request fails within 15 s | the slowest failure in the Go client took 10.5 s, including two retries |
+
+Two observations remain. 66 S3 requests ran into the workload's timeout of 30 s, all of them sent as their gateway lost
+power; `docs/guarantees.md` now says that an S3 client needs its own timeout. And two operator commands that lost their
+leader exited with 1, although the help text assigns 5 to an unknown outcome.
+
+The run cannot show when a single abandoned put is freed, only that none remains at the end. It therefore missed the defect
+that 1e0828b fixes, in which frequent elections on a cluster without writes restarted every lease. It also had no full or
+corrupt disk, copy, revocation, restore or change of coordinators. For those, the tests that `docs/guarantees.md` names passed.
+
+### Later changes to tests
+
+| change | verdict |
+|---|---|
+| 1815807: a refused rebalance may leave a nonzero count of copies | stricter: the count must not grow, and the volumes of all 40 keys must be unchanged, which an election cannot hide |
+| b7168ec: the backup's source is tested on a fake clock | stricter: the assertion was conditional and now always runs, and it covers the fallback to the leader |
+| 7e2b04e: tests wait for a new coordinator's process | as strict: no assertion changed, and the manual also starts the process first |
+| 8e52bc4: the overload benchmark drops unsent requests | its assertions are as strict, but its figures are not comparable with earlier ones: it sends about a third less at 4 KB, which `docs/failures.md` states, and it times recovery from the fall in load instead of from the last answer |
+| 25b4009: the simulation uses `async.Sleep` | as strict: the function is identical |
