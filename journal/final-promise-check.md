@@ -123,9 +123,9 @@ for 31.7 minutes, on 12 machines with the same roles. It was the only attempt, a
 | service resumes | the longest time without an acknowledged put was 13.0 s, faults included; no node logged an error or panicked |
 | a request fails within 15 s | the slowest failure in the Go client took 10.5 s, including two retries |
 
-Two observations remain. 66 S3 requests ran into the workload's timeout of 30 s, all of them sent as their gateway lost
+The record showed two other things. 66 S3 requests ran into the workload's timeout of 30 s, all of them sent as their gateway lost
 power; `docs/guarantees.md` now says that an S3 client needs its own timeout. And two operator commands that lost their
-leader exited with 1, although the help text assigns 5 to an unknown outcome.
+leader exited with 1, although the help text assigns 5 to an unknown outcome; 3ddffd8 fixes that.
 
 The run cannot show when a single abandoned put is freed, only that none remains at the end. It therefore missed the defect
 that 1e0828b fixes, in which frequent elections on a cluster without writes restarted every lease. It also had no full or
