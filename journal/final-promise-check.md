@@ -140,3 +140,58 @@ corrupt disk, copy, revocation, restore or change of coordinators. For those, th
 | 7e2b04e: tests wait for a new coordinator's process | as strict: no assertion changed, and the manual also starts the process first |
 | 8e52bc4: the overload benchmark drops unsent requests | its assertions are as strict, but its figures are not comparable with earlier ones: it sends about a third less at 4 KB, which `docs/failures.md` states, and it times recovery from the fall in load instead of from the last answer |
 | 25b4009: the simulation uses `async.Sleep` | as strict: the function is identical |
+
+## The run at 05ca909
+
+The same method and the same schedule of power losses, partitions, packet loss and slow disks ran for 31.3 minutes. It was
+the only attempt, and both histories **passed**. The script that finds the leader waited 5 s for `status` instead of 2 s,
+because `status` now probes volumes for up to 3 s. The other faults were drawn anew:
+
+| fault or procedure | count |
+|---|---|
+| SIGKILL; SIGTERM; pause | 114; 33; 121 |
+| empty and old disks of coordinators; of volumes; skipped in an unhealthy cluster | 5 and 6; 12 and 6; 27 |
+| all clocks redrawn | 39 |
+| leadership transfers; backups; rebalances and drains, each cancelled | 53; 26; 25 and 25 |
+
+| promise | result |
+|---|---|
+| linearizable keys, right bytes, nothing lost or resurrected, retries apply once | held in 1,119,146 operations, with 304,480 acknowledged puts and 15,571 with an unknown outcome; `bench` had no wrong answer in 6.5 million requests, of which 7.3% failed |
+| a put is synced on 3 volumes | only volumes with an old disk needed an audit, or lacked a replica that a gateway read |
+| no write without a majority | no request succeeded in 20 such partitions |
+| no write with 2 live volumes | in 13 such partitions only 15 deletes succeeded, all called within 1.6 s |
+| an upload is completed or aborted, never both | held; 85 aborts succeeded and 47 were refused |
+| nothing stays in doubt or staged; exactly 3 intact replicas | held 87 s after the last fault; a later deep `fsck` found no problem in 1,244,703 replicas |
+| a backup has every write acknowledged before it began | all 26 agreed with the first history; 4 others failed with an error during faults |
+| service resumes | the longest time without an acknowledged put was 16.7 s, from a power loss of all nodes until 0.8 s after the partition that followed it; no node logged an error or panicked |
+| a request fails within 15 s | the slowest failure in the Go client took 10.7 s; S3 requests took longer only if their gateway was paused, cut off or without power |
+
+### Promises that the record cannot show
+
+These were checked on one machine. The 68 tests that `docs/guarantees.md` names, that are new since 01affc2 or that
+fill the volumes also passed. Speed, systemd and objects of several GB were not checked again.
+
+| promise | result |
+|---|---|
+| a rolling upgrade from 01affc2 | the histories of an old and a new client (100,832 operations) and a deep `fsck` passed, with leaders of both versions; an old `bench` at 2,000 requests per second had no error; without a load balancer, 13 S3 requests failed on connections to a restarting gateway |
+| an abandoned put is freed although every term is short | after 65 s, with a change of leader every 8 s and no writes |
+| an old disk that lacks only deletions is cleaned | within 12 s |
+| a conditional put of 17 MiB through minio-go | 1 of 5 concurrent create-only puts won; a wrong ETag changed nothing |
+| parts are numbered without gaps | held through the AWS CLI and `partNumber` |
+| minio-go is a supported client | **failed** for `GetObjectAttributes`: the gateway also sends the ETag as a header, and minio-go refuses such a response |
+| 10,000 buckets and access keys, 1,000 grants | accepted, and more were refused; both lists were complete, and a revocation then took 0.6 s; a repeated token created one key |
+| a volume with a wrong address is reported | by `status`, by `--wait` and, after the leader's next probe, by the metric |
+| `--shutdown-delay`, the JSON preview, `dev --json`, `--capacity` without a unit | as documented |
+
+### Changes to tests since 01affc2
+
+All other changes only add tests, cases or assertions.
+
+| change | verdict |
+|---|---|
+| ba99997: the abort's delay cycles through ranges of 2 to 64 ms | as strict, and it covers more: no check changed, each workload's first race keeps the old range, and both orders now occur; only a third of the aborts still start within 2 ms |
+| 7253354: the lease test uses a smaller object | as strict: it still fails when the put's completion bypasses the fix |
+| 4eccd26: the test of shell completion repeats its request | the expected values are as strict; it no longer requires an answer to the first request, which depended on the machine's speed |
+| 9d1111f: a copy's owner is drawn in both forms | stricter: the old form is still drawn |
+| bab5342, 4033bc3, 8f1b10b: the manual's pattern, the refused rebalance and the restart of `dev` | stricter: each keeps its assertions and checks more, although the last two now run with `--json` |
+| 1e0828b, a052ad7, 68247b5: setup moved into functions, and a constant argument removed | as strict: the same steps and assertions |
