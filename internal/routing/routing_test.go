@@ -94,6 +94,15 @@ func TestCallFollowsALeaderChange(t *testing.T) {
 	})
 }
 
+func TestLeaderThatALaggingMemberListOmitsIsFoundAgain(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *fakeGroup) {
+		group.setLeader(2, "c:1", 0)
+		group.router.ObserveView(&protocol.View{Term: 2, LeaderAddress: "c:1", CoordinatorAddresses: addresses[:2]})
+		group.failures <- protocol.NewNotLeaderError()
+		group.requireServedBy(t, "c:1")
+	})
+}
+
 func TestCallLeavesAPausedLeaderOnceAnotherIsNamed(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *fakeGroup) {
 		const electionTime = 300 * time.Millisecond

@@ -66,7 +66,8 @@ func (r *Router) observeView(view *protocol.View, isFromLeader, hasVolumes bool)
 		r.clock.Store(&clockSample{logTime: view.LogTime, localTime: time.Now()})
 	}
 	if (isFromLeader || isNewLeader) && len(view.CoordinatorAddresses) > 0 {
-		r.setMembers(view.CoordinatorAddresses)
+		// A lagging follower can name a leader that its member list lacks, and only members are polled.
+		r.setMembers(append(slices.Clone(view.CoordinatorAddresses), view.LeaderAddress))
 	}
 	// The leader's table predicts placement, so a follower's is used only while the leader is not heard.
 	if hasVolumes && (isFromLeader || !r.clock.Load().isFresh()) {
