@@ -83,7 +83,8 @@ func (h *handler) getObjectAttributes(r *request) error {
 			return s3error.InvalidArgument.Errorf("x-amz-object-attributes contains the unknown attribute %q", name)
 		}
 	}
-	r.setValidatorHeaders(&object.ObjectInfo)
+	// The ETag belongs in the body only: minio-go refuses a response with an ETag header.
+	r.setLastModifiedHeader(&object.ObjectInfo)
 	return r.sendResult("GetObjectAttributesResponse", attributes)
 }
 

@@ -135,6 +135,10 @@ func (r *request) handleOpenError(err error) error {
 
 func (r *request) setValidatorHeaders(object *client.ObjectInfo) {
 	r.setHeader("ETag", quoteETag(object.ETag))
+	r.setLastModifiedHeader(object)
+}
+
+func (r *request) setLastModifiedHeader(object *client.ObjectInfo) {
 	r.setHeader("Last-Modified", object.Modified.UTC().Format(http.TimeFormat))
 }
 

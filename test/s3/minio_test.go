@@ -77,3 +77,14 @@ func (s *s3Suite) TestMinioConditionalMultipartPut() {
 	s.NoError(err)
 	s.requireContent("video", content)
 }
+
+func (s *s3Suite) TestMinioReadsObjectAttributes() {
+	const content = "content"
+	minioClient := s.newMinioClient(s.plain, false)
+	stored, err := minioClient.PutObject(s.ctx, s.bucket, "key", strings.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
+	s.NoError(err)
+	attributes, err := minioClient.GetObjectAttributes(s.ctx, s.bucket, "key", minio.ObjectAttributesOptions{})
+	s.NoError(err)
+	s.Equal(stored.ETag, attributes.ETag)
+	s.Equal(len(content), attributes.ObjectSize)
+}
