@@ -104,3 +104,13 @@ has the cause and the fix.
 
 With the fix, seeds 100,001 to 122,000 all passed, in eight runs on successive commits from 921a867 to 2a5a78f. That alone
 proves little: at the earlier rate, about one such series in four would have had no hang.
+
+## A router that never found the leader
+
+One of 10,000 new seeds failed at 05ca909. In seed 207709, a new coordinator became the leader while a follower's disk was
+stalled. That follower named the leader, but its member list did not yet contain it. The operator's router took both from one
+view, and so no longer polled the leader. A leader that a call has given up on returns only by naming itself, so every later
+call failed although the cluster was healthy. A gateway uses the same router.
+
+A view's leader now always counts as a member. The interleaving is inferred from the log; a unit test of it failed 10 times out
+of 10 before the fix. Seeds 207001 to 214000 then passed.
