@@ -38,5 +38,7 @@ request beside a paused volume took 137 ms, and the slowest refusal 3.8 s. Aband
 if their gateway died. A restarted follower changed the put p99 by -6% and a rebuilt one by +45%. At 59,000 ops/s, the limits
 held 3 s after a leader fault in only 2 of 6 runs. Videos moved at 1,515 MB/s down and 703 MB/s up.
 
+300 local volumes started in 2.2 to 2.7 s, idled at 1 core and 8.8 GiB for a minute, and were within -4.5% and +3.8% of their shares.
+
 Not measured again: MinIO, Garage, the fixed-rate plot, background work, the faults and the scaling on 45 machines, and the
 metadata at 60 and 200 million keys.
