@@ -40,5 +40,9 @@ held 3 s after a leader fault in only 2 of 6 runs. Videos moved at 1,515 MB/s do
 
 300 local volumes started in 2.2 to 2.7 s, idled at 1 core and 8.8 GiB for a minute, and were within -4.5% and +3.8% of their shares.
 
-Not measured again: MinIO, Garage, the fixed-rate plot, background work, the faults and the scaling on 45 machines, and the
+Repair at 25,000 commits/s copied 20,200 replicas/s, with a p99 of 30 ms for commits and 11 ms for lookups. At a fixed 85,000 ops/s
+of 4 KB the get p99 was 20, 28 and 29 ms. Beside background work, the p99 of puts and gets was 83 and 15 ms at 4 KB, and 5.7 s
+and 71 ms at 400 KB.
+
+Not measured again: MinIO, Garage, the other rates of the plot, the faults and the scaling on 45 machines, and the
 metadata at 60 and 200 million keys.
