@@ -195,3 +195,35 @@ All other changes only add tests, cases or assertions.
 | 9d1111f: a copy's owner is drawn in both forms | stricter: the old form is still drawn |
 | bab5342, 4033bc3, 8f1b10b: the manual's pattern, the refused rebalance and the restart of `dev` | stricter: each keeps its assertions and checks more, although the last two now run with `--json` |
 | 1e0828b, a052ad7, 68247b5: setup moved into functions, and a constant argument removed | as strict: the same steps and assertions |
+
+## The run at 12b27df
+
+Two fixes followed 05ca909. Each adds a test that passes, and that fails without the fix; neither changes another test.
+
+- 0747065 keeps polling a leader that a lagging follower's member list omits. It affects only where requests are sent.
+- 12b27df fixes the failure of minio-go's `GetObjectAttributes` above.
+
+The run was repeated with the same scripts and schedule, for 31.4 minutes. It was the only attempt, and both histories **passed**.
+
+| fault or procedure drawn anew | count |
+|---|---|
+| SIGKILL; SIGTERM; pause | 133; 31; 119 |
+| empty and old disks of coordinators; of volumes; skipped in an unhealthy cluster | 5 and 7; 11 and 6; 25 |
+| all clocks redrawn | 30 |
+| leadership transfers; backups; rebalances and drains, each cancelled | 46; 28; 23 and 24 |
+
+| promise | result |
+|---|---|
+| linearizable keys, right bytes, nothing lost or resurrected, retries apply once | held in 1,208,387 operations, with 330,063 acknowledged puts and 16,747 with an unknown outcome; `bench` had no wrong answer in 6.6 million requests, of which 6.6% failed |
+| a put is synced on 3 volumes | only volumes with an old disk needed an audit, or lacked a replica that a gateway read |
+| no write without a majority | no request succeeded in 20 such partitions |
+| no write with 2 live volumes | in 13 such partitions only 4 deletes succeeded, all called within 1.5 s |
+| an upload is completed or aborted, never both | held; 89 aborts succeeded and 43 were refused |
+| nothing stays in doubt or staged; exactly 3 intact replicas | held 102 s after the last killed node restarted |
+| a backup has every write acknowledged before it began | all 28 agreed with the first history; one other failed with an error during faults |
+| service resumes | the longest time without an acknowledged put was 12.9 s, from a power loss of all nodes until 0.8 s after the partition that followed it; no node logged an error or panicked |
+| a request fails within 15 s | the slowest failure in the Go client took 12.8 s; S3 requests took over 15 s only while a gateway was paused, cut off or without power |
+
+As before, the run cannot show when a single abandoned put is freed, and it had no full or corrupt disk, copy, revocation,
+restore or change of coordinators. The 17 tests outside `test/faults` that `docs/guarantees.md` names passed at this commit.
+The other checks on one machine were not repeated.
