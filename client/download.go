@@ -6,7 +6,7 @@ import (
 
 	"github.com/zalvora/zalstore/client/internal/admission"
 	"github.com/zalvora/zalstore/client/internal/memory"
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 

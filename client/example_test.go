@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
 
 // startExampleCluster returns a client of an in-process cluster that has the bucket "photos".

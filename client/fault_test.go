@@ -14,10 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/clustertest"
-	"github.com/zalvora/zalstore/internal/disk/disktest"
-	"github.com/zalvora/zalstore/internal/operator"
-	"github.com/zalvora/zalstore/internal/rpc/rpctest"
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
 // All durations in this file are on the fake clock.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client/internal/splitter"
-	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 

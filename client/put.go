@@ -8,7 +8,7 @@ import (
 
 	"github.com/zalvora/zalstore/client/internal/admission"
 	"github.com/zalvora/zalstore/client/internal/splitter"
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/zalvora/zalstore/client/internal/chunkio"
 	"github.com/zalvora/zalstore/client/internal/memory"
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/retry"
 	"github.com/zalvora/zalstore/internal/routing"
 )
 

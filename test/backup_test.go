@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/backup"
+	"github.com/zalvora/zalstore/internal/admin/backup"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/fsck"
+	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 

@@ -2,6 +2,7 @@ package test
 
 import (
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -11,23 +12,21 @@ import (
 
 const modulePrefix = "github.com/zalvora/zalstore/"
 
-// layers lists the components from top to bottom, as docs/architecture.md does. A component is a top-level package
-// with its subpackages. It may import only from itself and from lower layers, so not from its own layer.
+// layers lists the components from top to bottom, as docs/architecture.md does. A component is a package with those of
+// its subpackages that are not listed themselves. It may import only from itself and from lower layers.
 var layers = [][]string{
+	{"tools"},
 	{"test"},
-	{"cmd", "clustertest", "testport"},
-	{"devcluster", "deploy", "bench", "transfer", "dump", "recovery", "fsck", "statuspage"},
-	{"backup"},
-	{"operator"},
+	{"cmd", "testutil"},
+	{"admin"},
 	{"gateway", "coordinator", "volume"},
 	{"client", "metadata"},
 	{"consensus", "chunkstore", "placement"},
-	{"monitor"},
 	{"routing"},
-	{"retry"},
 	{"protocol"},
+	{"base/monitor", "base/retry"},
 	{"rpc"},
-	{"disk", "buffer", "tcp", "async", "manifest"},
+	{"base"},
 }
 
 // forbiddenImports holds the lower components that a component must not import either.
@@ -39,15 +38,16 @@ var forbiddenImports = map[string][]string{
 	"chunkstore":  {"routing", "rpc"},
 }
 
-func getComponent(importPath string) string {
-	component, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(importPath, modulePrefix), "internal/"), "/")
-	return component
-}
-
-func getLayerIndex(t *testing.T, component string) int {
-	index := slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, component) })
-	require.GreaterOrEqual(t, index, 0, "component %q is in no layer", component)
-	return index
+// findComponent returns the innermost component that contains the package importPath, and the index of its layer.
+func findComponent(t *testing.T, importPath string) (component string, layerIndex int) {
+	component = strings.TrimPrefix(strings.TrimPrefix(importPath, modulePrefix), "internal/")
+	for ; component != "."; component = path.Dir(component) {
+		if index := slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, component) }); index >= 0 {
+			return component, index
+		}
+	}
+	require.FailNow(t, "package is in no layer", importPath)
+	return "", 0
 }
 
 func TestImportsPointToLowerLayers(t *testing.T) {
@@ -56,11 +56,14 @@ func TestImportsPointToLowerLayers(t *testing.T) {
 	require.NotEmpty(t, output)
 	for line := range strings.Lines(string(output)) {
 		paths := strings.Fields(line)
-		importer := getComponent(paths[0])
-		for _, path := range paths[1:] {
-			if imported := getComponent(path); strings.HasPrefix(path, modulePrefix) && imported != importer {
-				require.Less(t, getLayerIndex(t, importer), getLayerIndex(t, imported), "%s imports %s", paths[0], path)
-				require.NotContains(t, forbiddenImports[importer], imported, "%s imports %s", paths[0], path)
+		importer, importerIndex := findComponent(t, paths[0])
+		for _, importPath := range paths[1:] {
+			if !strings.HasPrefix(importPath, modulePrefix) {
+				continue
+			}
+			if imported, importedIndex := findComponent(t, importPath); imported != importer {
+				require.Less(t, importerIndex, importedIndex, "%s imports %s", paths[0], importPath)
+				require.NotContains(t, forbiddenImports[importer], imported, "%s imports %s", paths[0], importPath)
 			}
 		}
 	}

@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/fsck"
-	"github.com/zalvora/zalstore/internal/manifest"
-	"github.com/zalvora/zalstore/internal/recovery"
+	"github.com/zalvora/zalstore/internal/admin/fsck"
+	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 

@@ -6,8 +6,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/zalvora/zalstore/internal/backup"
-	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/admin/backup"
+	"github.com/zalvora/zalstore/internal/admin/operator"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zalvora/zalstore/internal/bench"
+	"github.com/zalvora/zalstore/internal/admin/bench"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/bench"
-	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/admin/bench"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 )
 
 // benchTargetFlags select the store that "zalstore bench" measures.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/admin/statuspage"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
-	"github.com/zalvora/zalstore/internal/operator"
-	"github.com/zalvora/zalstore/internal/statuspage"
 )
 
 func newCoordinatorCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/admin/operator"
 )
 
 const updateManifestHelp = `Afterwards, update "coordinators" in every machine's cluster.json. Running nodes

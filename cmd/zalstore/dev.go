@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zalvora/zalstore/internal/devcluster"
-	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/admin/devcluster"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 )
 
 func newDevCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/zalvora/zalstore/internal/manifest"
-	"github.com/zalvora/zalstore/internal/monitor"
+	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/base/monitor"
 )
 
 func printDevInstructions(output io.Writer, path string, cluster *manifest.Manifest) {

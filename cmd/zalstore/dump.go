@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/zalvora/zalstore/internal/dump"
+	"github.com/zalvora/zalstore/internal/admin/dump"
 )
 
 func newDumpCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/transfer"
+	"github.com/zalvora/zalstore/internal/admin/transfer"
 )
 
 func newGetCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zalvora/zalstore/internal/deploy"
+	"github.com/zalvora/zalstore/internal/admin/deploy"
 )
 
 const initInstructions = `

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zalvora/zalstore/internal/manifest"
-	"github.com/zalvora/zalstore/internal/monitor"
+	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/base/monitor"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 

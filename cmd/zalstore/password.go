@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/zalvora/zalstore/internal/monitor"
+	"github.com/zalvora/zalstore/internal/base/monitor"
 )
 
 func newPasswordCommand() *cobra.Command {

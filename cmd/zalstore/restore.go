@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zalvora/zalstore/internal/disk"
-	"github.com/zalvora/zalstore/internal/operator"
-	"github.com/zalvora/zalstore/internal/recovery"
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/base/disk"
 )
 
 const recoveryHelp = `

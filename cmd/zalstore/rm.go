@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/transfer"
+	"github.com/zalvora/zalstore/internal/admin/transfer"
 )
 
 func newRemoveCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/admin/operator"
 )
 
 func newVolumeListCommand(cluster *clusterFlags) *cobra.Command {

@@ -3,7 +3,7 @@ package chunkstore
 import (
 	"slices"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 )
 
 // pageRun is the content of consecutive pages of a segment.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/chunkstore/index"
-	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 

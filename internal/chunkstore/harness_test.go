@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"github.com/zalvora/zalstore/internal/buffer"
-	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 const testDirectory = "/volume/chunks"

@@ -4,7 +4,7 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/base/disk"
 )
 
 const pagesPerWord = 64

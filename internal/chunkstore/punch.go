@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/base/async"
 )
 
 // A file system may discard freed blocks at once, and gigabytes of discards stall every sync on the disk. Punching

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zalvora/zalstore/internal/async"
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/chunkstore/index"
 	"github.com/zalvora/zalstore/internal/protocol"
 )

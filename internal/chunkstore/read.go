@@ -3,7 +3,7 @@ package chunkstore
 import (
 	"slices"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/chunkstore/index"
 	"github.com/zalvora/zalstore/internal/protocol"
 )

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/chunkstore/index"
 	"github.com/zalvora/zalstore/internal/protocol"
 )

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 

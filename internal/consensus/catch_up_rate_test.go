@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/async"
-	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 func delayOperations(fs *disktest.FS, kind disktest.OperationKind, delay time.Duration) {

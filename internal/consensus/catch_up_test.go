@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
-	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 // overflowLog writes until the first entries are compacted.

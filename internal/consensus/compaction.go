@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/base/async"
 )
 
 const (

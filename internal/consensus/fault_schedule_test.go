@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/disk/disktest"
-	"github.com/zalvora/zalstore/internal/rpc/rpctest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
 var scheduleCount = flag.Int("schedules", 12, "number of random fault schedules")

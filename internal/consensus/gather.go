@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 

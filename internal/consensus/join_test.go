@@ -9,7 +9,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
-	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 // diskLosses returns a member's disk after a loss, given an earlier copy of it.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/consensus"
-	"github.com/zalvora/zalstore/internal/disk/disktest"
-	"github.com/zalvora/zalstore/internal/rpc/rpctest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
 func delaySyncs(fs *disktest.FS, delay time.Duration) {

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
 	"github.com/zalvora/zalstore/internal/rpc"

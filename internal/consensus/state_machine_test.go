@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/consensus"
-	"github.com/zalvora/zalstore/internal/disk"
 )
 
 const statePath = "/state"

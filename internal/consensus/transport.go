@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/zalvora/zalstore/internal/async"
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/rpc"
 )

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/clustertest"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
 
 func TestDrainAndRemoveVolume(t *testing.T) {

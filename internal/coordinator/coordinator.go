@@ -13,12 +13,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
-	"github.com/zalvora/zalstore/internal/disk"
-	"github.com/zalvora/zalstore/internal/manifest"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/rpc"
 )

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 func TestOldDiskThatLacksOnlyDeletionsIsSwept(t *testing.T) {

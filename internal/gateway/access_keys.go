@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 )

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/consensus"
-	"github.com/zalvora/zalstore/internal/disk"
 )
 
 // The store's directory holds numbered Pebble directories, of which the highest is current. One rename therefore

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/base/async"
 )
 
 const (

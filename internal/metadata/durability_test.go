@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/consensus"
-	"github.com/zalvora/zalstore/internal/disk/disktest"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 const checkpointDirectory = "/checkpoint"

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"github.com/zalvora/zalstore/internal/retry"
+	"github.com/zalvora/zalstore/internal/base/retry"
 )
 
 func TestReadsSpreadEvenlyOverTrustedMembers(t *testing.T) {

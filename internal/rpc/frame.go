@@ -10,7 +10,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 )
 
 // Wire format, version 1. Integers are little-endian. Each side first sends

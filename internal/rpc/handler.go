@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 )
 
 // serverCall is a received request. It must be finished exactly once.

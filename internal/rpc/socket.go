@@ -4,7 +4,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/tcp"
+	"github.com/zalvora/zalstore/internal/base/tcp"
 )
 
 const certificateName = "zalstore"

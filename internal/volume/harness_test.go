@@ -12,11 +12,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/buffer"
-	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
-	"github.com/zalvora/zalstore/internal/rpc/rpctest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 	"github.com/zalvora/zalstore/internal/volume"
 )
 

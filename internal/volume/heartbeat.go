@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/async"
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/base/disk"
 )
 
 // stateFile is a state file in a volume's data directory that holds one Value of fixed size. Its fields are stored in

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/admin/fsck"
+	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/coordinator"
-	"github.com/zalvora/zalstore/internal/fsck"
-	"github.com/zalvora/zalstore/internal/operator"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zalvora/zalstore/internal/bench"
+	"github.com/zalvora/zalstore/internal/admin/bench"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/bench"
+	"github.com/zalvora/zalstore/internal/admin/bench"
 )
 
 const (

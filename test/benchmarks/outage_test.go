@@ -7,7 +7,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/bench"
+	"github.com/zalvora/zalstore/internal/admin/bench"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/bench"
+	"github.com/zalvora/zalstore/internal/admin/bench"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/backup"
-	"github.com/zalvora/zalstore/internal/clustertest"
-	"github.com/zalvora/zalstore/internal/disk"
-	"github.com/zalvora/zalstore/internal/fsck"
-	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/admin/backup"
+	"github.com/zalvora/zalstore/internal/admin/fsck"
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/volume"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/backup"
-	"github.com/zalvora/zalstore/internal/disk"
-	"github.com/zalvora/zalstore/internal/recovery"
+	"github.com/zalvora/zalstore/internal/admin/backup"
+	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/base/disk"
 )
 
 var archivePath = flag.String("archive", "", "new file in which TestGenerateArchive keeps its result")

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/devcluster"
-	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/admin/devcluster"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/manifest"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/test/faults/inject"
 	"github.com/zalvora/zalstore/test/testcluster"
 )

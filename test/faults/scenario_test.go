@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/test/faults/inject"
 	"github.com/zalvora/zalstore/test/history"

@@ -54,7 +54,7 @@ func BenchmarkVideo(b *testing.B) {
 			}))
 		}
 		probe := cluster.NewCommand()
-		probe.Executable = "../../scripts/with-disk-probe"
+		probe.Executable = "../../tools/with-disk-probe"
 		for b.Loop() {
 			b.Log(probe.MustRun(b, testcluster.GetExecutable(b), "bench", "--rate=1000", "--keys=500", "--duration=5s"))
 		}

@@ -12,11 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/admin/devcluster"
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/coordinator"
-	"github.com/zalvora/zalstore/internal/devcluster"
-	"github.com/zalvora/zalstore/internal/manifest"
 	"github.com/zalvora/zalstore/internal/metadata"
-	"github.com/zalvora/zalstore/internal/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"

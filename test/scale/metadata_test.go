@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zalvora/zalstore/internal/monitor"
+	"github.com/zalvora/zalstore/internal/base/monitor"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/test/testcluster"
 )

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/async"
-	"github.com/zalvora/zalstore/internal/rpc/rpctest"
+	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 	"github.com/zalvora/zalstore/test/history"
 )
 

@@ -8,11 +8,11 @@ import (
 	"sync"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/coordinator"
-	"github.com/zalvora/zalstore/internal/disk/disktest"
 	"github.com/zalvora/zalstore/internal/metadata"
-	"github.com/zalvora/zalstore/internal/operator"
-	"github.com/zalvora/zalstore/internal/rpc/rpctest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 	"github.com/zalvora/zalstore/internal/volume"
 )
 

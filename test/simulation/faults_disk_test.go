@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 // canBlock reports whether operation may wait for the fake clock. Pebble holds a mutex during its operations on

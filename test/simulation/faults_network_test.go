@@ -3,8 +3,8 @@ package simulation
 import (
 	"time"
 
-	"github.com/zalvora/zalstore/internal/async"
-	"github.com/zalvora/zalstore/internal/rpc/rpctest"
+	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
 type link struct {

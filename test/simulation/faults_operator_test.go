@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 

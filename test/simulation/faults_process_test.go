@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 // drawCrashEffect selects between a killed process and a power loss.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/metadata"
-	"github.com/zalvora/zalstore/internal/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/test/history"
 )

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/operator"
+	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/test/history"
 )
 

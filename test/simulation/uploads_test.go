@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/test/history"
 )
 

@@ -18,10 +18,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/devcluster"
-	"github.com/zalvora/zalstore/internal/manifest"
-	"github.com/zalvora/zalstore/internal/operator"
-	"github.com/zalvora/zalstore/internal/testport"
+	"github.com/zalvora/zalstore/internal/admin/devcluster"
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/testutil/testport"
 )
 
 // The timeouts only detect hangs. They are generous enough for a busy machine with 2 cores.

@@ -17,7 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/devcluster"
+	"github.com/zalvora/zalstore/internal/admin/devcluster"
 )
 
 var findModuleRoot = sync.OnceValues(func() (string, error) {

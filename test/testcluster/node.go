@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/devcluster"
-	"github.com/zalvora/zalstore/internal/manifest"
-	"github.com/zalvora/zalstore/internal/monitor"
+	"github.com/zalvora/zalstore/internal/admin/devcluster"
+	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/base/monitor"
 )
 
 // Node is one process of a cluster. A test may change Argv and Environment before it calls Start. Calls on one Node

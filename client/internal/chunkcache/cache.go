@@ -10,7 +10,7 @@ import (
 	"github.com/VictoriaMetrics/fastcache"
 	"github.com/maypok86/otter/v2"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/VictoriaMetrics/fastcache"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/retry"
 )
 
 // avoidanceList indexes the suspected volumes of a volumeSet, so that a write does not visit every volume.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 )

@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
-	"github.com/zalvora/zalstore/internal/rpc/rpctest"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
 const fakeAddress = "node:1"

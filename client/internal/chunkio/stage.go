@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/retry"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client/internal/memory"
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zalvora/zalstore/internal/disk/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 // FuzzRecovery gives two arbitrary bodies valid checksums, so that they reach the decoder and the index.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/base/disk"
 )
 
 // Open recovers the log in directory, or creates an empty one. It drops a torn last record, and returns an error

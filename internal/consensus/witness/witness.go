@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
-	"github.com/zalvora/zalstore/internal/disk"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
-	"github.com/zalvora/zalstore/internal/disk/disktest"
 	"github.com/zalvora/zalstore/internal/rpc"
-	"github.com/zalvora/zalstore/internal/rpc/rpctest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
 func startWitness(t *testing.T, fs *disktest.FS) (rpc.Peer, *errgroup.Group) {

@@ -12,7 +12,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
-	"github.com/zalvora/zalstore/internal/rpc/rpctest"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
 // auditWithOutage runs one audit pass of volume 1, which fails all calls for outageDuration from the first one.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/async"
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/metadata"
 )
 

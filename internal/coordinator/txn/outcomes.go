@@ -1,7 +1,7 @@
 package txn
 
 import (
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 )

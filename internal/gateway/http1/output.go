@@ -3,7 +3,7 @@ package http1
 import (
 	"io"
 
-	"github.com/zalvora/zalstore/internal/buffer"
+	"github.com/zalvora/zalstore/internal/base/buffer"
 )
 
 // maxPendingBytes is the content of one TLS record. Larger writes are not copied.

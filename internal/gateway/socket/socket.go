@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/zalvora/zalstore/internal/tcp"
+	"github.com/zalvora/zalstore/internal/base/tcp"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zalvora/zalstore/internal/disk"
+	"github.com/zalvora/zalstore/internal/base/disk"
 )
 
 // volatileFile keeps writes in the process's memory until they are synced, so a kill loses them as a power loss would.

@@ -1,0 +1,132 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/base/async"
+)
+
+const (
+	// maxRatePerDispatcher keeps one goroutine from limiting an open loop.
+	maxRatePerDispatcher = 20_000
+	// maxLateness is how far behind its schedule an open loop falls before it counts operations as failed unsent.
+	maxLateness = 5 * time.Second
+)
+
+var errNotSent = errors.New("not sent: the concurrency limit delayed the operation by more than " + maxLateness.String())
+
+// Load describes one measurement.
+type Load struct {
+	// Rate is the mean number of operations per second of an open loop with Poisson arrivals, whose latencies count
+	// from the scheduled time. 0 selects a closed loop.
+	Rate float64
+	// Concurrency is the number of operations in flight in a closed loop, and their limit in an open loop.
+	Concurrency int
+	// Warmup precedes Duration. Of its operations, only errors and wrong answers are reported.
+	Warmup   time.Duration
+	Duration time.Duration
+	// Processes are the local servers whose resource use is reported.
+	Processes []Process
+}
+
+// Measure applies load and returns after the last operation has ended.
+func (g *Generator) Measure(ctx context.Context, load Load) (*Report, error) {
+	runtime.GC() // A collection during the measurement would count as the store's latency.
+	warmupStartTime := time.Now()
+	startTime := warmupStartTime.Add(load.Warmup)
+	run := &measurement{generator: g, recorder: newRecorder(startTime), endTime: startTime.Add(load.Duration)}
+	if load.Rate == 0 {
+		for range load.Concurrency {
+			run.goroutines.Go(func() { run.runClosedLoop(ctx) })
+		}
+	} else {
+		dispatcherCount := min(int(math.Ceil(load.Rate/maxRatePerDispatcher)), load.Concurrency)
+		for range dispatcherCount {
+			run.goroutines.Go(func() {
+				run.dispatchOperations(ctx, warmupStartTime, load.Rate/float64(dispatcherCount), load.Concurrency/dispatcherCount)
+			})
+		}
+	}
+	sleepUntil(ctx, startTime)
+	usageBefore := readUsage(load.Processes)
+	run.goroutines.Wait()
+	report := run.recorder.report
+	report.Workload, report.TargetRate = g.workload, load.Rate
+	report.Seconds = max(time.Since(startTime), load.Duration).Seconds()
+	report.Usage = subtractUsage(readUsage(load.Processes), usageBefore)
+	report.computeSummary()
+	return report, ctx.Err()
+}
+
+// sleepUntil returns at wakeTime or when ctx is done.
+func sleepUntil(ctx context.Context, wakeTime time.Time) {
+	if delay := time.Until(wakeTime); delay > 0 {
+		async.Sleep(ctx, delay)
+	}
+}
+
+type measurement struct {
+	generator  *Generator
+	recorder   *recorder
+	endTime    time.Time
+	goroutines sync.WaitGroup
+}
+
+// runWorker executes one operation for each scheduled time that receiveTime returns.
+func (m *measurement) runWorker(ctx context.Context, receiveTime func() (time.Time, bool)) {
+	// A context per worker keeps the workers from contending for the lock of one Done channel.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	worker, samples := m.generator.newWorker(), sampleBuffer{recorder: m.recorder}
+	defer samples.flushSamples()
+	for scheduledTime, ok := receiveTime(); ok; scheduledTime, ok = receiveTime() {
+		operation := worker.workload.selectOperation()
+		size, err := worker.executeOperation(ctx, operation)
+		samples.addSample(operation, scheduledTime, size, err)
+	}
+}
+
+func (m *measurement) runClosedLoop(ctx context.Context) {
+	m.runWorker(ctx, func() (time.Time, bool) {
+		now := time.Now()
+		return now, now.Before(m.endTime) && ctx.Err() == nil
+	})
+}
+
+// dispatchOperations starts workers as the schedule needs them, up to maxWorkerCount.
+func (m *measurement) dispatchOperations(ctx context.Context, scheduledTime time.Time, rate float64, maxWorkerCount int) {
+	schedule := make(chan time.Time)
+	defer close(schedule)
+	receiveTime := func() (time.Time, bool) {
+		received, ok := <-schedule
+		return received, ok
+	}
+	unsent := sampleBuffer{recorder: m.recorder}
+	defer unsent.flushSamples()
+	for workerCount := 0; ctx.Err() == nil; {
+		scheduledTime = scheduledTime.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
+		if !scheduledTime.Before(m.endTime) {
+			return
+		}
+		if time.Since(scheduledTime) > maxLateness {
+			unsent.addSample(m.generator.workload.selectOperation(), scheduledTime, 0, errNotSent)
+			continue
+		}
+		sleepUntil(ctx, scheduledTime)
+		select {
+		case schedule <- scheduledTime:
+		default:
+			if workerCount < maxWorkerCount {
+				workerCount++
+				m.goroutines.Go(func() { m.runWorker(ctx, receiveTime) })
+			}
+			schedule <- scheduledTime
+		}
+	}
+}

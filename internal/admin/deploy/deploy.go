@@ -1,0 +1,84 @@
+// Package deploy generates the configuration of a cluster of real machines, as the systemd units read it.
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const coordinatorEnvironment = `# Flags of zalstore-coordinator@%d.service. 'zalstore coordinator --help' lists the others.
+ZALSTORE_LISTEN=%s
+ZALSTORE_DATA_DIR=/var/lib/zalstore/coordinator-%[1]d
+`
+
+const volumeEnvironment = `# Copy this file to volume-NAME.env for each disk, and start zalstore-volume@NAME.service.
+# 'zalstore volume --help' lists the other flags.
+
+# This machine's address as other nodes reach it. Each volume needs its own port and the next one.
+ZALSTORE_LISTEN=store-1.example.com:7200
+# A directory below the disk's mount point that the user zalstore may write to.
+ZALSTORE_DATA_DIR=/mnt/ssd1/zalstore
+# Volumes that can fail together. The 3 replicas of an object are in 3 domains.
+ZALSTORE_FAILURE_DOMAIN=rack-1
+# Proportional to the disk's capacity.
+ZALSTORE_WEIGHT=1
+`
+
+const gatewayEnvironment = `# Flags of zalstore-gateway.service. 'zalstore gateway --help' lists the others.
+ZALSTORE_LISTEN=127.0.0.1:9000
+# Longer than the load balancer takes to notice that /readyz fails. Above 25s, raise the unit's TimeoutStopSec too.
+ZALSTORE_SHUTDOWN_DELAY=10s
+
+# To serve other machines, over HTTPS:
+#ZALSTORE_LISTEN=0.0.0.0:443
+#ZALSTORE_TLS_CERT=/etc/zalstore/fullchain.pem
+#ZALSTORE_TLS_KEY=/etc/zalstore/privkey.pem
+#ZALSTORE_DOMAIN=s3.example.com
+`
+
+const metricsEnvironment = `
+# Metrics are on 127.0.0.1 and the port after ZALSTORE_LISTEN. For a Prometheus on another machine:
+#ZALSTORE_METRICS_LISTEN=HOST:PORT
+`
+
+// WriteConfiguration writes a new secret, the manifest and the environment files to directory, and returns their
+// paths. If any of them exists, it writes nothing.
+func WriteConfiguration(directory string, coordinators []string) ([]string, error) {
+	cluster := manifest.Manifest{Coordinators: coordinators, SecretFile: manifest.SecretFileName}
+	contents := map[string]string{
+		manifest.SecretFileName: rpc.GenerateSecret().Encode() + "\n",
+		"volume-example.env":    volumeEnvironment + metricsEnvironment,
+		"gateway.env":           gatewayEnvironment + metricsEnvironment,
+	}
+	for index, address := range coordinators {
+		contents[fmt.Sprintf("coordinator-%d.env", index+1)] = fmt.Sprintf(coordinatorEnvironment, index+1, address) + metricsEnvironment
+	}
+	paths := []string{filepath.Join(directory, manifest.FileName)}
+	for _, name := range slices.Sorted(maps.Keys(contents)) {
+		paths = append(paths, filepath.Join(directory, name))
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		if _, err := os.Lstat(path); err == nil {
+			return nil, fmt.Errorf("%s already exists and may belong to a running cluster; use another --dir", path)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	for name, content := range contents {
+		if err := manifest.WritePrivateFile(filepath.Join(directory, name), []byte(content)); err != nil {
+			return nil, err
+		}
+	}
+	return paths, manifest.Write(paths[0], &cluster)
+}

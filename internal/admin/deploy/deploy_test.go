@@ -1,0 +1,37 @@
+package deploy
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+func TestConfigurationIsPrivateAndNeverOverwritten(t *testing.T) {
+	directory, coordinators := filepath.Join(t.TempDir(), "config"), []string{"a:1", "b:1", "c:1"}
+	paths, err := WriteConfiguration(directory, coordinators)
+	require.NoError(t, err)
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.Equal(t, os.FileMode(0o600), info.Mode(), path)
+	}
+	manifestPath := filepath.Join(directory, manifest.FileName)
+	cluster, err := manifest.Read(manifestPath)
+	require.NoError(t, err)
+	require.Equal(t, coordinators, cluster.Coordinators)
+	expected, err := rpc.ReadSecretFile(cluster.SecretFile)
+	require.NoError(t, err)
+
+	require.NoError(t, os.Remove(manifestPath))
+	_, err = WriteConfiguration(directory, coordinators)
+	require.ErrorContains(t, err, "cluster.secret already exists")
+	require.NoFileExists(t, manifestPath)
+	actual, err := rpc.ReadSecretFile(cluster.SecretFile)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

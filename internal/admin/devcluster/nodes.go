@@ -1,0 +1,95 @@
+package devcluster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/gateway"
+)
+
+const maxVolumeCountWithHeadroom = 32
+
+func formatAddress(port int) string {
+	return fmt.Sprintf("127.0.0.1:%d", port)
+}
+
+// describeCluster returns the manifest of config without process IDs and without the access key.
+func describeCluster(config Config) *manifest.Manifest {
+	cluster := &manifest.Manifest{SecretFile: filepath.Join(config.Directory, manifest.SecretFileName)}
+	for number := 1; number <= config.CoordinatorCount; number++ {
+		cluster.Coordinators = append(cluster.Coordinators, formatAddress(config.getPort(manifest.RoleCoordinator, number)))
+	}
+	addNodes := func(role manifest.Role, count int) {
+		for number := 1; number <= count; number++ {
+			cluster.Nodes = append(cluster.Nodes, config.DescribeNode(role, number, config.getPort(role, number), cluster.Coordinators))
+		}
+	}
+	addNodes(manifest.RoleCoordinator, config.CoordinatorCount)
+	addNodes(manifest.RoleVolume, config.VolumeCount)
+	addNodes(manifest.RoleGateway, config.GatewayCount)
+
+	gatewayFlags, scheme := config.NodeFlags[manifest.RoleGateway], "http://"
+	if gatewayFlags["tls-cert"] != "" {
+		scheme = "https://"
+	}
+	cluster.S3.Region = cmp.Or(gatewayFlags["region"], gateway.DefaultRegion)
+	for _, node := range cluster.GetNodes(manifest.RoleGateway) {
+		cluster.S3.Endpoints = append(cluster.S3.Endpoints, scheme+node.Address)
+	}
+	return cluster
+}
+
+// DescribeNode returns the paths and the command line of a node that listens on port and port+1.
+func (c Config) DescribeNode(role manifest.Role, number, port int, coordinators []string) manifest.Node {
+	name := fmt.Sprintf("%s-%d", role, number)
+	node := manifest.Node{
+		Name:       name,
+		Role:       role,
+		Argv:       []string{c.Executable, string(role)},
+		LogFile:    filepath.Join(c.Directory, logDirectoryName, name+".log"),
+		MetricsURL: "http://" + formatAddress(port+1) + "/metrics",
+		Address:    formatAddress(port),
+	}
+	if role != manifest.RoleGateway {
+		node.DataDirectory = filepath.Join(c.Directory, name)
+		node.Argv = append(node.Argv, "--data-dir", node.DataDirectory)
+	}
+	node.Argv = append(node.Argv, "--listen", node.Address, "--metrics-listen", node.GetMetricsAddress(),
+		"--coordinator-addresses", strings.Join(coordinators, ","), "--secret-file", filepath.Join(c.Directory, manifest.SecretFileName))
+	if role == manifest.RoleVolume {
+		node.FailureDomain = name
+		if c.FailureDomainCount > 0 {
+			node.FailureDomain = fmt.Sprintf("rack-%d", (number-1)%c.FailureDomainCount+1)
+		}
+		node.Argv = append(node.Argv, "--name", name, "--failure-domain", node.FailureDomain)
+	}
+	flags := map[string]string{"max-cores": fmt.Sprint(c.computeCoreShare(role, runtime.GOMAXPROCS(0)))}
+	// Even an idle volume fills its headroom with garbage in the end.
+	if role == manifest.RoleVolume && c.VolumeCount > maxVolumeCountWithHeadroom {
+		flags["gc-headroom"] = "0"
+	}
+	maps.Copy(flags, c.NodeFlags[role])
+	for _, flag := range slices.Sorted(maps.Keys(flags)) {
+		// These flags would give every node the same identity, or attach it to another cluster.
+		if flag != "advertise" && flag != "cluster" && !slices.Contains(node.Argv, "--"+flag) {
+			node.Argv = append(node.Argv, "--"+flag+"="+flags[flag])
+		}
+	}
+	return node
+}
+
+// computeCoreShare divides coreCount among the nodes. Processes that each assume the whole machine spend much of it on
+// waking idle threads (journal/go-runtime-settings.md).
+func (l Layout) computeCoreShare(role manifest.Role, coreCount int) int {
+	const minShare = 2
+	nodeCount := map[manifest.Role]int{
+		manifest.RoleCoordinator: l.CoordinatorCount, manifest.RoleVolume: l.VolumeCount, manifest.RoleGateway: l.GatewayCount,
+	}[role]
+	return max(coreCount/2/nodeCount, minShare)
+}

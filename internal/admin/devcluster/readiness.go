@@ -1,0 +1,129 @@
+package devcluster
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/base/monitor"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	// allNodesTimeout is how long a reopened cluster waits for nodes that a put does not need, such as a volume that
+	// is full, draining or under audit.
+	allNodesTimeout  = 15 * time.Second
+	progressInterval = 5 * time.Second
+)
+
+// waitUntilReady returns once a put through every gateway would succeed with the manifest's access key, or once so
+// many nodes have exited that it never will.
+func (l *launcher) waitUntilReady(ctx context.Context) error {
+	network, err := rpc.NewTLSNetwork(l.secret)
+	if err != nil {
+		return err
+	}
+	admin := operator.NewClient(network, l.cluster.Coordinators)
+	defer admin.Close()
+
+	var exitErr error
+	startTime, progressTime := time.Now(), time.Now()
+	err = operator.WaitUntil(ctx, func() error {
+		if exitErr = l.checkRequiredNodes(l.checkNodeRunning, l.isNew()); exitErr != nil {
+			return nil
+		}
+		err := l.checkReady(ctx, admin, l.isNew() || time.Since(startTime) < allNodesTimeout)
+		if err != nil && time.Since(progressTime) > progressInterval {
+			progressTime = time.Now()
+			l.config.Logger.Info("waiting for the cluster", "reason", err)
+		}
+		return err
+	})
+	if exitErr != nil {
+		return exitErr
+	}
+	return err
+}
+
+// isNew reports whether the cluster has never been ready.
+func (l *launcher) isNew() bool {
+	return l.settings.AccessKeyID == ""
+}
+
+func (l *launcher) checkReady(ctx context.Context, admin *operator.Client, requiresAllNodes bool) error {
+	if err := l.checkRequiredNodes(l.checkNodeReady, requiresAllNodes); err != nil {
+		return err
+	}
+	volumeCount := protocol.ReplicaCount
+	if requiresAllNodes {
+		volumeCount = l.config.VolumeCount
+	}
+	if err := admin.CheckWritable(ctx, volumeCount); err != nil {
+		return err
+	}
+	return l.ensureAccessKey(ctx)
+}
+
+// checkRequiredNodes returns an error of check if it fails for more nodes of one role than a put can do without, or,
+// with requiresAllNodes, for any node.
+func (l *launcher) checkRequiredNodes(check func(nodeIndex int) error, requiresAllNodes bool) error {
+	spareCounts := map[manifest.Role]int{
+		manifest.RoleCoordinator: l.config.CoordinatorCount / 2,
+		manifest.RoleVolume:      l.config.VolumeCount - protocol.ReplicaCount,
+	}
+	for index, node := range l.cluster.Nodes {
+		if err := check(index); err != nil {
+			if spareCounts[node.Role]--; requiresAllNodes || spareCounts[node.Role] < 0 {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *launcher) checkNodeRunning(nodeIndex int) error {
+	node, process := l.cluster.Nodes[nodeIndex], l.processes[nodeIndex]
+	if !process.HasExited() {
+		return nil
+	}
+	content, _ := os.ReadFile(node.LogFile) // An unreadable log only shortens the message.
+	content = bytes.TrimSpace(content)
+	lastLine := content[bytes.LastIndexByte(content, '\n')+1:]
+	return fmt.Errorf("%s exited during startup (%s); %s ends with: %s", node.Name, process.Wait(), node.LogFile, lastLine)
+}
+
+func (l *launcher) checkNodeReady(nodeIndex int) error {
+	if node := l.cluster.Nodes[nodeIndex]; !monitor.IsReady(node.GetMetricsAddress()) {
+		return fmt.Errorf("%s is not ready; see %s", node.Name, node.LogFile)
+	}
+	return nil
+}
+
+// ensureAccessKey puts the access key of earlier runs into the manifest, or a new one if there is none or it was revoked.
+func (l *launcher) ensureAccessKey(ctx context.Context) error {
+	store, err := client.New(client.Config{Coordinators: l.cluster.Coordinators, Secret: l.secret.Encode(), CacheBytes: client.CacheDisabled})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	keys, err := store.ListAccessKeys(ctx)
+	if err != nil {
+		return err
+	}
+	var key client.AccessKey
+	if index := slices.IndexFunc(keys, func(key client.AccessKey) bool { return key.ID == l.settings.AccessKeyID }); index >= 0 {
+		key = keys[index]
+	} else if key, err = store.CreateAccessKey(ctx, "dev", []client.Grant{{Bucket: client.AllBuckets, CanWrite: true}}); err != nil {
+		return err
+	}
+	l.settings.AccessKeyID = key.ID
+	l.cluster.S3.AccessKeyID, l.cluster.S3.SecretAccessKey = key.ID, key.Secret
+	return writeSettings(l.config.Directory, l.settings)
+}

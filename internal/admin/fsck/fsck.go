@@ -1,0 +1,150 @@
+// Package fsck checks, on a cluster that stays in service, that every key and every part of an open upload has 3
+// replicas and that no volume keeps an orphan. It does not depend on the scans or the bookkeeping of repair.
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+const (
+	pageConcurrency   = 8
+	volumeConcurrency = 32
+)
+
+// Options configures CheckCluster.
+type Options struct {
+	Scope Scope
+	// IsDeep makes the volumes read and verify each replica instead of consulting only their indexes.
+	IsDeep bool
+	// RequestsRepair reports damaged replicas to the leader, which replaces them.
+	RequestsRepair bool
+	// LostKeys, if not nil, receives a line of JSON for each key that Result.LostKeyCount counts. Each line is one
+	// Write, and writes may be concurrent.
+	LostKeys io.Writer
+	// OnProgress is not called concurrently.
+	OnProgress operator.ProgressFunc
+}
+
+type checker struct {
+	inspector
+	options Options
+
+	mutex  sync.Mutex
+	result Result
+	// namedWrites is complete before the search for orphans reads it.
+	namedWrites writeSet
+}
+
+// CheckCluster checks every key that exists throughout the call, and every volume, within options.Scope. An error
+// means that the check is incomplete.
+func CheckCluster(ctx context.Context, admin *operator.Client, options Options) (*Result, error) {
+	c := &checker{
+		inspector: inspector{volumeSet: volumeSet{admin: admin}, isDeep: options.IsDeep},
+		options:   options, result: Result{IsDeep: options.IsDeep, Problems: []Problem{}}, namedWrites: writeSet{},
+	}
+	prefixes, err := options.Scope.selectPrefixes(ctx, admin)
+	if err != nil {
+		return nil, err
+	}
+	if err := options.Scope.validateFailureDomains(ctx, admin); err != nil {
+		return nil, err
+	}
+	if err := c.checkPrefixes(ctx, prefixes); err != nil {
+		return nil, err
+	}
+	volumes, err := c.listVolumes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(volumeConcurrency)
+	for _, volume := range volumes {
+		if options.Scope.selectsVolume(volume) {
+			group.Go(func() error { return c.scanVolume(ctx, volume) })
+		}
+	}
+	return &c.result, group.Wait()
+}
+
+func (c *checker) updateResult(update func(*Result)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	update(&c.result)
+	c.options.OnProgress(c.result.formatSummary())
+}
+
+func (c *checker) checkPrefixes(ctx context.Context, prefixes []Prefix) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(pageConcurrency)
+	for _, prefix := range prefixes {
+		err := c.listEntries(ctx, prefix, func(entries []*protocol.InventoryEntry) {
+			group.Go(func() error { return c.checkEntries(ctx, entries) })
+		})
+		if err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+	}
+	return group.Wait()
+}
+
+func (c *checker) checkEntries(ctx context.Context, entries []*protocol.InventoryEntry) error {
+	reports, err := c.inspectEntries(ctx, entries, maxConfirmations)
+	if err != nil {
+		return err
+	}
+	c.updateResult(func(result *Result) {
+		for _, report := range reports {
+			result.addObject(report)
+			for _, chunk := range report.entry.Chunks {
+				c.namedWrites.addChunk(chunk)
+			}
+		}
+	})
+	if err := c.writeLostKeys(reports); err != nil || !c.options.RequestsRepair {
+		return err
+	}
+	return c.requestRepair(ctx, reports)
+}
+
+func (c *checker) writeLostKeys(reports []*ObjectReport) error {
+	for _, report := range reports {
+		if c.options.LostKeys == nil || !report.isLostKey() {
+			continue
+		}
+		report.addDescription()
+		line := map[string]any{"bucket": report.Bucket, "key": report.Key, "etag": report.ETag, "size": report.Size}
+		if err := json.NewEncoder(c.options.LostKeys).Encode(line); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *checker) requestRepair(ctx context.Context, reports []*ObjectReport) error {
+	for volume, replicas := range groupReplicasByVolume(reports) {
+		var damaged []*protocol.OwnedReplica
+		for _, replica := range replicas {
+			if replica.Health == HealthDamaged {
+				damaged = append(damaged, &protocol.OwnedReplica{TransactionId: replica.transactionID, Owner: replica.owner})
+			}
+		}
+		for batch := range slices.Chunk(damaged, maxBatchReplicas) {
+			request := &protocol.MarkDamaged{VolumeId: volume.ID, Replicas: batch}
+			if _, err := routing.CallLeader(ctx, c.admin.Router, protocol.MethodReportDamage, request); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+package fsck
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// A batch of replicas is checked by one call.
+	maxBatchReplicas = 1000
+	maxBatchBytes    = 32 << 20
+	// maxConfirmations bounds the inspections of a key of which every new version is unhealthy.
+	maxConfirmations = 20
+)
+
+// inspector compares the metadata of keys with what their volumes hold.
+type inspector struct {
+	volumeSet
+	isDeep bool
+}
+
+// InspectObject reads and verifies every replica of a key's current version.
+func InspectObject(ctx context.Context, admin *operator.Client, bucket, key string) (*ObjectReport, error) {
+	i := &inspector{volumeSet: volumeSet{admin: admin}, isDeep: true}
+	entries, err := i.getEntries(ctx, []*protocol.Owner{{Bucket: bucket, Key: key}})
+	if err != nil {
+		return nil, err
+	}
+	reports, err := i.inspectEntries(ctx, entries, maxConfirmations)
+	if err != nil {
+		return nil, err
+	}
+	if len(reports) == 0 {
+		return nil, newNotFoundError(ctx, admin, bucket, key)
+	}
+	reports[0].addDescription()
+	return reports[0], nil
+}
+
+// newNotFoundError tells an absent bucket from an absent key, which the inventory does not.
+func newNotFoundError(ctx context.Context, admin *operator.Client, bucket, key string) error {
+	query := &protocol.Query{Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: bucket}}}
+	if _, err := callCoordinator(ctx, admin, protocol.MethodQuery, query); protocol.GetCode(err) == protocol.Code_BUCKET_NOT_FOUND {
+		return err
+	}
+	return protocol.Errorf(protocol.Code_KEY_NOT_FOUND, "object %q does not exist", bucket+"/"+key)
+}
+
+// inspectEntries returns a report for each of entries that still exists, in any order.
+//
+// A replica may be freed as soon as an overwrite, a delete or a move drops its name. Names are never reused, so a
+// finding is real if the row still has the same names after the check. Otherwise the entry is inspected again.
+func (i *inspector) inspectEntries(ctx context.Context, entries []*protocol.InventoryEntry, remainingAttempts int) ([]*ObjectReport, error) {
+	reports, err := i.newReports(ctx, entries)
+	if err != nil || len(reports) == 0 {
+		return nil, err
+	}
+	i.checkReplicas(ctx, reports)
+	var confirmed, suspects []*ObjectReport
+	var suspectOwners []*protocol.Owner
+	for _, report := range reports {
+		if report.IsHealthy || remainingAttempts == 0 {
+			confirmed = append(confirmed, report)
+		} else {
+			suspects, suspectOwners = append(suspects, report), append(suspectOwners, report.entry.Owner)
+		}
+	}
+	laterEntries, err := i.getEntries(ctx, suspectOwners)
+	if err != nil {
+		return nil, err
+	}
+	var changed []*protocol.InventoryEntry
+	for index, later := range laterEntries {
+		if slices.EqualFunc(suspects[index].entry.Chunks, later.Chunks, (*protocol.Chunk).EqualVT) {
+			confirmed = append(confirmed, suspects[index])
+		} else {
+			changed = append(changed, later)
+		}
+	}
+	repeated, err := i.inspectEntries(ctx, changed, remainingAttempts-1)
+	return append(confirmed, repeated...), err
+}
+
+// newReports returns reports without health for those of entries that exist.
+func (i *inspector) newReports(ctx context.Context, entries []*protocol.InventoryEntry) ([]*ObjectReport, error) {
+	reports := make([]*ObjectReport, 0, len(entries))
+	for _, entry := range entries {
+		if entry.Object == nil && len(entry.Chunks) == 0 {
+			continue
+		}
+		report := &ObjectReport{entry: entry, Chunks: make([]ChunkReport, len(entry.Chunks))}
+		for index, chunk := range entry.Chunks {
+			replicas, err := i.newReplicaReports(ctx, entry.Owner, chunk)
+			if err != nil {
+				return nil, err
+			}
+			report.Chunks[index] = ChunkReport{Size: chunk.Size, Replicas: replicas}
+		}
+		reports = append(reports, report)
+	}
+	return reports, nil
+}
+
+// newReplicaReports describes chunk, which belongs to the entry of owner.
+func (i *inspector) newReplicaReports(ctx context.Context, owner *protocol.Owner, chunk *protocol.Chunk) ([]*ReplicaReport, error) {
+	if row := chunk.Owner; row != nil {
+		owner = &protocol.Owner{Bucket: owner.Bucket, Key: owner.Key, UploadId: row.UploadId, PartId: row.PartId, ChunkIndex: row.ChunkIndex}
+	}
+	reports := make([]*ReplicaReport, len(chunk.Replicas))
+	for index, replica := range chunk.Replicas {
+		volume, err := i.getVolume(ctx, replica.VolumeId)
+		if err != nil {
+			return nil, err
+		}
+		reports[index] = &ReplicaReport{
+			VolumeID: volume.ID, VolumeName: volume.Name, Address: volume.Address, FailureDomain: volume.FailureDomain,
+			volume: volume, transactionID: replica.TransactionId, owner: owner, size: chunk.Size,
+		}
+	}
+	return reports, nil
+}
+
+// checkReplicas sets the health of reports and of their replicas.
+func (i *inspector) checkReplicas(ctx context.Context, reports []*ObjectReport) {
+	var group sync.WaitGroup
+	for _, replicas := range groupReplicasByVolume(reports) {
+		group.Go(func() {
+			for len(replicas) > 0 {
+				replicas = replicas[i.checkFirstBatch(ctx, replicas):]
+			}
+		})
+	}
+	group.Wait()
+	for _, report := range reports {
+		report.IsHealthy = !slices.ContainsFunc(report.Chunks, func(chunk ChunkReport) bool { return chunk.countIntactVolumes() < protocol.ReplicaCount })
+	}
+}
+
+// checkFirstBatch sets the health of a prefix of replicas, which are on one volume, and returns its length.
+func (i *inspector) checkFirstBatch(ctx context.Context, replicas []*ReplicaReport) int {
+	var transactionIDs []protocol.TransactionID
+	payloadBytes := 0
+	for _, replica := range replicas {
+		transactionIDs = append(transactionIDs, replica.transactionID)
+		if payloadBytes += int(replica.size); len(transactionIDs) == maxBatchReplicas || i.isDeep && payloadBytes >= maxBatchBytes {
+			break
+		}
+	}
+	isDamaged, err := replicas[0].volume.findDamaged(ctx, transactionIDs, i.isDeep)
+	for index, id := range transactionIDs {
+		switch {
+		case err != nil:
+			replicas[index].Health = HealthUnreachable
+		case isDamaged[id]:
+			replicas[index].Health = HealthDamaged
+		default:
+			replicas[index].Health = HealthOK
+		}
+	}
+	return len(transactionIDs)
+}

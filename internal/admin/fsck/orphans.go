@@ -1,0 +1,146 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// discardTimeout is how long a dead replica may remain before it counts as an orphan. A volume that has missed the
+	// abort of a write asks for its outcome after a few seconds.
+	discardTimeout = 30 * time.Second
+	// maxDeadReplicas bounds the replicas of one volume that wait for discardTimeout together.
+	maxDeadReplicas = 100_000
+)
+
+// scanVolume reports the volume's orphans, or the volume itself if it does not answer.
+func (c *checker) scanVolume(ctx context.Context, volume *volumeHandle) error {
+	err := c.findOrphans(ctx, volume)
+	if err == nil || ctx.Err() != nil || volume.failure.Load() == nil {
+		return err
+	}
+	if !volume.IsRetired() {
+		c.updateResult(func(result *Result) {
+			result.addProblem(Problem{Kind: ProblemUncheckedVolume, Volume: volume.Name, Detail: err.Error()})
+		})
+	}
+	return nil
+}
+
+func (c *checker) findOrphans(ctx context.Context, volume *volumeHandle) error {
+	var suspects []*protocol.OwnedReplica
+	err := volume.scanDeadReplicas(ctx, c.admin, c.namedWrites, func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) (err error) {
+		retainedCount := 0
+		for _, replica := range deadReplicas {
+			if replica.TransactionId <= page.LastRetainedTransactionId {
+				retainedCount++
+			} else {
+				suspects = append(suspects, replica)
+			}
+		}
+		c.updateResult(func(result *Result) {
+			result.StoredReplicaCount += len(page.TransactionIds)
+			result.RetainedReplicaCount += retainedCount
+		})
+		if len(suspects) >= maxDeadReplicas {
+			suspects, err = nil, c.reportOrphans(ctx, volume, suspects)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.reportOrphans(ctx, volume, suspects)
+}
+
+// scanDeadReplicas calls visit with each page of the volume's replicas, and those of the page that resolve as dead. It
+// does not resolve the replicas of namedWrites.
+func (v *volumeHandle) scanDeadReplicas(
+	ctx context.Context, admin *operator.Client, namedWrites writeSet,
+	visit func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) error,
+) error {
+	request := &protocol.ListReplicasRequest{ClusterId: v.clusterID, VolumeId: v.ID, Limit: maxBatchReplicas}
+	for {
+		page, err := callVolume(ctx, v, protocol.MethodListReplicas, request)
+		if err != nil || len(page.TransactionIds) == 0 {
+			return err
+		}
+		deadReplicas, err := v.selectDead(ctx, admin, slices.DeleteFunc(slices.Clone(page.TransactionIds), namedWrites.contains))
+		if err != nil {
+			return err
+		}
+		if err := visit(page, deadReplicas); err != nil {
+			return err
+		}
+		request.StartAfterTransactionId = page.TransactionIds[len(page.TransactionIds)-1]
+	}
+}
+
+// selectDead returns the replicas among ids that resolve as dead.
+func (v *volumeHandle) selectDead(ctx context.Context, admin *operator.Client, ids []protocol.TransactionID) ([]*protocol.OwnedReplica, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	owned, err := callVolume(ctx, v, protocol.MethodReadOwners, &protocol.ReadOwnersRequest{ClusterId: v.clusterID, VolumeId: v.ID, TransactionIds: ids})
+	if err != nil {
+		return nil, err
+	}
+	response, err := callCoordinator(ctx, admin, protocol.MethodResolve, &protocol.ResolveRequest{ClusterId: v.clusterID, VolumeId: v.ID, Replicas: owned.Replicas})
+	var deadReplicas []*protocol.OwnedReplica
+	for index, resolution := range response.GetResolutions() {
+		if resolution == protocol.Resolution_RESOLUTION_DEAD {
+			deadReplicas = append(deadReplicas, owned.Replicas[index])
+		}
+	}
+	return deadReplicas, err
+}
+
+func listTransactionIDs(replicas []*protocol.OwnedReplica) []protocol.TransactionID {
+	ids := make([]protocol.TransactionID, len(replicas))
+	for index, replica := range replicas {
+		ids[index] = replica.TransactionId
+	}
+	return ids
+}
+
+// reportOrphans reports those of deadReplicas that the volume still holds after discardTimeout. "Dead" is final (R6),
+// so they need not be resolved again.
+func (c *checker) reportOrphans(ctx context.Context, volume *volumeHandle, deadReplicas []*protocol.OwnedReplica) (err error) {
+	deadline := time.Now().Add(discardTimeout)
+	waitErr := operator.WaitUntil(ctx, func() error {
+		if deadReplicas, err = volume.selectPresent(ctx, deadReplicas); len(deadReplicas) > 0 && time.Now().Before(deadline) {
+			return errors.New("volume holds dead replicas")
+		}
+		return nil
+	})
+	if err := errors.Join(waitErr, err); err != nil {
+		return err
+	}
+	c.updateResult(func(result *Result) {
+		for _, replica := range deadReplicas {
+			result.addProblem(Problem{
+				Kind: ProblemOrphan, Bucket: replica.Owner.GetBucket(), Key: replica.Owner.GetKey(), Volume: volume.Name,
+				Detail: "transaction " + protocol.FormatTransactionID(replica.TransactionId),
+			})
+		}
+	})
+	return nil
+}
+
+// selectPresent returns those of replicas that the volume holds.
+func (v *volumeHandle) selectPresent(ctx context.Context, replicas []*protocol.OwnedReplica) ([]*protocol.OwnedReplica, error) {
+	var present []*protocol.OwnedReplica
+	for batch := range slices.Chunk(replicas, maxBatchReplicas) {
+		isMissing, err := v.findDamaged(ctx, listTransactionIDs(batch), false)
+		if err != nil {
+			return nil, err
+		}
+		present = append(present, slices.DeleteFunc(batch, func(replica *protocol.OwnedReplica) bool { return isMissing[replica.TransactionId] })...)
+	}
+	return present, nil
+}

@@ -1,0 +1,134 @@
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	// callTimeout bounds a call with its retries. It covers the restart of a node.
+	callTimeout = 20 * time.Second
+	// maxCallsPerVolume leaves most of a disk's bandwidth to clients.
+	maxCallsPerVolume = 2
+)
+
+// volumeHandle calls one volume.
+type volumeHandle struct {
+	operator.VolumeReport
+	clusterID protocol.ClusterID
+	peer      rpc.Peer
+	calls     *semaphore.Weighted
+	// failure, once set, is the result of all later calls, so that a dead volume costs callTimeout only once.
+	failure atomic.Pointer[error]
+}
+
+// volumeSet holds the volumes that the leader has named so far.
+type volumeSet struct {
+	admin *operator.Client
+	// handles maps a VolumeID to its *volumeHandle.
+	handles sync.Map
+}
+
+// listVolumes returns the cluster's current volumes.
+func (s *volumeSet) listVolumes(ctx context.Context) ([]*volumeHandle, error) {
+	status, err := s.admin.GetLeaderStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	handles := make([]*volumeHandle, len(status.Volumes))
+	for index, volume := range status.Volumes {
+		handle := &volumeHandle{
+			VolumeReport: operator.NewVolumeReport(volume), clusterID: status.ClusterId,
+			peer: s.admin.RPC.GetPeer(volume.Volume.Address), calls: semaphore.NewWeighted(maxCallsPerVolume),
+		}
+		if !volume.IsLive {
+			handle.failure.Store(new(errors.New("volume is down")))
+		}
+		handles[index] = s.storeHandle(handle)
+	}
+	return handles, nil
+}
+
+func (s *volumeSet) storeHandle(handle *volumeHandle) *volumeHandle {
+	stored, _ := s.handles.LoadOrStore(handle.ID, handle)
+	return stored.(*volumeHandle)
+}
+
+func (s *volumeSet) getVolume(ctx context.Context, id protocol.VolumeID) (*volumeHandle, error) {
+	if stored, ok := s.handles.Load(id); ok {
+		return stored.(*volumeHandle), nil
+	}
+	if _, err := s.listVolumes(ctx); err != nil {
+		return nil, err
+	}
+	removed := &volumeHandle{VolumeReport: operator.VolumeReport{ID: id, Name: fmt.Sprint(id)}}
+	removed.failure.Store(new(errors.New("volume has been removed")))
+	return s.storeHandle(removed), nil
+}
+
+// callVolume repeats an idempotent call until it succeeds or callTimeout has passed.
+func callVolume[Request, Response rpc.Message](
+	ctx context.Context, volume *volumeHandle, method rpc.Method[Request, Response], request Request,
+) (response Response, err error) {
+	if volume.failure.Load() == nil {
+		if err := volume.calls.Acquire(ctx, 1); err != nil {
+			return response, err
+		}
+		defer volume.calls.Release(1)
+	}
+	if failure := volume.failure.Load(); failure != nil {
+		return response, *failure
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, callTimeout, fmt.Errorf("no answer within %v", callTimeout))
+	defer cancel()
+	err = operator.WaitUntil(ctx, func() (err error) {
+		response, err = method.Call(ctx, volume.peer, request)
+		return err
+	})
+	if err != nil {
+		volume.failure.Store(&err)
+	}
+	return response, err
+}
+
+// findDamaged returns those of transactionIDs whose replicas the volume lacks or knows to be corrupt.
+func (v *volumeHandle) findDamaged(
+	ctx context.Context, transactionIDs []protocol.TransactionID, verifiesPayload bool,
+) (map[protocol.TransactionID]bool, error) {
+	response, err := callVolume(ctx, v, protocol.MethodCheckReplicas, &protocol.CheckReplicasRequest{
+		ClusterId: v.clusterID, VolumeId: v.ID, TransactionIds: transactionIDs, VerifyPayload: verifiesPayload,
+	})
+	isDamaged := make(map[protocol.TransactionID]bool)
+	for _, id := range response.GetDamagedTransactionIds() {
+		isDamaged[id] = true
+	}
+	return isDamaged, err
+}
+
+// callCoordinator makes a linearizable read, and backs off while the coordinators are overloaded or unavailable.
+func callCoordinator[Request, Response rpc.Message](
+	ctx context.Context, admin *operator.Client, method rpc.Method[Request, Response], request Request,
+) (response Response, err error) {
+	deadline := time.Now().Add(callTimeout)
+	waitErr := operator.WaitUntil(ctx, func() error {
+		response, err = routing.CallAny(ctx, admin.Router, method, request)
+		code := protocol.GetCode(err)
+		if (code == protocol.Code_OVERLOADED || code == protocol.Code_UNAVAILABLE) && time.Now().Before(deadline) {
+			return err
+		}
+		return nil
+	})
+	return response, cmp.Or(waitErr, err)
+}

@@ -1,0 +1,98 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/admin/backup"
+	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/metadata"
+)
+
+// origin is a copy of the old cluster's metadata in the staging directory.
+type origin struct {
+	store   *metadata.Store
+	cluster *consensuspb.Cluster
+	// backupTime is zero for the copy of a coordinator.
+	backupTime time.Time
+	// address is that of the copied coordinator, or empty for a backup.
+	address string
+}
+
+// openOrigin opens the store in stagingDirectory and has fill complete it.
+func openOrigin(fs vfs.FS, stagingDirectory string, fill func(*origin) error) (*origin, error) {
+	store, err := metadata.Open(metadata.Options{FS: fs, Directory: fs.PathJoin(stagingDirectory, coordinator.MetadataDirectoryName)})
+	if err != nil {
+		return nil, err
+	}
+	opened := &origin{store: store}
+	if err := fill(opened); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return opened, nil
+}
+
+// RestoreBackup founds a cluster on the backup at path.
+func RestoreBackup(ctx context.Context, config Config, path string) (*Plan, error) {
+	file, err := backup.Open(ctx, path, config.OnProgress)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return foundCluster(ctx, config, func(stagingDirectory string) (*origin, error) {
+		checkpointDirectory := config.FS.PathJoin(stagingDirectory, "checkpoint")
+		if err := file.Extract(ctx, config.FS, checkpointDirectory); err != nil {
+			return nil, err
+		}
+		return openOrigin(config.FS, stagingDirectory, func(opened *origin) error {
+			opened.cluster, opened.backupTime = &consensuspb.Cluster{Id: file.ClusterID, InitialMembers: file.Coordinators}, file.Created
+			return opened.store.RestoreCheckpoint(checkpointDirectory)
+		})
+	})
+}
+
+// RecoverCoordinator founds a cluster on the metadata and the whole log of the stopped coordinator in oldDirectory.
+func RecoverCoordinator(ctx context.Context, config Config, oldDirectory string) (*Plan, error) {
+	fs := config.FS
+	if err := disk.CheckRole(fs, oldDirectory, string(manifest.RoleCoordinator)); err != nil {
+		return nil, err
+	}
+	if filepath.Clean(oldDirectory) == filepath.Clean(config.DataDirectory) {
+		return nil, fmt.Errorf("the new data directory must differ from %s, which is kept; rename the old one first", oldDirectory)
+	}
+	lock, err := disk.LockDataDirectory(fs, oldDirectory, string(manifest.RoleCoordinator))
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	return foundCluster(ctx, config, func(stagingDirectory string) (*origin, error) {
+		config.OnProgress("copying " + oldDirectory)
+		// Hard links are safe, because neither Pebble nor the log changes the content of a file that it found.
+		for _, name := range []string{coordinator.MetadataDirectoryName, coordinator.ConsensusDirectoryName} {
+			if _, err := vfs.Clone(fs, fs, fs.PathJoin(oldDirectory, name), fs.PathJoin(stagingDirectory, name), vfs.CloneTryLink, vfs.CloneSync); err != nil {
+				return nil, err
+			}
+		}
+		config.OnProgress("replaying the log")
+		return openOrigin(fs, stagingDirectory, func(opened *origin) error {
+			identity, err := consensus.ReplayWholeLog(fs, fs.PathJoin(stagingDirectory, coordinator.ConsensusDirectoryName), opened.store)
+			if err != nil {
+				return fmt.Errorf("replay the copy of %s: %w", oldDirectory, err)
+			}
+			opened.cluster, opened.address = identity.Cluster, identity.Address
+			if len(opened.store.ListVolumes()) == 0 {
+				return fmt.Errorf("%s holds no metadata", oldDirectory)
+			}
+			return fs.RemoveAll(fs.PathJoin(stagingDirectory, coordinator.ConsensusDirectoryName))
+		})
+	})
+}

@@ -1,0 +1,119 @@
+// Package recovery founds a new cluster on what is left of one that has lost its coordinator majority: a backup, or
+// the data directory of a surviving coordinator. It changes neither, and frees no replica (R7).
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// stagingDirectoryName is the subdirectory of the new data directory in which its content is built.
+const stagingDirectoryName = "staging"
+
+// Config describes the coordinator that receives the metadata.
+type Config struct {
+	FS vfs.FS
+	// DataDirectory must hold no coordinator state.
+	DataDirectory string
+	// Coordinators holds the addresses of the new cluster's members, of which Address is this one's.
+	Coordinators []string
+	Address      string
+	Client       *rpc.Client
+	// SkipsFence leaves the old cluster's witnesses alone, so the operator must keep its coordinators from returning.
+	SkipsFence bool
+	// ConfirmPlan is called before anything but the staging directory changes. Its error cancels the recovery.
+	ConfirmPlan func(*Plan) error
+	OnProgress  func(message string)
+}
+
+// foundCluster makes config.DataDirectory that of a member of a new cluster, with the metadata that load provides.
+func foundCluster(ctx context.Context, config Config, load func(stagingDirectory string) (*origin, error)) (_ *Plan, err error) {
+	if !slices.Contains(config.Coordinators, config.Address) {
+		return nil, fmt.Errorf("address %s is not among the new cluster's coordinators %q", config.Address, config.Coordinators)
+	}
+	fs, contentNames := config.FS, []string{coordinator.MetadataDirectoryName, coordinator.ConsensusDirectoryName}
+	lock, err := disk.LockDataDirectory(fs, config.DataDirectory, string(manifest.RoleCoordinator))
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	for _, name := range contentNames {
+		if _, err := fs.Stat(fs.PathJoin(config.DataDirectory, name)); !errors.Is(err, os.ErrNotExist) {
+			return nil, fmt.Errorf("data directory %s already holds a coordinator's state; rename it or choose another", config.DataDirectory)
+		}
+	}
+	stagingDirectory := fs.PathJoin(config.DataDirectory, stagingDirectoryName)
+	if err := errors.Join(fs.RemoveAll(stagingDirectory), disk.CreateDirectory(fs, stagingDirectory)); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, fs.RemoveAll(stagingDirectory)) }()
+
+	source, err := load(stagingDirectory)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := stageSuccessor(ctx, config, stagingDirectory, source)
+	if err := errors.Join(err, source.store.Close()); err != nil {
+		return nil, err
+	}
+	// A coordinator refuses metadata without an identity, so it cannot start after only the first rename.
+	for _, name := range contentNames {
+		err := fs.Rename(fs.PathJoin(stagingDirectory, name), fs.PathJoin(config.DataDirectory, name))
+		if err := errors.Join(err, disk.SyncDirectory(fs, config.DataDirectory)); err != nil {
+			return nil, err
+		}
+	}
+	return plan, nil
+}
+
+// stageSuccessor has the plan confirmed, completes the staging directory and fences the old cluster.
+func stageSuccessor(ctx context.Context, config Config, stagingDirectory string, source *origin) (*Plan, error) {
+	succession, err := consensus.NewSuccession(consensus.Config{
+		FS: config.FS, Directory: config.FS.PathJoin(stagingDirectory, coordinator.ConsensusDirectoryName),
+		Address: config.Address, Peers: config.Coordinators, Client: config.Client,
+	}, source.cluster, source.store.GetAppliedState())
+	if err != nil {
+		return nil, err
+	}
+	config.OnProgress("contacting the old coordinators and witnesses")
+	predecessor := succession.ProbePredecessor(ctx)
+	if predecessor.HasMajority {
+		return nil, fmt.Errorf("cluster %016x has not lost its majority: the coordinators %q are running", source.cluster.Id, predecessor.RunningMembers)
+	}
+	if !predecessor.CanFence && !config.SkipsFence {
+		return nil, errors.New("most witnesses of the old cluster are unreachable, so its coordinators cannot be fenced; " +
+			"start the volumes and check the cluster secret, or pass --skip-fence")
+	}
+	plan := newPlan(config, source, succession.ClusterID, predecessor)
+	if err := config.ConfirmPlan(plan); err != nil {
+		return nil, err
+	}
+
+	entry, state, err := succession.GetFirstEntry()
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(source.store.BeginSuccessor(entry, state), succession.Found(entry)); err != nil || config.SkipsFence {
+		return plan, err
+	}
+	// Any volume may have become a witness since the metadata was current.
+	var addresses []string
+	for _, volume := range source.store.ListVolumes() {
+		if volume.State != protocol.VolumeState_VOLUME_REMOVED {
+			addresses = append(addresses, volume.Address)
+		}
+	}
+	return plan, succession.Fence(ctx, addresses)
+}

@@ -1,0 +1,75 @@
+package statuspage
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func fetchPage(handler http.Handler) string {
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+	return response.Body.String()
+}
+
+func newCoordinator(address string, fastCount, slowCount uint64) operator.CoordinatorReport {
+	return operator.CoordinatorReport{Address: address, Activity: &protocol.Activity{Operations: []*protocol.OperationActivity{{
+		Operation: "lookup", BucketUpperSeconds: []float64{0.001, 0.025},
+		CumulativeCounts: []uint64{fastCount, fastCount + slowCount}, Count: fastCount + slowCount,
+	}}}}
+}
+
+func TestPageSumsTrafficOfCoordinatorsThatDidNotRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		samples := [][]operator.CoordinatorReport{
+			{newCoordinator("a", 100, 0), newCoordinator("b", 0, 500), newCoordinator("restarted", 9000, 0)},
+			{newCoordinator("a", 1100, 0), newCoordinator("b", 200, 534), newCoordinator("restarted", 5, 0)},
+		}
+		page := fetchPage(NewHandler(func(context.Context) (*operator.Report, error) {
+			report := &operator.Report{Coordinators: samples[0]}
+			samples = samples[1:]
+			return report, nil
+		}))
+		require.Contains(t, page, "1,234 <small>/s")
+		require.Contains(t, page, "p50 ≤ 1 ms · p99 ≤ 25 ms")
+	})
+}
+
+func TestConcurrentViewersShareSamples(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		callCount := 0
+		handler := NewHandler(func(context.Context) (*operator.Report, error) {
+			callCount++
+			return &operator.Report{}, nil
+		})
+		var viewers sync.WaitGroup
+		for range 50 {
+			viewers.Go(func() { fetchPage(handler) })
+		}
+		viewers.Wait()
+		require.Equal(t, 2, callCount)
+	})
+}
+
+func TestNamesAndErrorsStayText(t *testing.T) {
+	const markup = `"><script>alert(1)</script>`
+	for _, err := range []error{nil, errors.New(markup)} {
+		synctest.Test(t, func(t *testing.T) {
+			page := fetchPage(NewHandler(func(context.Context) (*operator.Report, error) {
+				volume := operator.VolumeReport{Name: markup, Address: markup, FailureDomain: markup, State: operator.StateDown}
+				return &operator.Report{Volumes: []operator.VolumeReport{volume}}, err
+			}))
+			require.NotContains(t, page, "<script>")
+			require.Contains(t, page, "&lt;script&gt;")
+		})
+	}
+}

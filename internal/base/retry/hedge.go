@@ -1,0 +1,129 @@
+package retry
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	// A call is hedged after hedgeLatencyFactor times the mean latency, within these bounds.
+	minHedgeDelay      = 10 * time.Millisecond
+	maxHedgeDelay      = 120 * time.Millisecond
+	hedgeLatencyFactor = 4
+	// latencySmoothing is the reciprocal of a sample's weight in the mean latency.
+	latencySmoothing = 32
+)
+
+// Hedger holds the history that the hedged calls of one kind share. The zero value is ready to use.
+type Hedger struct {
+	budget      Budget
+	meanLatency atomic.Int64
+	hedgeCount  atomic.Uint64
+	waiters     WaiterPool
+}
+
+// CountHedges returns the number of calls that were started because an earlier one was slow.
+func (h *Hedger) CountHedges() uint64 {
+	return h.hedgeCount.Load()
+}
+
+func (h *Hedger) getDelay() time.Duration {
+	return min(max(hedgeLatencyFactor*time.Duration(h.meanLatency.Load()), minHedgeDelay), maxHedgeDelay)
+}
+
+// recordSuccess may lose a concurrent sample, which does not bias the mean.
+func (h *Hedger) recordSuccess(latency time.Duration) {
+	mean := h.meanLatency.Load()
+	h.meanLatency.Store(mean + (int64(min(latency, maxHedgeDelay))-mean)/latencySmoothing)
+	h.budget.RecordSuccess()
+}
+
+// HedgedCall is a read that any of several targets can serve.
+type HedgedCall[Response any] struct {
+	// Targets must not be empty. They are tried in cyclic order from Affinity, suspected ones last.
+	Targets  []*Health
+	Affinity uint64
+	// TransferTime is added to the hedge delay, for a large reply.
+	TransferTime time.Duration
+	Timeout      time.Duration
+	// SilenceTimeout, if not 0, replaces Timeout while no target answers probes, which tells an outage from a slow transfer.
+	SilenceTimeout time.Duration
+	// Start calls a target, with the contract of rpc.Method.Start.
+	Start func(targetIndex int, callback func(Response, *buffer.Buffer, error)) rpc.Call
+	// Verify runs on the caller's goroutine. It returns nil to accept a reply, or the reason to try another target.
+	Verify func(Reply[Response]) error
+	// IsPermanent, if not nil, identifies the reasons that describe the requested data instead of the target's health.
+	IsPermanent func(error) bool
+}
+
+// Run returns the first accepted reply, whose payload the caller releases. It calls the next target when one fails
+// or is slow. It fails when all targets have, after a timeout, or when ctx ends.
+func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[Response], error) {
+	startTime, delay := time.Now(), hedger.getDelay()+c.TransferTime
+	waiter := hedger.waiters.Get(len(c.Targets), delay)
+	defer hedger.waiters.Release(waiter)
+	attempts := newAttemptSet(c.Targets, c.Affinity, waiter.attempts)
+	defer attempts.cancelPending()
+	for c.startAttempt(attempts, attempts.findUncalled(), waiter); attempts.hasPending(); {
+		switch reply, hasReply := WaitForReply[Response](ctx, waiter); {
+		case hasReply:
+			latency := attempts.finish(reply.TargetIndex)
+			err := c.Verify(reply)
+			if err == nil {
+				attempts.judgeTargets(reply.TargetIndex, latency < delay)
+				hedger.recordSuccess(latency)
+				return reply, nil
+			}
+			reply.Payload.Release()
+			attempts.recordFailure(reply.TargetIndex, err, c.IsPermanent != nil && c.IsPermanent(err))
+			c.startAttempt(attempts, attempts.findUncalled(), waiter)
+		case ctx.Err() != nil:
+			return Reply[Response]{}, context.Cause(ctx)
+		default:
+			if err := c.checkTimeouts(attempts, time.Since(startTime)); err != nil {
+				return Reply[Response]{}, appendError(attempts.joinFailures(), err)
+			}
+			index := attempts.findHedgeTarget()
+			if len(waiter.Replies) == 0 && index >= 0 && (attempts.areUnresponsive() || hedger.budget.TryRetry()) {
+				hedger.hedgeCount.Add(1)
+				c.startAttempt(attempts, index, waiter)
+			}
+		}
+	}
+	return Reply[Response]{}, attempts.joinFailures()
+}
+
+func (c *HedgedCall[Response]) checkTimeouts(attempts attemptSet, elapsed time.Duration) error {
+	if elapsed >= c.Timeout {
+		return fmt.Errorf("no reply within %v", c.Timeout)
+	}
+	// areSilent starts the probes, which then have half of SilenceTimeout to succeed.
+	isSilent := c.SilenceTimeout > 0 && elapsed >= c.SilenceTimeout/2 && attempts.areSilent(c.SilenceTimeout)
+	if isSilent && elapsed >= c.SilenceTimeout {
+		return fmt.Errorf("no reply to calls or probes within %v", c.SilenceTimeout)
+	}
+	return nil
+}
+
+// startAttempt does nothing if index is -1.
+func (c *HedgedCall[Response]) startAttempt(attempts attemptSet, index int, waiter *Waiter) {
+	if index < 0 {
+		return
+	}
+	started := &attempts.attempts[index]
+	started.startTime, started.isPending, started.isRepeatable = time.Now(), true, false
+	started.call = c.Start(index, NewCallback[Response](waiter, index))
+}
+
+// appendError is errors.Join with a message of one line.
+func appendError(earlier, err error) error {
+	if earlier == nil {
+		return err
+	}
+	return fmt.Errorf("%w; %w", earlier, err)
+}
