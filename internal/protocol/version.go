@@ -1,0 +1,14 @@
+package protocol
+
+// ClusterVersion selects the formats and rules that all nodes of a cluster follow (R18). It is logged and never falls.
+// A peer that reports no version supports only ClusterVersion0.
+type ClusterVersion uint32
+
+const (
+	// ClusterVersion0 is the behaviour of the first release, to which a cluster at this version can be rolled back.
+	ClusterVersion0 ClusterVersion = 0
+	// ClusterVersion1 adds formats and commands that the first release refuses.
+	ClusterVersion1 ClusterVersion = 1
+	// SupportedClusterVersion is the highest version that this program supports.
+	SupportedClusterVersion = ClusterVersion1
+)
