@@ -51,7 +51,7 @@ func (d *positiveDuration) String() string { return time.Duration(*d).String() }
 func (*positiveDuration) Type() string { return "duration" }
 
 // clusterID is a flag value in the form that 'zalstore status' prints.
-type clusterID uint64
+type clusterID protocol.ClusterID
 
 func (id *clusterID) Set(text string) error {
 	const digitCount = 16
@@ -68,7 +68,7 @@ func (id *clusterID) String() string {
 	if *id == 0 {
 		return ""
 	}
-	return protocol.FormatClusterID(uint64(*id))
+	return protocol.FormatClusterID(protocol.ClusterID(*id))
 }
 
 func (*clusterID) Type() string { return "id" }

@@ -38,7 +38,7 @@ func newPayloadSet(size int) *payloadSet {
 	var set payloadSet
 	for position := range set {
 		set[position].content = buffer.Get(size)
-		copy(set[position].content.Bytes(), newPayload(rand.Uint64(), size))
+		copy(set[position].content.Bytes(), newPayload(protocol.TransactionID(rand.Uint64()), size))
 		set[position].checksum = protocol.ComputeChunkChecksum(set[position].content.Bytes())
 	}
 	return &set
@@ -50,7 +50,7 @@ func (p *payloadSet) stageWhile(store *testStore, firstID protocol.TransactionID
 	done, owner := func(err error) { results <- err }, newOwner(1<<60)
 	for nextID, publishedID := firstID, firstID; publishedID < nextID || shouldStage(nextID); {
 		if int(nextID-publishedID) < concurrency && shouldStage(nextID) {
-			payload := p[nextID%uint64(len(p))]
+			payload := p[nextID%protocol.TransactionID(len(p))]
 			store.Stage(nextID, owner, payload.checksum, payload.content, StageHints{}, done)
 			nextID++
 		} else if publishedID < nextID {
@@ -75,7 +75,7 @@ func (p *payloadSet) readUniformly(b *testing.B, store *testStore, replicaCount,
 		readers.Go(func() {
 			for startedCount.Add(1) <= int64(readCount) {
 				id := 1 + rand.Uint64N(uint64(replicaCount))
-				blocks, table, err := store.Read(id, 0, 0)
+				blocks, table, err := store.Read(protocol.TransactionID(id), 0, 0)
 				if err == nil {
 					err = protocol.VerifyBlocks(p[id%uint64(len(p))].checksum, table, 0, blocks.Bytes())
 				}
@@ -139,7 +139,7 @@ func BenchmarkSmallStageBesideLargeOnes(b *testing.B) {
 	var latencies []time.Duration
 	for b.Loop() {
 		startTime := time.Now()
-		store.mustStage(uint64(len(latencies)+1), 4096)
+		store.mustStage(protocol.TransactionID(len(latencies)+1), 4096)
 		latencies = append(latencies, time.Since(startTime))
 	}
 	isDone.Store(true)
@@ -188,14 +188,14 @@ func BenchmarkFullVolume(b *testing.B) {
 
 	startTime := time.Now()
 	store := openStoreOnDisk(b, directory)
-	_, err = store.Verify(uint64(replicaCount))
+	_, err = store.Verify(protocol.TransactionID(replicaCount))
 	b.ReportMetric(time.Since(startTime).Seconds(), "first-read-s")
 	require.NoError(b, err)
 	require.EqualValues(b, replicaCount, store.GetUsage().ReplicaCount)
 	require.Equal(b, Position{Sequence: uint64(replicaCount)}, store.GetPosition())
 	measureCPU(b, "cpu-µs/lookup", sampleCount, func() {
 		for range sampleCount {
-			if id := 1 + rand.Uint64N(uint64(replicaCount)); !store.HasReplica(id) {
+			if id := 1 + rand.Uint64N(uint64(replicaCount)); !store.HasReplica(protocol.TransactionID(id)) {
 				b.Fatalf("replica %d is missing", id)
 			}
 		}

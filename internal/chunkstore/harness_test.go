@@ -59,7 +59,7 @@ func openStoreWithOptions(t testingT, options Options) *testStore {
 
 func newPayload(id protocol.TransactionID, size int) []byte {
 	var seed [32]byte
-	binary.LittleEndian.PutUint64(seed[:], id)
+	binary.LittleEndian.PutUint64(seed[:], uint64(id))
 	payload := make([]byte, size)
 	_, _ = rand.NewChaCha8(seed).Read(payload)
 	return payload

@@ -43,7 +43,7 @@ func (m *storeModel) drawLiveIDs(t *rapid.T) []protocol.TransactionID {
 func (m *storeModel) Stage(t *rapid.T) {
 	maxSize := rapid.SampledFrom([]int{300, 6000, 6000, 150_000}).Draw(t, "max size")
 	random := rand.New(rand.NewPCG(uint64(len(m.sizes)), 0))
-	ids := listIDs(uint64(len(m.sizes))+1, uint64(len(m.sizes)+1+random.IntN(min(100, 1_000_000/maxSize))), 1)
+	ids := listIDs(protocol.TransactionID(len(m.sizes))+1, protocol.TransactionID(len(m.sizes)+1+random.IntN(min(100, 1_000_000/maxSize))), 1)
 	random.Shuffle(len(ids), func(left, right int) { ids[left], ids[right] = ids[right], ids[left] })
 	for _, id := range ids {
 		m.sizes[id], m.live[id] = 1+random.IntN(maxSize), true

@@ -77,7 +77,7 @@ func (c footerCodec) appendFooter(encoded []byte, f *footer, offset int64) []byt
 	encoded = append(encoded, c.marker[:]...)
 	encoded = binary.LittleEndian.AppendUint16(encoded, uint16(f.getEncodedBytes()))
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(f.payloadBytes))
-	encoded = binary.LittleEndian.AppendUint64(encoded, f.transactionID)
+	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(f.transactionID))
 	encoded = binary.LittleEndian.AppendUint64(encoded, f.sequence)
 	encoded = binary.LittleEndian.AppendUint64(encoded, f.durableSequence)
 	encoded = append(append(encoded, f.blockChecksums...), f.encodedOwner...)
@@ -100,7 +100,7 @@ func (c footerCodec) decodeFooter(encoded []byte, offset int64) (footer, error) 
 	}
 	return footer{
 		payloadBytes:    payloadBytes,
-		transactionID:   binary.LittleEndian.Uint64(encoded[14:]),
+		transactionID:   protocol.TransactionID(binary.LittleEndian.Uint64(encoded[14:])),
 		sequence:        binary.LittleEndian.Uint64(encoded[22:]),
 		durableSequence: binary.LittleEndian.Uint64(encoded[30:]),
 		blockChecksums:  encoded[fixedFooterBytes:ownerOffset],

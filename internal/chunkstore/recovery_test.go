@@ -62,7 +62,7 @@ func recordCrashPoints(t *testing.T) []crashPoint {
 		}
 	}
 	for round := range protocol.TransactionID(3) {
-		store.StartEpoch(round+1, store.GetPosition())
+		store.StartEpoch(uint64(round)+1, store.GetPosition())
 		store.mustSync()
 		for first := round*60 + 1; first < (round+1)*60; first += 20 {
 			ids := listIDs(first, first+19, 1)

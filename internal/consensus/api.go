@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -117,7 +118,7 @@ type Config struct {
 	// It may be nil.
 	OnLeadership func(term uint64, isLeader bool)
 	// GetVolumeClusterID returns a cluster ID that some volume has named, or 0. It may be nil.
-	GetVolumeClusterID func() uint64
+	GetVolumeClusterID func() protocol.ClusterID
 	// LogRetentionBytes is the minimum size of the log that is kept for lagging members. 0 means 512 MiB.
 	LogRetentionBytes int64
 	Logger            *slog.Logger
@@ -126,7 +127,7 @@ type Config struct {
 
 // Witness is a volume that holds a copy of the witness register (R17).
 type Witness struct {
-	VolumeID uint32
+	VolumeID protocol.VolumeID
 	Address  string
 }
 
@@ -141,7 +142,7 @@ type Member struct {
 // Status is a recent view of a node. Its slices are shared and must not be modified.
 type Status struct {
 	// ClusterID is 0 until the node belongs to a cluster.
-	ClusterID uint64
+	ClusterID protocol.ClusterID
 	Term      uint64
 	// LeaderAddress is empty if no leader is known.
 	LeaderAddress string

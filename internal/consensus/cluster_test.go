@@ -20,6 +20,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/consensus/witness"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/testutil/rpctest"
@@ -111,7 +112,7 @@ func runWithCluster(t *testing.T, memberCount, witnessCount int, scenario func(*
 
 func describeWitnesses(processes []*process) (witnesses []consensus.Witness) {
 	for i, process := range processes {
-		witnesses = append(witnesses, consensus.Witness{VolumeID: uint32(i + 1), Address: process.name})
+		witnesses = append(witnesses, consensus.Witness{VolumeID: protocol.VolumeID(i + 1), Address: process.name})
 	}
 	return witnesses
 }
@@ -176,8 +177,9 @@ func (c *cluster) start(members ...*member) {
 			node := &incarnation{machine: machine, registry: prometheus.NewRegistry()}
 			node.Node, err = consensus.Open(consensus.Config{
 				FS: m.fs, Directory: "/raft", Address: m.name, Peers: m.peers, Client: client, Server: server,
-				StateMachine: machine, GetVolumeClusterID: c.volumeClusterID.Load, LogRetentionBytes: c.logRetentionBytes,
-				Logger: c.newLogger(m.name), Registerer: node.registry,
+				StateMachine: machine, GetVolumeClusterID: func() protocol.ClusterID { return protocol.ClusterID(c.volumeClusterID.Load()) },
+				LogRetentionBytes: c.logRetentionBytes,
+				Logger:            c.newLogger(m.name), Registerer: node.registry,
 				OnLeadership: func(term uint64, isLeader bool) {
 					if isLeader {
 						assert.NoError(c.t, c.history.checkLeader(term, m.name))

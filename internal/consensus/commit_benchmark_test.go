@@ -17,6 +17,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/consensus/witness"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -94,7 +95,7 @@ func startLoopbackCluster(b *testing.B, witnessCount int, isFollowerDown bool) *
 		require.NoError(b, err)
 		register.Serve(server.Server)
 		server.start(b, register.Run)
-		witnesses = append(witnesses, consensus.Witness{VolumeID: uint32(i + 1), Address: addresses[i]})
+		witnesses = append(witnesses, consensus.Witness{VolumeID: protocol.VolumeID(i + 1), Address: addresses[i]})
 	}
 	var leaderIndex int
 	require.Eventually(b, func() bool {

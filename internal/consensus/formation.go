@@ -15,9 +15,9 @@ const formationDelay = 2 * protocol.HeartbeatInterval
 // resolveCluster returns nil once the node belongs to a cluster that is known to be formed. A member is bound to its
 // cluster ID from its first term on. Until then it may exchange the ID, so an interrupted formation always resumes.
 func (j *joiner) resolveCluster(received reports) error {
-	boundClusters, boundCounts := map[uint64]*consensuspb.Cluster{}, map[uint64]int{}
+	boundClusters, boundCounts := map[protocol.ClusterID]*consensuspb.Cluster{}, map[protocol.ClusterID]int{}
 	for _, report := range received {
-		if clusterID := report.GetCluster().GetId(); clusterID != 0 && report.Term > 0 {
+		if clusterID := report.GetCluster().GetClusterId(); clusterID != 0 && report.Term > 0 {
 			boundClusters[clusterID] = report.Cluster
 			boundCounts[clusterID]++
 		}
@@ -49,7 +49,7 @@ func (j *joiner) formCluster(received reports) error {
 		return err
 	}
 	hasRecordedID := func(address string) bool {
-		return address == j.config.Address || received[address].Cluster.Id == j.getClusterID()
+		return address == j.config.Address || received[address].Cluster.ClusterId == j.getClusterID()
 	}
 	if j.getClusterID() == 0 || !holdsForAll(j.config.Peers, hasRecordedID) {
 		return newRetryableError("a new cluster is forming")
@@ -86,21 +86,21 @@ func (j *joiner) checkFormation(received reports) error {
 func (j *joiner) selectCluster(received reports) *consensuspb.Cluster {
 	own, founder := j.cluster.Load(), j.config.Peers[0]
 	if founder != j.config.Address {
-		if cluster := received[founder].Cluster; cluster.Id != 0 {
+		if cluster := received[founder].Cluster; cluster.ClusterId != 0 {
 			return cluster
 		}
 		return own
 	}
-	if own.Id != 0 {
+	if own.ClusterId != 0 {
 		return own
 	}
 	for _, address := range j.config.Peers[1:] {
-		if cluster := received[address].Cluster; cluster.Id != 0 {
+		if cluster := received[address].Cluster; cluster.ClusterId != 0 {
 			return cluster
 		}
 	}
 	if time.Since(j.startTime) < formationDelay {
 		return own
 	}
-	return &consensuspb.Cluster{Id: consensuspb.GenerateID(), InitialMembers: j.config.Peers}
+	return &consensuspb.Cluster{ClusterId: protocol.ClusterID(consensuspb.GenerateID()), InitialMembers: j.config.Peers}
 }

@@ -18,8 +18,8 @@ const (
 	identityVersion  = 1
 )
 
-func (n *Node) getClusterID() uint64 {
-	return n.cluster.Load().Id
+func (n *Node) getClusterID() protocol.ClusterID {
+	return n.cluster.Load().ClusterId
 }
 
 // ReadIdentity returns the identity in a node's directory.
@@ -53,7 +53,7 @@ func (n *Node) loadIdentity() error {
 
 // adoptCluster durably makes the node a part of cluster.
 func (n *Node) adoptCluster(cluster *consensuspb.Cluster) error {
-	if cluster.Id == n.getClusterID() {
+	if cluster.ClusterId == n.getClusterID() {
 		return nil
 	}
 	content, err := (&consensuspb.Identity{Cluster: cluster, Address: n.config.Address}).MarshalVT()
@@ -64,11 +64,11 @@ func (n *Node) adoptCluster(cluster *consensuspb.Cluster) error {
 		return err
 	}
 	n.cluster.Store(cluster)
-	n.config.Logger.Info("recorded the cluster ID", "cluster_id", protocol.FormatClusterID(cluster.Id))
+	n.config.Logger.Info("recorded the cluster ID", "cluster_id", protocol.FormatClusterID(cluster.ClusterId))
 	return nil
 }
 
-func (n *Node) checkClusterID(clusterID uint64) error {
+func (n *Node) checkClusterID(clusterID protocol.ClusterID) error {
 	if clusterID == 0 || clusterID != n.getClusterID() {
 		return fmt.Errorf("request is for cluster %016x, but this coordinator belongs to %016x", clusterID, n.getClusterID())
 	}

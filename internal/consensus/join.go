@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -119,7 +120,7 @@ func (j *joiner) refreshConfigurations() (configurations, error) {
 
 // noteSender remembers a member that has contacted the node. That is how a node with an old or empty disk finds its
 // cluster once all the members that it knows of have been replaced.
-func (n *Node) noteSender(clusterID uint64, address string) {
+func (n *Node) noteSender(clusterID protocol.ClusterID, address string) {
 	if ownID := n.getClusterID(); clusterID != 0 && (ownID == 0 || ownID == clusterID) {
 		n.lastSender.Store(&address)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -107,7 +108,7 @@ func normalizeConfig(config Config) (Config, error) {
 		config.OnLeadership = func(uint64, bool) {}
 	}
 	if config.GetVolumeClusterID == nil {
-		config.GetVolumeClusterID = func() uint64 { return 0 }
+		config.GetVolumeClusterID = func() protocol.ClusterID { return 0 }
 	}
 	return config, nil
 }

@@ -17,7 +17,7 @@ type reports = map[string]*consensuspb.Report
 func (n *Node) handleReport(ctx context.Context, request *consensuspb.ReportRequest) (*consensuspb.Report, error) {
 	n.noteSender(request.ClusterId, request.Sender)
 	cluster := n.cluster.Load()
-	if cluster.Id != 0 && request.ClusterId == cluster.Id {
+	if cluster.ClusterId != 0 && request.ClusterId == cluster.ClusterId {
 		if err := n.RaiseTerm(ctx, request.MinTerm); err != nil {
 			return nil, err
 		}
@@ -84,7 +84,7 @@ func (n *Node) requestReports(
 // removeForeignReports deletes the reports of other clusters' members. It keeps those of empty members.
 func (n *Node) removeForeignReports(received reports) {
 	maps.DeleteFunc(received, func(_ string, report *consensuspb.Report) bool {
-		clusterID := report.GetCluster().GetId()
+		clusterID := report.GetCluster().GetClusterId()
 		return clusterID != 0 && clusterID != n.getClusterID()
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // successorTermGap puts a successor's terms above those that its predecessor is likely to have reached, so that running
@@ -46,7 +47,7 @@ func ReplayWholeLog(fs vfs.FS, directory string, stateMachine StateMachine) (*co
 // one of its applied states.
 type Succession struct {
 	// ClusterID is the ID of the new cluster.
-	ClusterID uint64
+	ClusterID protocol.ClusterID
 
 	// node has the predecessor's cluster ID until Found, and never runs.
 	node          *Node
@@ -66,7 +67,7 @@ func NewSuccession(config Config, predecessor *consensuspb.Cluster, state Applie
 	if err != nil {
 		return nil, err
 	}
-	s := &Succession{ClusterID: consensuspb.GenerateID(), node: &Node{config: config}, applied: *applied, highestTerm: applied.term}
+	s := &Succession{ClusterID: protocol.ClusterID(consensuspb.GenerateID()), node: &Node{config: config}, applied: *applied, highestTerm: applied.term}
 	if s.configuration = applied.configuration; s.configuration == nil {
 		s.configuration = &consensuspb.Configuration{Voters: predecessor.InitialMembers}
 	}
@@ -158,7 +159,7 @@ func (s *Succession) Found(first Entry) error {
 	if err := errors.Join(log.Reset(raftlog.HardState{Term: first.Term, Commit: first.Index}, first.Index, first.Term), log.Close()); err != nil {
 		return err
 	}
-	return s.node.adoptCluster(&consensuspb.Cluster{Id: s.ClusterID, InitialMembers: config.Peers})
+	return s.node.adoptCluster(&consensuspb.Cluster{ClusterId: s.ClusterID, InitialMembers: config.Peers})
 }
 
 // ClaimWitness enrolls the register of the volume at address in this cluster, so that it counts for no other.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -148,7 +149,7 @@ func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*con
 }
 
 // enrollRegisters returns the registers, by address, that now belong to clusterID.
-func enrollRegisters(ctx context.Context, client *rpc.Client, clusterID uint64, addresses []string) map[string]*consensuspb.WitnessRegister {
+func enrollRegisters(ctx context.Context, client *rpc.Client, clusterID protocol.ClusterID, addresses []string) map[string]*consensuspb.WitnessRegister {
 	request := &consensuspb.EnrollWitnessRequest{ClusterId: clusterID}
 	start := func(address string, callback witnessCallback) rpc.Call {
 		return consensuspb.MethodEnrollWitness.Start(client.GetPeer(address), request, nil, callback)

@@ -20,6 +20,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -124,7 +125,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		Server:             c.server,
 		StateMachine:       c.store,
 		OnLeadership:       c.changeLeadership,
-		GetVolumeClusterID: c.volumeClusterID.Load,
+		GetVolumeClusterID: func() protocol.ClusterID { return protocol.ClusterID(c.volumeClusterID.Load()) },
 		LogRetentionBytes:  c.config.LogRetentionBytes,
 		Logger:             c.config.Logger,
 		Registerer:         c.config.Registerer,

@@ -90,7 +90,7 @@ func (c *coordinator) recordHeartbeat(ctx context.Context, heartbeat *protocol.H
 	if heartbeat.ClusterId == 0 {
 		return response, nil
 	}
-	c.volumeClusterID.Store(heartbeat.ClusterId)
+	c.volumeClusterID.Store(uint64(heartbeat.ClusterId))
 	if response.View.ClusterId == 0 {
 		return response, nil
 	}

@@ -115,7 +115,7 @@ func TestReportedDamageIsRepaired(t *testing.T) {
 		status, replica := c.getStatus(), c.listReplicas(c.keys[0])[0]
 		c.waitUntilReclaimed()
 		_, err := protocol.MethodDeleteReplicas.Call(t.Context(), c.admin.RPC.GetPeer(status.Volumes[replica.VolumeId-1].Volume.Address),
-			&protocol.DeleteReplicasRequest{ClusterId: status.ClusterId, VolumeId: replica.VolumeId, TransactionIds: []uint64{replica.TransactionId}})
+			&protocol.DeleteReplicasRequest{ClusterId: status.ClusterId, VolumeId: replica.VolumeId, TransactionIds: []protocol.TransactionID{replica.TransactionId}})
 		require.NoError(t, err)
 		callLeader(c, protocol.MethodReportDamage, &protocol.MarkDamaged{
 			VolumeId: replica.VolumeId,

@@ -77,7 +77,7 @@ func (g messageGenerator) generateValue(field protoreflect.FieldDescriptor, zero
 	case protoreflect.Uint64Kind:
 		return chooseValue(g, 2, makePartID(1, 3), 1, 10, math.MaxUint64)
 	case protoreflect.Fixed64Kind:
-		return chooseValue(g, protocol.NewTransactionID(1, g.Uint64N(20)), math.MaxUint64)
+		return chooseValue(g, uint64(protocol.NewTransactionID(1, g.Uint64N(20))), math.MaxUint64)
 	case protoreflect.Int64Kind:
 		return chooseValue[int64](g, 1, math.MaxInt64, math.MinInt64)
 	case protoreflect.DoubleKind:

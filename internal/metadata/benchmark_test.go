@@ -82,7 +82,7 @@ func benchmarkLookup(b *testing.B, w *workload, keyCount int) {
 	measureCPU(b, func() {
 		for index, key := range keys {
 			request.Key = key
-			if response, err := w.Lookup(request); err != nil || response.Object.Version != protocol.NewTransactionID(1, numbers[index]+1) {
+			if response, err := w.Lookup(request); err != nil || protocol.TransactionID(response.Object.Version) != protocol.NewTransactionID(1, numbers[index]+1) {
 				b.Fatal(response, err)
 			}
 		}

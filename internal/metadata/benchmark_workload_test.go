@@ -88,7 +88,7 @@ func (w *workload) newPut(key string) (prepareCommand, commitCommand *protocol.C
 	prepare := &protocol.Prepare{TransactionId: protocol.NewTransactionID(1, w.putCount), Write: write}
 	commit := &protocol.Commit{TransactionId: prepare.TransactionId, Request: write.Request}
 	for domain := range protocol.VolumeID(protocol.ReplicaCount) {
-		id := 1 + domain + protocol.ReplicaCount*w.random.Uint32N(benchmarkVolumeCount/protocol.ReplicaCount)
+		id := 1 + domain + protocol.ReplicaCount*protocol.VolumeID(w.random.Uint32N(benchmarkVolumeCount/protocol.ReplicaCount))
 		prepare.VolumeIds = append(prepare.VolumeIds, id)
 		commit.Votes = append(commit.Votes, &protocol.Vote{VolumeId: id, Epoch: 1, LogPosition: w.putCount << 12, Checksum: write.Checksum})
 	}
@@ -149,7 +149,7 @@ func (w *workload) generateCopyEntries(copyCount, copiesPerEntry int) (entries [
 		}
 		w.putCount++
 		lost := chunk.Replicas[slices.IndexFunc(chunk.Replicas, func(replica *protocol.Replica) bool { return isLost(replica.VolumeId) })]
-		id, destinationID := protocol.NewTransactionID(1, w.putCount), lost.VolumeId+lostCount*(1+w.random.Uint32N(19))
+		id, destinationID := protocol.NewTransactionID(1, w.putCount), lost.VolumeId+protocol.VolumeID(lostCount*(1+w.random.Uint32N(19)))
 		commands = append(commands, wrapPrepare(&protocol.Prepare{
 			TransactionId: id, Write: &protocol.ChunkWrite{Owner: owner, Size: chunk.Size, Checksum: chunk.Checksum},
 			VolumeIds: []protocol.VolumeID{destinationID}, Replaces: lost,

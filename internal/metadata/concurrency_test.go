@@ -27,7 +27,7 @@ func TestSlowReaderDoesNotCacheReplacedRow(t *testing.T) {
 	version := f.putObject("a").TransactionId
 	d.rowCache.load(&r, probe, key)
 	require.NoError(t, r.close())
-	require.Equal(t, version, f.lookUpInCache(&protocol.LookupRequest{Bucket: testBucket, Key: "a"}).Object.Version)
+	require.Equal(t, uint64(version), f.lookUpInCache(&protocol.LookupRequest{Bucket: testBucket, Key: "a"}).Object.Version)
 }
 
 func TestLookupsSeeEveryFinishedApply(t *testing.T) {
@@ -52,7 +52,7 @@ func TestLookupsSeeEveryFinishedApply(t *testing.T) {
 		})
 	}
 	for step := 1; step <= 3000; step++ {
-		versions[step%len(keys)].Store(f.putObject(keys[step%len(keys)]).TransactionId)
+		versions[step%len(keys)].Store(uint64(f.putObject(keys[step%len(keys)]).TransactionId))
 		if step%101 == 0 {
 			require.NoError(t, f.Flush())
 		}

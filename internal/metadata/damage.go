@@ -76,10 +76,10 @@ func (s *Store) ListDamaged(startAfter *protocol.Replica, limit int) ([]DamagedR
 func (d *database) appendDamaged(r *reader, page []DamagedReplica, after replicaName, limit int) []DamagedReplica {
 	bounds := keyRange{
 		start: makeReplicaKey(tableDamaged, after).addByte(0),
-		end:   makePrefixEnd(newKey(tableDamaged).addUint32(after.volumeID)),
+		end:   makePrefixEnd(newKey(tableDamaged).addUint32(uint32(after.volumeID))),
 	}
 	for key, ownerKey := range r.scanRange(bounds.start, bounds.end) {
-		replica := &protocol.Replica{VolumeId: after.volumeID, TransactionId: parseLastUint64(key)}
+		replica := &protocol.Replica{VolumeId: after.volumeID, TransactionId: protocol.TransactionID(parseLastUint64(key))}
 		if page = append(page, DamagedReplica{replica, parseOwnerKey(ownerKey)}); len(page) == limit {
 			break
 		}

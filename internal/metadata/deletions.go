@@ -77,8 +77,8 @@ func (m *machine) dropDeletionQueues(id protocol.VolumeID) {
 	for kind := range queues {
 		queues[kind].head = queues[kind].tail
 	}
-	m.batch.deletePrefix(newKey(tableDeletionQueue).addUint32(id))
-	m.batch.deletePrefix(newKey(tableQueuedReplica).addUint32(id))
+	m.batch.deletePrefix(newKey(tableDeletionQueue).addUint32(uint32(id)))
+	m.batch.deletePrefix(newKey(tableQueuedReplica).addUint32(uint32(id)))
 }
 
 // DueDeletions is a prefix, possibly empty, of each deletion queue of a volume.

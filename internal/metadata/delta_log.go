@@ -56,7 +56,7 @@ func (m *machine) writeDelta() {
 		*log = deltaLog{snapshotIndex: m.state.AppliedIndex}
 		delta.Prepared, volumes = slices.Collect(maps.Values(m.inDoubt)), m.volumes
 	} else {
-		delta.Prepared, delta.DecidedIds = m.effects.Prepared, make([]uint64, len(m.effects.Decided))
+		delta.Prepared, delta.DecidedIds = m.effects.Prepared, make([]protocol.TransactionID, len(m.effects.Decided))
 		for index, decision := range m.effects.Decided {
 			delta.DecidedIds[index] = decision.Prepare.TransactionId
 		}

@@ -127,7 +127,7 @@ func describeOwner(ownerKey []byte) dumpedFields {
 }
 
 func describeReplica(key []byte) dumpedFields {
-	replica := &protocol.Replica{VolumeId: parseFirstUint32(key), TransactionId: parseLastUint64(key)}
+	replica := &protocol.Replica{VolumeId: protocol.VolumeID(parseFirstUint32(key)), TransactionId: protocol.TransactionID(parseLastUint64(key))}
 	return dumpedFields{"replica": dumpedMessage{replica}}
 }
 
@@ -159,7 +159,7 @@ func (r *reader) describeObject(key, value []byte) dumpedFields {
 
 func (r *reader) describeQueueRow(key, value []byte) dumpedRow {
 	id, queuedLogTime := r.decodeQueueEntry(key, value)
-	replica := &protocol.Replica{VolumeId: parseFirstUint32(key), TransactionId: id}
+	replica := &protocol.Replica{VolumeId: protocol.VolumeID(parseFirstUint32(key)), TransactionId: id}
 	return dumpedRow{
 		"deletion_queue",
 		dumpedFields{"has_grace": queueKind(key[1+4]) == queueAfterGrace, "position": parseLastUint64(key)},

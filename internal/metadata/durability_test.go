@@ -116,7 +116,7 @@ func TestCorruptCheckpointLeavesOldStateInUse(t *testing.T) {
 		version := f.putObject("a").TransactionId
 
 		require.ErrorIs(t, f.RestoreCheckpoint(checkpointDirectory), consensus.ErrInvalidCheckpoint, path)
-		require.Equal(t, version, f.getVersion("a"))
+		require.Equal(t, uint64(version), f.getVersion("a"))
 		f.putObject("b")
 	}
 }
@@ -155,7 +155,7 @@ func checkReadsAreRightOrFail(t *testing.T, store *Store, replicas []*protocol.O
 	}
 	for index := 0; index < len(replicas); index += 100 {
 		response, err := store.Lookup(&protocol.LookupRequest{Bucket: testBucket, Key: replicas[index].Owner.Key})
-		check(err, response.GetObject().GetVersion() == replicas[index].TransactionId)
+		check(err, response.GetObject().GetVersion() == uint64(replicas[index].TransactionId))
 		resolutions, err := store.Resolve(1, replicas[index:index+1])
 		check(err, len(resolutions) == 1 && resolutions[0] == protocol.Resolution_RESOLUTION_LIVE)
 	}

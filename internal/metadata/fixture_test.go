@@ -197,7 +197,7 @@ func (f *fixture) newCommit(prepare *protocol.Prepare) *protocol.Commit {
 	for _, id := range prepare.VolumeIds {
 		commit.Votes = append(commit.Votes, &protocol.Vote{
 			VolumeId: id, Epoch: f.GetVolume(id).GetEpoch(), Checksum: prepare.Write.Checksum,
-			LogPosition: prepare.TransactionId & protocol.MaxSequence,
+			LogPosition: uint64(prepare.TransactionId & protocol.MaxSequence),
 		})
 	}
 	return commit

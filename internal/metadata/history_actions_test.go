@@ -47,7 +47,7 @@ func (h *history) listActions() map[string]func(*rapid.T) {
 		"advance":     h.advanceTime,
 		"reclaim": func(t *rapid.T) {
 			h.run(newExpire())
-			h.deliverDeletions(rapid.Uint32Range(1, testVolumeCount).Draw(t, "volume"), 2)
+			h.deliverDeletions(protocol.VolumeID(rapid.Uint32Range(1, testVolumeCount).Draw(t, "volume")), 2)
 		},
 	}
 }
@@ -101,7 +101,7 @@ func (h *history) copyReplica(t *rapid.T) {
 	if rapid.Bool().Draw(t, "omits the key of an upload") {
 		prepare.Write.Owner = parseOwnerKey(makeOwnerKey(source.owner))
 	}
-	prepare.VolumeIds = []protocol.VolumeID{testVolumeCount - rapid.Uint32Max(testVolumeCount-1).Draw(t, "destination")}
+	prepare.VolumeIds = []protocol.VolumeID{testVolumeCount - protocol.VolumeID(rapid.Uint32Max(testVolumeCount-1).Draw(t, "destination"))}
 	prepare.Replaces = &protocol.Replica{VolumeId: replaced.volumeID, TransactionId: replaced.transactionID}
 	if transaction := h.prepare(&modelTransaction{prepare: prepare, source: source}); rapid.Bool().Draw(t, "commits") {
 		h.commit(transaction)

@@ -152,11 +152,11 @@ func parseOwnerKey(key []byte) *protocol.Owner {
 }
 
 func makeReplicaKey(table byte, name replicaName) rowKey {
-	return newKey(table).addUint32(name.volumeID).addUint64(name.transactionID)
+	return newKey(table).addUint32(uint32(name.volumeID)).addUint64(uint64(name.transactionID))
 }
 
 func makeQueueKey(volumeID protocol.VolumeID, kind queueKind, position uint64) rowKey {
-	return newKey(tableDeletionQueue).addUint32(volumeID).addByte(byte(kind)).addUint64(position)
+	return newKey(tableDeletionQueue).addUint32(uint32(volumeID)).addByte(byte(kind)).addUint64(position)
 }
 
 func makeSectionPrefix(generationID uint32, section byte) rowKey {

@@ -114,7 +114,7 @@ func TestSimilarKeysAreDistinct(t *testing.T) {
 	f := newFixture(t, testLimits)
 	versions := map[string]uint64{}
 	for _, key := range keys {
-		versions[key] = f.putObject(key).TransactionId
+		versions[key] = uint64(f.putObject(key).TransactionId)
 	}
 	result, err := f.Query(wrapListObjects(&protocol.ListObjects{Bucket: testBucket}))
 	require.NoError(t, err)

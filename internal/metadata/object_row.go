@@ -140,7 +140,7 @@ func (o *objectRow) toMessage() *protocol.Object {
 	digests.Md5, digests.Checksum = digestBytes[:len(o.md5):len(o.md5)], digestBytes[len(o.md5):]
 	digests.ChecksumAlgorithm, digests.ChecksumIsComposite = o.checksumAlgorithm, o.checksumIsComposite
 	// At most one of the two IDs is set. Read as a transaction ID, an upload ID has term 0, which no leader has.
-	object.Version = o.chunk.writeID | o.uploadID
+	object.Version = uint64(o.chunk.writeID) | o.uploadID
 	object.Size, object.ModifiedUnixMs, object.PartCount, object.Digests = o.size, o.modifiedUnixMillis, o.partCount, digests
 	return object
 }

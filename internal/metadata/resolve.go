@@ -17,7 +17,7 @@ func (s *Store) Resolve(volumeID protocol.VolumeID, replicas []*protocol.OwnedRe
 			isDecided[index] = d.summary.isDecided(replica.TransactionId)
 		}
 		// A store that does not know the volume cannot call its replicas dead (R7).
-		if r.get(newKey(tableVolume).addUint32(volumeID)) == nil {
+		if r.get(newKey(tableVolume).addUint32(uint32(volumeID))) == nil {
 			return nil, toError(newVolumeNotFound(volumeID))
 		}
 		resolutions := make([]protocol.Resolution, len(replicas))

@@ -44,13 +44,13 @@ func GetReadScope(request any) consensus.Scope {
 func (s *Store) GetWriteScope(encoded []byte) (scope consensus.Scope, isWrite bool) {
 	if id, size := protowire.ConsumeFixed64(prepareIDPath.find(encoded)); size > 0 {
 		// Apply refuses an ID that does not ascend.
-		if slot := &s.transactionScopes[id%transactionScopeCount]; id > slot.id {
-			slot.id, slot.scope = id, getTransactionScope(encoded)
+		if slot := &s.transactionScopes[id%transactionScopeCount]; protocol.TransactionID(id) > slot.id {
+			slot.id, slot.scope = protocol.TransactionID(id), getTransactionScope(encoded)
 		}
 		return 0, false
 	}
 	if id, size := protowire.ConsumeFixed64(commitIDPath.find(encoded)); size > 0 {
-		if slot := s.transactionScopes[id%transactionScopeCount]; slot.id == id {
+		if slot := s.transactionScopes[id%transactionScopeCount]; slot.id == protocol.TransactionID(id) {
 			return slot.scope, true
 		}
 		return consensus.WholeState, true

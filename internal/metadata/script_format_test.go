@@ -52,7 +52,7 @@ func formatMessage(message proto.Message) string {
 		if groups[1] == "part_id" {
 			return fmt.Sprintf("part_id:%d#%d", getPartNumber(id), uint32(id))
 		}
-		return groups[1] + ":" + protocol.FormatTransactionID(id)
+		return groups[1] + ":" + protocol.FormatTransactionID(protocol.TransactionID(id))
 	})
 }
 

@@ -80,7 +80,7 @@ func (s *script) runStepWithArguments(step *datadriven.TestData) string {
 		id, _ := s.runPrepare(step)
 		return s.runCommit(id, step)
 	case "abort":
-		return formatOutcome(s.apply(newAbort(parseID(s.t, step.CmdArgs[0].Key))))
+		return formatOutcome(s.apply(newAbort(protocol.TransactionID(parseID(s.t, step.CmdArgs[0].Key)))))
 	case "delete":
 		return formatOutcome(s.mutate(newDelete(step.CmdArgs[0].Key)))
 	case "get":
@@ -113,7 +113,7 @@ func (s *script) runStepWithArguments(step *datadriven.TestData) string {
 
 func (s *script) runListStep(step *datadriven.TestData) (items []string, err error) {
 	volumeID, limit := protocol.VolumeID(1), 100
-	step.MaybeScanArgs(s.t, "volume", &volumeID)
+	step.MaybeScanArgs(s.t, "volume", (*uint32)(&volumeID))
 	step.MaybeScanArgs(s.t, "limit", &limit)
 	switch step.Cmd {
 	case "in-doubt":
@@ -178,7 +178,7 @@ func (s *script) parseOwner(step *datadriven.TestData) *protocol.Owner {
 // parseReplica parses volume/transaction.
 func (s *script) parseReplica(text string) *protocol.Replica {
 	volumeID, transactionID, _ := strings.Cut(text, "/")
-	return &protocol.Replica{VolumeId: uint32(parseID(s.t, volumeID)), TransactionId: parseID(s.t, transactionID)}
+	return &protocol.Replica{VolumeId: protocol.VolumeID(parseID(s.t, volumeID)), TransactionId: protocol.TransactionID(parseID(s.t, transactionID))}
 }
 
 func (s *script) runPrepare(step *datadriven.TestData) (id string, outcome *protocol.Outcome) {
@@ -191,7 +191,7 @@ func (s *script) runPrepare(step *datadriven.TestData) (id string, outcome *prot
 	for _, argument := range step.CmdArgs {
 		switch argument.Key {
 		case "id":
-			prepare.TransactionId = parseID(s.t, argument.Vals[0])
+			prepare.TransactionId = protocol.TransactionID(parseID(s.t, argument.Vals[0]))
 		case "request":
 			write.Request.Id = makeRequestID(argument.Vals[0])
 		case "replaces":
@@ -199,7 +199,7 @@ func (s *script) runPrepare(step *datadriven.TestData) (id string, outcome *prot
 		case "volumes":
 			prepare.VolumeIds = nil
 			for _, value := range argument.Vals {
-				prepare.VolumeIds = append(prepare.VolumeIds, uint32(parseID(s.t, value)))
+				prepare.VolumeIds = append(prepare.VolumeIds, protocol.VolumeID(parseID(s.t, value)))
 			}
 		}
 	}
@@ -213,7 +213,7 @@ func (s *script) runPrepare(step *datadriven.TestData) (id string, outcome *prot
 func (s *script) runCommit(id string, step *datadriven.TestData) string {
 	commit := s.commits[id].CloneVT()
 	lastVote := commit.Votes[len(commit.Votes)-1]
-	step.MaybeScanArgs(s.t, "last-voter", &lastVote.VolumeId)
+	step.MaybeScanArgs(s.t, "last-voter", (*uint32)(&lastVote.VolumeId))
 	step.MaybeScanArgs(s.t, "last-checksum", &lastVote.Checksum)
 	return formatOutcome(s.apply(wrapCommit(commit)))
 }

@@ -64,7 +64,7 @@ func (m *machine) changeCounters(id protocol.VolumeID) *volumeCounters {
 func (m *machine) updateVolume(v *volume, change func(*protocol.Volume)) {
 	v.description = v.description.CloneVT()
 	change(v.description)
-	m.batch.setRecord(newKey(tableVolume).addUint32(v.description.VolumeId), v.description)
+	m.batch.setRecord(newKey(tableVolume).addUint32(uint32(v.description.VolumeId)), v.description)
 	m.effects.VolumesChanged = true
 }
 

@@ -88,7 +88,7 @@ func selectSlowly(candidates []Candidate, ranking, existing []protocol.VolumeID,
 func TestSelectSpreadsOverFailureDomains(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		candidates := makeCandidates(rapid.IntRange(3, 12).Draw(t, "volumeCount"), 100)
-		idGenerator := rapid.Uint32Range(1, uint32(len(candidates)))
+		idGenerator := rapid.Map(rapid.IntRange(1, len(candidates)), func(id int) protocol.VolumeID { return protocol.VolumeID(id) })
 		ineligible := rapid.SliceOfN(idGenerator, 0, 3).Draw(t, "ineligible")
 		isEligible := func(id protocol.VolumeID) bool { return !slices.Contains(ineligible, id) }
 		existing := rapid.SliceOfNDistinct(idGenerator, 0, 2, rapid.ID).Draw(t, "existing")

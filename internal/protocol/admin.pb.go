@@ -24,7 +24,7 @@ const (
 // ClusterStatus is the leader's knowledge of the cluster.
 type ClusterStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	LeaderAddress string                 `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	AppliedIndex  uint64                 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
@@ -69,7 +69,7 @@ func (*ClusterStatus) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ClusterStatus) GetClusterId() uint64 {
+func (x *ClusterStatus) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -435,7 +435,7 @@ func (x *RepairStatus) GetRebalanceRemainingCount() uint64 {
 
 type DrainVolumeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	// Makes a draining volume active again.
 	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -472,7 +472,7 @@ func (*DrainVolumeRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *DrainVolumeRequest) GetVolumeId() uint32 {
+func (x *DrainVolumeRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
@@ -488,7 +488,7 @@ func (x *DrainVolumeRequest) GetCancel() bool {
 
 type RemoveVolumeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,7 +523,7 @@ func (*RemoveVolumeRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *RemoveVolumeRequest) GetVolumeId() uint32 {
+func (x *RemoveVolumeRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
@@ -602,7 +602,7 @@ func (x *RebalancePreview) GetVolumes() []*VolumeMoves {
 
 type VolumeMoves struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	IncomingBytes uint64                 `protobuf:"varint,2,opt,name=incoming_bytes,json=incomingBytes,proto3" json:"incoming_bytes,omitempty"`
 	OutgoingBytes uint64                 `protobuf:"varint,3,opt,name=outgoing_bytes,json=outgoingBytes,proto3" json:"outgoing_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -639,7 +639,7 @@ func (*VolumeMoves) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *VolumeMoves) GetVolumeId() uint32 {
+func (x *VolumeMoves) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}

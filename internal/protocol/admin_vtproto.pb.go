@@ -1889,7 +1889,7 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -2796,7 +2796,7 @@ func (m *DrainVolumeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2886,7 +2886,7 @@ func (m *RemoveVolumeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3098,7 +3098,7 @@ func (m *VolumeMoves) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

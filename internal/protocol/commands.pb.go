@@ -355,11 +355,11 @@ func (x *ChunkWrite) GetDescribesObject() bool {
 // checked when Commit applies, so the leader need not wait for the outcome of Prepare.
 type Prepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransactionId uint64                 `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	TransactionId TransactionID          `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// A copy sets only owner, size and checksum.
 	Write *ChunkWrite `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
 	// 3 volumes, or the destination of a copy.
-	VolumeIds []uint32 `protobuf:"varint,3,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
+	VolumeIds []VolumeID `protobuf:"varint,3,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
 	// Makes the transaction a copy (R13), whose commit swaps this replica name for the new one.
 	Replaces      *Replica `protobuf:"bytes,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -396,7 +396,7 @@ func (*Prepare) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Prepare) GetTransactionId() uint64 {
+func (x *Prepare) GetTransactionId() TransactionID {
 	if x != nil {
 		return x.TransactionId
 	}
@@ -410,7 +410,7 @@ func (x *Prepare) GetWrite() *ChunkWrite {
 	return nil
 }
 
-func (x *Prepare) GetVolumeIds() []uint32 {
+func (x *Prepare) GetVolumeIds() []VolumeID {
 	if x != nil {
 		return x.VolumeIds
 	}
@@ -426,7 +426,7 @@ func (x *Prepare) GetReplaces() *Replica {
 
 type Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransactionId uint64                 `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	TransactionId TransactionID          `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Votes         []*Vote                `protobuf:"bytes,2,rep,name=votes,proto3" json:"votes,omitempty"`
 	// If the transaction is no longer in doubt, the result is this request's stored outcome. Without a stored outcome
 	// it is ABORTED, or DEADLINE_EXCEEDED once an outcome could have expired.
@@ -465,7 +465,7 @@ func (*Commit) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Commit) GetTransactionId() uint64 {
+func (x *Commit) GetTransactionId() TransactionID {
 	if x != nil {
 		return x.TransactionId
 	}
@@ -488,7 +488,7 @@ func (x *Commit) GetRequest() *Request {
 
 type Abort struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransactionId uint64                 `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	TransactionId TransactionID          `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,7 +523,7 @@ func (*Abort) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Abort) GetTransactionId() uint64 {
+func (x *Abort) GetTransactionId() TransactionID {
 	if x != nil {
 		return x.TransactionId
 	}
@@ -534,12 +534,12 @@ func (x *Abort) GetTransactionId() uint64 {
 type RegisterVolume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 on a disk that has never registered.
-	ClusterId     uint64  `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	DiskId        []byte  `protobuf:"bytes,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	Address       string  `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Name          string  `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	FailureDomain string  `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
-	Weight        float64 `protobuf:"fixed64,6,opt,name=weight,proto3" json:"weight,omitempty"`
+	ClusterId     ClusterID `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	DiskId        []byte    `protobuf:"bytes,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Address       string    `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Name          string    `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	FailureDomain string    `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	Weight        float64   `protobuf:"fixed64,6,opt,name=weight,proto3" json:"weight,omitempty"`
 	// The last epoch stored on the disk and the end of its log. The disk is old if this pair sorts below the
 	// (epoch, log_position) of a committed vote.
 	StoredEpoch uint64 `protobuf:"varint,7,opt,name=stored_epoch,json=storedEpoch,proto3" json:"stored_epoch,omitempty"`
@@ -549,7 +549,7 @@ type RegisterVolume struct {
 	// The disk comes from another cluster. It retains its replicas (R7), so it may get a new volume ID.
 	IsMoving bool `protobuf:"varint,10,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
 	// The highest transaction ID on a disk that is moving.
-	LastTransactionId uint64 `protobuf:"fixed64,11,opt,name=last_transaction_id,json=lastTransactionId,proto3" json:"last_transaction_id,omitempty"`
+	LastTransactionId TransactionID `protobuf:"fixed64,11,opt,name=last_transaction_id,json=lastTransactionId,proto3" json:"last_transaction_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -584,7 +584,7 @@ func (*RegisterVolume) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *RegisterVolume) GetClusterId() uint64 {
+func (x *RegisterVolume) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -654,7 +654,7 @@ func (x *RegisterVolume) GetIsMoving() bool {
 	return false
 }
 
-func (x *RegisterVolume) GetLastTransactionId() uint64 {
+func (x *RegisterVolume) GetLastTransactionId() TransactionID {
 	if x != nil {
 		return x.LastTransactionId
 	}
@@ -663,7 +663,7 @@ func (x *RegisterVolume) GetLastTransactionId() uint64 {
 
 type SetVolumeState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	State    VolumeState            `protobuf:"varint,2,opt,name=state,proto3,enum=zalstore.v1.VolumeState" json:"state,omitempty"`
 	// If not 0, the command applies only while the volume has this epoch.
 	ExpectedEpoch uint64 `protobuf:"varint,3,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
@@ -701,7 +701,7 @@ func (*SetVolumeState) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *SetVolumeState) GetVolumeId() uint32 {
+func (x *SetVolumeState) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
@@ -724,7 +724,7 @@ func (x *SetVolumeState) GetExpectedEpoch() uint64 {
 
 type AuditDone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -760,7 +760,7 @@ func (*AuditDone) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *AuditDone) GetVolumeId() uint32 {
+func (x *AuditDone) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
@@ -777,7 +777,7 @@ func (x *AuditDone) GetEpoch() uint64 {
 // MarkDamaged queues missing or corrupt replicas for repair. Names that no owner row holds are ignored.
 type MarkDamaged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Replicas      []*OwnedReplica        `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -813,7 +813,7 @@ func (*MarkDamaged) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *MarkDamaged) GetVolumeId() uint32 {
+func (x *MarkDamaged) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
@@ -830,7 +830,7 @@ func (x *MarkDamaged) GetReplicas() []*OwnedReplica {
 // DeletionsDone removes delivered entries from a volume's deletion queue.
 type DeletionsDone struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	// As returned by the metadata store with the entries.
 	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -867,7 +867,7 @@ func (*DeletionsDone) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *DeletionsDone) GetVolumeId() uint32 {
+func (x *DeletionsDone) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}

@@ -178,7 +178,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.Write = m.Write.CloneVT()
 	r.Replaces = m.Replaces.CloneVT()
 	if rhs := m.VolumeIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]VolumeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.VolumeIds = tmpContainer
 	}
@@ -3043,7 +3043,7 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.TransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 2 {
@@ -3098,7 +3098,7 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.VolumeIds = append(m.VolumeIds, v)
+				m.VolumeIds = append(m.VolumeIds, VolumeID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3134,7 +3134,7 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.VolumeIds) == 0 {
-					m.VolumeIds = make([]uint32, 0, elementCount)
+					m.VolumeIds = make([]VolumeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -3152,7 +3152,7 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.VolumeIds = append(m.VolumeIds, v)
+					m.VolumeIds = append(m.VolumeIds, VolumeID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VolumeIds", wireType)
@@ -3252,7 +3252,7 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.TransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 2 {
@@ -3383,7 +3383,7 @@ func (m *Abort) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.TransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -3444,7 +3444,7 @@ func (m *RegisterVolume) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 2 {
@@ -3673,7 +3673,7 @@ func (m *RegisterVolume) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.LastTransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.LastTransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -3740,7 +3740,7 @@ func (m *SetVolumeState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3848,7 +3848,7 @@ func (m *AuditDone) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3937,7 +3937,7 @@ func (m *MarkDamaged) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4041,7 +4041,7 @@ func (m *DeletionsDone) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -155,7 +155,7 @@ func (x *ViewRequest) GetVolumesVersion() uint64 {
 // View is one coordinator's possibly stale knowledge of the cluster. It routes calls and decides nothing.
 type View struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Empty if no leader is known.
 	LeaderAddress        string   `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
@@ -198,7 +198,7 @@ func (*View) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *View) GetClusterId() uint64 {
+func (x *View) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -249,7 +249,7 @@ func (x *View) GetVolumes() []*VolumeRoute {
 
 type VolumeRoute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	IsLive        bool                   `protobuf:"varint,3,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -286,7 +286,7 @@ func (*VolumeRoute) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *VolumeRoute) GetVolumeId() uint32 {
+func (x *VolumeRoute) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
@@ -311,7 +311,7 @@ type BeginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Write *ChunkWrite            `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
 	// Volumes that the caller found failed or slow. They are used only if fewer than 3 others are writable.
-	AvoidedVolumeIds []uint32 `protobuf:"varint,2,rep,packed,name=avoided_volume_ids,json=avoidedVolumeIds,proto3" json:"avoided_volume_ids,omitempty"`
+	AvoidedVolumeIds []VolumeID `protobuf:"varint,2,rep,packed,name=avoided_volume_ids,json=avoidedVolumeIds,proto3" json:"avoided_volume_ids,omitempty"`
 	// Number of earlier transactions of this request. It extends how long successors on the key wait (R4).
 	RetryCount    uint32 `protobuf:"varint,3,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -355,7 +355,7 @@ func (x *BeginRequest) GetWrite() *ChunkWrite {
 	return nil
 }
 
-func (x *BeginRequest) GetAvoidedVolumeIds() []uint32 {
+func (x *BeginRequest) GetAvoidedVolumeIds() []VolumeID {
 	if x != nil {
 		return x.AvoidedVolumeIds
 	}
@@ -371,8 +371,8 @@ func (x *BeginRequest) GetRetryCount() uint32 {
 
 type BeginResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	TransactionId uint64                 `protobuf:"fixed64,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	TransactionId TransactionID          `protobuf:"fixed64,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Volumes       []*VolumeRoute         `protobuf:"bytes,3,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -408,14 +408,14 @@ func (*BeginResponse) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *BeginResponse) GetClusterId() uint64 {
+func (x *BeginResponse) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *BeginResponse) GetTransactionId() uint64 {
+func (x *BeginResponse) GetTransactionId() TransactionID {
 	if x != nil {
 		return x.TransactionId
 	}
@@ -431,7 +431,7 @@ func (x *BeginResponse) GetVolumes() []*VolumeRoute {
 
 type KeepaliveRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	TransactionIds []uint64               `protobuf:"fixed64,1,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	TransactionIds []TransactionID        `protobuf:"fixed64,1,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -466,7 +466,7 @@ func (*KeepaliveRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *KeepaliveRequest) GetTransactionIds() []uint64 {
+func (x *KeepaliveRequest) GetTransactionIds() []TransactionID {
 	if x != nil {
 		return x.TransactionIds
 	}
@@ -475,7 +475,7 @@ func (x *KeepaliveRequest) GetTransactionIds() []uint64 {
 
 type RegisterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Volume        *Volume                `protobuf:"bytes,2,opt,name=volume,proto3" json:"volume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -511,7 +511,7 @@ func (*RegisterResponse) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *RegisterResponse) GetClusterId() uint64 {
+func (x *RegisterResponse) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -529,8 +529,8 @@ func (x *RegisterResponse) GetVolume() *Volume {
 // in it prevents empty coordinators from forming a new cluster (R16).
 type Heartbeat struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId  uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	ClusterId ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId  VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Epoch     uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// False while the volume is full, its disk is stalled or it is shutting down.
 	IsWritable    bool   `protobuf:"varint,4,opt,name=is_writable,json=isWritable,proto3" json:"is_writable,omitempty"`
@@ -575,14 +575,14 @@ func (*Heartbeat) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Heartbeat) GetClusterId() uint64 {
+func (x *Heartbeat) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *Heartbeat) GetVolumeId() uint32 {
+func (x *Heartbeat) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
@@ -702,8 +702,8 @@ func (x *HeartbeatResponse) GetVolume() *Volume {
 
 type ResolveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId      uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId      VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Replicas      []*OwnedReplica        `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -739,14 +739,14 @@ func (*ResolveRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *ResolveRequest) GetClusterId() uint64 {
+func (x *ResolveRequest) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *ResolveRequest) GetVolumeId() uint32 {
+func (x *ResolveRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
@@ -762,7 +762,7 @@ func (x *ResolveRequest) GetReplicas() []*OwnedReplica {
 
 type ResolveResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// In the order of the request's replicas.
 	Resolutions   []Resolution `protobuf:"varint,2,rep,packed,name=resolutions,proto3,enum=zalstore.v1.Resolution" json:"resolutions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -799,7 +799,7 @@ func (*ResolveResponse) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *ResolveResponse) GetClusterId() uint64 {
+func (x *ResolveResponse) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}

@@ -113,7 +113,7 @@ func (m *BeginRequest) CloneVT() *BeginRequest {
 	r.Write = m.Write.CloneVT()
 	r.RetryCount = m.RetryCount
 	if rhs := m.AvoidedVolumeIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]VolumeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AvoidedVolumeIds = tmpContainer
 	}
@@ -159,7 +159,7 @@ func (m *KeepaliveRequest) CloneVT() *KeepaliveRequest {
 	}
 	r := new(KeepaliveRequest)
 	if rhs := m.TransactionIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.TransactionIds = tmpContainer
 	}
@@ -1747,7 +1747,7 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -1960,7 +1960,7 @@ func (m *VolumeRoute) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2121,7 +2121,7 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.AvoidedVolumeIds = append(m.AvoidedVolumeIds, v)
+				m.AvoidedVolumeIds = append(m.AvoidedVolumeIds, VolumeID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2157,7 +2157,7 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.AvoidedVolumeIds) == 0 {
-					m.AvoidedVolumeIds = make([]uint32, 0, elementCount)
+					m.AvoidedVolumeIds = make([]VolumeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -2175,7 +2175,7 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.AvoidedVolumeIds = append(m.AvoidedVolumeIds, v)
+					m.AvoidedVolumeIds = append(m.AvoidedVolumeIds, VolumeID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AvoidedVolumeIds", wireType)
@@ -2258,7 +2258,7 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 1 {
@@ -2268,7 +2268,7 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.TransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
@@ -2363,7 +2363,7 @@ func (m *KeepaliveRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.TransactionIds = append(m.TransactionIds, v)
+				m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2393,7 +2393,7 @@ func (m *KeepaliveRequest) UnmarshalVT(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.TransactionIds) == 0 {
-					m.TransactionIds = make([]uint64, 0, elementCount)
+					m.TransactionIds = make([]TransactionID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -2402,7 +2402,7 @@ func (m *KeepaliveRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.TransactionIds = append(m.TransactionIds, v)
+					m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TransactionIds", wireType)
@@ -2466,7 +2466,7 @@ func (m *RegisterResponse) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 2 {
@@ -2563,7 +2563,7 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -2579,7 +2579,7 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2920,7 +2920,7 @@ func (m *ResolveRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -2936,7 +2936,7 @@ func (m *ResolveRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3034,7 +3034,7 @@ func (m *ResolveResponse) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType == 0 {

@@ -7,15 +7,15 @@ import (
 	"strings"
 )
 
-// The identifier types are aliases, so that generated message fields need no conversion.
+// scripts/type-generated-fields gives these types to the fields of generated messages.
 type (
 	// ClusterID is chosen at random when a cluster forms. It is never 0.
-	ClusterID = uint64
+	ClusterID uint64
 	// VolumeID is assigned by the state machine, from 1, and never reused.
-	VolumeID = uint32
+	VolumeID uint32
 	// TransactionID holds the leader's term in its high 24 bits and a sequence number, from 1, in its low 40 bits.
 	// IDs therefore rise in log order.
-	TransactionID = uint64
+	TransactionID uint64
 )
 
 const (
@@ -41,12 +41,12 @@ func NewTransactionID(term, sequence uint64) TransactionID {
 	if term > MaxTerm || sequence > MaxSequence {
 		panic(fmt.Sprintf("transaction ID overflow: term %d, sequence %d", term, sequence))
 	}
-	return term<<sequenceBits | sequence
+	return TransactionID(term<<sequenceBits | sequence)
 }
 
 // SplitTransactionID is the inverse of NewTransactionID.
 func SplitTransactionID(id TransactionID) (term, sequence uint64) {
-	return id >> sequenceBits, id & MaxSequence
+	return uint64(id >> sequenceBits), uint64(id & MaxSequence)
 }
 
 // FormatTransactionID returns id as "term.sequence".

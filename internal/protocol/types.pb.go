@@ -355,8 +355,8 @@ func (x *Owner) GetChunkIndex() uint32 {
 // Replica names one copy of a chunk. A name is never reused.
 type Replica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	TransactionId uint64                 `protobuf:"fixed64,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	TransactionId TransactionID          `protobuf:"fixed64,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,14 +391,14 @@ func (*Replica) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_types_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Replica) GetVolumeId() uint32 {
+func (x *Replica) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
 	return 0
 }
 
-func (x *Replica) GetTransactionId() uint64 {
+func (x *Replica) GetTransactionId() TransactionID {
 	if x != nil {
 		return x.TransactionId
 	}
@@ -408,7 +408,7 @@ func (x *Replica) GetTransactionId() uint64 {
 // OwnedReplica is a replica on a volume that the context implies, with the owner through which it is looked up.
 type OwnedReplica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransactionId uint64                 `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	TransactionId TransactionID          `protobuf:"fixed64,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Owner         *Owner                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Only in Resolve, instead of owner: the owner is unreadable, and an audit has since checked the volume.
 	IsAuditedWithoutOwner bool `protobuf:"varint,3,opt,name=is_audited_without_owner,json=isAuditedWithoutOwner,proto3" json:"is_audited_without_owner,omitempty"`
@@ -446,7 +446,7 @@ func (*OwnedReplica) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_types_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *OwnedReplica) GetTransactionId() uint64 {
+func (x *OwnedReplica) GetTransactionId() TransactionID {
 	if x != nil {
 		return x.TransactionId
 	}
@@ -541,7 +541,7 @@ func (x *Chunk) GetOwner() *Owner {
 // Vote is a volume's promise that a replica is durable (R3). There are only yes votes; a refusal is an error.
 type Vote struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Every state of the volume's disk whose log reaches this position in this epoch contains the replica (R12).
 	LogPosition   uint64 `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
@@ -580,7 +580,7 @@ func (*Vote) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_types_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Vote) GetVolumeId() uint32 {
+func (x *Vote) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
@@ -1264,7 +1264,7 @@ func (x *AccessKey) GetCreatedUnixMs() int64 {
 // Volume is the logged state of a volume. Liveness is not part of it.
 type Volume struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	// Random, generated when the data directory is initialized.
 	DiskId []byte `protobuf:"bytes,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// A different disk that registers at the same address replaces this volume.
@@ -1309,7 +1309,7 @@ func (*Volume) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_types_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Volume) GetVolumeId() uint32 {
+func (x *Volume) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}

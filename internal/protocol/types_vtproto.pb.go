@@ -2777,7 +2777,7 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2790,7 +2790,7 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.TransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -2851,7 +2851,7 @@ func (m *OwnedReplica) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.TransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 2 {
@@ -3124,7 +3124,7 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4748,7 +4748,7 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

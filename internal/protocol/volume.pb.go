@@ -24,9 +24,9 @@ const (
 // StageRequest is sent with the chunk as the call's payload.
 type StageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId      uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	TransactionId uint64                 `protobuf:"fixed64,3,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId      VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	TransactionId TransactionID          `protobuf:"fixed64,3,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Owner         *Owner                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// A hint that the chunk is likely to be read within seconds, and from this replica.
@@ -65,21 +65,21 @@ func (*StageRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *StageRequest) GetClusterId() uint64 {
+func (x *StageRequest) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *StageRequest) GetVolumeId() uint32 {
+func (x *StageRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
 	return 0
 }
 
-func (x *StageRequest) GetTransactionId() uint64 {
+func (x *StageRequest) GetTransactionId() TransactionID {
 	if x != nil {
 		return x.TransactionId
 	}
@@ -110,9 +110,9 @@ func (x *StageRequest) GetIsReadSoon() bool {
 // ReadRequest selects whole blocks of a staged or published replica (R9). They are the reply's payload.
 type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId      uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	TransactionId uint64                 `protobuf:"fixed64,3,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId      VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	TransactionId TransactionID          `protobuf:"fixed64,3,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	FirstBlock    uint32                 `protobuf:"varint,4,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
 	// 0 selects all blocks from first_block on.
 	BlockCount    uint32 `protobuf:"varint,5,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
@@ -150,21 +150,21 @@ func (*ReadRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ReadRequest) GetClusterId() uint64 {
+func (x *ReadRequest) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *ReadRequest) GetVolumeId() uint32 {
+func (x *ReadRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
 	return 0
 }
 
-func (x *ReadRequest) GetTransactionId() uint64 {
+func (x *ReadRequest) GetTransactionId() TransactionID {
 	if x != nil {
 		return x.TransactionId
 	}
@@ -232,9 +232,9 @@ func (x *ReadResponse) GetBlockChecksums() []byte {
 
 type PollVotesRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId       uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	TransactionIds []uint64               `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	ClusterId      ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId       VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	TransactionIds []TransactionID        `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -269,21 +269,21 @@ func (*PollVotesRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *PollVotesRequest) GetClusterId() uint64 {
+func (x *PollVotesRequest) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *PollVotesRequest) GetVolumeId() uint32 {
+func (x *PollVotesRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
 	return 0
 }
 
-func (x *PollVotesRequest) GetTransactionIds() []uint64 {
+func (x *PollVotesRequest) GetTransactionIds() []TransactionID {
 	if x != nil {
 		return x.TransactionIds
 	}
@@ -293,7 +293,7 @@ func (x *PollVotesRequest) GetTransactionIds() []uint64 {
 type PollVotesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By transaction ID, for the replicas that are durable.
-	Votes         map[uint64]*Vote `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Votes         map[TransactionID]*Vote `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,7 +328,7 @@ func (*PollVotesResponse) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *PollVotesResponse) GetVotes() map[uint64]*Vote {
+func (x *PollVotesResponse) GetVotes() map[TransactionID]*Vote {
 	if x != nil {
 		return x.Votes
 	}
@@ -338,10 +338,10 @@ func (x *PollVotesResponse) GetVotes() map[uint64]*Vote {
 // DecisionsRequest delivers applied outcomes.
 type DecisionsRequest struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId             uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId              uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	PublishTransactionIds []uint64               `protobuf:"fixed64,3,rep,packed,name=publish_transaction_ids,json=publishTransactionIds,proto3" json:"publish_transaction_ids,omitempty"`
-	DiscardTransactionIds []uint64               `protobuf:"fixed64,4,rep,packed,name=discard_transaction_ids,json=discardTransactionIds,proto3" json:"discard_transaction_ids,omitempty"`
+	ClusterId             ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId              VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	PublishTransactionIds []TransactionID        `protobuf:"fixed64,3,rep,packed,name=publish_transaction_ids,json=publishTransactionIds,proto3" json:"publish_transaction_ids,omitempty"`
+	DiscardTransactionIds []TransactionID        `protobuf:"fixed64,4,rep,packed,name=discard_transaction_ids,json=discardTransactionIds,proto3" json:"discard_transaction_ids,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -376,28 +376,28 @@ func (*DecisionsRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *DecisionsRequest) GetClusterId() uint64 {
+func (x *DecisionsRequest) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *DecisionsRequest) GetVolumeId() uint32 {
+func (x *DecisionsRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
 	return 0
 }
 
-func (x *DecisionsRequest) GetPublishTransactionIds() []uint64 {
+func (x *DecisionsRequest) GetPublishTransactionIds() []TransactionID {
 	if x != nil {
 		return x.PublishTransactionIds
 	}
 	return nil
 }
 
-func (x *DecisionsRequest) GetDiscardTransactionIds() []uint64 {
+func (x *DecisionsRequest) GetDiscardTransactionIds() []TransactionID {
 	if x != nil {
 		return x.DiscardTransactionIds
 	}
@@ -407,9 +407,9 @@ func (x *DecisionsRequest) GetDiscardTransactionIds() []uint64 {
 // DeleteReplicasRequest delivers entries of the deletion queue. The removal is durable before the reply.
 type DeleteReplicasRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId       uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	TransactionIds []uint64               `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	ClusterId      ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId       VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	TransactionIds []TransactionID        `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
 	// The positions of transaction_ids in each of the volume's queues. The volume has confirmed all earlier ones.
 	QueueRanges   []*QueueRange `protobuf:"bytes,4,rep,name=queue_ranges,json=queueRanges,proto3" json:"queue_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -446,21 +446,21 @@ func (*DeleteReplicasRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *DeleteReplicasRequest) GetClusterId() uint64 {
+func (x *DeleteReplicasRequest) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *DeleteReplicasRequest) GetVolumeId() uint32 {
+func (x *DeleteReplicasRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
 	return 0
 }
 
-func (x *DeleteReplicasRequest) GetTransactionIds() []uint64 {
+func (x *DeleteReplicasRequest) GetTransactionIds() []TransactionID {
 	if x != nil {
 		return x.TransactionIds
 	}
@@ -643,9 +643,9 @@ func (x *CopyRequest) GetSources() []*CopySource {
 // CheckReplicasRequest is served during an audit too.
 type CheckReplicasRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId       uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	TransactionIds []uint64               `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	ClusterId      ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId       VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	TransactionIds []TransactionID        `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
 	// Reads and verifies the payload instead of consulting only the index.
 	VerifyPayload bool `protobuf:"varint,4,opt,name=verify_payload,json=verifyPayload,proto3" json:"verify_payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -682,21 +682,21 @@ func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *CheckReplicasRequest) GetClusterId() uint64 {
+func (x *CheckReplicasRequest) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *CheckReplicasRequest) GetVolumeId() uint32 {
+func (x *CheckReplicasRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
 	return 0
 }
 
-func (x *CheckReplicasRequest) GetTransactionIds() []uint64 {
+func (x *CheckReplicasRequest) GetTransactionIds() []TransactionID {
 	if x != nil {
 		return x.TransactionIds
 	}
@@ -714,7 +714,7 @@ type CheckReplicasResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The replicas that are missing or corrupt.
-	DamagedTransactionIds []uint64 `protobuf:"fixed64,2,rep,packed,name=damaged_transaction_ids,json=damagedTransactionIds,proto3" json:"damaged_transaction_ids,omitempty"`
+	DamagedTransactionIds []TransactionID `protobuf:"fixed64,2,rep,packed,name=damaged_transaction_ids,json=damagedTransactionIds,proto3" json:"damaged_transaction_ids,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -756,7 +756,7 @@ func (x *CheckReplicasResponse) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *CheckReplicasResponse) GetDamagedTransactionIds() []uint64 {
+func (x *CheckReplicasResponse) GetDamagedTransactionIds() []TransactionID {
 	if x != nil {
 		return x.DamagedTransactionIds
 	}
@@ -767,9 +767,9 @@ func (x *CheckReplicasResponse) GetDamagedTransactionIds() []uint64 {
 // reads only the index.
 type ListReplicasRequest struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId               uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId                uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	StartAfterTransactionId uint64                 `protobuf:"fixed64,3,opt,name=start_after_transaction_id,json=startAfterTransactionId,proto3" json:"start_after_transaction_id,omitempty"`
+	ClusterId               ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId                VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	StartAfterTransactionId TransactionID          `protobuf:"fixed64,3,opt,name=start_after_transaction_id,json=startAfterTransactionId,proto3" json:"start_after_transaction_id,omitempty"`
 	Limit                   uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
@@ -805,21 +805,21 @@ func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *ListReplicasRequest) GetClusterId() uint64 {
+func (x *ListReplicasRequest) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *ListReplicasRequest) GetVolumeId() uint32 {
+func (x *ListReplicasRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
 	return 0
 }
 
-func (x *ListReplicasRequest) GetStartAfterTransactionId() uint64 {
+func (x *ListReplicasRequest) GetStartAfterTransactionId() TransactionID {
 	if x != nil {
 		return x.StartAfterTransactionId
 	}
@@ -836,11 +836,11 @@ func (x *ListReplicasRequest) GetLimit() uint32 {
 type ListReplicasResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty after the last page.
-	TransactionIds []uint64 `protobuf:"fixed64,1,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	TransactionIds []TransactionID `protobuf:"fixed64,1,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
 	// The volume frees no replica up to this ID. 0 means that it retains none.
-	LastRetainedTransactionId uint64 `protobuf:"fixed64,2,opt,name=last_retained_transaction_id,json=lastRetainedTransactionId,proto3" json:"last_retained_transaction_id,omitempty"`
+	LastRetainedTransactionId TransactionID `protobuf:"fixed64,2,opt,name=last_retained_transaction_id,json=lastRetainedTransactionId,proto3" json:"last_retained_transaction_id,omitempty"`
 	// The sizes of the listed replicas that are retained, by transaction ID.
-	RetainedSizes map[uint64]uint32 `protobuf:"bytes,3,rep,name=retained_sizes,json=retainedSizes,proto3" json:"retained_sizes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	RetainedSizes map[TransactionID]uint32 `protobuf:"bytes,3,rep,name=retained_sizes,json=retainedSizes,proto3" json:"retained_sizes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,21 +875,21 @@ func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *ListReplicasResponse) GetTransactionIds() []uint64 {
+func (x *ListReplicasResponse) GetTransactionIds() []TransactionID {
 	if x != nil {
 		return x.TransactionIds
 	}
 	return nil
 }
 
-func (x *ListReplicasResponse) GetLastRetainedTransactionId() uint64 {
+func (x *ListReplicasResponse) GetLastRetainedTransactionId() TransactionID {
 	if x != nil {
 		return x.LastRetainedTransactionId
 	}
 	return 0
 }
 
-func (x *ListReplicasResponse) GetRetainedSizes() map[uint64]uint32 {
+func (x *ListReplicasResponse) GetRetainedSizes() map[TransactionID]uint32 {
 	if x != nil {
 		return x.RetainedSizes
 	}
@@ -899,9 +899,9 @@ func (x *ListReplicasResponse) GetRetainedSizes() map[uint64]uint32 {
 // ReadOwnersRequest reads the footers of replicas.
 type ReadOwnersRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId       uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	TransactionIds []uint64               `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	ClusterId      ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId       VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	TransactionIds []TransactionID        `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -936,21 +936,21 @@ func (*ReadOwnersRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *ReadOwnersRequest) GetClusterId() uint64 {
+func (x *ReadOwnersRequest) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *ReadOwnersRequest) GetVolumeId() uint32 {
+func (x *ReadOwnersRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
 	return 0
 }
 
-func (x *ReadOwnersRequest) GetTransactionIds() []uint64 {
+func (x *ReadOwnersRequest) GetTransactionIds() []TransactionID {
 	if x != nil {
 		return x.TransactionIds
 	}
@@ -1005,8 +1005,8 @@ func (x *ReadOwnersResponse) GetReplicas() []*OwnedReplica {
 // EndRetentionRequest lets a volume free the dead replicas that it brought from another cluster.
 type EndRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId      uint32                 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId      VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,14 +1041,14 @@ func (*EndRetentionRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *EndRetentionRequest) GetClusterId() uint64 {
+func (x *EndRetentionRequest) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *EndRetentionRequest) GetVolumeId() uint32 {
+func (x *EndRetentionRequest) GetVolumeId() VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}

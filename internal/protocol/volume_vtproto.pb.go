@@ -92,7 +92,7 @@ func (m *PollVotesRequest) CloneVT() *PollVotesRequest {
 	r.ClusterId = m.ClusterId
 	r.VolumeId = m.VolumeId
 	if rhs := m.TransactionIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.TransactionIds = tmpContainer
 	}
@@ -113,7 +113,7 @@ func (m *PollVotesResponse) CloneVT() *PollVotesResponse {
 	}
 	r := new(PollVotesResponse)
 	if rhs := m.Votes; rhs != nil {
-		tmpContainer := make(map[uint64]*Vote, len(rhs))
+		tmpContainer := make(map[TransactionID]*Vote, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -138,12 +138,12 @@ func (m *DecisionsRequest) CloneVT() *DecisionsRequest {
 	r.ClusterId = m.ClusterId
 	r.VolumeId = m.VolumeId
 	if rhs := m.PublishTransactionIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.PublishTransactionIds = tmpContainer
 	}
 	if rhs := m.DiscardTransactionIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DiscardTransactionIds = tmpContainer
 	}
@@ -166,7 +166,7 @@ func (m *DeleteReplicasRequest) CloneVT() *DeleteReplicasRequest {
 	r.ClusterId = m.ClusterId
 	r.VolumeId = m.VolumeId
 	if rhs := m.TransactionIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.TransactionIds = tmpContainer
 	}
@@ -258,7 +258,7 @@ func (m *CheckReplicasRequest) CloneVT() *CheckReplicasRequest {
 	r.VolumeId = m.VolumeId
 	r.VerifyPayload = m.VerifyPayload
 	if rhs := m.TransactionIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.TransactionIds = tmpContainer
 	}
@@ -280,7 +280,7 @@ func (m *CheckReplicasResponse) CloneVT() *CheckReplicasResponse {
 	r := new(CheckReplicasResponse)
 	r.Epoch = m.Epoch
 	if rhs := m.DamagedTransactionIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DamagedTransactionIds = tmpContainer
 	}
@@ -322,12 +322,12 @@ func (m *ListReplicasResponse) CloneVT() *ListReplicasResponse {
 	r := new(ListReplicasResponse)
 	r.LastRetainedTransactionId = m.LastRetainedTransactionId
 	if rhs := m.TransactionIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.TransactionIds = tmpContainer
 	}
 	if rhs := m.RetainedSizes; rhs != nil {
-		tmpContainer := make(map[uint64]uint32, len(rhs))
+		tmpContainer := make(map[TransactionID]uint32, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v
 		}
@@ -352,7 +352,7 @@ func (m *ReadOwnersRequest) CloneVT() *ReadOwnersRequest {
 	r.ClusterId = m.ClusterId
 	r.VolumeId = m.VolumeId
 	if rhs := m.TransactionIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.TransactionIds = tmpContainer
 	}
@@ -2266,7 +2266,7 @@ func (m *StageRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -2282,7 +2282,7 @@ func (m *StageRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2295,7 +2295,7 @@ func (m *StageRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.TransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 2 {
@@ -2422,7 +2422,7 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -2438,7 +2438,7 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2451,7 +2451,7 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.TransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
@@ -2635,7 +2635,7 @@ func (m *PollVotesRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -2651,7 +2651,7 @@ func (m *PollVotesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2664,7 +2664,7 @@ func (m *PollVotesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.TransactionIds = append(m.TransactionIds, v)
+				m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2694,7 +2694,7 @@ func (m *PollVotesRequest) UnmarshalVT(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.TransactionIds) == 0 {
-					m.TransactionIds = make([]uint64, 0, elementCount)
+					m.TransactionIds = make([]TransactionID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -2703,7 +2703,7 @@ func (m *PollVotesRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.TransactionIds = append(m.TransactionIds, v)
+					m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TransactionIds", wireType)
@@ -2789,7 +2789,7 @@ func (m *PollVotesResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Votes == nil {
-				m.Votes = make(map[uint64]*Vote)
+				m.Votes = make(map[TransactionID]*Vote)
 			}
 			var mapkey uint64
 			var mapvalue *Vote
@@ -2863,7 +2863,7 @@ func (m *PollVotesResponse) UnmarshalVT(dAtA []byte) error {
 					iNdEx += skippy
 				}
 			}
-			m.Votes[mapkey] = mapvalue
+			m.Votes[TransactionID(mapkey)] = mapvalue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2924,7 +2924,7 @@ func (m *DecisionsRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -2940,7 +2940,7 @@ func (m *DecisionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2953,7 +2953,7 @@ func (m *DecisionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.PublishTransactionIds = append(m.PublishTransactionIds, v)
+				m.PublishTransactionIds = append(m.PublishTransactionIds, TransactionID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2983,7 +2983,7 @@ func (m *DecisionsRequest) UnmarshalVT(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.PublishTransactionIds) == 0 {
-					m.PublishTransactionIds = make([]uint64, 0, elementCount)
+					m.PublishTransactionIds = make([]TransactionID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -2992,7 +2992,7 @@ func (m *DecisionsRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.PublishTransactionIds = append(m.PublishTransactionIds, v)
+					m.PublishTransactionIds = append(m.PublishTransactionIds, TransactionID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PublishTransactionIds", wireType)
@@ -3005,7 +3005,7 @@ func (m *DecisionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.DiscardTransactionIds = append(m.DiscardTransactionIds, v)
+				m.DiscardTransactionIds = append(m.DiscardTransactionIds, TransactionID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3035,7 +3035,7 @@ func (m *DecisionsRequest) UnmarshalVT(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.DiscardTransactionIds) == 0 {
-					m.DiscardTransactionIds = make([]uint64, 0, elementCount)
+					m.DiscardTransactionIds = make([]TransactionID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -3044,7 +3044,7 @@ func (m *DecisionsRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.DiscardTransactionIds = append(m.DiscardTransactionIds, v)
+					m.DiscardTransactionIds = append(m.DiscardTransactionIds, TransactionID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiscardTransactionIds", wireType)
@@ -3108,7 +3108,7 @@ func (m *DeleteReplicasRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -3124,7 +3124,7 @@ func (m *DeleteReplicasRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3137,7 +3137,7 @@ func (m *DeleteReplicasRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.TransactionIds = append(m.TransactionIds, v)
+				m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3167,7 +3167,7 @@ func (m *DeleteReplicasRequest) UnmarshalVT(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.TransactionIds) == 0 {
-					m.TransactionIds = make([]uint64, 0, elementCount)
+					m.TransactionIds = make([]TransactionID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -3176,7 +3176,7 @@ func (m *DeleteReplicasRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.TransactionIds = append(m.TransactionIds, v)
+					m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TransactionIds", wireType)
@@ -3622,7 +3622,7 @@ func (m *CheckReplicasRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -3638,7 +3638,7 @@ func (m *CheckReplicasRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3651,7 +3651,7 @@ func (m *CheckReplicasRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.TransactionIds = append(m.TransactionIds, v)
+				m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3681,7 +3681,7 @@ func (m *CheckReplicasRequest) UnmarshalVT(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.TransactionIds) == 0 {
-					m.TransactionIds = make([]uint64, 0, elementCount)
+					m.TransactionIds = make([]TransactionID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -3690,7 +3690,7 @@ func (m *CheckReplicasRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.TransactionIds = append(m.TransactionIds, v)
+					m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TransactionIds", wireType)
@@ -3793,7 +3793,7 @@ func (m *CheckReplicasResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.DamagedTransactionIds = append(m.DamagedTransactionIds, v)
+				m.DamagedTransactionIds = append(m.DamagedTransactionIds, TransactionID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3823,7 +3823,7 @@ func (m *CheckReplicasResponse) UnmarshalVT(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.DamagedTransactionIds) == 0 {
-					m.DamagedTransactionIds = make([]uint64, 0, elementCount)
+					m.DamagedTransactionIds = make([]TransactionID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -3832,7 +3832,7 @@ func (m *CheckReplicasResponse) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.DamagedTransactionIds = append(m.DamagedTransactionIds, v)
+					m.DamagedTransactionIds = append(m.DamagedTransactionIds, TransactionID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DamagedTransactionIds", wireType)
@@ -3896,7 +3896,7 @@ func (m *ListReplicasRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -3912,7 +3912,7 @@ func (m *ListReplicasRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3925,7 +3925,7 @@ func (m *ListReplicasRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.StartAfterTransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.StartAfterTransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
@@ -4005,7 +4005,7 @@ func (m *ListReplicasResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.TransactionIds = append(m.TransactionIds, v)
+				m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -4035,7 +4035,7 @@ func (m *ListReplicasResponse) UnmarshalVT(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.TransactionIds) == 0 {
-					m.TransactionIds = make([]uint64, 0, elementCount)
+					m.TransactionIds = make([]TransactionID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -4044,7 +4044,7 @@ func (m *ListReplicasResponse) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.TransactionIds = append(m.TransactionIds, v)
+					m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TransactionIds", wireType)
@@ -4057,7 +4057,7 @@ func (m *ListReplicasResponse) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.LastRetainedTransactionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.LastRetainedTransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
@@ -4089,7 +4089,7 @@ func (m *ListReplicasResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.RetainedSizes == nil {
-				m.RetainedSizes = make(map[uint64]uint32)
+				m.RetainedSizes = make(map[TransactionID]uint32)
 			}
 			var mapkey uint64
 			var mapvalue uint32
@@ -4147,7 +4147,7 @@ func (m *ListReplicasResponse) UnmarshalVT(dAtA []byte) error {
 					iNdEx += skippy
 				}
 			}
-			m.RetainedSizes[mapkey] = mapvalue
+			m.RetainedSizes[TransactionID(mapkey)] = mapvalue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4208,7 +4208,7 @@ func (m *ReadOwnersRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -4224,7 +4224,7 @@ func (m *ReadOwnersRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4237,7 +4237,7 @@ func (m *ReadOwnersRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.TransactionIds = append(m.TransactionIds, v)
+				m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -4267,7 +4267,7 @@ func (m *ReadOwnersRequest) UnmarshalVT(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.TransactionIds) == 0 {
-					m.TransactionIds = make([]uint64, 0, elementCount)
+					m.TransactionIds = make([]TransactionID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -4276,7 +4276,7 @@ func (m *ReadOwnersRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.TransactionIds = append(m.TransactionIds, v)
+					m.TransactionIds = append(m.TransactionIds, TransactionID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TransactionIds", wireType)
@@ -4425,7 +4425,7 @@ func (m *EndRetentionRequest) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -4441,7 +4441,7 @@ func (m *EndRetentionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VolumeId |= uint32(b&0x7F) << shift
+				m.VolumeId |= VolumeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

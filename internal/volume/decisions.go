@@ -120,7 +120,7 @@ func (v *volume) resolveReplicas(ctx context.Context, replicas []*protocol.Owned
 // removeReplicas spares the retained replicas. It publishes them instead, so that they are not resolved over and over.
 func (v *volume) removeReplicas(ids []protocol.TransactionID) {
 	store := v.store.Load()
-	if lastID := v.lastRetainedID.Load(); lastID != 0 {
+	if lastID := v.getLastRetainedID(); lastID != 0 {
 		store.Publish(ids)
 		ids = slices.DeleteFunc(slices.Clone(ids), func(id protocol.TransactionID) bool { return id <= lastID })
 	}

@@ -85,7 +85,7 @@ func (v *volume) startHeartbeats(previousCalls []rpc.Call, addresses []string, r
 	current, usage := v.status.Load(), v.getUsage()
 	heartbeat := &protocol.Heartbeat{
 		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Epoch: current.epoch,
-		IsRetaining:   v.lastRetainedID.Load() != 0,
+		IsRetaining:   v.getLastRetainedID() != 0,
 		IsWritable:    v.isReady() && !usage.IsFull && !usage.IsStalled,
 		CapacityBytes: uint64(usage.CapacityBytes), FreeBytes: uint64(usage.FreeBytes),
 		LiveBytes: uint64(usage.LiveBytes), StagedBytes: uint64(usage.StagedBytes), ReplicaCount: uint64(usage.ReplicaCount),

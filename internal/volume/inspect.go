@@ -67,7 +67,7 @@ func (v *volume) handleCheckReplicas(ctx context.Context, request *protocol.Chec
 
 func (v *volume) handleListReplicas(_ context.Context, request *protocol.ListReplicasRequest) (*protocol.ListReplicasResponse, error) {
 	store, err := v.admitRequest(request, accessMaintain)
-	response := &protocol.ListReplicasResponse{LastRetainedTransactionId: v.lastRetainedID.Load(), RetainedSizes: map[protocol.TransactionID]uint32{}}
+	response := &protocol.ListReplicasResponse{LastRetainedTransactionId: v.getLastRetainedID(), RetainedSizes: map[protocol.TransactionID]uint32{}}
 	if err != nil || request.StartAfterTransactionId == math.MaxUint64 {
 		return response, err
 	}

@@ -42,14 +42,14 @@ func (v *volume) setRetention(lastID protocol.TransactionID) error {
 	if err := retentionFile.write(v.config.FS, v.config.DataDirectory, lastID); err != nil {
 		return err
 	}
-	v.lastRetainedID.Store(lastID)
+	v.lastRetainedID.Store(uint64(lastID))
 	v.announceStatus()
 	v.logger.Info("retention changed", "last_retained_transaction", protocol.FormatTransactionID(lastID))
 	return nil
 }
 
 func (v *volume) findLastTransactionID() protocol.TransactionID {
-	lastID := v.lastRetainedID.Load()
+	lastID := v.getLastRetainedID()
 	for entry := range v.store.Load().IterateReplicas(lastID) {
 		lastID = entry.TransactionID
 	}
@@ -73,4 +73,8 @@ func (v *volume) checkEnrollment(clusterID protocol.ClusterID) error {
 		return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the volume belongs to cluster %016x, which has a leader", ownID)
 	}
 	return nil
+}
+
+func (v *volume) getLastRetainedID() protocol.TransactionID {
+	return protocol.TransactionID(v.lastRetainedID.Load())
 }

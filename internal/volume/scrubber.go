@@ -110,5 +110,5 @@ func (v *volume) scrubReplicas(ctx context.Context, ids []protocol.TransactionID
 func (v *volume) isLossAudited(id protocol.TransactionID) bool {
 	// A registration suspends voting before it clears the loss count, so the status must be read last.
 	store := v.store.Load()
-	return id > v.lastRetainedID.Load() && !store.HasReplica(id) && store.GetPosition().UnauditedLossCount == 0 && v.status.Load().access == accessVote
+	return id > v.getLastRetainedID() && !store.HasReplica(id) && store.GetPosition().UnauditedLossCount == 0 && v.status.Load().access == accessVote
 }

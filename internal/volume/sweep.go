@@ -71,7 +71,7 @@ func (v *volume) runSweeper(ctx context.Context) {
 // sweepReplicas resolves all replicas that are not retained, unless ctx ends first. After a restore every volume
 // sweeps, and resolving what none of them may free would occupy the coordinators' disks during the audit.
 func (v *volume) sweepReplicas(ctx context.Context) (orphanCount int) {
-	firstID := v.lastRetainedID.Load() + 1
+	firstID := v.getLastRetainedID() + 1
 	for delay := sweepBatchPause; async.Sleep(ctx, delay); {
 		var ids []protocol.TransactionID
 		for entry := range v.store.Load().IterateReplicas(firstID) {

@@ -63,7 +63,7 @@ func TestSweepSkipsRetainedReplicas(t *testing.T) {
 			v.commitReplica(id)
 		}
 		require.NoError(t, v.stop())
-		require.NoError(t, disk.WriteStateFile(v.fs, dataDirectory+"/retention", 1, binary.LittleEndian.AppendUint64(nil, lastRetainedID)))
+		require.NoError(t, disk.WriteStateFile(v.fs, dataDirectory+"/retention", 1, binary.LittleEndian.AppendUint64(nil, uint64(lastRetainedID))))
 		coordinator.updateVolumes(func(logged *protocol.Volume) { logged.NeedsAudit = true })
 		coordinator.withState(func(state *coordinatorState) { state.resolvedIDs = nil })
 

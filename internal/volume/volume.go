@@ -126,7 +126,7 @@ func newVolume(config Config, stored storedState) *volume {
 	}
 	v.router = routing.New(v.rpcClient, config.Coordinators)
 	v.status.Store(&status{identity: stored.identity.withMove(config.MoveToClusterID)})
-	v.lastRetainedID.Store(stored.lastRetainedID)
+	v.lastRetainedID.Store(uint64(stored.lastRetainedID))
 	v.leaderHeardTime.Store(&time.Time{})
 	v.metrics = newMetrics(config.Registerer, v.getUsage)
 	return v

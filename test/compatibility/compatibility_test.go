@@ -18,6 +18,7 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/volume"
 )
@@ -51,7 +52,7 @@ type runningCluster struct {
 }
 
 // startCluster uses the in-memory network, on which the stored addresses are always free.
-func startCluster(t *testing.T, directory string, moveToClusterID uint64) *runningCluster {
+func startCluster(t *testing.T, directory string, moveToClusterID protocol.ClusterID) *runningCluster {
 	cluster := clustertest.StartForTest(t, clustertest.Config{
 		CoordinatorCount: 1, VolumeCount: 3, FS: disk.OS, Directory: directory,
 		ConfigureVolume: func(config *volume.Config) {

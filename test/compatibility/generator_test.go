@@ -17,6 +17,7 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/backup"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
 	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 var archivePath = flag.String("archive", "", "new file in which TestGenerateArchive keeps its result")
@@ -86,7 +87,7 @@ func TestGenerateArchive(t *testing.T) {
 	clusterID, err := strconv.ParseUint(plan.ClusterID, 16, 64)
 	require.NoError(t, err)
 
-	cluster = startCluster(t, directory, clusterID)
+	cluster = startCluster(t, directory, protocol.ClusterID(clusterID))
 	cluster.putObject(t, "only-in-log", generateContent("only-in-log"))
 	require.NoError(t, cluster.Close())
 	runTar(t, "--numeric-owner", "-czf", path, "-C", directory, ".")

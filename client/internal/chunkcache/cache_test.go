@@ -18,7 +18,7 @@ import (
 const chunkBytes = 4096
 
 func newChunk(id byte) *protocol.Chunk {
-	return &protocol.Chunk{Size: chunkBytes, Replicas: []*protocol.Replica{{TransactionId: uint64(id)}}}
+	return &protocol.Chunk{Size: chunkBytes, Replicas: []*protocol.Replica{{TransactionId: protocol.TransactionID(id)}}}
 }
 
 func newPayload(id byte) *buffer.Buffer {

@@ -26,7 +26,7 @@ func (c smallCache) acceptsChunk(chunkKey key) bool {
 }
 
 func (k key) appendEncoded(destination []byte) []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(destination, k.transactionID), uint64(k.size)<<32|uint64(k.checksum))
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(destination, uint64(k.transactionID)), uint64(k.size)<<32|uint64(k.checksum))
 }
 
 func (c smallCache) getPayload(chunkKey key) *buffer.Buffer {

@@ -31,7 +31,7 @@ func startFakeCluster(t *testing.T, replicas []storedReplica) (*Reader, chan *pr
 	logger, fabric, reports := slog.New(slog.DiscardHandler), rpctest.NewFabric(), make(chan *protocol.MarkDamaged, 100)
 	view := &protocol.View{Term: 1, LeaderAddress: fakeAddress, VolumesVersion: 1}
 	for index := range replicas {
-		view.Volumes = append(view.Volumes, &protocol.VolumeRoute{VolumeId: uint32(index), Address: fakeAddress})
+		view.Volumes = append(view.Volumes, &protocol.VolumeRoute{VolumeId: protocol.VolumeID(index), Address: fakeAddress})
 	}
 	server := rpc.NewServer(logger)
 	protocol.MethodGetView.Handle(server, func(context.Context, *protocol.ViewRequest) (*protocol.View, error) { return view, nil })
@@ -75,7 +75,7 @@ func TestReadSkipsAndReportsDamagedReplicas(t *testing.T) {
 		reader, reports := startFakeCluster(t, replicas)
 		chunk := &protocol.Chunk{Size: uint32(len(content)), Checksum: protocol.ComputeChunkChecksum(content), Owner: &protocol.Owner{UploadId: 7}}
 		blocks := BlockRange{Bucket: "photos", Key: "key", Chunk: chunk, End: len(content)}
-		for damagedID := uint32(1); int(damagedID) < len(replicas); damagedID++ {
+		for damagedID := protocol.VolumeID(1); int(damagedID) < len(replicas); damagedID++ {
 			chunk.Replicas = []*protocol.Replica{{VolumeId: damagedID}}
 			_, err := reader.Read(t.Context(), blocks, routing.UnavailableTimeout)
 			require.ErrorIs(t, err, ErrAllReplicasDamaged)

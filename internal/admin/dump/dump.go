@@ -97,7 +97,7 @@ func readCoordinatorState(dataDirectory string) (map[string]any, error) {
 	identity, err := consensus.ReadIdentity(disk.OS, disk.OS.PathJoin(dataDirectory, coordinator.ConsensusDirectoryName))
 	cluster := identity.GetCluster()
 	return map[string]any{
-		"cluster_id": protocol.FormatClusterID(cluster.GetId()), "initial_members": cluster.GetInitialMembers(), "address": identity.GetAddress(),
+		"cluster_id": protocol.FormatClusterID(cluster.GetClusterId()), "initial_members": cluster.GetInitialMembers(), "address": identity.GetAddress(),
 	}, err
 }
 

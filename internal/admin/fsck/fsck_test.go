@@ -67,7 +67,7 @@ func (f *fixture) checkCluster(options Options) *Result {
 // dropReplica removes a replica from its volume without the knowledge of the coordinators.
 func (f *fixture) dropReplica(replica *ReplicaReport) {
 	_, err := protocol.MethodDeleteReplicas.Call(f.t.Context(), replica.volume.peer, &protocol.DeleteReplicasRequest{
-		ClusterId: replica.volume.clusterID, VolumeId: replica.VolumeID, TransactionIds: []uint64{replica.transactionID},
+		ClusterId: replica.volume.clusterID, VolumeId: replica.VolumeID, TransactionIds: []protocol.TransactionID{replica.transactionID},
 	})
 	require.NoError(f.t, err)
 }
@@ -174,7 +174,7 @@ func TestDeadReplicaIsOrphanUnlessVolumeDiscardsIt(t *testing.T) {
 		f.Fabric.Block("coordinator-1", volume.Name)
 		time.AfterFunc(discardTimeout/2, func() {
 			_, err := protocol.MethodApplyDecisions.Call(t.Context(), volume.peer,
-				&protocol.DecisionsRequest{ClusterId: volume.clusterID, VolumeId: volume.ID, DiscardTransactionIds: []uint64{2}})
+				&protocol.DecisionsRequest{ClusterId: volume.clusterID, VolumeId: volume.ID, DiscardTransactionIds: []protocol.TransactionID{2}})
 			assert.NoError(t, err)
 		})
 

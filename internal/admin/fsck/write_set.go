@@ -12,7 +12,7 @@ const idsPerBitmap = 4096
 // other volume, so none of its replicas was an orphan when the check began.
 //
 // The IDs of a term are consecutive, so bitmaps take about one bit per transaction that the cluster has begun.
-type writeSet map[uint64]*[idsPerBitmap / 8]byte
+type writeSet map[protocol.TransactionID]*[idsPerBitmap / 8]byte
 
 // addChunk adds the transaction that wrote chunk, unless a copy has replaced one of its replicas.
 func (s writeSet) addChunk(chunk *protocol.Chunk) {

@@ -24,7 +24,7 @@ type Report struct {
 	Coordinators []CoordinatorReport `json:"coordinators"`
 	Volumes      []VolumeReport      `json:"volumes"`
 
-	clusterID uint64
+	clusterID protocol.ClusterID
 }
 
 // CoordinatorReport is the status of one coordinator.

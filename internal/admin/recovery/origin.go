@@ -54,7 +54,7 @@ func RestoreBackup(ctx context.Context, config Config, path string) (*Plan, erro
 			return nil, err
 		}
 		return openOrigin(config.FS, stagingDirectory, func(opened *origin) error {
-			opened.cluster, opened.backupTime = &consensuspb.Cluster{Id: file.ClusterID, InitialMembers: file.Coordinators}, file.Created
+			opened.cluster, opened.backupTime = &consensuspb.Cluster{ClusterId: file.ClusterID, InitialMembers: file.Coordinators}, file.Created
 			return opened.store.RestoreCheckpoint(checkpointDirectory)
 		})
 	})

@@ -29,9 +29,9 @@ type Plan struct {
 	predecessor consensus.PredecessorStatus
 }
 
-func newPlan(config Config, source *origin, clusterID uint64, predecessor consensus.PredecessorStatus) *Plan {
+func newPlan(config Config, source *origin, clusterID protocol.ClusterID, predecessor consensus.PredecessorStatus) *Plan {
 	return &Plan{
-		ClusterID: protocol.FormatClusterID(clusterID), OldClusterID: protocol.FormatClusterID(source.cluster.Id), Coordinators: config.Coordinators,
+		ClusterID: protocol.FormatClusterID(clusterID), OldClusterID: protocol.FormatClusterID(source.cluster.ClusterId), Coordinators: config.Coordinators,
 		BackupTime: source.backupTime, AppliedIndex: source.store.GetAppliedState().Index, LastKnownIndex: predecessor.LastIndex,
 		MayLoseWrites: !slices.Contains(predecessor.Voters, source.address) || predecessor.IsAhead || !predecessor.IsWitnessed,
 		InDoubtCount:  source.store.CountInDoubt(), IsFenced: !config.SkipsFence, predecessor: predecessor,

@@ -90,7 +90,7 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 	config.OnProgress("contacting the old coordinators and witnesses")
 	predecessor := succession.ProbePredecessor(ctx)
 	if predecessor.HasMajority {
-		return nil, fmt.Errorf("cluster %016x has not lost its majority: the coordinators %q are running", source.cluster.Id, predecessor.RunningMembers)
+		return nil, fmt.Errorf("cluster %016x has not lost its majority: the coordinators %q are running", source.cluster.ClusterId, predecessor.RunningMembers)
 	}
 	if !predecessor.CanFence && !config.SkipsFence {
 		return nil, errors.New("most witnesses of the old cluster are unreachable, so its coordinators cannot be fenced; " +

@@ -62,7 +62,7 @@ const EntryBytes = 24
 
 func appendEntries(encoded []byte, entries []Entry) []byte {
 	for _, entry := range entries {
-		encoded = binary.LittleEndian.AppendUint64(encoded, entry.TransactionID)
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(entry.TransactionID))
 		encoded = binary.LittleEndian.AppendUint32(encoded, entry.SegmentID)
 		encoded = binary.LittleEndian.AppendUint32(encoded, entry.Offset)
 		encoded = binary.LittleEndian.AppendUint32(encoded, entry.PayloadBytes)
@@ -74,7 +74,7 @@ func appendEntries(encoded []byte, entries []Entry) []byte {
 
 func decodeEntry(encoded []byte) Entry {
 	return Entry{
-		TransactionID: binary.LittleEndian.Uint64(encoded),
+		TransactionID: protocol.TransactionID(binary.LittleEndian.Uint64(encoded)),
 		Location: Location{
 			SegmentID:    binary.LittleEndian.Uint32(encoded[8:]),
 			Offset:       binary.LittleEndian.Uint32(encoded[12:]),

@@ -28,7 +28,7 @@ func createIndex(t *testing.T, fs *disktest.FS, entryCount uint64) *Index {
 	index, err := Create(fs, testDirectory)
 	require.NoError(t, err)
 	for id := range entryCount {
-		index.Set(Entry{TransactionID: id + 1, State: Published})
+		index.Set(Entry{TransactionID: protocol.TransactionID(id + 1), State: Published})
 	}
 	return index
 }
@@ -59,17 +59,17 @@ func TestLoadedIndexMatchesModelThroughSeveralCycles(t *testing.T) {
 	for step := range byte(100) {
 		for range random.IntN(1000) {
 			nextID += 3
-			set(nextID+random.Uint64N(100), Staged)
-			set(random.Uint64N(nextID), State(random.IntN(int(stateCount))))
+			set(nextID+protocol.TransactionID(random.Uint64N(100)), Staged)
+			set(protocol.TransactionID(random.Uint64N(uint64(nextID))), State(random.IntN(int(stateCount))))
 		}
 		if step%10 == 9 {
-			first := random.Uint64N(nextID)
-			for offset := range uint64(5000) {
+			first := protocol.TransactionID(random.Uint64N(uint64(nextID)))
+			for offset := range protocol.TransactionID(5000) {
 				set(first+offset, Absent)
 			}
 		}
 		checkpoint, saved := index.BeginCheckpoint([]byte{step}), maps.Clone(model)
-		set(random.Uint64N(nextID+1), Damaged)
+		set(protocol.TransactionID(random.Uint64N(uint64(nextID)+1)), Damaged)
 		require.NoError(t, checkpoint.Write())
 		index.FinishCheckpoint(checkpoint)
 
@@ -117,7 +117,7 @@ func TestMemoryFollowsEntryCount(t *testing.T) {
 	require.Less(t, sumCapacity(), 102_000)
 	for id := range uint64(100_000) {
 		if id%10 != 0 {
-			index.Set(Entry{TransactionID: id, State: Absent})
+			index.Set(Entry{TransactionID: protocol.TransactionID(id), State: Absent})
 		}
 	}
 	require.Less(t, sumCapacity(), 15_000)

@@ -7,6 +7,7 @@
 package consensuspb
 
 import (
+	protocol "github.com/zalvora/zalstore/internal/protocol"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -76,8 +77,8 @@ func (x *Position) GetIndex() uint64 {
 
 // Cluster is fixed at formation.
 type Cluster struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Sorted.
 	InitialMembers []string `protobuf:"bytes,2,rep,name=initial_members,json=initialMembers,proto3" json:"initial_members,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -114,9 +115,9 @@ func (*Cluster) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Cluster) GetId() uint64 {
+func (x *Cluster) GetClusterId() protocol.ClusterID {
 	if x != nil {
-		return x.Id
+		return x.ClusterId
 	}
 	return 0
 }
@@ -183,7 +184,7 @@ func (x *Identity) GetAddress() string {
 
 type Witness struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	VolumeId protocol.VolumeID      `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Address  string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// A witness with an empty disk has no register of this ID, so it never counts.
 	RegisterId    uint64 `protobuf:"fixed64,3,opt,name=register_id,json=registerId,proto3" json:"register_id,omitempty"`
@@ -221,7 +222,7 @@ func (*Witness) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Witness) GetVolumeId() uint32 {
+func (x *Witness) GetVolumeId() protocol.VolumeID {
 	if x != nil {
 		return x.VolumeId
 	}
@@ -411,7 +412,7 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 type RaftMessage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// A lagging member may not know the sender's address yet.
 	Sender string `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
 	// An encoded raftpb.Message.
@@ -450,7 +451,7 @@ func (*RaftMessage) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *RaftMessage) GetClusterId() uint64 {
+func (x *RaftMessage) GetClusterId() protocol.ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -474,7 +475,7 @@ func (x *RaftMessage) GetMessage() []byte {
 type ReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the sender has no cluster yet.
-	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId protocol.ClusterID `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// A member of the same cluster durably raises its term to min_term before it reports.
 	MinTerm       uint64 `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
 	Sender        string `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -512,7 +513,7 @@ func (*ReportRequest) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *ReportRequest) GetClusterId() uint64 {
+func (x *ReportRequest) GetClusterId() protocol.ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -539,8 +540,8 @@ type Report struct {
 	// Its ID is 0 if the member has no cluster yet.
 	Cluster *Cluster `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// A cluster ID that a volume has named, or 0.
-	VolumeClusterId uint64 `protobuf:"fixed64,2,opt,name=volume_cluster_id,json=volumeClusterId,proto3" json:"volume_cluster_id,omitempty"`
-	Term            uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	VolumeClusterId protocol.ClusterID `protobuf:"fixed64,2,opt,name=volume_cluster_id,json=volumeClusterId,proto3" json:"volume_cluster_id,omitempty"`
+	Term            uint64             `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// Includes unsynced entries.
 	Last     *Position `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
 	IsLeader bool      `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
@@ -589,7 +590,7 @@ func (x *Report) GetCluster() *Cluster {
 	return nil
 }
 
-func (x *Report) GetVolumeClusterId() uint64 {
+func (x *Report) GetVolumeClusterId() protocol.ClusterID {
 	if x != nil {
 		return x.VolumeClusterId
 	}
@@ -633,7 +634,7 @@ func (x *Report) GetMembers() []string {
 
 type FetchEntriesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The entry that precedes the requested ones. A source whose log differs there returns none.
 	Previous *Position `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The checkpoint that the sender has restored, or 0. Its source retains the log that follows it.
@@ -672,7 +673,7 @@ func (*FetchEntriesRequest) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *FetchEntriesRequest) GetClusterId() uint64 {
+func (x *FetchEntriesRequest) GetClusterId() protocol.ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -757,7 +758,7 @@ func (x *FetchEntriesResponse) GetCommitIndex() uint64 {
 
 type OpenCheckpointRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The checkpoint must be beyond the sender's applied index.
 	AppliedIndex uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Requests a new checkpoint instead. The call fails while the present one is being copied.
@@ -796,7 +797,7 @@ func (*OpenCheckpointRequest) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *OpenCheckpointRequest) GetClusterId() uint64 {
+func (x *OpenCheckpointRequest) GetClusterId() protocol.ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -1037,7 +1038,7 @@ func (x *ReadCheckpointResponse) GetChecksum() uint64 {
 
 type EnrollWitnessRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId     protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,7 +1073,7 @@ func (*EnrollWitnessRequest) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *EnrollWitnessRequest) GetClusterId() uint64 {
+func (x *EnrollWitnessRequest) GetClusterId() protocol.ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -1086,7 +1087,7 @@ type WitnessRegister struct {
 	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Position   *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// In a reply, the cluster that enrolled the register.
-	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId     protocol.ClusterID `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,7 +1143,7 @@ func (x *WitnessRegister) GetPosition() *Position {
 	return nil
 }
 
-func (x *WitnessRegister) GetClusterId() uint64 {
+func (x *WitnessRegister) GetClusterId() protocol.ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -1152,7 +1153,7 @@ func (x *WitnessRegister) GetClusterId() uint64 {
 // ReadIndexRequest asks a member for its share of one ReadIndex round (R8).
 type ReadIndexRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Sender    string                 `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
 	// nonce identifies one start of the sender's replica, and sequence one of its rounds.
 	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -1191,7 +1192,7 @@ func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *ReadIndexRequest) GetClusterId() uint64 {
+func (x *ReadIndexRequest) GetClusterId() protocol.ClusterID {
 	if x != nil {
 		return x.ClusterId
 	}
@@ -1356,9 +1357,10 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	".internal/consensus/consensuspb/consensus.proto\x12\x15zalstore.consensus.v1\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"B\n" +
-	"\aCluster\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"Q\n" +
+	"\aCluster\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0finitial_members\x18\x02 \x03(\tR\x0einitialMembers\"^\n" +
 	"\bIdentity\x128\n" +
 	"\acluster\x18\x01 \x01(\v2\x1e.zalstore.consensus.v1.ClusterR\acluster\x12\x18\n" +

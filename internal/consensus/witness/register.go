@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // The register file, version 1, has two slots, slotSpacing bytes apart, that are written alternately so that a torn
@@ -23,7 +24,8 @@ const (
 
 // register is the state of a witness. The zero value belongs to no cluster.
 type register struct {
-	clusterID, registerID       uint64
+	clusterID                   protocol.ClusterID
+	registerID                  uint64
 	term                        uint64
 	positionTerm, positionIndex uint64
 }
@@ -37,7 +39,7 @@ func (r register) toMessage() *consensuspb.WitnessRegister {
 	}
 }
 
-func (r *register) enroll(clusterID uint64) {
+func (r *register) enroll(clusterID protocol.ClusterID) {
 	if r.registerID == 0 || r.clusterID != clusterID {
 		*r = register{clusterID: clusterID, registerID: consensuspb.GenerateID()}
 	}
@@ -55,7 +57,7 @@ func (r *register) update(request *consensuspb.WitnessRegister) {
 
 func encodeSlot(sequence uint64, state register) []byte {
 	slot := make([]byte, 8, slotBytes)
-	for _, field := range []uint64{formatVersion, sequence, state.clusterID, state.registerID, state.term, state.positionTerm, state.positionIndex} {
+	for _, field := range []uint64{formatVersion, sequence, uint64(state.clusterID), state.registerID, state.term, state.positionTerm, state.positionIndex} {
 		slot = binary.LittleEndian.AppendUint64(slot, field)
 	}
 	binary.LittleEndian.PutUint64(slot, xxh3.Hash(slot[8:]))
@@ -72,6 +74,6 @@ func decodeSlot(slot [slotBytes]byte) (sequence uint64, state register, err erro
 		return 0, register{}, fmt.Errorf("format version is %d, this release reads %d", version, formatVersion)
 	}
 	return getField(2), register{
-		clusterID: getField(3), registerID: getField(4), term: getField(5), positionTerm: getField(6), positionIndex: getField(7),
+		clusterID: protocol.ClusterID(getField(3)), registerID: getField(4), term: getField(5), positionTerm: getField(6), positionIndex: getField(7),
 	}, nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -29,7 +30,7 @@ type request struct {
 // Witness is one copy of the register.
 type Witness struct {
 	// CheckEnrollment, if set before Serve, can refuse to hand the register to a cluster. It must not block.
-	CheckEnrollment func(clusterID uint64) error
+	CheckEnrollment func(clusterID protocol.ClusterID) error
 
 	fs        vfs.FS
 	directory string

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/testutil/rpctest"
@@ -34,7 +35,7 @@ func startWitness(t *testing.T, fs *disktest.FS) (rpc.Peer, *errgroup.Group) {
 	return client.GetPeer("witness"), group
 }
 
-func enrollWitness(t *testing.T, peer rpc.Peer, clusterID uint64) uint64 {
+func enrollWitness(t *testing.T, peer rpc.Peer, clusterID protocol.ClusterID) uint64 {
 	response, err := consensuspb.MethodEnrollWitness.Call(t.Context(), peer, &consensuspb.EnrollWitnessRequest{ClusterId: clusterID})
 	require.NoError(t, err)
 	return response.RegisterId

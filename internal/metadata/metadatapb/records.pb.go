@@ -82,7 +82,7 @@ type State struct {
 	AppliedTerm   uint64 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	Group         []byte `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	// No transaction at or below this ID can become in doubt any more (R6).
-	Watermark uint64 `protobuf:"fixed64,5,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Watermark protocol.TransactionID `protobuf:"fixed64,5,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// The last value of the sequence that numbers buckets, uploads and parts.
 	LastId uint64 `protobuf:"varint,6,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
 	// The generation that takes new request outcomes.
@@ -154,7 +154,7 @@ func (x *State) GetGroup() []byte {
 	return nil
 }
 
-func (x *State) GetWatermark() uint64 {
+func (x *State) GetWatermark() protocol.TransactionID {
 	if x != nil {
 		return x.Watermark
 	}
@@ -205,10 +205,10 @@ func (x *State) GetLastTaskId() uint64 {
 
 // Delta is a row of the delta log.
 type Delta struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SnapshotIndex uint64                 `protobuf:"varint,1,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
-	Prepared      []*protocol.Prepare    `protobuf:"bytes,2,rep,name=prepared,proto3" json:"prepared,omitempty"`
-	DecidedIds    []uint64               `protobuf:"fixed64,3,rep,packed,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	SnapshotIndex uint64                   `protobuf:"varint,1,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	Prepared      []*protocol.Prepare      `protobuf:"bytes,2,rep,name=prepared,proto3" json:"prepared,omitempty"`
+	DecidedIds    []protocol.TransactionID `protobuf:"fixed64,3,rep,packed,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
 	// Consecutive results of volumeCounters.appendTo.
 	VolumeCounters []byte `protobuf:"bytes,4,opt,name=volume_counters,json=volumeCounters,proto3" json:"volume_counters,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -259,7 +259,7 @@ func (x *Delta) GetPrepared() []*protocol.Prepare {
 	return nil
 }
 
-func (x *Delta) GetDecidedIds() []uint64 {
+func (x *Delta) GetDecidedIds() []protocol.TransactionID {
 	if x != nil {
 		return x.DecidedIds
 	}

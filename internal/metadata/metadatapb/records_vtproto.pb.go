@@ -70,7 +70,7 @@ func (m *Delta) CloneVT() *Delta {
 		r.Prepared = tmpContainer
 	}
 	if rhs := m.DecidedIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]protocol.TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DecidedIds = tmpContainer
 	}
@@ -1604,7 +1604,7 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Watermark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Watermark = protocol.TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 6:
 			if wireType != 0 {
@@ -1881,7 +1881,7 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.DecidedIds = append(m.DecidedIds, v)
+				m.DecidedIds = append(m.DecidedIds, protocol.TransactionID(v))
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1911,7 +1911,7 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.DecidedIds) == 0 {
-					m.DecidedIds = make([]uint64, 0, elementCount)
+					m.DecidedIds = make([]protocol.TransactionID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -1920,7 +1920,7 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.DecidedIds = append(m.DecidedIds, v)
+					m.DecidedIds = append(m.DecidedIds, protocol.TransactionID(v))
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DecidedIds", wireType)
