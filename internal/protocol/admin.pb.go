@@ -34,9 +34,10 @@ type ClusterStatus struct {
 	InDoubtCount uint64          `protobuf:"varint,7,opt,name=in_doubt_count,json=inDoubtCount,proto3" json:"in_doubt_count,omitempty"`
 	Repair       *RepairStatus   `protobuf:"bytes,8,opt,name=repair,proto3" json:"repair,omitempty"`
 	// At least 3 volumes are live and writable.
-	AcceptsPuts   bool `protobuf:"varint,9,opt,name=accepts_puts,json=acceptsPuts,proto3" json:"accepts_puts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptsPuts    bool           `protobuf:"varint,9,opt,name=accepts_puts,json=acceptsPuts,proto3" json:"accepts_puts,omitempty"`
+	ClusterVersion ClusterVersion `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -132,6 +133,13 @@ func (x *ClusterStatus) GetAcceptsPuts() bool {
 	return false
 }
 
+func (x *ClusterStatus) GetClusterVersion() ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type CoordinatorStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -216,9 +224,11 @@ type VolumeStatus struct {
 	// The number of replicas that the metadata names on the volume. A drain is complete when it is 0.
 	ReplicaCount uint64 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// As in Heartbeat.
-	IsRetaining   bool `protobuf:"varint,10,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetaining bool `protobuf:"varint,10,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
+	// As in the last heartbeat, or 0 without one.
+	SupportedVersion ClusterVersion `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -319,6 +329,13 @@ func (x *VolumeStatus) GetIsRetaining() bool {
 		return x.IsRetaining
 	}
 	return false
+}
+
+func (x *VolumeStatus) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 type RepairStatus struct {
@@ -794,6 +811,167 @@ func (x *CoordinatorRequest) GetAddress() string {
 	return ""
 }
 
+type RaiseClusterVersionRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion ClusterVersion         `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RaiseClusterVersionRequest) Reset() {
+	*x = RaiseClusterVersionRequest{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseClusterVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseClusterVersionRequest) ProtoMessage() {}
+
+func (x *RaiseClusterVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseClusterVersionRequest.ProtoReflect.Descriptor instead.
+func (*RaiseClusterVersionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RaiseClusterVersionRequest) GetClusterVersion() ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+// VersionReport is what one coordinator knows about the versions of itself and of its callers.
+type VersionReport struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	SupportedVersion ClusterVersion         `protobuf:"varint,1,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	// Recent callers that support only a lower version than this coordinator, in ascending host.
+	OldCallers    []*OldCaller `protobuf:"bytes,2,rep,name=old_callers,json=oldCallers,proto3" json:"old_callers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionReport) Reset() {
+	*x = VersionReport{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionReport) ProtoMessage() {}
+
+func (x *VersionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionReport.ProtoReflect.Descriptor instead.
+func (*VersionReport) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *VersionReport) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *VersionReport) GetOldCallers() []*OldCaller {
+	if x != nil {
+		return x.OldCallers
+	}
+	return nil
+}
+
+// OldCaller stands for the gateways and Go clients on one host.
+type OldCaller struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// The lowest among them.
+	SupportedVersion ClusterVersion `protobuf:"varint,2,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	// One of them lists access keys, as a gateway does every second.
+	IsGateway     bool `protobuf:"varint,3,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OldCaller) Reset() {
+	*x = OldCaller{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OldCaller) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OldCaller) ProtoMessage() {}
+
+func (x *OldCaller) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OldCaller.ProtoReflect.Descriptor instead.
+func (*OldCaller) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OldCaller) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *OldCaller) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *OldCaller) GetIsGateway() bool {
+	if x != nil {
+		return x.IsGateway
+	}
+	return false
+}
+
 // Activity is what one coordinator has served since it started.
 type Activity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -806,7 +984,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	mi := &file_internal_protocol_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +996,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	mi := &file_internal_protocol_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +1009,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Activity) GetIsReady() bool {
@@ -863,7 +1041,7 @@ type OperationActivity struct {
 
 func (x *OperationActivity) Reset() {
 	*x = OperationActivity{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	mi := &file_internal_protocol_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +1053,7 @@ func (x *OperationActivity) String() string {
 func (*OperationActivity) ProtoMessage() {}
 
 func (x *OperationActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	mi := &file_internal_protocol_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +1066,7 @@ func (x *OperationActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationActivity.ProtoReflect.Descriptor instead.
 func (*OperationActivity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OperationActivity) GetOperation() string {
@@ -923,7 +1101,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"\x83\x03\n" +
+	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"\xac\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -934,14 +1112,16 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\avolumes\x18\x06 \x03(\v2\x19.zalstore.v1.VolumeStatusR\avolumes\x12$\n" +
 	"\x0ein_doubt_count\x18\a \x01(\x04R\finDoubtCount\x121\n" +
 	"\x06repair\x18\b \x01(\v2\x19.zalstore.v1.RepairStatusR\x06repair\x12!\n" +
-	"\faccepts_puts\x18\t \x01(\bR\vacceptsPuts\"\x8a\x01\n" +
+	"\faccepts_puts\x18\t \x01(\bR\vacceptsPuts\x12'\n" +
+	"\x0fcluster_version\x18\n" +
+	" \x01(\rR\x0eclusterVersion\"\x8a\x01\n" +
 	"\x11CoordinatorStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
 	"is_learner\x18\x03 \x01(\bR\tisLearner\x12\x1f\n" +
 	"\vlag_entries\x18\x04 \x01(\x04R\n" +
-	"lagEntries\"\xe4\x02\n" +
+	"lagEntries\"\x91\x03\n" +
 	"\fVolumeStatus\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12\x1f\n" +
@@ -957,7 +1137,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\fstaged_bytes\x18\b \x01(\x04R\vstagedBytes\x12#\n" +
 	"\rreplica_count\x18\t \x01(\x04R\freplicaCount\x12!\n" +
 	"\fis_retaining\x18\n" +
-	" \x01(\bR\visRetaining\"\x9a\x03\n" +
+	" \x01(\bR\visRetaining\x12+\n" +
+	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"\x9a\x03\n" +
 	"\fRepairStatus\x124\n" +
 	"\x16under_replicated_count\x18\x01 \x01(\x04R\x14underReplicatedCount\x12#\n" +
 	"\rbacklog_count\x18\x02 \x01(\x04R\fbacklogCount\x12#\n" +
@@ -989,7 +1170,18 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x14SetRepairRateRequest\x125\n" +
 	"\x17volume_bytes_per_second\x18\x01 \x01(\x04R\x14volumeBytesPerSecond\".\n" +
 	"\x12CoordinatorRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"e\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"E\n" +
+	"\x1aRaiseClusterVersionRequest\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"u\n" +
+	"\rVersionReport\x12+\n" +
+	"\x11supported_version\x18\x01 \x01(\rR\x10supportedVersion\x127\n" +
+	"\vold_callers\x18\x02 \x03(\v2\x16.zalstore.v1.OldCallerR\n" +
+	"oldCallers\"k\n" +
+	"\tOldCaller\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12+\n" +
+	"\x11supported_version\x18\x02 \x01(\rR\x10supportedVersion\x12\x1d\n" +
+	"\n" +
+	"is_gateway\x18\x03 \x01(\bR\tisGateway\"e\n" +
 	"\bActivity\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12>\n" +
 	"\n" +
@@ -1013,35 +1205,39 @@ func file_internal_protocol_admin_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_admin_proto_rawDescData
 }
 
-var file_internal_protocol_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_admin_proto_goTypes = []any{
-	(*ClusterStatus)(nil),        // 0: zalstore.v1.ClusterStatus
-	(*CoordinatorStatus)(nil),    // 1: zalstore.v1.CoordinatorStatus
-	(*VolumeStatus)(nil),         // 2: zalstore.v1.VolumeStatus
-	(*RepairStatus)(nil),         // 3: zalstore.v1.RepairStatus
-	(*DrainVolumeRequest)(nil),   // 4: zalstore.v1.DrainVolumeRequest
-	(*RemoveVolumeRequest)(nil),  // 5: zalstore.v1.RemoveVolumeRequest
-	(*RebalancePreview)(nil),     // 6: zalstore.v1.RebalancePreview
-	(*VolumeMoves)(nil),          // 7: zalstore.v1.VolumeMoves
-	(*RebalanceRequest)(nil),     // 8: zalstore.v1.RebalanceRequest
-	(*SetRepairRateRequest)(nil), // 9: zalstore.v1.SetRepairRateRequest
-	(*CoordinatorRequest)(nil),   // 10: zalstore.v1.CoordinatorRequest
-	(*Activity)(nil),             // 11: zalstore.v1.Activity
-	(*OperationActivity)(nil),    // 12: zalstore.v1.OperationActivity
-	(*Volume)(nil),               // 13: zalstore.v1.Volume
+	(*ClusterStatus)(nil),              // 0: zalstore.v1.ClusterStatus
+	(*CoordinatorStatus)(nil),          // 1: zalstore.v1.CoordinatorStatus
+	(*VolumeStatus)(nil),               // 2: zalstore.v1.VolumeStatus
+	(*RepairStatus)(nil),               // 3: zalstore.v1.RepairStatus
+	(*DrainVolumeRequest)(nil),         // 4: zalstore.v1.DrainVolumeRequest
+	(*RemoveVolumeRequest)(nil),        // 5: zalstore.v1.RemoveVolumeRequest
+	(*RebalancePreview)(nil),           // 6: zalstore.v1.RebalancePreview
+	(*VolumeMoves)(nil),                // 7: zalstore.v1.VolumeMoves
+	(*RebalanceRequest)(nil),           // 8: zalstore.v1.RebalanceRequest
+	(*SetRepairRateRequest)(nil),       // 9: zalstore.v1.SetRepairRateRequest
+	(*CoordinatorRequest)(nil),         // 10: zalstore.v1.CoordinatorRequest
+	(*RaiseClusterVersionRequest)(nil), // 11: zalstore.v1.RaiseClusterVersionRequest
+	(*VersionReport)(nil),              // 12: zalstore.v1.VersionReport
+	(*OldCaller)(nil),                  // 13: zalstore.v1.OldCaller
+	(*Activity)(nil),                   // 14: zalstore.v1.Activity
+	(*OperationActivity)(nil),          // 15: zalstore.v1.OperationActivity
+	(*Volume)(nil),                     // 16: zalstore.v1.Volume
 }
 var file_internal_protocol_admin_proto_depIdxs = []int32{
 	1,  // 0: zalstore.v1.ClusterStatus.coordinators:type_name -> zalstore.v1.CoordinatorStatus
 	2,  // 1: zalstore.v1.ClusterStatus.volumes:type_name -> zalstore.v1.VolumeStatus
 	3,  // 2: zalstore.v1.ClusterStatus.repair:type_name -> zalstore.v1.RepairStatus
-	13, // 3: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
+	16, // 3: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
 	7,  // 4: zalstore.v1.RebalancePreview.volumes:type_name -> zalstore.v1.VolumeMoves
-	12, // 5: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 5: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
+	15, // 6: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_admin_proto_init() }
@@ -1056,7 +1252,7 @@ func file_internal_protocol_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_admin_proto_rawDesc), len(file_internal_protocol_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

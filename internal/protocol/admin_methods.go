@@ -19,7 +19,12 @@ var (
 	MethodRemoveCoordinator = rpc.NewMethod[CoordinatorRequest, Empty](71, "RemoveCoordinator", rpc.Control)
 	// MethodTransferLeadership selects the most up-to-date follower if the address is empty.
 	MethodTransferLeadership = rpc.NewMethod[CoordinatorRequest, Empty](72, "TransferLeadership", rpc.Control)
+	// MethodRaiseClusterVersion returns once the cluster has at least the requested version (R18).
+	MethodRaiseClusterVersion = rpc.NewMethod[RaiseClusterVersionRequest, Empty](74, "RaiseClusterVersion", rpc.Control)
 )
 
-// MethodGetActivity is served by every coordinator.
-var MethodGetActivity = rpc.NewMethod[Empty, Activity](73, "GetActivity", rpc.Control)
+// Administrative methods that every coordinator serves.
+var (
+	MethodGetActivity      = rpc.NewMethod[Empty, Activity](73, "GetActivity", rpc.Control)
+	MethodGetVersionReport = rpc.NewMethod[Empty, VersionReport](75, "GetVersionReport", rpc.Control)
+)

@@ -549,7 +549,8 @@ type RegisterVolume struct {
 	// The disk comes from another cluster. It retains its replicas (R7), so it may get a new volume ID.
 	IsMoving bool `protobuf:"varint,10,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
 	// The highest transaction ID on a disk that is moving.
-	LastTransactionId TransactionID `protobuf:"fixed64,11,opt,name=last_transaction_id,json=lastTransactionId,proto3" json:"last_transaction_id,omitempty"`
+	LastTransactionId TransactionID  `protobuf:"fixed64,11,opt,name=last_transaction_id,json=lastTransactionId,proto3" json:"last_transaction_id,omitempty"`
+	SupportedVersion  ClusterVersion `protobuf:"varint,12,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -657,6 +658,13 @@ func (x *RegisterVolume) GetIsMoving() bool {
 func (x *RegisterVolume) GetLastTransactionId() TransactionID {
 	if x != nil {
 		return x.LastTransactionId
+	}
+	return 0
+}
+
+func (x *RegisterVolume) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
 	}
 	return 0
 }
@@ -959,7 +967,7 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x05votes\x18\x02 \x03(\v2\x11.zalstore.v1.VoteR\x05votes\x12.\n" +
 	"\arequest\x18\x03 \x01(\v2\x14.zalstore.v1.RequestR\arequest\".\n" +
 	"\x05Abort\x12%\n" +
-	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\"\xef\x02\n" +
+	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\"\x9c\x03\n" +
 	"\x0eRegisterVolume\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -973,7 +981,8 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x0erequests_audit\x18\t \x01(\bR\rrequestsAudit\x12\x1b\n" +
 	"\tis_moving\x18\n" +
 	" \x01(\bR\bisMoving\x12.\n" +
-	"\x13last_transaction_id\x18\v \x01(\x06R\x11lastTransactionId\"\x84\x01\n" +
+	"\x13last_transaction_id\x18\v \x01(\x06R\x11lastTransactionId\x12+\n" +
+	"\x11supported_version\x18\f \x01(\rR\x10supportedVersion\"\x84\x01\n" +
 	"\x0eSetVolumeState\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.zalstore.v1.VolumeStateR\x05state\x12%\n" +

@@ -250,6 +250,7 @@ func (m *RegisterVolume) CloneVT() *RegisterVolume {
 	r.RequestsAudit = m.RequestsAudit
 	r.IsMoving = m.IsMoving
 	r.LastTransactionId = m.LastTransactionId
+	r.SupportedVersion = m.SupportedVersion
 	if rhs := m.DiskId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -851,6 +852,9 @@ func (this *RegisterVolume) EqualVT(that *RegisterVolume) bool {
 		return false
 	}
 	if this.LastTransactionId != that.LastTransactionId {
+		return false
+	}
+	if this.SupportedVersion != that.SupportedVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1550,6 +1554,11 @@ func (m *RegisterVolume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.LastTransactionId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastTransactionId))
@@ -2140,6 +2149,9 @@ func (m *RegisterVolume) SizeVT() (n int) {
 	}
 	if m.LastTransactionId != 0 {
 		n += 9
+	}
+	if m.SupportedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3675,6 +3687,25 @@ func (m *RegisterVolume) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastTransactionId = TransactionID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -164,6 +164,8 @@ type View struct {
 	// A hash of volumes, which is omitted if the caller already has this version.
 	VolumesVersion uint64         `protobuf:"fixed64,6,opt,name=volumes_version,json=volumesVersion,proto3" json:"volumes_version,omitempty"`
 	Volumes        []*VolumeRoute `protobuf:"bytes,7,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	// The logged version as far as this coordinator has applied the log (R18).
+	ClusterVersion ClusterVersion `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *View) GetVolumes() []*VolumeRoute {
 		return x.Volumes
 	}
 	return nil
+}
+
+func (x *View) GetClusterVersion() ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type VolumeRoute struct {
@@ -540,9 +549,10 @@ type Heartbeat struct {
 	StagedBytes   uint64 `protobuf:"varint,8,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	ReplicaCount  uint64 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// The volume frees none of the replicas that it brought from another cluster.
-	IsRetaining   bool `protobuf:"varint,10,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetaining      bool           `protobuf:"varint,10,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
+	SupportedVersion ClusterVersion `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -643,6 +653,13 @@ func (x *Heartbeat) GetIsRetaining() bool {
 		return x.IsRetaining
 	}
 	return false
+}
+
+func (x *Heartbeat) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -820,7 +837,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"#internal/protocol/coordinator.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a\x1dinternal/protocol/types.proto\"\a\n" +
 	"\x05Empty\"6\n" +
 	"\vViewRequest\x12'\n" +
-	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\"\x8d\x02\n" +
+	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\"\xb6\x02\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -829,7 +846,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x15coordinator_addresses\x18\x04 \x03(\tR\x14coordinatorAddresses\x12\x19\n" +
 	"\blog_time\x18\x05 \x01(\x03R\alogTime\x12'\n" +
 	"\x0fvolumes_version\x18\x06 \x01(\x06R\x0evolumesVersion\x122\n" +
-	"\avolumes\x18\a \x03(\v2\x18.zalstore.v1.VolumeRouteR\avolumes\"]\n" +
+	"\avolumes\x18\a \x03(\v2\x18.zalstore.v1.VolumeRouteR\avolumes\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"]\n" +
 	"\vVolumeRoute\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
@@ -849,7 +867,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
-	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xce\x02\n" +
+	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xfb\x02\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -865,7 +883,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\fstaged_bytes\x18\b \x01(\x04R\vstagedBytes\x12#\n" +
 	"\rreplica_count\x18\t \x01(\x04R\freplicaCount\x12!\n" +
 	"\fis_retaining\x18\n" +
-	" \x01(\bR\visRetaining\"g\n" +
+	" \x01(\bR\visRetaining\x12+\n" +
+	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"g\n" +
 	"\x11HeartbeatResponse\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.zalstore.v1.ViewR\x04view\x12+\n" +
 	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\x83\x01\n" +

@@ -35,7 +35,8 @@ type LookupRequest struct {
 	PartNumber   uint32 `protobuf:"varint,6,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
 	IncludeParts bool   `protobuf:"varint,7,opt,name=include_parts,json=includeParts,proto3" json:"include_parts,omitempty"`
 	// If not 0, the response omits the trailing chunks with which it would exceed this size. It keeps the first chunk.
-	MaxResponseBytes uint32 `protobuf:"varint,8,opt,name=max_response_bytes,json=maxResponseBytes,proto3" json:"max_response_bytes,omitempty"`
+	MaxResponseBytes uint32         `protobuf:"varint,8,opt,name=max_response_bytes,json=maxResponseBytes,proto3" json:"max_response_bytes,omitempty"`
+	SupportedVersion ClusterVersion `protobuf:"varint,9,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -122,6 +123,13 @@ func (x *LookupRequest) GetIncludeParts() bool {
 func (x *LookupRequest) GetMaxResponseBytes() uint32 {
 	if x != nil {
 		return x.MaxResponseBytes
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
 	}
 	return 0
 }
@@ -224,9 +232,10 @@ type Query struct {
 	//	*Query_ListUploads
 	//	*Query_ListParts
 	//	*Query_ListAccessKeys
-	Operation     isQuery_Operation `protobuf_oneof:"operation"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Operation        isQuery_Operation `protobuf_oneof:"operation"`
+	SupportedVersion ClusterVersion    `protobuf:"varint,15,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -318,6 +327,13 @@ func (x *Query) GetListAccessKeys() *ListAccessKeys {
 		}
 	}
 	return nil
+}
+
+func (x *Query) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 type isQuery_Operation interface {
@@ -1098,7 +1114,7 @@ var File_internal_protocol_queries_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/protocol/queries.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xfe\x01\n" +
+	"\x1finternal/protocol/queries.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xab\x02\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1f\n" +
@@ -1109,14 +1125,15 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\vpart_number\x18\x06 \x01(\rR\n" +
 	"partNumber\x12#\n" +
 	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\x12,\n" +
-	"\x12max_response_bytes\x18\b \x01(\rR\x10maxResponseBytes\"\x86\x02\n" +
+	"\x12max_response_bytes\x18\b \x01(\rR\x10maxResponseBytes\x12+\n" +
+	"\x11supported_version\x18\t \x01(\rR\x10supportedVersion\"\x86\x02\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\x06object\x18\x01 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12!\n" +
 	"\frange_offset\x18\x02 \x01(\x04R\vrangeOffset\x12!\n" +
 	"\frange_length\x18\x03 \x01(\x04R\vrangeLength\x12*\n" +
 	"\x06chunks\x18\x04 \x03(\v2\x12.zalstore.v1.ChunkR\x06chunks\x12,\n" +
 	"\x12first_chunk_offset\x18\x05 \x01(\x04R\x10firstChunkOffset\x12'\n" +
-	"\x05parts\x18\x06 \x03(\v2\x11.zalstore.v1.PartR\x05parts\"\x8c\x03\n" +
+	"\x05parts\x18\x06 \x03(\v2\x11.zalstore.v1.PartR\x05parts\"\xb9\x03\n" +
 	"\x05Query\x127\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\v2\x16.zalstore.v1.GetBucketH\x00R\tgetBucket\x12=\n" +
@@ -1125,7 +1142,8 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\flist_uploads\x18\x04 \x01(\v2\x18.zalstore.v1.ListUploadsH\x00R\vlistUploads\x127\n" +
 	"\n" +
 	"list_parts\x18\x05 \x01(\v2\x16.zalstore.v1.ListPartsH\x00R\tlistParts\x12G\n" +
-	"\x10list_access_keys\x18\x06 \x01(\v2\x1b.zalstore.v1.ListAccessKeysH\x00R\x0elistAccessKeysB\v\n" +
+	"\x10list_access_keys\x18\x06 \x01(\v2\x1b.zalstore.v1.ListAccessKeysH\x00R\x0elistAccessKeys\x12+\n" +
+	"\x11supported_version\x18\x0f \x01(\rR\x10supportedVersionB\v\n" +
 	"\toperation\"\xc8\x02\n" +
 	"\vQueryResult\x12-\n" +
 	"\abuckets\x18\x01 \x03(\v2\x13.zalstore.v1.BucketR\abuckets\x12-\n" +

@@ -32,6 +32,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.PartNumber = m.PartNumber
 	r.IncludeParts = m.IncludeParts
 	r.MaxResponseBytes = m.MaxResponseBytes
+	r.SupportedVersion = m.SupportedVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -82,6 +83,7 @@ func (m *Query) CloneVT() *Query {
 		return (*Query)(nil)
 	}
 	r := new(Query)
+	r.SupportedVersion = m.SupportedVersion
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isQuery_Operation }).CloneVT()
 	}
@@ -459,6 +461,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.MaxResponseBytes != that.MaxResponseBytes {
 		return false
 	}
+	if this.SupportedVersion != that.SupportedVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -546,6 +551,9 @@ func (this *Query) EqualVT(that *Query) bool {
 		if !this.Operation.(interface{ EqualVT(isQuery_Operation) bool }).EqualVT(that.Operation) {
 			return false
 		}
+	}
+	if this.SupportedVersion != that.SupportedVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1152,6 +1160,11 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.MaxResponseBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxResponseBytes))
 		i--
@@ -1329,6 +1342,11 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x78
 	}
 	return len(dAtA) - i, nil
 }
@@ -2181,6 +2199,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.MaxResponseBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxResponseBytes))
 	}
+	if m.SupportedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2228,6 +2249,9 @@ func (m *Query) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.SupportedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2781,6 +2805,25 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3290,6 +3333,25 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Query_ListAccessKeys{ListAccessKeys: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,13 +41,15 @@ const (
 	// The transaction is aborted and its request has no outcome. Begin again with the same request ID.
 	Code_ABORTED Code = 8
 	// The cluster ID or volume ID in the request is not the receiver's.
-	Code_WRONG_CLUSTER        Code = 9
-	Code_WRONG_VOLUME         Code = 10
-	Code_STALE_EPOCH          Code = 11
-	Code_VOLUME_FULL          Code = 12
-	Code_REPLICA_NOT_FOUND    Code = 13
-	Code_REPLICA_CORRUPT      Code = 14
-	Code_TOO_FEW_VOLUMES      Code = 15
+	Code_WRONG_CLUSTER     Code = 9
+	Code_WRONG_VOLUME      Code = 10
+	Code_STALE_EPOCH       Code = 11
+	Code_VOLUME_FULL       Code = 12
+	Code_REPLICA_NOT_FOUND Code = 13
+	Code_REPLICA_CORRUPT   Code = 14
+	Code_TOO_FEW_VOLUMES   Code = 15
+	// The sender does not support the cluster's version, and must be upgraded. The call had no effect.
+	Code_UNSUPPORTED_VERSION  Code = 16
 	Code_BUCKET_NOT_FOUND     Code = 20
 	Code_BUCKET_EXISTS        Code = 21
 	Code_BUCKET_NOT_EMPTY     Code = 22
@@ -82,6 +84,7 @@ var (
 		13: "REPLICA_NOT_FOUND",
 		14: "REPLICA_CORRUPT",
 		15: "TOO_FEW_VOLUMES",
+		16: "UNSUPPORTED_VERSION",
 		20: "BUCKET_NOT_FOUND",
 		21: "BUCKET_EXISTS",
 		22: "BUCKET_NOT_EMPTY",
@@ -113,6 +116,7 @@ var (
 		"REPLICA_NOT_FOUND":    13,
 		"REPLICA_CORRUPT":      14,
 		"TOO_FEW_VOLUMES":      15,
+		"UNSUPPORTED_VERSION":  16,
 		"BUCKET_NOT_FOUND":     20,
 		"BUCKET_EXISTS":        21,
 		"BUCKET_NOT_EMPTY":     22,
@@ -218,7 +222,8 @@ type Request struct {
 	DeadlineLogTime int64  `protobuf:"varint,2,opt,name=deadline_log_time,json=deadlineLogTime,proto3" json:"deadline_log_time,omitempty"`
 	// The ID was derived from the caller's idempotency token, so a retry may arrive through another client with a
 	// later deadline. The outcome is kept for IdempotencyRetention instead of until the deadline.
-	HasIdempotencyToken bool `protobuf:"varint,3,opt,name=has_idempotency_token,json=hasIdempotencyToken,proto3" json:"has_idempotency_token,omitempty"`
+	HasIdempotencyToken bool           `protobuf:"varint,3,opt,name=has_idempotency_token,json=hasIdempotencyToken,proto3" json:"has_idempotency_token,omitempty"`
+	SupportedVersion    ClusterVersion `protobuf:"varint,4,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -272,6 +277,13 @@ func (x *Request) GetHasIdempotencyToken() bool {
 		return x.HasIdempotencyToken
 	}
 	return false
+}
+
+func (x *Request) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 // Owner names the one metadata row that stores a chunk's replica names: the object row if upload_id is 0, else the
@@ -544,10 +556,11 @@ type Vote struct {
 	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Every state of the volume's disk whose log reaches this position in this epoch contains the replica (R12).
-	LogPosition   uint64 `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
-	Checksum      uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogPosition      uint64         `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	Checksum         uint32         `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	SupportedVersion ClusterVersion `protobuf:"varint,5,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
@@ -604,6 +617,13 @@ func (x *Vote) GetLogPosition() uint64 {
 func (x *Vote) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Vote) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
 	}
 	return 0
 }
@@ -1431,11 +1451,12 @@ var File_internal_protocol_types_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/types.proto\x12\vzalstore.v1\"y\n" +
+	"\x1dinternal/protocol/types.proto\x12\vzalstore.v1\"\xa6\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\x11deadline_log_time\x18\x02 \x01(\x03R\x0fdeadlineLogTime\x122\n" +
-	"\x15has_idempotency_token\x18\x03 \x01(\bR\x13hasIdempotencyToken\"\x88\x01\n" +
+	"\x15has_idempotency_token\x18\x03 \x01(\bR\x13hasIdempotencyToken\x12+\n" +
+	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\"\x88\x01\n" +
 	"\x05Owner\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
@@ -1454,12 +1475,13 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x120\n" +
 	"\breplicas\x18\x03 \x03(\v2\x14.zalstore.v1.ReplicaR\breplicas\x12(\n" +
-	"\x05owner\x18\x04 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\"x\n" +
+	"\x05owner\x18\x04 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\"\xa5\x01\n" +
 	"\x04Vote\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"C\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12+\n" +
+	"\x11supported_version\x18\x05 \x01(\rR\x10supportedVersion\"C\n" +
 	"\tCondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x01(\tR\aifMatch\x12\x1b\n" +
 	"\tif_absent\x18\x02 \x01(\bR\bifAbsent\"2\n" +
@@ -1522,7 +1544,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"needsAudit\"n\n" +
 	"\x0eRepairSettings\x125\n" +
 	"\x17volume_bytes_per_second\x18\x01 \x01(\x04R\x14volumeBytesPerSecond\x12%\n" +
-	"\x0eis_rebalancing\x18\x02 \x01(\bR\risRebalancing*\xbc\x04\n" +
+	"\x0eis_rebalancing\x18\x02 \x01(\bR\risRebalancing*\xd5\x04\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\x14\n" +
@@ -1542,7 +1564,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\vVOLUME_FULL\x10\f\x12\x15\n" +
 	"\x11REPLICA_NOT_FOUND\x10\r\x12\x13\n" +
 	"\x0fREPLICA_CORRUPT\x10\x0e\x12\x13\n" +
-	"\x0fTOO_FEW_VOLUMES\x10\x0f\x12\x14\n" +
+	"\x0fTOO_FEW_VOLUMES\x10\x0f\x12\x17\n" +
+	"\x13UNSUPPORTED_VERSION\x10\x10\x12\x14\n" +
 	"\x10BUCKET_NOT_FOUND\x10\x14\x12\x11\n" +
 	"\rBUCKET_EXISTS\x10\x15\x12\x14\n" +
 	"\x10BUCKET_NOT_EMPTY\x10\x16\x12\x11\n" +

@@ -28,6 +28,7 @@ func (m *Request) CloneVT() *Request {
 	r := new(Request)
 	r.DeadlineLogTime = m.DeadlineLogTime
 	r.HasIdempotencyToken = m.HasIdempotencyToken
+	r.SupportedVersion = m.SupportedVersion
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -137,6 +138,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.Epoch = m.Epoch
 	r.LogPosition = m.LogPosition
 	r.Checksum = m.Checksum
+	r.SupportedVersion = m.SupportedVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -423,6 +425,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.HasIdempotencyToken != that.HasIdempotencyToken {
 		return false
 	}
+	if this.SupportedVersion != that.SupportedVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -569,6 +574,9 @@ func (this *Vote) EqualVT(that *Vote) bool {
 		return false
 	}
 	if this.Checksum != that.Checksum {
+		return false
+	}
+	if this.SupportedVersion != that.SupportedVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -979,6 +987,11 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HasIdempotencyToken {
 		i--
 		if m.HasIdempotencyToken {
@@ -1264,6 +1277,11 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Checksum != 0 {
 		i -= 4
@@ -2031,6 +2049,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.HasIdempotencyToken {
 		n += 2
 	}
+	if m.SupportedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2141,6 +2162,9 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.Checksum != 0 {
 		n += 5
+	}
+	if m.SupportedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2540,6 +2564,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasIdempotencyToken = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3177,6 +3220,25 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,3 +12,13 @@ const (
 	// SupportedClusterVersion is the highest version that this program supports.
 	SupportedClusterVersion = ClusterVersion1
 )
+
+// CheckSupportedVersion returns an error with Code_UNSUPPORTED_VERSION if supportedVersion is below clusterVersion.
+// sender says in the message which program must be upgraded.
+func CheckSupportedVersion(sender string, supportedVersion, clusterVersion ClusterVersion) error {
+	if supportedVersion >= clusterVersion {
+		return nil
+	}
+	return Errorf(Code_UNSUPPORTED_VERSION, "the cluster has version %d, but the %s supports only version %d: upgrade it",
+		clusterVersion, sender, supportedVersion)
+}
