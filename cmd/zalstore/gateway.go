@@ -57,6 +57,7 @@ Every request needs an access key from 'zalstore key create'.`,
 			clientConfig.CacheBytes = cmp.Or(clientConfig.CacheBytes, client.CacheDisabled)
 			clientConfig.Coordinators, clientConfig.Secret = environment.coordinators, environment.secret.Encode()
 			clientConfig.Logger, clientConfig.Registerer = environment.logger, environment.monitor.Registry
+			installClientFaults(&clientConfig, environment.network)
 			if config.Client, err = client.New(clientConfig); err != nil {
 				return err
 			}

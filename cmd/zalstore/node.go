@@ -103,6 +103,7 @@ func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, n
 	if err != nil {
 		return err
 	}
+	network = installNodeFaults(network, f.listenAddress)
 	listener, err := f.listenForMetrics()
 	if err != nil {
 		return err

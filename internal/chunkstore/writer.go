@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/base/faulthook"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -83,7 +84,9 @@ func (w *writer) writeNextBatch() error {
 		}
 	}
 	if len(w.batch.finished) > 0 {
-		if err := w.active.file.Sync(); err != nil {
+		if faulthook.IsPlanted(faulthook.VoteBeforeSync) {
+			defer func() { _ = w.active.file.Sync() }()
+		} else if err := w.active.file.Sync(); err != nil {
 			return err
 		}
 		w.store.metrics.batchSeconds.Observe(time.Since(startTime).Seconds())

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"sync"
+
+	"github.com/zalvora/zalstore/internal/base/faulthook"
 )
 
 const maxQueuedReads = 1 << 18
@@ -37,6 +39,10 @@ type readQueue struct {
 // a bounded time with an error that wraps ErrUnavailable or ErrOverloaded. callback runs within StartRead or in the
 // Raft loop, so it must return at once and leave the read itself to another goroutine.
 func (n *Node) StartRead(scope Scope, callback func(error)) {
+	if faulthook.IsPlanted(faulthook.LookupWithoutReadIndex) {
+		callback(nil)
+		return
+	}
 	wasEmpty, err := n.reads.addRead(read{scope, callback})
 	if err != nil {
 		callback(err)

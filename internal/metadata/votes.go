@@ -3,6 +3,7 @@ package metadata
 import (
 	"fmt"
 
+	"github.com/zalvora/zalstore/internal/base/faulthook"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -37,6 +38,8 @@ func (m *machine) checkVotes(prepare *protocol.Prepare, votes []*protocol.Vote) 
 		switch v, vote := findByVolumeID(m.volumes, id), findVote(votes, id); {
 		case v == nil || v.description.State == protocol.VolumeState_VOLUME_REMOVED:
 			problem = "is not in the cluster"
+		case faulthook.IsPlanted(faulthook.CommitWithTwoVotes) && vote == nil && len(votes) == 2:
+			continue
 		case vote == nil:
 			problem = "has not voted"
 		case vote.Epoch != v.description.Epoch:
@@ -57,7 +60,7 @@ func (m *machine) checkVotes(prepare *protocol.Prepare, votes []*protocol.Vote) 
 func (m *machine) recordVotes(prepare *protocol.Prepare, votes []*protocol.Vote) {
 	for _, id := range prepare.VolumeIds {
 		vote, counters := findVote(votes, id), m.changeCounters(id)
-		counters.requiredPosition.raiseTo(diskPosition{vote.Epoch, vote.LogPosition})
+		counters.requiredPosition.raiseTo(diskPosition{vote.GetEpoch(), vote.GetLogPosition()})
 		counters.replicaCount++
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/base/faulthook"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/test/faults/inject"
 	"github.com/zalvora/zalstore/test/history"
@@ -32,7 +33,7 @@ type scenarioOptions struct {
 	coordinatorCount, volumeCount int
 	environment                   []string
 	seed                          uint64
-	bug                           plantedBug
+	bug                           faulthook.Bug
 }
 
 // scenario is a cluster under a recorded workload, half of which uses S3 and half the Go client.
@@ -60,13 +61,15 @@ func startScenario(t *testing.T, options scenarioOptions) *scenario {
 	t.Cleanup(releaseSlot)
 
 	s := &scenario{t: t, markerDirectory: t.TempDir()}
-	markerVariable := inject.DirectoryVariable + "=" + s.markerDirectory
+	hookVariables := []string{
+		inject.DirectoryVariable + "=" + s.markerDirectory, faulthook.BugVariable + "=" + string(options.bug),
+	}
 	s.Cluster = testcluster.Start(t, testcluster.Options{
-		CoordinatorCount: options.coordinatorCount, VolumeCount: options.volumeCount, Executable: buildNode(t, options.bug),
-		Environment: slices.Concat(options.environment, []string{markerVariable, "ZALSTORE_DELETION_GRACE=1s", "ZALSTORE_CACHE_SIZE=1MiB"}),
+		CoordinatorCount: options.coordinatorCount, VolumeCount: options.volumeCount, Executable: buildNode(t),
+		Environment: slices.Concat(options.environment, hookVariables, []string{"ZALSTORE_DELETION_GRACE=1s", "ZALSTORE_CACHE_SIZE=1MiB"}),
 	})
 	for _, node := range s.GetNodes() {
-		node.Environment = []string{markerVariable}
+		node.Environment = hookVariables
 	}
 	s.admin, s.directClient = s.NewOperator(), s.NewClient()
 	require.NoError(t, s.directClient.CreateBucket(t.Context(), bucket))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/faulthook"
 	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -70,6 +71,9 @@ func (s *staging) collectVotes(ctx context.Context, waiter *retry.Waiter) (err e
 		case ctx.Err() != nil:
 			err = context.Cause(ctx)
 		case len(waiter.Replies) == 0:
+			if faulthook.IsPlanted(faulthook.CommitWithTwoVotes) && len(s.votes) == 2 {
+				return nil
+			}
 			err = s.checkProgress()
 		}
 	}

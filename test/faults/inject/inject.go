@@ -1,5 +1,5 @@
-// Package inject adds network and disk faults to the node processes of the fault suite, which links it in through a
-// build overlay.
+// Package inject adds network and disk faults to the node processes of the fault suite, which links it in with the
+// build tag faulthooks.
 //
 // A fault is active while its marker file exists. It therefore starts and ends for all processes at once, also for
 // paused ones, and outlasts a restart. A process that a fault affects writes to the marker.

@@ -1,0 +1,6 @@
+//go:build !faulthooks
+
+package faulthook
+
+// IsPlanted returns false.
+func IsPlanted(Bug) bool { return false }
