@@ -35,6 +35,8 @@ const (
 type Config struct {
 	Client        *client.Client
 	ListenAddress string
+	// Listen opens ListenAddress. The default uses TCP.
+	Listen func(address string) (net.Listener, error)
 	// Region is reported as the location of every bucket. Requests may be signed for any region.
 	Region string
 	// Domain makes a request for the host BUCKET.Domain address that bucket.
@@ -55,6 +57,9 @@ func (c *Config) setDefaults() {
 	c.Domain = cmp.Or(c.Domain, DefaultDomain)
 	c.IdleTimeout = cmp.Or(c.IdleTimeout, DefaultIdleTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.Listen == nil {
+		c.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+	}
 	if c.SetReady == nil {
 		c.SetReady = func(bool) {}
 	}
@@ -63,7 +68,7 @@ func (c *Config) setDefaults() {
 // Run serves S3 requests until ctx ends, and then gives the requests in progress one minute to finish.
 func Run(ctx context.Context, config Config) error {
 	config.setDefaults()
-	listener, err := openListener(ctx, &config)
+	listener, err := openListener(&config)
 	if err != nil {
 		return err
 	}
@@ -96,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // openListener offers only HTTP/1.1, as S3 does, so a request has its socket to itself.
-func openListener(ctx context.Context, config *Config) (net.Listener, error) {
+func openListener(config *Config) (net.Listener, error) {
 	var tlsConfig *tls.Config
 	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
 		certificate, err := tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
@@ -105,7 +110,7 @@ func openListener(ctx context.Context, config *Config) (net.Listener, error) {
 		}
 		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress)
+	listener, err := config.Listen(config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for S3 requests: %w", err)
 	}

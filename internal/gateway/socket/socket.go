@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,6 +41,9 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if _, isTCP := conn.(*net.TCPConn); !isTCP {
+		return &Conn{transport: genericTransport{conn}, idleTimeout: l.IdleTimeout}, nil
+	}
 	tcpConn := tcp.NewConn(conn)
 	limitUnsentBytes(tcpConn.TCPConn)
 	return &Conn{transport: tcpConn, idleTimeout: l.IdleTimeout}, nil
@@ -58,6 +62,15 @@ func limitUnsentBytes(conn *net.TCPConn) {
 type transport interface {
 	net.Conn
 	WriteWithPrefix(prefix, data []byte) (int, error)
+}
+
+// genericTransport adapts a connection of another network than TCP.
+type genericTransport struct {
+	net.Conn
+}
+
+func (t genericTransport) WriteWithPrefix(prefix, data []byte) (int, error) {
+	return t.Write(slices.Concat(prefix, data))
 }
 
 // Conn is a connection that manages its own write deadline.
