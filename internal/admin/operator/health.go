@@ -1,13 +1,6 @@
 package operator
 
-import (
-	"fmt"
-	"slices"
-
-	"github.com/dustin/go-humanize/english"
-
-	"github.com/zalvora/zalstore/internal/protocol"
-)
+import "github.com/zalvora/zalstore/internal/protocol"
 
 // maxHealthyLagEntries is a few seconds of log at full load.
 const maxHealthyLagEntries = 10_000
@@ -88,49 +81,4 @@ func (r *Report) CountVolumes() map[State]int {
 		}
 	}
 	return counts
-}
-
-func (r *Report) assessHealth() {
-	r.Problems, r.Warnings = r.findProblems(), r.findWarnings()
-	r.IsHealthy = len(r.Problems) == 0
-}
-
-func (r *Report) findProblems() []string {
-	problems := []string{}
-	if !r.AcceptsPuts {
-		problems = append(problems, fmt.Sprintf("puts are refused: fewer than %d volumes are writable", protocol.ReplicaCount))
-	}
-	for _, coordinator := range r.Coordinators {
-		if coordinator.State == StateDown || coordinator.State == StateLagging {
-			problems = append(problems, fmt.Sprintf("coordinator %s is %s", coordinator.Address, coordinator.State))
-		}
-	}
-	counts := r.CountVolumes()
-	for _, state := range []State{StateLost, StateDown, StateAuditing, StateReadOnly} {
-		if counts[state] > 0 {
-			problems = append(problems, english.Plural(counts[state], "volume is ", "volumes are ")+string(state))
-		}
-	}
-	if index := slices.IndexFunc(r.Volumes, func(volume VolumeReport) bool { return volume.State == StateUnreachable }); index >= 0 {
-		problems = append(problems, fmt.Sprintf("%s unreachable despite heartbeats: %s",
-			english.Plural(counts[StateUnreachable], "volume is", "volumes are"), r.Volumes[index].ProbeError))
-	}
-	if count := int(r.Repair.UnderReplicatedCount); count > 0 {
-		problems = append(problems, english.Plural(count, "chunk has", "chunks have")+" an unavailable or damaged replica")
-	}
-	return problems
-}
-
-func (r *Report) findWarnings() []string {
-	writableDomains := make(map[string]bool)
-	for _, volume := range r.Volumes {
-		if volume.State == StateWritable {
-			writableDomains[volume.FailureDomain] = true
-		}
-	}
-	if !r.AcceptsPuts || len(writableDomains) == 0 || len(writableDomains) >= protocol.ReplicaCount {
-		return []string{}
-	}
-	return []string{fmt.Sprintf("writable volumes are in only %s, so replicas of a new object share one",
-		english.Plural(len(writableDomains), "failure domain", ""))}
 }

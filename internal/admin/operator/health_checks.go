@@ -1,0 +1,53 @@
+package operator
+
+// Severity is the effect of a failed check.
+type Severity int
+
+const (
+	// SeverityProblem makes the cluster unhealthy, so 'zalstore status --wait' waits for it to end.
+	SeverityProblem Severity = iota
+	// SeverityWarning names a risk that breaks no promise now and that stopping one node does not increase.
+	SeverityWarning
+)
+
+// HealthCheck is one condition that 'zalstore status' reports.
+type HealthCheck struct {
+	Severity Severity
+	// Describe returns one line for the operator, or "" if the condition is absent.
+	Describe func(*Report) string
+	// Alert names the rule in deploy/prometheus that fires for the same condition, and Procedure the heading in
+	// docs/operations.md that says what to do.
+	Alert, Procedure string
+}
+
+// HealthChecks lists every check in the order of the output.
+var HealthChecks = []HealthCheck{
+	{SeverityProblem, describeRefusedPuts, "ZalstoreTooFewWritableVolumes", "Requests fail"},
+
+	{SeverityProblem, describeCoordinatorsIn(StateDown), "ZalstoreNodeDown", "A coordinator fails"},
+	{SeverityProblem, describeCoordinatorsIn(StateLagging), "ZalstoreCoordinatorLagging", "A coordinator fails"},
+
+	{SeverityProblem, describeVolumesIn(StateLost), "ZalstoreNodeDown", "A volume fails"},
+	{SeverityProblem, describeVolumesIn(StateDown), "ZalstoreNodeDown", "A volume fails"},
+	{SeverityProblem, describeVolumesIn(StateAuditing), "ZalstoreNodeDown", "A volume fails"},
+	{SeverityProblem, describeVolumesIn(StateReadOnly), "ZalstoreVolumeAlmostFull", "A volume fails"},
+	{SeverityProblem, describeUnreachableVolumes, "ZalstoreVolumesUnreachable", "A volume fails"},
+
+	{SeverityProblem, describeUnderReplication, "ZalstoreChunksUnderReplicated", "A volume fails"},
+
+	{SeverityWarning, describeTooFewDomains, "", "Install"},
+}
+
+func (r *Report) assessHealth() {
+	r.Problems, r.Warnings = []string{}, []string{}
+	for _, check := range HealthChecks {
+		switch line := check.Describe(r); {
+		case line == "":
+		case check.Severity == SeverityProblem:
+			r.Problems = append(r.Problems, line)
+		default:
+			r.Warnings = append(r.Warnings, line)
+		}
+	}
+	r.IsHealthy = len(r.Problems) == 0
+}

@@ -1,0 +1,45 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+)
+
+func describeCoordinatorsIn(state State) func(*Report) string {
+	return func(r *Report) string {
+		var addresses []string
+		for _, coordinator := range r.Coordinators {
+			if coordinator.State == state {
+				addresses = append(addresses, coordinator.Address)
+			}
+		}
+		switch len(addresses) {
+		case 0:
+			return ""
+		case 1:
+			return fmt.Sprintf("coordinator %s is %s", addresses[0], state)
+		default:
+			return fmt.Sprintf("coordinators %s are %s", strings.Join(addresses, ", "), state)
+		}
+	}
+}
+
+func describeVolumesIn(state State) func(*Report) string {
+	return func(r *Report) string {
+		if count := r.CountVolumes()[state]; count > 0 {
+			return english.Plural(count, "volume is ", "volumes are ") + string(state)
+		}
+		return ""
+	}
+}
+
+func describeUnreachableVolumes(r *Report) string {
+	index := slices.IndexFunc(r.Volumes, func(volume VolumeReport) bool { return volume.State == StateUnreachable })
+	if index < 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s despite heartbeats: %s", describeVolumesIn(StateUnreachable)(r), r.Volumes[index].ProbeError)
+}
