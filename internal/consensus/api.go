@@ -42,6 +42,9 @@ type Entry struct {
 	LogTime int64
 	// UnixMillis is the proposing leader's wall clock. It is 0 in an entry without commands.
 	UnixMillis int64
+	// ClusterVersion is the version in force for this entry (R18). It never falls. The first entry of a version has no
+	// commands.
+	ClusterVersion protocol.ClusterVersion
 	// Commands must not be modified.
 	Commands [][]byte
 }
@@ -49,7 +52,9 @@ type Entry struct {
 // AppliedState is what the state machine stores atomically with the effect of the entries up to Index.
 type AppliedState struct {
 	Index, Term uint64
-	// Group is opaque to the state machine. It encodes the members, the witnesses and the log time.
+	// ClusterVersion is that of the entry at Index.
+	ClusterVersion protocol.ClusterVersion
+	// Group is opaque to the state machine. It encodes the members, the witnesses, the log time and the version.
 	Group []byte
 }
 
@@ -119,6 +124,10 @@ type Config struct {
 	OnLeadership func(term uint64, isLeader bool)
 	// GetVolumeClusterID returns a cluster ID that some volume has named, or 0. It may be nil.
 	GetVolumeClusterID func() protocol.ClusterID
+	// PrepareClusterVersion is called before the node uses a state of version, at every start and whenever the version
+	// rises. Its error stops the node. It may be nil.
+	PrepareClusterVersion func(version protocol.ClusterVersion) error
+	Versions              VersionLimits
 	// LogRetentionBytes is the minimum size of the log that is kept for lagging members. 0 means 512 MiB.
 	LogRetentionBytes int64
 	Logger            *slog.Logger
@@ -135,8 +144,15 @@ type Witness struct {
 type Member struct {
 	Address   string
 	IsLearner bool
-	// MatchIndex is the last index that the member is known to hold. Only the leader reports it.
+
+	// Only the leader reports the remaining fields.
+
+	// MatchIndex is the last index that the member is known to hold.
 	MatchIndex uint64
+	// IsResponsive means that the member takes part in Raft and has recently answered.
+	IsResponsive bool
+	// SupportedVersion is the highest cluster version that the member supported when it last answered in this term.
+	SupportedVersion protocol.ClusterVersion
 }
 
 // Status is a recent view of a node. Its slices are shared and must not be modified.
@@ -150,6 +166,8 @@ type Status struct {
 	// LogTime estimates the current log time, in milliseconds.
 	LogTime      int64
 	AppliedIndex uint64
-	Members      []Member
-	Witnesses    []Witness
+	// ClusterVersion is the version at AppliedIndex.
+	ClusterVersion protocol.ClusterVersion
+	Members        []Member
+	Witnesses      []Witness
 }

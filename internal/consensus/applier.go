@@ -8,14 +8,20 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const groupStateVersion = 1
+// The group state has format 1 at cluster version 0, and format 2 above it.
+const (
+	groupStateFormat1 = 1
+	groupStateFormat2 = 2
+)
 
 // appliedGroup is a decoded AppliedState.
 type appliedGroup struct {
 	index, term uint64
 	logTime     int64
+	version     protocol.ClusterVersion
 	// configuration is nil until the first change.
 	configuration *consensuspb.Configuration
 }
@@ -39,7 +45,10 @@ func (c *leaderClock) getLogTime() int64 {
 type applier struct {
 	stateMachine StateMachine
 	onLeadership func(term uint64, isLeader bool)
-	state        atomic.Pointer[appliedGroup]
+	// getInitialVersion returns the version at which the cluster was formed.
+	getInitialVersion func() protocol.ClusterVersion
+	prepareVersion    func(protocol.ClusterVersion) error
+	state             atomic.Pointer[appliedGroup]
 	// clock is set between the two OnLeadership calls of a term.
 	clock atomic.Pointer[leaderClock]
 
@@ -49,8 +58,11 @@ type applier struct {
 	decodeError error
 }
 
-func newApplier(stateMachine StateMachine, onLeadership func(uint64, bool)) (*applier, error) {
-	result := &applier{stateMachine: stateMachine, onLeadership: onLeadership}
+func (n *Node) newApplier() (*applier, error) {
+	result := &applier{
+		stateMachine: n.config.StateMachine, onLeadership: n.config.OnLeadership, prepareVersion: n.prepareClusterVersion,
+		getInitialVersion: func() protocol.ClusterVersion { return n.cluster.Load().InitialClusterVersion },
+	}
 	return result, result.loadState()
 }
 
@@ -60,6 +72,9 @@ func (a *applier) getState() appliedGroup {
 
 func (a *applier) loadState() error {
 	state, err := decodeAppliedState(a.stateMachine.GetAppliedState())
+	if err == nil {
+		err = a.prepareVersion(state.version)
+	}
 	if err == nil {
 		a.startedState = *state
 		a.state.Store(state)
@@ -72,15 +87,25 @@ func decodeAppliedState(stored AppliedState) (*appliedGroup, error) {
 	if err := group.UnmarshalVT(stored.Group); err != nil {
 		return nil, fmt.Errorf("decode group state at index %d: %w", stored.Index, err)
 	}
-	if stored.Index > 0 && group.Version != groupStateVersion {
-		return nil, fmt.Errorf("group state has format version %d, this release reads %d", group.Version, groupStateVersion)
+	if stored.Index > 0 && group.Version != groupStateFormat1 && group.Version != groupStateFormat2 {
+		return nil, fmt.Errorf("group state has format version %d, this release reads %d and %d",
+			group.Version, groupStateFormat1, groupStateFormat2)
 	}
-	return &appliedGroup{index: stored.Index, term: stored.Term, logTime: group.LogTime, configuration: group.Configuration}, nil
+	return &appliedGroup{
+		index: stored.Index, term: stored.Term, logTime: group.LogTime, version: group.ClusterVersion,
+		configuration: group.Configuration,
+	}, VersionLimits{}.checkSupported(group.ClusterVersion)
 }
 
 func (g appliedGroup) encode() (AppliedState, error) {
-	group, err := (&consensuspb.GroupState{Version: groupStateVersion, Configuration: g.configuration, LogTime: g.logTime}).MarshalVT()
-	return AppliedState{Index: g.index, Term: g.term, Group: group}, err
+	state := &consensuspb.GroupState{
+		Version: groupStateFormat1, Configuration: g.configuration, LogTime: g.logTime, ClusterVersion: g.version,
+	}
+	if g.version > protocol.ClusterVersion0 {
+		state.Version = groupStateFormat2
+	}
+	group, err := state.MarshalVT()
+	return AppliedState{Index: g.index, Term: g.term, ClusterVersion: g.version, Group: group}, err
 }
 
 func (a *applier) prefetchEntries(logEntries []*raftpb.Entry) {
@@ -97,8 +122,13 @@ func (a *applier) prefetchEntries(logEntries []*raftpb.Entry) {
 func (a *applier) startEntries(logEntries []*raftpb.Entry) (finish func() ([]any, error)) {
 	var entries []Entry
 	var applied AppliedState
+	previousVersion := a.startedState.version
 	if a.decodeError == nil {
+		a.startedState.version = max(previousVersion, a.getInitialVersion())
 		entries, applied, a.decodeError = a.startedState.advance(logEntries)
+	}
+	if a.decodeError == nil && applied.ClusterVersion > previousVersion {
+		a.decodeError = a.prepareVersion(applied.ClusterVersion)
 	}
 	if err := a.decodeError; err != nil {
 		return func() ([]any, error) { return nil, err }
@@ -127,15 +157,20 @@ func (g *appliedGroup) advance(logEntries []*raftpb.Entry) ([]Entry, AppliedStat
 		if logEntry.GetIndex() != g.index+1 {
 			panic(fmt.Sprintf("consensus: entry %d follows applied index %d", logEntry.GetIndex(), g.index))
 		}
-		entries[i] = Entry{Index: logEntry.GetIndex(), Term: logEntry.GetTerm(), LogTime: g.logTime}
+		entries[i] = Entry{Index: logEntry.GetIndex(), Term: logEntry.GetTerm(), LogTime: g.logTime, ClusterVersion: g.version}
 		var err error
 		if logEntry.GetType() == raftpb.EntryConfChange {
 			_, g.configuration, err = decodeConfigurationEntry(logEntry)
+			entries[i].ClusterVersion = g.configuration.GetClusterVersion()
+			g.version = max(g.version, entries[i].ClusterVersion)
 		} else {
 			err = decodeCommands(&entries[i], logEntry.Data)
 		}
 		if err != nil {
 			return nil, AppliedState{}, err
+		}
+		if version := entries[i].ClusterVersion; version != g.version {
+			return nil, AppliedState{}, fmt.Errorf("entry %d has cluster version %d, expected %d", g.index+1, version, g.version)
 		}
 		g.index, g.term, g.logTime = entries[i].Index, entries[i].Term, entries[i].LogTime
 	}

@@ -55,8 +55,9 @@ type member struct {
 	process
 	peers   []string
 	current atomic.Pointer[incarnation]
-	// commandDuration applies from the next start.
+	// commandDuration and versions apply from the next start.
 	commandDuration time.Duration
+	versions        consensus.VersionLimits
 }
 
 func (m *member) getNode() *incarnation {
@@ -178,8 +179,8 @@ func (c *cluster) start(members ...*member) {
 			node.Node, err = consensus.Open(consensus.Config{
 				FS: m.fs, Directory: "/raft", Address: m.name, Peers: m.peers, Client: client, Server: server,
 				StateMachine: machine, GetVolumeClusterID: func() protocol.ClusterID { return protocol.ClusterID(c.volumeClusterID.Load()) },
-				LogRetentionBytes: c.logRetentionBytes,
-				Logger:            c.newLogger(m.name), Registerer: node.registry,
+				LogRetentionBytes: c.logRetentionBytes, Versions: m.versions,
+				Logger: c.newLogger(m.name), Registerer: node.registry,
 				OnLeadership: func(term uint64, isLeader bool) {
 					if isLeader {
 						assert.NoError(c.t, c.history.checkLeader(term, m.name))

@@ -49,6 +49,10 @@ func (c configurations) getApplied() *consensuspb.Configuration {
 	return c[0]
 }
 
+func (c configurations) getLatest() *consensuspb.Configuration {
+	return c[len(c)-1]
+}
+
 // withEntries returns the configurations after entries have been appended to the log or have replaced its suffix.
 func (c configurations) withEntries(entries []*raftpb.Entry) (configurations, error) {
 	for len(entries) > 0 && c[len(c)-1].Index >= entries[0].GetIndex() {
@@ -109,7 +113,8 @@ func (n *Node) getAppliedConfiguration() *consensuspb.Configuration {
 	if configuration := n.applier.getState().configuration; configuration != nil {
 		return configuration
 	}
-	return &consensuspb.Configuration{Voters: n.cluster.Load().InitialMembers}
+	cluster := n.cluster.Load()
+	return &consensuspb.Configuration{Voters: cluster.InitialMembers, ClusterVersion: cluster.InitialClusterVersion}
 }
 
 // loadConfigurations reads the active configurations from the log. No replica may be running.

@@ -44,6 +44,7 @@ func describeEntry(logEntry *raftpb.Entry, describeCommand func([]byte) (json.Ra
 			return fields, err
 		}
 	}
+	fields["cluster_version"] = entry.ClusterVersion
 	fields["log_time"], fields["unix_ms"], fields["commands"] = entry.LogTime, entry.UnixMillis, commands
 	return fields, nil
 }

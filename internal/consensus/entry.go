@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -11,24 +10,34 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// Entry format, version 1. Integers are little-endian. A term's first entry is empty. Any other normal entry is
+// Entries have format 1 at cluster version 0, and format 2 from the entry that raises the version on (R18). Integers
+// are little-endian. A term's first entry is empty. Any other normal entry is
 //
-//	version uint8 | log time int64 | Unix milliseconds int64 | { command size uvarint | command }
+//	prefix | log time int64 | Unix milliseconds int64 | { command size uvarint | command }
 //
 // A configuration entry is a raftpb.ConfChange whose context is
 //
-//	version uint8 | consensuspb.Configuration
+//	prefix | consensuspb.Configuration
+//
+// The prefix is
+//
+//	format uint8 | cluster version uint32, in format 2 only
 const (
-	entryVersion     = 1
-	entryHeaderBytes = 17
+	entryFormat1 = 1
+	entryFormat2 = 2
+
+	maxPrefixBytes      = 5
+	entryTimesBytes     = 16
+	maxEntryHeaderBytes = maxPrefixBytes + entryTimesBytes
 )
 
-// appendCommand adds command to the data of an entry, which is nil for the first command.
+// appendCommand adds command to the data of an unfinished entry, which is nil for the first command.
 func appendCommand(data, command []byte) []byte {
 	if addedBytes := protowire.SizeBytes(len(command)); data == nil {
-		data = make([]byte, entryHeaderBytes, entryHeaderBytes+addedBytes)
+		data = make([]byte, maxEntryHeaderBytes, maxEntryHeaderBytes+addedBytes)
 	} else if len(data)+addedBytes > cap(data) {
 		// append alone grows a large slice by a quarter, which allocates five times the final size.
 		data = slices.Grow(data, cap(data)+addedBytes)
@@ -36,33 +45,49 @@ func appendCommand(data, command []byte) []byte {
 	return protowire.AppendBytes(data, command)
 }
 
-func writeEntryHeader(data []byte, logTime, unixMillis int64) {
-	data[0] = entryVersion
-	binary.LittleEndian.PutUint64(data[1:], uint64(logTime))
-	binary.LittleEndian.PutUint64(data[9:], uint64(unixMillis))
+// finishEntry writes the header for which appendCommand has left room, and returns the entry's data.
+func finishEntry(data []byte, version protocol.ClusterVersion, logTime, unixMillis int64) []byte {
+	binary.LittleEndian.PutUint64(data[maxPrefixBytes:], uint64(logTime))
+	binary.LittleEndian.PutUint64(data[maxPrefixBytes+8:], uint64(unixMillis))
+	prefix := appendPrefix(make([]byte, 0, maxPrefixBytes), version)
+	data = data[maxPrefixBytes-len(prefix):]
+	copy(data, prefix)
+	return data
 }
 
-func checkEntryVersion(data []byte, minBytes int) error {
-	if len(data) > 0 && data[0] != entryVersion {
-		return fmt.Errorf("format version is %d, this release reads %d", data[0], entryVersion)
+func appendPrefix(data []byte, version protocol.ClusterVersion) []byte {
+	if version == protocol.ClusterVersion0 {
+		return append(data, entryFormat1)
 	}
-	if len(data) < minBytes {
-		return errors.New("header is truncated")
-	}
-	return nil
+	return binary.LittleEndian.AppendUint32(append(data, entryFormat2), uint32(version))
 }
 
-// decodeCommands fills in the times and commands of entry. The commands share memory with data.
-func decodeCommands(entry *Entry, data []byte) error {
+// consumePrefix returns the cluster version of an entry and the data after the prefix, which has at least minBytes.
+func consumePrefix(data []byte, minBytes int) (version protocol.ClusterVersion, rest []byte, err error) {
+	switch {
+	case len(data) > 0 && data[0] != entryFormat1 && data[0] != entryFormat2:
+		return 0, nil, fmt.Errorf("format version is %d, this release reads %d and %d", data[0], entryFormat1, entryFormat2)
+	case len(data) > minBytes && data[0] == entryFormat1:
+		return protocol.ClusterVersion0, data[1:], nil
+	case len(data) >= maxPrefixBytes+minBytes:
+		version = protocol.ClusterVersion(binary.LittleEndian.Uint32(data[1:]))
+		return version, data[maxPrefixBytes:], VersionLimits{}.checkSupported(version)
+	}
+	return 0, nil, fmt.Errorf("header is truncated at %d bytes", len(data))
+}
+
+// decodeCommands fills in the version, times and commands of entry, unless data is empty. The commands share memory
+// with data.
+func decodeCommands(entry *Entry, data []byte) (err error) {
 	if len(data) == 0 {
 		return nil
 	}
-	if err := checkEntryVersion(data, entryHeaderBytes); err != nil {
+	if entry.ClusterVersion, data, err = consumePrefix(data, entryTimesBytes); err != nil {
 		return fmt.Errorf("decode entry %d: %w", entry.Index, err)
 	}
-	entry.LogTime = int64(binary.LittleEndian.Uint64(data[1:]))
-	entry.UnixMillis = int64(binary.LittleEndian.Uint64(data[9:]))
-	for data = data[entryHeaderBytes:]; len(data) > 0; {
+	entry.LogTime = int64(binary.LittleEndian.Uint64(data))
+	entry.UnixMillis = int64(binary.LittleEndian.Uint64(data[8:]))
+	for data = data[entryTimesBytes:]; len(data) > 0; {
 		command, size := protowire.ConsumeBytes(data)
 		if size < 0 {
 			return fmt.Errorf("decode entry %d: %w", entry.Index, protowire.ParseError(size))
@@ -73,17 +98,18 @@ func decodeCommands(entry *Entry, data []byte) error {
 }
 
 func encodeConfiguration(configuration *consensuspb.Configuration) ([]byte, error) {
-	return proto.MarshalOptions{}.MarshalAppend([]byte{entryVersion}, configuration)
+	return proto.MarshalOptions{}.MarshalAppend(appendPrefix(nil, configuration.ClusterVersion), configuration)
 }
 
 func decodeConfigurationEntry(entry *raftpb.Entry) (*raftpb.ConfChange, *consensuspb.Configuration, error) {
 	change, configuration := new(raftpb.ConfChange), new(consensuspb.Configuration)
+	var content []byte
 	err := proto.Unmarshal(entry.Data, change)
 	if err == nil {
-		err = checkEntryVersion(change.Context, 1)
+		_, content, err = consumePrefix(change.Context, 0)
 	}
 	if err == nil {
-		err = configuration.UnmarshalVT(change.Context[1:])
+		err = configuration.UnmarshalVT(content)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("decode configuration entry %d: %w", entry.GetIndex(), err)

@@ -102,5 +102,10 @@ func (j *joiner) selectCluster(received reports) *consensuspb.Cluster {
 	if time.Since(j.startTime) < formationDelay {
 		return own
 	}
-	return &consensuspb.Cluster{ClusterId: protocol.ClusterID(consensuspb.GenerateID()), InitialMembers: j.config.Peers}
+	version := j.config.Versions.getInitial()
+	for _, address := range j.config.Peers[1:] {
+		version = min(version, received[address].SupportedVersion)
+	}
+	clusterID := protocol.ClusterID(consensuspb.GenerateID())
+	return &consensuspb.Cluster{ClusterId: clusterID, InitialMembers: j.config.Peers, InitialClusterVersion: version}
 }

@@ -48,13 +48,16 @@ func (n *Node) loadIdentity() error {
 		return fmt.Errorf("%s belongs to the coordinator at %s, but this coordinator's address is %s", n.config.Directory, identity.Address, n.config.Address)
 	}
 	n.cluster.Store(identity.Cluster)
-	return nil
+	return n.config.Versions.checkSupported(identity.Cluster.GetInitialClusterVersion())
 }
 
 // adoptCluster durably makes the node a part of cluster.
 func (n *Node) adoptCluster(cluster *consensuspb.Cluster) error {
 	if cluster.ClusterId == n.getClusterID() {
 		return nil
+	}
+	if err := n.prepareClusterVersion(cluster.InitialClusterVersion); err != nil {
+		return err
 	}
 	content, err := (&consensuspb.Identity{Cluster: cluster, Address: n.config.Address}).MarshalVT()
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -31,6 +33,8 @@ type leaderState struct {
 	tickCount      int
 	// contactTicks holds the tickCount at each member's last message.
 	contactTicks map[uint64]int
+	// supportedVersions holds what each member's last message reported.
+	supportedVersions map[uint64]protocol.ClusterVersion
 	// probeTriggers holds, until the next tick, the last heartbeat response of each member that is being probed. Raft
 	// answers every such response with a full append message, and many arrive at once when a partition ends.
 	probeTriggers map[uint64]*raftpb.Message
@@ -53,6 +57,7 @@ func (r *replica) beginLeadership() {
 	r.leader = &leaderState{
 		termStartIndex: r.state.lastIndex, gate: newCommitGate(r.state.lastIndex, r.node.wakeReplica),
 		contactTicks: map[uint64]int{}, probeTriggers: map[uint64]*raftpb.Message{},
+		supportedVersions: map[uint64]protocol.ClusterVersion{},
 	}
 	r.node.proposals.reset(r.state.term)
 }

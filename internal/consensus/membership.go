@@ -23,10 +23,14 @@ func (n *Node) AddMember(ctx context.Context, address string) error {
 	isMember := func(configuration *consensuspb.Configuration) bool {
 		return slices.Contains(configurations{configuration}.listMembers(), address)
 	}
-	err := n.changeConfiguration(ctx, func(next *consensuspb.Configuration) {
+	if err := n.checkNewMemberVersion(ctx, address); err != nil {
+		return err
+	}
+	err := n.changeConfiguration(ctx, func(_ *replica, next *consensuspb.Configuration) error {
 		if !isMember(next) {
 			next.Learners = mergeAddresses(next.Learners, []string{address})
 		}
+		return nil
 	})
 	if err != nil {
 		return err
@@ -54,14 +58,15 @@ func (n *Node) RemoveMember(ctx context.Context, address string) error {
 		}
 		return ErrNotLeader
 	}
-	return n.changeConfiguration(ctx, func(next *consensuspb.Configuration) {
+	return n.changeConfiguration(ctx, func(_ *replica, next *consensuspb.Configuration) error {
 		next.Voters, next.Learners = removeAddress(next.Voters, address), removeAddress(next.Learners, address)
+		return nil
 	})
 }
 
 // changeConfiguration logs the result of edit, which may change at most one member, after any change that is in
 // progress, and returns once it has been applied.
-func (n *Node) changeConfiguration(ctx context.Context, edit func(next *consensuspb.Configuration)) error {
+func (n *Node) changeConfiguration(ctx context.Context, edit func(*replica, *consensuspb.Configuration) error) error {
 	var proposer *leaderState
 	err := pollUntil(ctx, func() (isDone bool, err error) {
 		err = n.callLeader(ctx, func(r *replica) error {
@@ -71,9 +76,14 @@ func (n *Node) changeConfiguration(ctx context.Context, edit func(next *consensu
 			if !r.canChangeConfiguration() {
 				return nil
 			}
+			if isDone = proposer != nil; isDone {
+				return nil
+			}
 			next := r.configurations.getApplied().CloneVT()
-			edit(next)
-			if isDone = proposer != nil || next.EqualVT(r.configurations.getApplied()); isDone {
+			if err := edit(r, next); err != nil {
+				return err
+			}
+			if isDone = next.EqualVT(r.configurations.getApplied()); isDone {
 				return nil
 			}
 			if err := r.checkConfiguration(next); err != nil {
@@ -135,7 +145,8 @@ func (r *replica) promoteLearner() {
 	applied := r.configurations.getApplied()
 	for _, address := range applied.Learners {
 		durableIndex := r.leader.gate.durableIndexes[getMemberID(address)]
-		if !r.canChangeConfiguration() || durableIndex < max(r.tickCommitIndex, applied.Index) || !r.isResponsive(address) {
+		if !r.canChangeConfiguration() || durableIndex < max(r.tickCommitIndex, applied.Index) || !r.isResponsive(address) ||
+			r.getSupportedVersion(address) < applied.ClusterVersion {
 			continue
 		}
 		next := applied.CloneVT()

@@ -117,7 +117,7 @@ func (n *Node) recoverState() (err error) {
 	if err := n.loadIdentity(); err != nil {
 		return err
 	}
-	if n.applier, err = newApplier(n.config.StateMachine, n.config.OnLeadership); err != nil {
+	if n.applier, err = n.newApplier(); err != nil {
 		return err
 	}
 	n.log, err = raftlog.Open(n.config.FS, n.getPath(logDirectoryName), n.config.LogRetentionBytes/segmentsPerRetention)

@@ -88,8 +88,9 @@ func (r *replica) proposeCommands() {
 		return
 	}
 	for i, batch := range r.node.proposals.takeBatches(r.state.term) {
-		writeEntryHeader(batch.data, r.node.applier.clock.Load().getLogTime(), time.Now().UnixMilli())
+		version, logTime := r.configurations.getLatest().ClusterVersion, r.node.applier.clock.Load().getLogTime()
+		data := finishEntry(batch.data, version, logTime, time.Now().UnixMilli())
 		r.leader.proposed = append(r.leader.proposed, proposedEntry{index: r.state.lastIndex + uint64(i) + 1, proposals: batch.proposals})
-		r.stop(r.raft.Propose(batch.data))
+		r.stop(r.raft.Propose(data))
 	}
 }

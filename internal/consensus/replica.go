@@ -272,11 +272,14 @@ func (r *replica) setConfigurations(active configurations) {
 }
 
 func (r *replica) publishRoster() {
-	var matchIndexes map[uint64]uint64
-	if r.leader != nil {
-		matchIndexes = r.leader.gate.durableIndexes
+	if r.leader == nil {
+		r.node.publishRoster(r.configurations, nil)
+		return
 	}
-	r.node.publishRoster(r.configurations, matchIndexes)
+	r.node.publishRoster(r.configurations, func(member *Member) {
+		member.MatchIndex = r.leader.gate.durableIndexes[getMemberID(member.Address)]
+		member.IsResponsive, member.SupportedVersion = r.isResponsive(member.Address), r.getSupportedVersion(member.Address)
+	})
 }
 
 // hasBacklog reports whether the replica holds so many unwritten or unapplied entries that it must take no more.

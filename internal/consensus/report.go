@@ -22,7 +22,10 @@ func (n *Node) handleReport(ctx context.Context, request *consensuspb.ReportRequ
 			return nil, err
 		}
 	}
-	report := &consensuspb.Report{Cluster: cluster, VolumeClusterId: n.config.GetVolumeClusterID(), Members: n.roster.Load().activeAddresses}
+	report := &consensuspb.Report{
+		Cluster: cluster, VolumeClusterId: n.config.GetVolumeClusterID(), Members: n.roster.Load().activeAddresses,
+		SupportedVersion: n.config.Versions.getSupported(),
+	}
 	if state := n.raftState.Load(); state != nil {
 		report.Term, report.Last = state.term, &consensuspb.Position{Term: state.lastTerm, Index: state.lastIndex}
 		report.IsLeader, report.IsFollowing = state.isLeader, !state.isLeader && state.leaderAddress != ""

@@ -58,6 +58,8 @@ type listState struct {
 	Applied  consensus.AppliedState
 	LogTime  int64
 	Commands []string
+	// VersionIndexes holds the first index of each cluster version above 0.
+	VersionIndexes []uint64
 }
 
 // listMachine appends each command, without its padding of spaces, to a list and returns its position. Like the real
@@ -123,6 +125,11 @@ func (m *listMachine) applyEntries(entries []consensus.Entry, applied consensus.
 			return nil, fmt.Errorf("entry %d at log time %d follows %d at %d", entry.Index, entry.LogTime, m.state.Applied.Index, m.state.LogTime)
 		}
 		m.state.Applied.Index, m.state.LogTime = entry.Index, entry.LogTime
+		if version := int(entry.ClusterVersion); version < len(m.state.VersionIndexes) {
+			return nil, fmt.Errorf("the cluster version falls to %d at entry %d", version, entry.Index)
+		} else if version > len(m.state.VersionIndexes) {
+			m.state.VersionIndexes = append(m.state.VersionIndexes, entry.Index)
+		}
 		for _, padded := range entry.Commands {
 			command, _, _ := strings.Cut(string(padded), " ")
 			command, position := strings.Clone(command), len(m.state.Commands)

@@ -21,13 +21,15 @@ type roster struct {
 	activeAddresses []string
 }
 
-// publishRoster takes the match indexes by member ID, or nil.
-func (n *Node) publishRoster(active configurations, matchIndexes map[uint64]uint64) {
+// publishRoster has addProgress, unless it is nil, fill in the fields that only the leader reports.
+func (n *Node) publishRoster(active configurations, addProgress func(*Member)) {
 	published, applied := &roster{activeAddresses: active.listMembers()}, active.getApplied()
 	for _, address := range active[:1].listMembers() {
-		published.members = append(published.members, Member{
-			Address: address, IsLearner: slices.Contains(applied.Learners, address), MatchIndex: matchIndexes[getMemberID(address)],
-		})
+		member := Member{Address: address, IsLearner: slices.Contains(applied.Learners, address)}
+		if addProgress != nil {
+			addProgress(&member)
+		}
+		published.members = append(published.members, member)
 	}
 	for _, witness := range applied.Witnesses {
 		published.witnesses = append(published.witnesses, Witness{VolumeID: witness.VolumeId, Address: witness.Address})
@@ -41,6 +43,7 @@ func (n *Node) GetStatus() Status {
 	status := Status{
 		ClusterID: n.getClusterID(), Term: applied.term, LogTime: applied.logTime, AppliedIndex: applied.index,
 		Members: roster.members, Witnesses: roster.witnesses,
+		ClusterVersion: max(applied.version, n.cluster.Load().InitialClusterVersion),
 	}
 	if state := n.raftState.Load(); state != nil {
 		status.Term, status.LeaderAddress = state.term, state.leaderAddress

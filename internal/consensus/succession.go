@@ -144,8 +144,9 @@ func (s *Succession) Fence(ctx context.Context, addresses []string) error {
 // GetFirstEntry returns the first entry of the new cluster, and the state with which the caller applies it.
 func (s *Succession) GetFirstEntry() (Entry, AppliedState, error) {
 	first := appliedGroup{index: s.applied.index + 1, term: s.highestTerm + successorTermGap, logTime: s.applied.logTime}
+	first.version = s.applied.version
 	state, err := first.encode()
-	return Entry{Index: first.index, Term: first.term, LogTime: first.logTime}, state, err
+	return Entry{Index: first.index, Term: first.term, LogTime: first.logTime, ClusterVersion: first.version}, state, err
 }
 
 // Found creates the directory of a member whose state machine has applied first. The other members start empty, and
@@ -159,7 +160,9 @@ func (s *Succession) Found(first Entry) error {
 	if err := errors.Join(log.Reset(raftlog.HardState{Term: first.Term, Commit: first.Index}, first.Index, first.Term), log.Close()); err != nil {
 		return err
 	}
-	return s.node.adoptCluster(&consensuspb.Cluster{ClusterId: s.ClusterID, InitialMembers: config.Peers})
+	return s.node.adoptCluster(&consensuspb.Cluster{
+		ClusterId: s.ClusterID, InitialMembers: config.Peers, InitialClusterVersion: first.ClusterVersion,
+	})
 }
 
 // ClaimWitness enrolls the register of the volume at address in this cluster, so that it counts for no other.

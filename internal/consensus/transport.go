@@ -10,12 +10,14 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 type incomingMessage struct {
-	sender  string
-	message *raftpb.Message
+	sender           string
+	supportedVersion protocol.ClusterVersion
+	message          *raftpb.Message
 }
 
 // handleRaftMessage drops what it cannot queue, which Raft tolerates.
@@ -30,7 +32,7 @@ func (n *Node) handleRaftMessage(_ context.Context, request *consensuspb.RaftMes
 		n.config.Logger.Warn("dropped a malformed Raft message", "sender", request.Sender, "error", err)
 		return
 	}
-	async.TrySend(n.inbox, incomingMessage{sender: request.Sender, message: message})
+	async.TrySend(n.inbox, incomingMessage{sender: request.Sender, supportedVersion: request.SupportedVersion, message: message})
 }
 
 func (r *replica) receiveMessage(incoming incomingMessage) {
@@ -44,6 +46,7 @@ func (r *replica) receiveMessage(incoming incomingMessage) {
 	kind := message.GetType()
 	if r.leader != nil {
 		r.leader.contactTicks[message.GetFrom()] = r.leader.tickCount
+		r.leader.supportedVersions[message.GetFrom()] = incoming.supportedVersion
 		if kind == raftpb.MsgHeartbeatResp && message.GetTerm() == r.state.term && r.isProbing(message.GetFrom()) {
 			r.leader.probeTriggers[message.GetFrom()] = message
 			return
@@ -102,7 +105,10 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	r.encodingBuffer = encoded
 	r.node.metrics.sentBytes.Add(float64(len(encoded)))
 	config := &r.node.config
-	request := &consensuspb.RaftMessage{ClusterId: r.node.getClusterID(), Sender: config.Address, Message: encoded}
+	request := &consensuspb.RaftMessage{
+		ClusterId: r.node.getClusterID(), Sender: config.Address, Message: encoded,
+		SupportedVersion: config.Versions.getSupported(),
+	}
 	if err := consensuspb.MethodRaft.Send(config.Client.GetPeer(r.addresses[message.GetTo()]), request, nil); err != nil {
 		r.raft.ReportUnreachable(message.GetTo())
 	}

@@ -112,7 +112,10 @@ func (n *Node) SetWitnesses(ctx context.Context, witnesses []Witness) error {
 	if err != nil {
 		return err
 	}
-	return n.changeConfiguration(ctx, func(next *consensuspb.Configuration) { next.Witnesses = enrolled })
+	return n.changeConfiguration(ctx, func(_ *replica, next *consensuspb.Configuration) error {
+		next.Witnesses = enrolled
+		return nil
+	})
 }
 
 // enrollWitnesses finds the ID of each witness's register, which it creates if necessary.

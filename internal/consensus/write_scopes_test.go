@@ -23,7 +23,7 @@ func TestUnappliedWritesBlockTheReadsThatTheyCanChange(t *testing.T) {
 	writes := unappliedWrites{indexes: map[Scope]uint64{}}
 	commitEntry := func(index uint64, scope Scope) {
 		data := appendCommand(nil, []byte{byte(scope)})
-		writeEntryHeader(data, 0, 0)
+		data = finishEntry(data, 0, 0, 0)
 		require.NoError(t, writes.addEntries([]*raftpb.Entry{{Index: &index, Data: data}}, byteScopeMachine{}))
 	}
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -41,6 +42,8 @@ type Config struct {
 	Registerer        prometheus.Registerer
 	// SetReady reports whether the coordinator can serve linearizable reads.
 	SetReady func(isReady bool)
+	// Versions is for tests.
+	Versions consensus.VersionLimits
 	// InspectStore, if not nil, is called after each change of the metadata and before the next. It is for tests.
 	InspectStore func(*metadata.Store)
 }

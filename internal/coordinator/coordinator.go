@@ -126,6 +126,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		StateMachine:       c.store,
 		OnLeadership:       c.changeLeadership,
 		GetVolumeClusterID: func() protocol.ClusterID { return protocol.ClusterID(c.volumeClusterID.Load()) },
+		Versions:           c.config.Versions,
 		LogRetentionBytes:  c.config.LogRetentionBytes,
 		Logger:             c.config.Logger,
 		Registerer:         c.config.Registerer,

@@ -81,8 +81,10 @@ type Cluster struct {
 	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Sorted.
 	InitialMembers []string `protobuf:"bytes,2,rep,name=initial_members,json=initialMembers,proto3" json:"initial_members,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version in force from the first entry on (R18).
+	InitialClusterVersion protocol.ClusterVersion `protobuf:"varint,3,opt,name=initial_cluster_version,json=initialClusterVersion,proto3" json:"initial_cluster_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -127,6 +129,13 @@ func (x *Cluster) GetInitialMembers() []string {
 		return x.InitialMembers
 	}
 	return nil
+}
+
+func (x *Cluster) GetInitialClusterVersion() protocol.ClusterVersion {
+	if x != nil {
+		return x.InitialClusterVersion
+	}
+	return 0
 }
 
 // Identity is the content of a member's identity file.
@@ -247,12 +256,14 @@ func (x *Witness) GetRegisterId() uint64 {
 type Configuration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the entry that holds it, or 0 for the initial configuration.
-	Index         uint64     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Voters        []string   `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []string   `protobuf:"bytes,3,rep,name=learners,proto3" json:"learners,omitempty"`
-	Witnesses     []*Witness `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index     uint64     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Voters    []string   `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	Learners  []string   `protobuf:"bytes,3,rep,name=learners,proto3" json:"learners,omitempty"`
+	Witnesses []*Witness `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The version in force from this entry on (R18).
+	ClusterVersion protocol.ClusterVersion `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -313,14 +324,22 @@ func (x *Configuration) GetWitnesses() []*Witness {
 	return nil
 }
 
+func (x *Configuration) GetClusterVersion() protocol.ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // GroupState is stored with the state machine's applied index.
 type GroupState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Configuration *Configuration         `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	LogTime       int64                  `protobuf:"varint,3,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState  `protogen:"open.v1"`
+	Version        uint32                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Configuration  *Configuration          `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	LogTime        int64                   `protobuf:"varint,3,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
+	ClusterVersion protocol.ClusterVersion `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -374,6 +393,13 @@ func (x *GroupState) GetLogTime() int64 {
 	return 0
 }
 
+func (x *GroupState) GetClusterVersion() protocol.ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -416,9 +442,10 @@ type RaftMessage struct {
 	// A lagging member may not know the sender's address yet.
 	Sender string `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
 	// An encoded raftpb.Message.
-	Message       []byte `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Message          []byte                  `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	SupportedVersion protocol.ClusterVersion `protobuf:"varint,4,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -470,6 +497,13 @@ func (x *RaftMessage) GetMessage() []byte {
 		return x.Message
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetSupportedVersion() protocol.ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 type ReportRequest struct {
@@ -548,9 +582,10 @@ type Report struct {
 	// Whether the member is in Raft and hears from a leader.
 	IsFollowing bool `protobuf:"varint,6,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
 	// The members of all active configurations.
-	Members       []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members          []string                `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	SupportedVersion protocol.ClusterVersion `protobuf:"varint,8,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -630,6 +665,13 @@ func (x *Report) GetMembers() []string {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Report) GetSupportedVersion() protocol.ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 type FetchEntriesRequest struct {
@@ -1357,11 +1399,12 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	".internal/consensus/consensuspb/consensus.proto\x12\x15zalstore.consensus.v1\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"Q\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x89\x01\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
-	"\x0finitial_members\x18\x02 \x03(\tR\x0einitialMembers\"^\n" +
+	"\x0finitial_members\x18\x02 \x03(\tR\x0einitialMembers\x126\n" +
+	"\x17initial_cluster_version\x18\x03 \x01(\rR\x15initialClusterVersion\"^\n" +
 	"\bIdentity\x128\n" +
 	"\acluster\x18\x01 \x01(\v2\x1e.zalstore.consensus.v1.ClusterR\acluster\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"a\n" +
@@ -1369,28 +1412,31 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vregister_id\x18\x03 \x01(\x06R\n" +
-	"registerId\"\x97\x01\n" +
+	"registerId\"\xc0\x01\n" +
 	"\rConfiguration\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x03 \x03(\tR\blearners\x12<\n" +
-	"\twitnesses\x18\x04 \x03(\v2\x1e.zalstore.consensus.v1.WitnessR\twitnesses\"\x8d\x01\n" +
+	"\twitnesses\x18\x04 \x03(\v2\x1e.zalstore.consensus.v1.WitnessR\twitnesses\x12'\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"\xb6\x01\n" +
 	"\n" +
 	"GroupState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12J\n" +
 	"\rconfiguration\x18\x02 \x01(\v2$.zalstore.consensus.v1.ConfigurationR\rconfiguration\x12\x19\n" +
-	"\blog_time\x18\x03 \x01(\x03R\alogTime\"\a\n" +
-	"\x05Empty\"^\n" +
+	"\blog_time\x18\x03 \x01(\x03R\alogTime\x12'\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\a\n" +
+	"\x05Empty\"\x8b\x01\n" +
 	"\vRaftMessage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\fR\amessage\"a\n" +
+	"\amessage\x18\x03 \x01(\fR\amessage\x12+\n" +
+	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\"a\n" +
 	"\rReportRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x12\x16\n" +
-	"\x06sender\x18\x03 \x01(\tR\x06sender\"\x91\x02\n" +
+	"\x06sender\x18\x03 \x01(\tR\x06sender\"\xbe\x02\n" +
 	"\x06Report\x128\n" +
 	"\acluster\x18\x01 \x01(\v2\x1e.zalstore.consensus.v1.ClusterR\acluster\x12*\n" +
 	"\x11volume_cluster_id\x18\x02 \x01(\x06R\x0fvolumeClusterId\x12\x12\n" +
@@ -1398,7 +1444,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\x04last\x12\x1b\n" +
 	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x12!\n" +
 	"\fis_following\x18\x06 \x01(\bR\visFollowing\x12\x18\n" +
-	"\amembers\x18\a \x03(\tR\amembers\"\x96\x01\n" +
+	"\amembers\x18\a \x03(\tR\amembers\x12+\n" +
+	"\x11supported_version\x18\b \x01(\rR\x10supportedVersion\"\x96\x01\n" +
 	"\x13FetchEntriesRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12;\n" +

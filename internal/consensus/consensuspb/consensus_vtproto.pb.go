@@ -45,6 +45,7 @@ func (m *Cluster) CloneVT() *Cluster {
 	}
 	r := new(Cluster)
 	r.ClusterId = m.ClusterId
+	r.InitialClusterVersion = m.InitialClusterVersion
 	if rhs := m.InitialMembers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -104,6 +105,7 @@ func (m *Configuration) CloneVT() *Configuration {
 	}
 	r := new(Configuration)
 	r.Index = m.Index
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -140,6 +142,7 @@ func (m *GroupState) CloneVT() *GroupState {
 	r.Version = m.Version
 	r.Configuration = m.Configuration.CloneVT()
 	r.LogTime = m.LogTime
+	r.ClusterVersion = m.ClusterVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -174,6 +177,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r := new(RaftMessage)
 	r.ClusterId = m.ClusterId
 	r.Sender = m.Sender
+	r.SupportedVersion = m.SupportedVersion
 	if rhs := m.Message; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -220,6 +224,7 @@ func (m *Report) CloneVT() *Report {
 	r.Last = m.Last.CloneVT()
 	r.IsLeader = m.IsLeader
 	r.IsFollowing = m.IsFollowing
+	r.SupportedVersion = m.SupportedVersion
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -512,6 +517,9 @@ func (this *Cluster) EqualVT(that *Cluster) bool {
 			return false
 		}
 	}
+	if this.InitialClusterVersion != that.InitialClusterVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -613,6 +621,9 @@ func (this *Configuration) EqualVT(that *Configuration) bool {
 			}
 		}
 	}
+	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -636,6 +647,9 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 		return false
 	}
 	if this.LogTime != that.LogTime {
+		return false
+	}
+	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -677,6 +691,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if string(this.Message) != string(that.Message) {
+		return false
+	}
+	if this.SupportedVersion != that.SupportedVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -746,6 +763,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.SupportedVersion != that.SupportedVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1144,6 +1164,11 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InitialClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialClusterVersion))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.InitialMembers) > 0 {
 		for iNdEx := len(m.InitialMembers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.InitialMembers[iNdEx])
@@ -1293,6 +1318,11 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Witnesses) > 0 {
 		for iNdEx := len(m.Witnesses) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Witnesses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1360,6 +1390,11 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.LogTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogTime))
@@ -1446,6 +1481,11 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Message) > 0 {
 		i -= len(m.Message)
@@ -1550,6 +1590,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Members) > 0 {
 		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
@@ -2274,6 +2319,9 @@ func (m *Cluster) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.InitialClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InitialClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2343,6 +2391,9 @@ func (m *Configuration) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2362,6 +2413,9 @@ func (m *GroupState) SizeVT() (n int) {
 	}
 	if m.LogTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogTime))
+	}
+	if m.ClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2393,6 +2447,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	l = len(m.Message)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SupportedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2449,6 +2506,9 @@ func (m *Report) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SupportedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2846,6 +2906,25 @@ func (m *Cluster) UnmarshalVT(dAtA []byte) error {
 			}
 			m.InitialMembers = append(m.InitialMembers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialClusterVersion", wireType)
+			}
+			m.InitialClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialClusterVersion |= protocol.ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3245,6 +3324,25 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= protocol.ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3366,6 +3464,25 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= protocol.ClusterVersion(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3548,6 +3665,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				m.Message = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= protocol.ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3884,6 +4020,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Members = append(m.Members, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= protocol.ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,7 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/testutil/rpctest"
@@ -40,6 +41,8 @@ type Config struct {
 	FS        disk.FS
 	Directory string
 	Logger    *slog.Logger
+	// InitialVersion, if not nil, is the cluster version at formation.
+	InitialVersion *protocol.ClusterVersion
 	// ConfigureCoordinator and ConfigureVolume, if not nil, adjust a node's configuration before each start.
 	ConfigureCoordinator func(*coordinator.Config)
 	ConfigureVolume      func(*volume.Config)
@@ -165,6 +168,7 @@ func (c *Cluster) runCoordinator(ctx context.Context, node *Node) error {
 		FS: node.FS, DataDirectory: node.DataDirectory, Network: node.network, ListenAddress: node.Address,
 		Peers: c.CoordinatorAddresses, CacheBytes: 8 << 20, Logger: c.config.Logger.With("node", node.Name),
 	}
+	config.Versions.Initial = c.config.InitialVersion
 	if c.config.ConfigureCoordinator != nil {
 		c.config.ConfigureCoordinator(&config)
 	}

@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// VersionLimits lets a test stand in for an earlier release. A nil field means protocol.SupportedClusterVersion.
+type VersionLimits struct {
+	// Supported is the highest cluster version that the node supports.
+	Supported *protocol.ClusterVersion
+	// Initial is the highest version of a cluster that the node forms.
+	Initial *protocol.ClusterVersion
+}
+
+func (l VersionLimits) getSupported() protocol.ClusterVersion {
+	if l.Supported == nil {
+		return protocol.SupportedClusterVersion
+	}
+	return *l.Supported
+}
+
+func (l VersionLimits) getInitial() protocol.ClusterVersion {
+	if l.Initial == nil {
+		return l.getSupported()
+	}
+	return min(*l.Initial, l.getSupported())
+}
+
+func (l VersionLimits) checkSupported(version protocol.ClusterVersion) error {
+	if version > l.getSupported() {
+		return fmt.Errorf("the cluster version is %d, but this release supports at most %d", version, l.getSupported())
+	}
+	return nil
+}
+
+// RaiseClusterVersion logs version (R18) as the leader of term, and returns once it has been applied. Every member must
+// respond and support it. The call is idempotent, and refuses to lower the version.
+func (n *Node) RaiseClusterVersion(ctx context.Context, term uint64, version protocol.ClusterVersion) error {
+	return n.changeConfiguration(ctx, func(r *replica, next *consensuspb.Configuration) error {
+		switch {
+		case r.state.term != term:
+			return ErrNotLeader
+		case version < next.ClusterVersion:
+			return fmt.Errorf("%w: the cluster version is %d and cannot fall to %d",
+				ErrChangeRefused, next.ClusterVersion, version)
+		case version == next.ClusterVersion:
+			return nil
+		}
+		next.ClusterVersion = version
+		for _, address := range r.configurations.listMembers() {
+			if !r.isResponsive(address) {
+				return fmt.Errorf("%w: coordinator %s does not respond", ErrChangeRefused, address)
+			}
+			if err := checkMemberVersion(address, r.getSupportedVersion(address), version); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func checkMemberVersion(address string, supported, required protocol.ClusterVersion) error {
+	if supported < required {
+		return fmt.Errorf("%w: coordinator %s supports cluster version %d, not %d; upgrade it first",
+			ErrChangeRefused, address, supported, required)
+	}
+	return nil
+}
+
+// checkNewMemberVersion returns an error if the coordinator at address answers and lacks the cluster's version. One that
+// does not answer may become a learner, but is promoted only if it supports that version.
+func (n *Node) checkNewMemberVersion(ctx context.Context, address string) error {
+	version := n.GetStatus().ClusterVersion
+	if version == protocol.ClusterVersion0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	peer := n.config.Client.GetPeer(address)
+	if report, err := consensuspb.MethodReport.Call(ctx, peer, &consensuspb.ReportRequest{}); err == nil {
+		return checkMemberVersion(address, report.SupportedVersion, version)
+	}
+	return nil
+}
+
+// getSupportedVersion returns what the member at address last told the leader.
+func (r *replica) getSupportedVersion(address string) protocol.ClusterVersion {
+	if address == r.node.config.Address {
+		return r.node.config.Versions.getSupported()
+	}
+	return r.leader.supportedVersions[getMemberID(address)]
+}
+
+// prepareClusterVersion precedes the use of a state of version.
+func (n *Node) prepareClusterVersion(version protocol.ClusterVersion) error {
+	if err := n.config.Versions.checkSupported(version); err != nil || n.config.PrepareClusterVersion == nil {
+		return err
+	}
+	return n.config.PrepareClusterVersion(version)
+}
