@@ -9,12 +9,10 @@ import (
 
 // A file system may discard freed blocks at once, and gigabytes of discards stall every sync on the disk. Punching
 // therefore pauses after each slice, in proportion to the time that the slice took (journal/background-work.md).
-const (
-	punchSliceBytes  = 2 << 20
-	punchPauseFactor = 7
-	// maxPunchPause allows 200 MiB/s, twice the rate at which a volume is designed to fill.
-	maxPunchPause = 10 * time.Millisecond
-)
+const punchSliceBytes = 2 << 20
+
+// punchPacer has a MaxPause that allows 200 MiB/s, twice the rate at which a volume is designed to fill.
+var punchPacer = async.Pacer{PauseRatio: 7, MaxPause: 10 * time.Millisecond}
 
 // punchHoles frees the page-aligned extents holes of target. A full store does not pause.
 func (s *Store) punchHoles(ctx context.Context, target *segment, holes []extent) error {
@@ -28,7 +26,7 @@ func (s *Store) punchHoles(ctx context.Context, target *segment, holes []extent)
 			if hole.start, sliceBytes = hole.start+length, sliceBytes+length; sliceBytes < punchSliceBytes || s.space.isFull() {
 				continue
 			}
-			if pause := min(punchPauseFactor*time.Since(sliceStartTime), maxPunchPause); pause > 0 && !async.Sleep(ctx, pause) {
+			if !punchPacer.Pause(ctx, sliceStartTime) {
 				return context.Cause(ctx)
 			}
 			sliceBytes, sliceStartTime = 0, time.Now()

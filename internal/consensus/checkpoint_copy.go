@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,19 +62,11 @@ func (j *joiner) copyCheckpoint(ctx context.Context, source string) error {
 // startLeaseRenewal makes source retain the log after checkpoint until stop is called. Restoring a large checkpoint
 // takes longer than checkpointIdleTimeout, because every block is verified.
 func (j *joiner) startLeaseRenewal(ctx context.Context, source string, checkpoint *consensuspb.Checkpoint) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
 	// A read past the last file renews the lease, and then fails without a transfer.
 	request := &consensuspb.ReadCheckpointRequest{CheckpointId: checkpoint.Id, FileIndex: uint32(len(checkpoint.Files))}
-	var renewal sync.WaitGroup
-	renewal.Go(func() {
-		async.RunPeriodically(ctx, leaseRenewalInterval, func() {
-			_, _ = consensuspb.MethodReadCheckpoint.Call(ctx, j.config.Client.GetPeer(source), request)
-		})
+	return async.StartPeriodic(ctx, leaseRenewalInterval, func(ctx context.Context) {
+		_, _ = consensuspb.MethodReadCheckpoint.Call(ctx, j.config.Client.GetPeer(source), request)
 	})
-	return func() {
-		cancel()
-		renewal.Wait()
-	}
 }
 
 func (j *joiner) removeIncomingCheckpoint() error {

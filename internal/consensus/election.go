@@ -7,14 +7,16 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
 	// After leaderSilenceTicks without a message from the leader, a follower refuses reads and grants votes.
-	leaderSilenceTicks = 16
+	leaderSilenceTicks = int(protocol.LeaderSilenceTimeout / protocol.RaftTickInterval)
 	// The first follower campaigns after electionTicks, and each further one staggerTicks later. Unlike a random
 	// timeout, this neither splits the vote nor doubles the worst case.
-	electionTicks = 20
+	electionTicks = int(protocol.ElectionTimeout / protocol.RaftTickInterval)
 	staggerTicks  = 3
 	// preVoteRetryTicks is the shortest interval between two campaigns of one member.
 	preVoteRetryTicks = 6

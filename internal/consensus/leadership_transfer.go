@@ -5,13 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-)
 
-const transferTimeout = 2 * time.Second
+	"github.com/zalvora/zalstore/internal/protocol"
+)
 
 // TransferLeadership hands leadership to the voter at address, or to the most suitable one if address is empty, and
 // returns once another member leads. Commands that were accepted but not yet logged fail with ErrNotLeader.
@@ -19,7 +18,7 @@ func (n *Node) TransferLeadership(ctx context.Context, address string) error {
 	if err := n.callLeader(ctx, func(r *replica) error { return r.startTransfer(address) }); err != nil || address == n.config.Address {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	ctx, cancel := context.WithTimeout(ctx, protocol.LeadershipTransferTimeout)
 	defer cancel()
 	err := pollUntil(ctx, func() (bool, error) {
 		leader := n.GetStatus().LeaderAddress

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
-	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -24,7 +23,7 @@ func (l *leadership) resignIfUnfit(ctx context.Context) {
 			return
 		}
 		// Members notice one failure at different times, so compare them only after all have had time to.
-		if shortageDuration += fitnessInterval; shortageDuration > liveness.HeartbeatTimeout {
+		if shortageDuration += fitnessInterval; shortageDuration > protocol.HeartbeatTimeout {
 			l.handOverToConnectedMember(ctx)
 		}
 	})

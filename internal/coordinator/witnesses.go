@@ -13,10 +13,8 @@ import (
 )
 
 const (
-	fullWitnessCount  = 5
-	smallWitnessCount = 3
-	// witnessDownTimeout is how long a witness may be down before it is replaced (R17).
-	witnessDownTimeout   = 30 * time.Second
+	fullWitnessCount     = 5
+	smallWitnessCount    = 3
 	witnessCheckInterval = 250 * time.Millisecond
 	witnessChangeTimeout = 5 * time.Second
 )
@@ -99,7 +97,7 @@ func listWitnessCandidates(
 		switch {
 		case isWitness && volume.IsLive:
 			candidates = append(candidates, &witnessCandidate{volume: volume, rank: rankLiveWitness})
-		case isWitness && getDownDuration(volume.VolumeId) < witnessDownTimeout:
+		case isWitness && getDownDuration(volume.VolumeId) < protocol.WitnessDownTimeout:
 			candidates = append(candidates, &witnessCandidate{volume: volume, rank: rankDownWitness})
 		case volume.IsPreferred:
 			candidates = append(candidates, &witnessCandidate{volume: volume, rank: rankNewWitness})

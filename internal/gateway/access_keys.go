@@ -14,14 +14,13 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
 	keyRefreshInterval = time.Second
 	// minKeyRefreshInterval bounds the load that requests with unknown keys put on the coordinators.
 	minKeyRefreshInterval = 50 * time.Millisecond
-	// A request waits for at most two refreshes, so without a coordinator majority it is refused within 5 s.
-	keyRefreshTimeout = 2 * time.Second
 	// maxKeyAge bounds how long a revoked key works on a gateway that was paused or whose refreshes fail.
 	maxKeyAge = 5 * time.Second
 )
@@ -112,7 +111,7 @@ func (c *accessKeyCache) refreshKeys(ctx context.Context) error {
 	refresh := c.next.Swap(&keyRefresh{done: make(chan struct{})})
 	defer close(refresh.done)
 	refresh.startTime = time.Now()
-	ctx, cancel := context.WithTimeout(ctx, keyRefreshTimeout)
+	ctx, cancel := context.WithTimeout(ctx, protocol.AccessKeyRefreshTimeout)
 	defer cancel()
 	storedKeys, err := c.listKeys(ctx)
 	if err != nil {

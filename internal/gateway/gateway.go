@@ -17,6 +17,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/http1"
 	"github.com/zalvora/zalstore/internal/gateway/socket"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // Defaults of Config.
@@ -26,10 +27,7 @@ const (
 	DefaultIdleTimeout = time.Minute
 )
 
-const (
-	maxRequestHeaderBytes = 32 << 10
-	shutdownTimeout       = time.Minute
-)
+const maxRequestHeaderBytes = 32 << 10
 
 // Config configures Run. Only Client and ListenAddress are required.
 type Config struct {
@@ -80,7 +78,7 @@ func Run(ctx context.Context, config Config) error {
 		IdleTimeout:     2 * config.IdleTimeout,
 		HeaderTimeout:   config.IdleTimeout,
 		BodyIdleTimeout: config.IdleTimeout,
-		ShutdownTimeout: shutdownTimeout,
+		ShutdownTimeout: protocol.GatewayShutdownTimeout,
 		MaxHeaderBytes:  maxRequestHeaderBytes,
 		Logger:          config.Logger,
 	}

@@ -14,9 +14,10 @@ const (
 	// maxSkippedEntries is the number of tombstones and obsolete versions that a scan may walk, about a millisecond's
 	// work, before its range is compacted.
 	maxSkippedEntries = 10_000
-	// compactionPauseFactor is the ratio of the pause after a requested compaction to its duration.
-	compactionPauseFactor = 4
 )
+
+// compactionPacer spaces the requested compactions.
+var compactionPacer = async.Pacer{PauseRatio: 4}
 
 // keyRange is the interval [start, end).
 type keyRange struct {
@@ -48,7 +49,7 @@ func (d *database) runCompactions(ctx context.Context) {
 			startTime := time.Now()
 			// A storage error also reaches the failure latch, as a background error.
 			_ = d.pebble.Compact(ctx, bounds.start, bounds.end, false)
-			async.Sleep(ctx, compactionPauseFactor*time.Since(startTime))
+			compactionPacer.Pause(ctx, startTime)
 		}
 	}
 }

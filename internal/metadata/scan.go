@@ -17,11 +17,12 @@ const (
 	scanPageRows = 8192
 	// rangesPerWorker evens out the work, since ranges differ in size.
 	rangesPerWorker = 8
-	// congestedIdleRatio is how much longer than it has read a worker pauses while Apply is congested.
-	congestedIdleRatio = 4
 	// minLoggedScanDuration keeps the scans of a small store out of the log.
 	minLoggedScanDuration = 500 * time.Millisecond
 )
+
+// congestedScanPacer spaces the pages of a worker while Apply is congested.
+var congestedScanPacer = async.Pacer{PauseRatio: 4}
 
 type ownedChunk struct {
 	owner *protocol.Owner
@@ -105,7 +106,7 @@ func (s *Store) scanChunksInRange(
 		if err != nil {
 			return err
 		}
-		if s.GetCongestion() > TargetCongestion && !async.Sleep(ctx, congestedIdleRatio*time.Since(startTime)) {
+		if s.GetCongestion() > TargetCongestion && !congestedScanPacer.Pause(ctx, startTime) {
 			return ctx.Err()
 		}
 		for _, match := range page {

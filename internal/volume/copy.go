@@ -3,7 +3,6 @@ package volume
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/chunkstore"
@@ -11,12 +10,8 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 )
 
-const (
-	// maxCopyBytes bounds the payload that the copies in progress hold in memory.
-	maxCopyBytes = 128 << 20
-	// copyStepTimeout bounds the wait for that memory, and the read from each source.
-	copyStepTimeout = 5 * time.Second
-)
+// maxCopyBytes bounds the payload that the copies in progress hold in memory.
+const maxCopyBytes = 128 << 20
 
 // handleCopy stages a replica that it reads from another volume (R13).
 func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) (*protocol.Vote, error) {
@@ -26,7 +21,7 @@ func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) 
 	if request.Size == 0 || request.Size > protocol.MaxChunkBytes || len(request.Sources) == 0 {
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "copy has size %d and %d sources", request.Size, len(request.Sources))
 	}
-	waitContext, cancel := context.WithTimeout(ctx, copyStepTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, protocol.CopyStepTimeout)
 	defer cancel()
 	if err := v.copyBytes.Acquire(waitContext, int64(request.Size)); err != nil {
 		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "copies in progress hold %d bytes", maxCopyBytes)
@@ -77,7 +72,7 @@ func (v *volume) readFirstIntactSource(ctx context.Context, request *protocol.Co
 }
 
 func (v *volume) readSource(ctx context.Context, request *protocol.CopyRequest, source *protocol.CopySource) (*buffer.Buffer, error) {
-	ctx, cancel := context.WithTimeout(ctx, copyStepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, protocol.CopyStepTimeout)
 	defer cancel()
 	peer := v.rpcClient.GetPeer(source.Address).WithReplySize(int(request.Size))
 	response, payload, err := protocol.MethodRead.CallWithPayload(ctx, peer, &protocol.ReadRequest{

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
@@ -16,10 +15,7 @@ import (
 
 // This file holds every path that removes a replica. Each needs an explicit decision of the volume's own cluster (R3, R7).
 
-const (
-	resolveInterval      = 2 * time.Second
-	resolveBatchReplicas = 1024
-)
+const resolveBatchReplicas = 1024
 
 func (v *volume) handleApplyDecisions(_ context.Context, request *protocol.DecisionsRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
 	payload.Release()
@@ -49,7 +45,7 @@ func (v *volume) handleDeleteReplicas(ctx context.Context, request *protocol.Del
 func (v *volume) runResolver(ctx context.Context) {
 	// IDs rise with time, so the replicas up to the last one that was staged a round ago are overdue.
 	var lastOverdueID protocol.TransactionID = math.MaxUint64
-	for async.Sleep(ctx, resolveInterval) {
+	for async.Sleep(ctx, protocol.ResolveInterval) {
 		if !v.canCallCoordinators() {
 			continue
 		}

@@ -22,12 +22,8 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-const (
-	// StoreDirectoryName is the subdirectory of the data directory that holds the chunk store.
-	StoreDirectoryName = "chunks"
-	// drainDuration is how long a stopping volume serves the transactions that the leader has already placed on it.
-	drainDuration = 300 * time.Millisecond
-)
+// StoreDirectoryName is the subdirectory of the data directory that holds the chunk store.
+const StoreDirectoryName = "chunks"
 
 // volume is the state of one running volume.
 type volume struct {
@@ -94,7 +90,8 @@ func (v *volume) runServices(ctx context.Context, listener net.Listener, registe
 	register.Serve(server)
 	v.addHandlers(server)
 
-	// The services outlive ctx by drainDuration. The witness and the heartbeats do not wait for recovery (R16, R17).
+	// The services outlive ctx by protocol.VolumeDrainDuration.
+	// The witness and the heartbeats do not wait for recovery (R16, R17).
 	serviceContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServices()
 	services, serviceContext := errgroup.WithContext(serviceContext)
@@ -179,7 +176,7 @@ func (v *volume) drainWrites(ctx context.Context) {
 	v.isStopping.Store(true)
 	v.announceStatus()
 	if v.status.Load().access == accessVote {
-		async.Sleep(ctx, drainDuration)
+		async.Sleep(ctx, protocol.VolumeDrainDuration)
 	}
 }
 

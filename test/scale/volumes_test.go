@@ -21,7 +21,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/admin/bench"
-	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/test/testcluster"
@@ -131,17 +130,17 @@ func TestFlappingVolumes(t *testing.T) {
 func flapVolumes(volumes []*testcluster.Node, duration time.Duration) {
 	changeTimes, isPaused := make([]time.Time, len(volumes)), make([]bool, len(volumes))
 	for index := range volumes {
-		changeTimes[index] = time.Now().Add(rand.N(2 * liveness.HeartbeatTimeout))
+		changeTimes[index] = time.Now().Add(rand.N(2 * protocol.HeartbeatTimeout))
 	}
 	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(flapPollInterval) {
 		for index, node := range volumes {
 			if time.Now().Before(changeTimes[index]) {
 				continue
 			}
-			delay := protocol.HeartbeatInterval + rand.N(liveness.HeartbeatTimeout)
+			delay := protocol.HeartbeatInterval + rand.N(protocol.HeartbeatTimeout)
 			if isPaused[index] = !isPaused[index]; isPaused[index] {
 				node.Pause()
-				delay += liveness.HeartbeatTimeout
+				delay += protocol.HeartbeatTimeout
 			} else {
 				node.Resume()
 			}

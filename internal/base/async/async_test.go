@@ -43,3 +43,38 @@ func TestSignalMergesNotifications(t *testing.T) {
 	<-signal
 	require.Empty(t, signal)
 }
+
+func TestPacerPausesInProportionToTheStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		measureStep := func(pacer Pacer, stepDuration time.Duration) time.Duration {
+			startTime := time.Now()
+			time.Sleep(stepDuration)
+			require.True(t, pacer.Pause(t.Context(), startTime))
+			return time.Since(startTime)
+		}
+		require.Equal(t, 5*time.Minute, measureStep(Pacer{PauseRatio: 4}, time.Minute))
+		require.Equal(t, 61*time.Second, measureStep(Pacer{PauseRatio: 4, MaxPause: time.Second}, time.Minute))
+		require.Zero(t, measureStep(Pacer{PauseRatio: 4}, 0))
+
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		require.False(t, Pacer{PauseRatio: 4}.Pause(ctx, time.Now()))
+		require.False(t, Pacer{PauseRatio: 4}.Pause(ctx, time.Now().Add(-time.Hour)))
+	})
+}
+
+func TestStopCancelsAndAwaitsPeriodicTask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		finishedCount := 0
+		stop := StartPeriodic(t.Context(), time.Second, func(ctx context.Context) {
+			if finishedCount == 2 {
+				<-ctx.Done()
+				time.Sleep(time.Millisecond)
+			}
+			finishedCount++
+		})
+		time.Sleep(3500 * time.Millisecond)
+		stop()
+		require.Equal(t, 3, finishedCount)
+	})
+}

@@ -30,3 +30,18 @@ func RunPeriodically(ctx context.Context, interval time.Duration, task func()) {
 		}
 	}
 }
+
+// StartPeriodic calls task once per interval on a new goroutine, until ctx is done or stop is called. stop cancels the
+// context of task and waits for it to return.
+func StartPeriodic(ctx context.Context, interval time.Duration, task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		RunPeriodically(ctx, interval, func() { task(ctx) })
+	}()
+	return func() {
+		cancel()
+		<-done
+	}
+}

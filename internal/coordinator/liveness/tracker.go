@@ -15,8 +15,6 @@ import (
 
 const (
 	tickInterval = 100 * time.Millisecond
-	// HeartbeatTimeout is the silence after which a volume is down.
-	HeartbeatTimeout = 4 * protocol.HeartbeatInterval
 	// A volume that was down is not preferred until it has been live for its recovery delay. The delay doubles with
 	// each outage, and is forgotten after flapWindow without one.
 	minRecoveryDelay = time.Second
@@ -44,7 +42,7 @@ func (h *history) isHeartbeatCurrent() bool {
 	case <-h.connectionClosed:
 		return false
 	default:
-		return h.heartbeat != nil && h.silence < HeartbeatTimeout
+		return h.heartbeat != nil && h.silence < protocol.HeartbeatTimeout
 	}
 }
 
@@ -102,7 +100,7 @@ func (t *Tracker) SetVolumes(volumes []*protocol.Volume) {
 }
 
 // RecordHeartbeat stores a heartbeat of this cluster, which takes effect at the next tick. The volume is down as soon
-// as connectionClosed is, which detects a killed process without waiting for HeartbeatTimeout.
+// as connectionClosed is, which detects a killed process without waiting for protocol.HeartbeatTimeout.
 func (t *Tracker) RecordHeartbeat(heartbeat *protocol.Heartbeat, connectionClosed <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -37,7 +37,7 @@ func TestVolumeIsDownAfterHeartbeatTimeout(t *testing.T) {
 	initial := tracker.GetSnapshot()
 	require.True(t, initial.GetVolume(2).IsPreferred)
 
-	runTicks(tracker, HeartbeatTimeout-2*tickInterval, 1)
+	runTicks(tracker, protocol.HeartbeatTimeout-2*tickInterval, 1)
 	require.Same(t, initial, tracker.GetSnapshot())
 
 	runTicks(tracker, tickInterval+time.Minute, 1)
@@ -59,7 +59,7 @@ func TestRecoveryDelayDoublesWithEachFlapAndIsForgotten(t *testing.T) {
 	tracker := newTrackerWithTwoLiveVolumes()
 	requireRecoveryDelay := func(expected time.Duration) {
 		t.Helper()
-		runTicks(tracker, HeartbeatTimeout, 1)
+		runTicks(tracker, protocol.HeartbeatTimeout, 1)
 		runTicks(tracker, expected, 1, 2)
 		require.Equal(t, Health{IsLive: true, IsServing: true, IsWritable: true}, tracker.GetSnapshot().GetVolume(2).Health)
 		runTicks(tracker, tickInterval, 1, 2)

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -88,24 +87,21 @@ func (c *Counter) Run(ctx context.Context) {
 			return
 		}
 		c.runScan(ctx, current)
-		nextScanTime = time.Now().Add(stuckIdleRatio * time.Since(startTime))
+		nextScanTime = time.Now().Add(repeatedScanPacer.ComputePause(time.Since(startTime)))
 	})
 }
 
 // runScan gives up once the set of unreadable volumes changes. Its result would be discarded, and a flap of seconds
 // must not cost a whole scan of a large store.
 func (c *Counter) runScan(ctx context.Context, current deficit) {
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watcher.Go(func() {
-		async.RunPeriodically(ctx, recountInterval, func() {
-			if !maps.Equal(c.getDeficit().unreadableIDs, current.unreadableIDs) {
-				cancel()
-			}
-		})
+	stopWatching := async.StartPeriodic(ctx, recountInterval, func(context.Context) {
+		if !maps.Equal(c.getDeficit().unreadableIDs, current.unreadableIDs) {
+			cancel()
+		}
 	})
+	defer stopWatching()
 	if overlapCount, err := c.measureOverlap(ctx, current); err == nil {
 		c.lastScan.Store(&overlapScan{deficit: current, overlapCount: overlapCount})
 	} else if ctx.Err() == nil {

@@ -15,7 +15,7 @@ func (m *Manager) declareLostVolumes(ctx context.Context) {
 	var termDuration time.Duration
 	async.RunPeriodically(ctx, pollInterval, func() {
 		// An election often ends a partition, so a new leader first gives heartbeats time to arrive.
-		if termDuration += pollInterval; termDuration < 2*liveness.HeartbeatTimeout {
+		if termDuration += pollInterval; termDuration < 2*protocol.HeartbeatTimeout {
 			return
 		}
 		for _, volume := range m.config.Liveness.GetSnapshot().Volumes {

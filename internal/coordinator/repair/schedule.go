@@ -14,9 +14,10 @@ import (
 const (
 	minRetryDelay = time.Second
 	maxRetryDelay = 30 * time.Second
-	// stuckIdleRatio keeps the scans for work that cannot progress to about 5% of the time.
-	stuckIdleRatio = 20
 )
+
+// repeatedScanPacer keeps the scans that count, or whose work cannot progress, to about 5% of the time.
+var repeatedScanPacer = async.Pacer{PauseRatio: 20}
 
 // passInputs are the facts whose change may let stuck work progress.
 type passInputs struct {
@@ -34,7 +35,8 @@ type backoff struct {
 }
 
 func (b *backoff) recordFailure(inputs passInputs, passDuration time.Duration) {
-	delay := min(max(2*b.delay, minRetryDelay, passDuration), max(maxRetryDelay, stuckIdleRatio*passDuration))
+	maxDelay := max(maxRetryDelay, repeatedScanPacer.ComputePause(passDuration))
+	delay := min(max(2*b.delay, minRetryDelay, passDuration), maxDelay)
 	*b = backoff{inputs: inputs, endTime: time.Now(), passDuration: passDuration, delay: delay}
 }
 

@@ -3,16 +3,12 @@ package txn
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
-
-// copyTimeout bounds the time in which a destination must read, stage and vote on one batch of copies.
-const copyTimeout = 15 * time.Second
 
 // Copy describes the replacement of one replica (R13).
 type Copy struct {
@@ -61,7 +57,7 @@ func (m *Manager) RunCopies(ctx context.Context, destination *protocol.VolumeRou
 func (m *Manager) stageCopies(
 	ctx context.Context, destination *protocol.VolumeRoute, copies []Copy, transactions []transaction, prepareErrs []error,
 ) ([]*protocol.Vote, []error) {
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, protocol.CopyTimeout)
 	defer cancel()
 	peer := m.config.Client.GetPeer(destination.Address)
 	votes, calls := make([]*protocol.Vote, len(copies)), make([]rpc.Call, len(copies))

@@ -32,7 +32,7 @@ func TestBatchCommitsOnlyTheCopiesThatHaveAVote(t *testing.T) {
 		go func() { results <- h.RunCopies(t.Context(), h.config.GetVolumes().Volumes[0].Route, copies) }()
 
 		h.requireProposedAfter(0, "prepare 2.1", "prepare 2.2", "prepare 2.3", "prepare 2.4")
-		h.requireProposedAfter(copyTimeout, "abort 2.1", "abort 2.3", "commit 2.2", "commit 2.4")
+		h.requireProposedAfter(protocol.CopyTimeout, "abort 2.1", "abort 2.3", "commit 2.2", "commit 2.4")
 		var actual []protocol.Code
 		for _, err := range <-results {
 			actual = append(actual, protocol.GetCode(err))

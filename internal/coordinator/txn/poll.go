@@ -3,13 +3,9 @@ package txn
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
-
-// pollTimeout bounds the wait for a volume's votes. A vote that has not arrived by then counts as missing.
-const pollTimeout = 500 * time.Millisecond
 
 // Keepalive restarts the keepalive timeout of the given transactions.
 func (m *Manager) Keepalive(ids []protocol.TransactionID) {
@@ -115,7 +111,7 @@ func (m *Manager) pollVolume(
 	if volume.State == protocol.VolumeState_VOLUME_REMOVED {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, protocol.VotePollTimeout)
 	defer cancel()
 	request := &protocol.PollVotesRequest{ClusterId: m.config.ClusterID, VolumeId: volumeID, TransactionIds: ids}
 	response, err := protocol.MethodPollVotes.Call(ctx, m.config.Client.GetPeer(volume.Address), request)

@@ -35,7 +35,7 @@ func TestUnreachableVolumeCountsAsMissingVote(t *testing.T) {
 	runWithManager(t, "a b c", nil, func(_ *testing.T, h *harness) {
 		h.stageOn(h.beginPut("k", 0), 1, 2, 3)
 		h.fabric.Isolate("volume-3")
-		h.requireProposedAfter(decisionDelay+pollTimeout, "abort 2.1")
+		h.requireProposedAfter(decisionDelay+protocol.VotePollTimeout, "abort 2.1")
 	})
 }
 
