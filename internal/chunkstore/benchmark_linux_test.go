@@ -36,16 +36,18 @@ type payloadSet [61]struct {
 
 func newPayloadSet(size int) *payloadSet {
 	var set payloadSet
-	for position := range set {
-		set[position].content = buffer.Get(size)
-		copy(set[position].content.Bytes(), newPayload(protocol.TransactionID(rand.Uint64()), size))
-		set[position].checksum = protocol.ComputeChunkChecksum(set[position].content.Bytes())
+	for payloadIndex := range set {
+		set[payloadIndex].content = buffer.Get(size)
+		copy(set[payloadIndex].content.Bytes(), newPayload(protocol.TransactionID(rand.Uint64()), size))
+		set[payloadIndex].checksum = protocol.ComputeChunkChecksum(set[payloadIndex].content.Bytes())
 	}
 	return &set
 }
 
 // stageWhile stages and publishes the IDs from firstID on, with concurrency of them in flight.
-func (p *payloadSet) stageWhile(store *testStore, firstID protocol.TransactionID, concurrency int, shouldStage func(protocol.TransactionID) bool) {
+func (p *payloadSet) stageWhile(
+	store *testStore, firstID protocol.TransactionID, concurrency int, shouldStage func(protocol.TransactionID) bool,
+) {
 	results := make(chan error, concurrency)
 	done, owner := func(err error) { results <- err }, newOwner(1<<60)
 	for nextID, publishedID := firstID, firstID; publishedID < nextID || shouldStage(nextID); {
@@ -135,7 +137,10 @@ func BenchmarkSmallStageBesideLargeOnes(b *testing.B) {
 	store, large := openStoreOnDisk(b, b.TempDir()), newPayloadSet(protocol.MaxChunkBytes)
 	var isDone atomic.Bool
 	var background sync.WaitGroup
-	background.Go(func() { large.stageWhile(store, 1<<40, 8, func(protocol.TransactionID) bool { return !isDone.Load() }) })
+	background.Go(func() {
+		large.stageWhile(store, 1<<40, 8,
+			func(protocol.TransactionID) bool { return !isDone.Load() })
+	})
 	var latencies []time.Duration
 	for b.Loop() {
 		startTime := time.Now()
@@ -177,7 +182,8 @@ func BenchmarkFullVolume(b *testing.B) {
 		require.NoError(b, syscall.Kill(os.Getpid(), syscall.SIGKILL))
 	}
 	directory := b.TempDir()
-	filler := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkFullVolume$", fmt.Sprint("-replicas=", replicaCount))
+	filler := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkFullVolume$",
+		fmt.Sprint("-replicas=", replicaCount))
 	filler.Env = append(os.Environ(), fillDirectoryVariable+"="+directory)
 	output, err := filler.CombinedOutput()
 	require.ErrorContains(b, err, "killed", "%s", output)
@@ -201,7 +207,7 @@ func BenchmarkFullVolume(b *testing.B) {
 		}
 	})
 	startTime = time.Now()
-	store.surveySegments(nil)
+	store.computeSegmentUsages(nil)
 	b.ReportMetric(time.Since(startTime).Seconds(), "scan-s")
 	b.ReportMetric(float64(getResourceUsage(b).Maxrss)/1024, "restart-MiB")
 }

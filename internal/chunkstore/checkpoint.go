@@ -101,7 +101,7 @@ func (s *Store) runCheckpoints(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		err := s.checkpointWatch.observe(s.writeCheckpoint)
+		err := s.checkpointStalls.runOperation(s.writeCheckpoint)
 		if result != nil {
 			result <- err
 		}

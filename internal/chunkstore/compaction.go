@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A segment is compacted if at least 1/wasteDivisor of its occupied pages, and minWasteBytes, is unused. That copies
-	// at most 3 bytes for each byte that it frees.
+	// A segment is compacted if at least 1/wasteDivisor of its occupied pages, and minWasteBytes, is unused. That
+	// copies at most 3 bytes for each byte that it frees.
 	wasteDivisor  = 4
 	minWasteBytes = 32 << 10
 	// A segment is also compacted if under 1/sparseDivisor of its length is live, which bounds the number of files.
@@ -34,20 +34,21 @@ type compactionCandidate struct {
 	movableBytes int64
 }
 
-func (v *survey) needsCompaction() bool {
-	if v.movableBytes == 0 {
+func (u *segmentUsage) needsCompaction() bool {
+	if u.movableBytes == 0 {
 		// An active segment without replicas is sealed, and then removed.
-		return v.pinnedBytes == 0
+		return u.pinnedBytes == 0
 	}
-	occupiedBytes := v.livePages.countBytes()
-	wasteBytes := occupiedBytes - v.movableBytes - v.pinnedBytes
+	occupiedBytes := u.livePages.countBytes()
+	wasteBytes := occupiedBytes - u.movableBytes - u.pinnedBytes
 	return wasteBytes >= max(occupiedBytes/wasteDivisor, minWasteBytes) ||
-		!v.wasActive && occupiedBytes < v.segment.size.Load()/sparseDivisor
+		!u.wasActive && occupiedBytes < u.segment.size.Load()/sparseDivisor
 }
 
 // compactSegments appends the live records of some candidates to the log again, which turns the originals into garbage.
 func (s *Store) compactSegments(ctx context.Context, candidates []compactionCandidate) (copiedBytes int64, err error) {
-	// On a full disk the copies fit in half of the reserve, and the other half holds the checkpoint that frees their sources.
+	// On a full disk the copies fit in half of the reserve, and the other half holds the checkpoint that frees their
+	// sources.
 	budgetBytes := min(max(s.space.freeBytes.Load(), s.space.reserveTargetBytes.Load())/2, maxCompactionPassBytes)
 	entries := s.listMovableEntries(candidates, budgetBytes)
 	entries = entries[:countEntriesWithin(entries, budgetBytes)]
@@ -69,7 +70,8 @@ func (s *Store) listMovableEntries(candidates []compactionCandidate, budgetBytes
 	for _, candidate := range candidates {
 		switch target := candidate.segment; {
 		case target.isActive.Load():
-			if time.Since(target.openTime) >= minActiveAge || candidate.movableBytes >= minActiveBytes || s.space.isFull() {
+			if time.Since(target.openTime) >= minActiveAge || candidate.movableBytes >= minActiveBytes ||
+				s.space.isFull() {
 				target.isSealRequested.Store(true)
 				s.queue.wakeSignal.Notify()
 			}
@@ -83,7 +85,8 @@ func (s *Store) listMovableEntries(candidates []compactionCandidate, budgetBytes
 	}
 	var entries []index.Entry
 	for entry := range s.IterateReplicas(0) {
-		if _, isSelected := slices.BinarySearch(segmentIDs, entry.SegmentID); isSelected && entry.State != index.Damaged {
+		if _, isSelected := slices.BinarySearch(segmentIDs, entry.SegmentID); isSelected &&
+			entry.State != index.Damaged {
 			entries = append(entries, entry)
 		}
 	}
@@ -122,7 +125,8 @@ func (s *Store) copyRecords(entries []index.Entry) int64 {
 			pending.Done()
 		}
 		writes = append(writes, &pendingWrite{
-			footer: record.footer, StageHints: StageHints{IsBackground: true}, payload: record.payload, source: record.entry, done: done,
+			footer: record.footer, StageHints: StageHints{IsBackground: true}, payload: record.payload,
+			source: record.entry, done: done,
 		})
 	}
 	// Queued together, the copies share a batch and are packed without padding.

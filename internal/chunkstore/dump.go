@@ -55,13 +55,16 @@ func dumpSegment(fs vfs.FS, directory string, codec footerCodec, output *bufio.W
 	if err != nil {
 		return err
 	}
-	return scanRecords(file, codec, extent{start: 0, end: info.Size()}, func(entry index.Entry, f *footer, isIntact bool) {
-		description, err := f.describe()
-		_ = json.NewEncoder(output).Encode(dumpedRecord{ // Flush reports a write error.
-			SegmentID: entry.SegmentID, Offset: entry.Offset, Sequence: f.sequence, Transaction: protocol.FormatTransactionID(f.transactionID),
-			Size: f.payloadBytes, Checksum: description.Checksum, IsIntact: isIntact && err == nil, Owner: description.Owner,
+	return scanRecords(file, codec, extent{start: 0, end: info.Size()},
+		func(entry index.Entry, f *footer, isIntact bool) {
+			description, err := f.describe()
+			_ = json.NewEncoder(output).Encode(dumpedRecord{ // Flush reports a write error.
+				SegmentID: entry.SegmentID, Offset: entry.Offset, Sequence: f.sequence,
+				Transaction: protocol.FormatTransactionID(f.transactionID),
+				Size:        f.payloadBytes, Checksum: description.Checksum, IsIntact: isIntact && err == nil,
+				Owner: description.Owner,
+			})
 		})
-	})
 }
 
 // DumpIndex writes the header and the entries of each checkpoint file of the index, as one JSON object per line.
@@ -71,7 +74,8 @@ func DumpIndex(fs vfs.FS, directory string, output io.Writer) error {
 		_, err := binary.Decode(metadata, binary.LittleEndian, &state)
 		return map[string]any{
 			"epoch": state.Epoch, "sequence": state.Sequence, "unaudited_loss_count": state.UnauditedLossCount,
-			"scrub_cursor": protocol.FormatTransactionID(state.ScrubCursor), "tail_segment": state.TailSegmentID, "tail_offset": state.TailOffset,
+			"scrub_cursor": protocol.FormatTransactionID(state.ScrubCursor), "tail_segment": state.TailSegmentID,
+			"tail_offset": state.TailOffset,
 		}, err
 	})
 }

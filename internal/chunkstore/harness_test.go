@@ -97,7 +97,8 @@ func (s *testStore) stageTogether(ids []protocol.TransactionID, getSize func(pro
 		payload := newPayload(id, getSize(id))
 		f, err := newFooter(id, newOwner(id), protocol.ComputeChunkChecksum(payload), payload)
 		require.NoError(s.t, err)
-		writes = append(writes, &pendingWrite{footer: f, payload: buffer.Wrap(payload), done: func(err error) { results <- err }})
+		writes = append(writes,
+			&pendingWrite{footer: f, payload: buffer.Wrap(payload), done: func(err error) { results <- err }})
 	}
 	s.queue.push(writes...)
 	for range ids {
@@ -123,7 +124,7 @@ func (s *testStore) requireNoReplica(id protocol.TransactionID) {
 	requireCode(s.t, protocol.Code_REPLICA_NOT_FOUND, err)
 }
 
-// locateByte returns the position of the byte at recordOffset in the record of id.
+// locateByte returns the path and the offset of the byte at recordOffset in the record of id.
 func (s *testStore) locateByte(id protocol.TransactionID, recordOffset int) (path string, offset int64) {
 	entry, _ := s.locateReplica(id)
 	return getSegmentPath(s.fs, s.directory, entry.SegmentID), int64(entry.Offset) + int64(recordOffset)

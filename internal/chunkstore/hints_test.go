@@ -50,7 +50,10 @@ func TestCachedReplicaIsReadFromMemoryUntilItExpires(t *testing.T) {
 func TestBackgroundRecordsYieldWithoutStarving(t *testing.T) {
 	var queue writeQueue
 	for _, id := range listIDs(1, 10, 1) {
-		queue.push(&pendingWrite{footer: footer{transactionID: id, payloadBytes: largeBudgetBytes}, StageHints: StageHints{IsBackground: id <= 3}})
+		queue.push(&pendingWrite{
+			footer:     footer{transactionID: id, payloadBytes: largeBudgetBytes},
+			StageHints: StageHints{IsBackground: id <= 3},
+		})
 	}
 	var taken batch
 	for range 10 {

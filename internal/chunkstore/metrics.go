@@ -19,7 +19,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15),
 		}),
 		writtenBytes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "zalstore_volume_written_bytes_total", Help: "Bytes written to segments, with footers, padding and compaction.",
+			Name: "zalstore_volume_written_bytes_total",
+			Help: "Bytes written to segments, with footers, padding and compaction.",
 		}),
 		compactedBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "zalstore_volume_compacted_bytes_total", Help: "Bytes of records that compaction has copied.",

@@ -37,13 +37,15 @@ func (m *storeModel) openStore(t *rapid.T, fs *disktest.FS) {
 
 func (m *storeModel) drawLiveIDs(t *rapid.T) []protocol.TransactionID {
 	mask := rapid.Uint8().Draw(t, "mask")
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.live)), func(id protocol.TransactionID) bool { return mask>>(id%8)&1 == 1 })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.live)),
+		func(id protocol.TransactionID) bool { return mask>>(id%8)&1 == 1 })
 }
 
 func (m *storeModel) Stage(t *rapid.T) {
 	maxSize := rapid.SampledFrom([]int{300, 6000, 6000, 150_000}).Draw(t, "max size")
 	random := rand.New(rand.NewPCG(uint64(len(m.sizes)), 0))
-	ids := listIDs(protocol.TransactionID(len(m.sizes))+1, protocol.TransactionID(len(m.sizes)+1+random.IntN(min(100, 1_000_000/maxSize))), 1)
+	ids := listIDs(protocol.TransactionID(len(m.sizes))+1,
+		protocol.TransactionID(len(m.sizes)+1+random.IntN(min(100, 1_000_000/maxSize))), 1)
 	random.Shuffle(len(ids), func(left, right int) { ids[left], ids[right] = ids[right], ids[left] })
 	for _, id := range ids {
 		m.sizes[id], m.live[id] = 1+random.IntN(maxSize), true
@@ -108,7 +110,8 @@ func TestStoreMatchesModel(t *testing.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			model := &storeModel{
 				segmentBytes: rapid.SampledFrom([]int64{1, 300_000, defaultSegmentBytes}).Draw(t, "segment bytes"),
-				sizes:        map[protocol.TransactionID]int{}, live: map[protocol.TransactionID]bool{}, mayReturn: map[protocol.TransactionID]bool{},
+				sizes:        map[protocol.TransactionID]int{}, live: map[protocol.TransactionID]bool{},
+				mayReturn: map[protocol.TransactionID]bool{},
 			}
 			model.openStore(t, disktest.New())
 			emptyBytes := model.fs.GetAllocatedBytes()

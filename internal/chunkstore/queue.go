@@ -47,21 +47,21 @@ func (w *pendingWrite) finish(err error) {
 	w.done(err)
 }
 
-// lane is a FIFO queue of records of one class.
-type lane struct {
+// classQueue is a FIFO queue of records of one class.
+type classQueue struct {
 	writes      []*pendingWrite
 	queuedBytes int64
 }
 
 // take appends writes to destination until they reach budgetBytes.
-func (l *lane) take(destination []*pendingWrite, budgetBytes int64) []*pendingWrite {
+func (c *classQueue) take(destination []*pendingWrite, budgetBytes int64) []*pendingWrite {
 	count, takenBytes := 0, int64(0)
-	for ; count < len(l.writes) && takenBytes < budgetBytes; count++ {
-		takenBytes += l.writes[count].getRecordBytes()
+	for ; count < len(c.writes) && takenBytes < budgetBytes; count++ {
+		takenBytes += c.writes[count].getRecordBytes()
 	}
-	destination = append(destination, l.writes[:count]...)
-	l.writes = slices.Delete(l.writes, 0, count)
-	l.queuedBytes -= takenBytes
+	destination = append(destination, c.writes[:count]...)
+	c.writes = slices.Delete(c.writes, 0, count)
+	c.queuedBytes -= takenBytes
 	return destination
 }
 
@@ -71,7 +71,7 @@ type writeQueue struct {
 	wakeSignal async.Signal
 
 	mutex                    sync.Mutex
-	small, large, background lane
+	small, large, background classQueue
 	// overtakingBytes counts the large records that were taken while the first background record waited.
 	overtakingBytes int64
 	isClosed        bool
@@ -93,14 +93,16 @@ func (q *writeQueue) tryPush(write *pendingWrite) error {
 	if q.isClosed {
 		return errStopped
 	}
-	target, queuedBytes, limitBytes := &q.large, q.large.queuedBytes+q.background.queuedBytes, int64(maxQueuedLargeBytes)
+	target, queuedBytes, limitBytes := &q.large, q.large.queuedBytes+q.background.queuedBytes,
+		int64(maxQueuedLargeBytes)
 	if write.payloadBytes <= maxSmallPayloadBytes {
 		target, queuedBytes, limitBytes = &q.small, q.small.queuedBytes, maxQueuedSmallBytes
 	} else if write.IsBackground {
 		target = &q.background
 	}
 	if queuedBytes >= limitBytes {
-		return protocol.Errorf(protocol.Code_OVERLOADED, "write queue holds %d bytes, and its limit is %d", queuedBytes, limitBytes)
+		return protocol.Errorf(protocol.Code_OVERLOADED, "write queue holds %d bytes, and its limit is %d", queuedBytes,
+			limitBytes)
 	}
 	target.writes = append(target.writes, write)
 	target.queuedBytes += write.getRecordBytes()
@@ -128,7 +130,7 @@ func (q *writeQueue) take(b *batch, budgetBytes int64) {
 	}
 }
 
-// takeLarge takes from only one lane, so that background records do not lengthen the batch of a photo.
+// takeLarge takes from only one class, so that background records do not lengthen the batch of a photo.
 func (q *writeQueue) takeLarge(destination []*pendingWrite, budgetBytes int64) []*pendingWrite {
 	switch {
 	case len(q.background.writes) == 0 || budgetBytes <= 0:
@@ -150,7 +152,7 @@ func (q *writeQueue) takeLarge(destination []*pendingWrite, budgetBytes int64) [
 func (q *writeQueue) close() {
 	q.mutex.Lock()
 	writes := slices.Concat(q.small.writes, q.large.writes, q.background.writes)
-	q.small, q.large, q.background, q.isClosed = lane{}, lane{}, lane{}, true
+	q.small, q.large, q.background, q.isClosed = classQueue{}, classQueue{}, classQueue{}, true
 	q.mutex.Unlock()
 	for _, write := range writes {
 		write.finish(errStopped)

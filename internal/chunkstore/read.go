@@ -16,7 +16,9 @@ type Description struct {
 
 // Read returns blockCount blocks of a replica from firstBlock on, or all of them if blockCount is 0, together with the
 // block checksums of the whole replica. The caller verifies the blocks (R10) and releases them.
-func (s *Store) Read(id protocol.TransactionID, firstBlock, blockCount uint32) (*buffer.Buffer, protocol.BlockChecksums, error) {
+func (s *Store) Read(
+	id protocol.TransactionID, firstBlock, blockCount uint32,
+) (*buffer.Buffer, protocol.BlockChecksums, error) {
 	selection := extent{start: int64(firstBlock) * protocol.BlockBytes, end: protocol.MaxChunkBytes}
 	if blockCount > 0 {
 		selection.end = selection.start + int64(blockCount)*protocol.BlockBytes
@@ -29,7 +31,8 @@ func (s *Store) Read(id protocol.TransactionID, firstBlock, blockCount uint32) (
 	record, err := s.readReplica(id, selection)
 	if err == nil && record.payload.Len() == 0 {
 		record.payload.Release()
-		return nil, nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "first block is %d, but replica %s has %d blocks",
+		return nil, nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"first block is %d, but replica %s has %d blocks",
 			firstBlock, protocol.FormatTransactionID(id), protocol.CountBlocks(record.payloadBytes))
 	}
 	return record.payload, record.blockChecksums, err
@@ -106,13 +109,15 @@ func (s *Store) readReplica(id protocol.TransactionID, selection extent) (loaded
 		}
 		record.payload.Release()
 	}
-	return loadedRecord{entry: entry}, protocol.Errorf(protocol.Code_REPLICA_NOT_FOUND, "replica %s does not exist", protocol.FormatTransactionID(id))
+	return loadedRecord{entry: entry}, protocol.Errorf(protocol.Code_REPLICA_NOT_FOUND, "replica %s does not exist",
+		protocol.FormatTransactionID(id))
 }
 
 // readRecord makes one disk read if selection reaches the end of the payload, else a second one for the footer.
 func (g *segment) readRecord(entry index.Entry, selection extent) (loadedRecord, error) {
 	footerOffset := entry.GetFooterOffset()
-	start, end := min(int64(entry.Offset)+selection.start, footerOffset), min(int64(entry.Offset)+selection.end, footerOffset)
+	start, end := min(int64(entry.Offset)+selection.start, footerOffset),
+		min(int64(entry.Offset)+selection.end, footerOffset)
 	if end < footerOffset {
 		record, err := g.readRecord(entry, noPayload)
 		record.payload.Release()
@@ -127,7 +132,8 @@ func (g *segment) readRecord(entry index.Entry, selection extent) (loadedRecord,
 	}
 	f, err := g.decodeFooter(slices.Clone(content.Bytes()[end-start:]), footerOffset)
 	if err == nil && f.transactionID != entry.TransactionID {
-		err = g.newCorruptionError(footerOffset, "record belongs to transaction "+protocol.FormatTransactionID(f.transactionID))
+		err = g.newCorruptionError(footerOffset,
+			"record belongs to transaction "+protocol.FormatTransactionID(f.transactionID))
 	}
 	if err != nil {
 		content.Release()
@@ -162,7 +168,8 @@ func (s *Store) markUnreadable(entry index.Entry, cause error) {
 	}
 	s.mutex.Unlock()
 	if isNew {
-		s.logger.Error("replica is unreadable", "transaction", protocol.FormatTransactionID(entry.TransactionID), "error", cause)
+		s.logger.Error("replica is unreadable", "transaction", protocol.FormatTransactionID(entry.TransactionID),
+			"error", cause)
 	}
 }
 
@@ -170,7 +177,8 @@ func (s *Store) markUnreadable(entry index.Entry, cause error) {
 // bytes (R7), and becomes staged again if the fault was transient. The caller holds the mutex.
 func (s *Store) setDamaged(entry index.Entry, isDamaged bool) bool {
 	current := s.index.Get(entry.TransactionID)
-	if current.State == index.Absent || current.Location != entry.Location || (current.State == index.Damaged) == isDamaged {
+	if current.State == index.Absent || current.Location != entry.Location ||
+		(current.State == index.Damaged) == isDamaged {
 		return false
 	}
 	current.State = index.Staged

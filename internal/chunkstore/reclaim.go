@@ -16,8 +16,8 @@ const (
 	// maxPassDuration keeps a backlog of removals, which can take hours to punch, from delaying newer garbage and the
 	// measurement of the free space.
 	maxPassDuration = 30 * time.Second
-	// maxSurveyedSegments bounds the memory of one scan to 32 MiB of bitmaps.
-	maxSurveyedSegments = 1024
+	// maxSegmentsPerScan bounds the memory of one scan to 32 MiB of bitmaps.
+	maxSegmentsPerScan = 1024
 )
 
 // addGarbage records that entry has left the index. The caller holds the mutex.
@@ -87,18 +87,19 @@ func (s *Store) freeGarbage(ctx context.Context, deadline time.Time) (candidates
 	s.mutex.RUnlock()
 	slices.Reverse(targets)
 
-	for group := range slices.Chunk(targets, maxSurveyedSegments) {
-		surveys := s.surveySegments(group)
-		// Every removal and move that the surveys reflect must be durable before its bytes are freed (R11).
+	for group := range slices.Chunk(targets, maxSegmentsPerScan) {
+		usages := s.computeSegmentUsages(group)
+		// Every removal and move that the usages reflect must be durable before its bytes are freed (R11).
 		if err := s.Sync(ctx); err != nil {
 			return nil, err
 		}
-		for _, result := range surveys {
+		for _, result := range usages {
 			if err := cmp.Or(ctx.Err(), s.freeDeadPages(ctx, result)); err != nil {
 				return nil, err
 			}
 			if result.needsCompaction() {
-				candidates = append(candidates, compactionCandidate{segment: result.segment, movableBytes: result.movableBytes})
+				candidates = append(candidates,
+					compactionCandidate{segment: result.segment, movableBytes: result.movableBytes})
 			}
 			if time.Now().After(deadline) {
 				return candidates, nil
@@ -108,9 +109,9 @@ func (s *Store) freeGarbage(ctx context.Context, deadline time.Time) (candidates
 	return candidates, nil
 }
 
-// survey describes the live records of a segment. Computing it from the index, instead of maintaining reference counts
-// for shared pages, costs no memory between passes and cannot drift.
-type survey struct {
+// segmentUsage describes the live records of a segment. Computing it from the index, instead of maintaining reference
+// counts for shared pages, costs no memory between passes and cannot drift.
+type segmentUsage struct {
 	segment *segment
 	// wasActive and garbage are as of the start of the scan.
 	wasActive bool
@@ -120,22 +121,22 @@ type survey struct {
 	movableBytes, pinnedBytes int64
 }
 
-func (s *Store) surveySegments(targets []*segment) []*survey {
-	surveys := make([]*survey, len(targets))
-	surveysByID := make(map[uint32]*survey, len(targets))
+func (s *Store) computeSegmentUsages(targets []*segment) []*segmentUsage {
+	usages := make([]*segmentUsage, len(targets))
+	usagesByID := make(map[uint32]*segmentUsage, len(targets))
 	s.mutex.RLock()
-	for position, target := range targets {
-		surveys[position] = &survey{segment: target, wasActive: target.isActive.Load(), garbage: target.garbage}
-		surveysByID[target.segmentID] = surveys[position]
+	for targetIndex, target := range targets {
+		usages[targetIndex] = &segmentUsage{segment: target, wasActive: target.isActive.Load(), garbage: target.garbage}
+		usagesByID[target.segmentID] = usages[targetIndex]
 	}
 	s.mutex.RUnlock()
 
 	// The scan may miss records that are appended meanwhile, but those share no page with earlier garbage.
-	var current *survey
+	var current *segmentUsage
 	var currentID uint32
 	for entry := range s.IterateReplicas(0) {
 		if entry.SegmentID != currentID {
-			current, currentID = surveysByID[entry.SegmentID], entry.SegmentID
+			current, currentID = usagesByID[entry.SegmentID], entry.SegmentID
 		}
 		if current == nil {
 			continue
@@ -148,14 +149,15 @@ func (s *Store) surveySegments(targets []*segment) []*survey {
 			current.movableBytes += entry.GetRecordBytes()
 		}
 	}
-	return surveys
+	return usages
 }
 
-func (s *Store) freeDeadPages(ctx context.Context, result *survey) error {
+func (s *Store) freeDeadPages(ctx context.Context, result *segmentUsage) error {
 	target := result.segment
 	if len(result.livePages) == 0 && !result.wasActive {
 		// Unlinking would free all remaining pages at once.
-		if err := s.punchHoles(ctx, target, []extent{{start: 0, end: roundUpToPage(target.size.Load())}}); ignoreFullDisk(err) != nil {
+		if err := s.punchHoles(ctx, target,
+			[]extent{{start: 0, end: roundUpToPage(target.size.Load())}}); ignoreFullDisk(err) != nil {
 			return err
 		}
 		return s.removeSegment(target)

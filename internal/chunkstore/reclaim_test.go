@@ -115,7 +115,9 @@ func TestDecisionsDuringCompactionAreKept(t *testing.T) {
 }
 
 func TestReadOverlappingReclamation(t *testing.T) {
-	for id, expected := range map[protocol.TransactionID]protocol.Code{1: protocol.Code_OK, 2: protocol.Code_REPLICA_NOT_FOUND} {
+	for id, expected := range map[protocol.TransactionID]protocol.Code{
+		1: protocol.Code_OK, 2: protocol.Code_REPLICA_NOT_FOUND,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			fs := disktest.New()
 			store := openStore(t, fs)

@@ -49,9 +49,11 @@ func (f *footer) getEncodedBytes() int {
 func (f *footer) newEntry(segmentID uint32, offset int64) index.Entry {
 	return index.Entry{
 		TransactionID: f.transactionID,
-		Location:      index.Location{SegmentID: segmentID, Offset: uint32(offset), PayloadBytes: uint32(f.payloadBytes)},
-		FooterBytes:   uint16(f.getEncodedBytes()),
-		State:         index.Staged,
+		Location: index.Location{
+			SegmentID: segmentID, Offset: uint32(offset), PayloadBytes: uint32(f.payloadBytes),
+		},
+		FooterBytes: uint16(f.getEncodedBytes()),
+		State:       index.Staged,
 	}
 }
 
@@ -66,7 +68,8 @@ type footerCodec struct {
 }
 
 func (c footerCodec) computeChecksum(content []byte, offset int64) uint32 {
-	// The multiplier is odd, so distinct segments give distinct values at one offset, as do distinct offsets in one segment.
+	// The multiplier is odd, so distinct segments give distinct values at one offset, as do distinct offsets in one
+	// segment.
 	const segmentMultiplier = 0x9e3779b1
 	return protocol.ComputeCRC32C(content) ^ uint32(offset) ^ c.segmentID*segmentMultiplier
 }
@@ -92,7 +95,8 @@ func (c footerCodec) decodeFooter(encoded []byte, offset int64) (footer, error) 
 	checksumOffset := int(binary.LittleEndian.Uint16(encoded[8:])) - crc32.Size
 	payloadBytes := int(binary.LittleEndian.Uint32(encoded[10:]))
 	ownerOffset := fixedFooterBytes + protocol.CountBlocks(payloadBytes)*crc32.Size
-	if int64(payloadBytes) > min(offset, protocol.MaxChunkBytes) || checksumOffset < ownerOffset || checksumOffset+crc32.Size > len(encoded) {
+	if int64(payloadBytes) > min(offset, protocol.MaxChunkBytes) || checksumOffset < ownerOffset ||
+		checksumOffset+crc32.Size > len(encoded) {
 		return footer{}, c.newCorruptionError(offset, "lengths are out of range")
 	}
 	if binary.LittleEndian.Uint32(encoded[checksumOffset:]) != c.computeChecksum(encoded[:checksumOffset], offset) {
@@ -109,5 +113,6 @@ func (c footerCodec) decodeFooter(encoded []byte, offset int64) (footer, error) 
 }
 
 func (c footerCodec) newCorruptionError(offset int64, reason string) error {
-	return protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "segment %d, footer at offset %d: %s", c.segmentID, offset, reason)
+	return protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "segment %d, footer at offset %d: %s", c.segmentID, offset,
+		reason)
 }

@@ -30,12 +30,14 @@ func TestRecordLayoutIsStable(t *testing.T) {
 }
 
 func scanIntactRecords(t *testing.T, content []byte) (count int) {
-	require.NoError(t, scanRecords(bytes.NewReader(content), testCodec, extent{end: int64(len(content))}, func(entry index.Entry, f *footer, isIntact bool) {
-		require.Equal(t, content[entry.GetFooterOffset():entry.GetEndOffset()], testCodec.appendFooter(nil, f, entry.GetFooterOffset()))
-		if isIntact {
-			count++
-		}
-	}))
+	require.NoError(t, scanRecords(bytes.NewReader(content), testCodec, extent{end: int64(len(content))},
+		func(entry index.Entry, f *footer, isIntact bool) {
+			require.Equal(t, content[entry.GetFooterOffset():entry.GetEndOffset()],
+				testCodec.appendFooter(nil, f, entry.GetFooterOffset()))
+			if isIntact {
+				count++
+			}
+		}))
 	return count
 }
 

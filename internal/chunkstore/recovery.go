@@ -113,7 +113,7 @@ func (s *Store) loadIndex() (err error) {
 // are freed only after a checkpoint.
 func (s *Store) replayTail(segmentIDs []uint32) error {
 	var tail []scannedRecord
-	for position, segmentID := range segmentIDs {
+	for segmentIndex, segmentID := range segmentIDs {
 		if segmentID < s.state.TailSegmentID {
 			continue
 		}
@@ -121,7 +121,7 @@ func (s *Store) replayTail(segmentIDs []uint32) error {
 		if segmentID == s.state.TailSegmentID {
 			startOffset = int64(s.state.TailOffset)
 		}
-		records, err := s.segments[segmentID].recoverRecords(startOffset, position == len(segmentIDs)-1)
+		records, err := s.segments[segmentID].recoverRecords(startOffset, segmentIndex == len(segmentIDs)-1)
 		if err != nil {
 			return err
 		}
@@ -135,14 +135,16 @@ func (s *Store) replayTail(segmentIDs []uint32) error {
 		if isIntact && record.sequence == s.state.Sequence+1 {
 			s.state.Sequence++
 		}
-		if (isIntact || record.sequence <= durableSequence) && s.index.Get(record.entry.TransactionID).State == index.Absent {
+		if (isIntact || record.sequence <= durableSequence) &&
+			s.index.Get(record.entry.TransactionID).State == index.Absent {
 			s.index.Set(record.entry)
 		}
 	}
 	// A gap that a later footer proves to have been synced is damage. A gap in the last batch looks like a torn write;
 	// if it is damage after all, the position stops below a committed vote, which also causes an audit.
 	if s.state.Sequence < durableSequence {
-		s.logger.Error("log is damaged before its tail", "first_lost_sequence", s.state.Sequence+1, "synced_sequence", durableSequence)
+		s.logger.Error("log is damaged before its tail", "first_lost_sequence", s.state.Sequence+1,
+			"synced_sequence", durableSequence)
 		s.state.UnauditedLossCount++
 	}
 	return nil
@@ -158,8 +160,8 @@ func (s *Store) rebuildIndex(ctx context.Context, segmentIDs []uint32, cause err
 	if s.index, err = index.Create(s.fs, s.fs.PathJoin(s.directory, indexDirectoryName)); err != nil {
 		return err
 	}
-	for position, segmentID := range segmentIDs {
-		records, err := s.segments[segmentID].recoverRecords(0, position == len(segmentIDs)-1)
+	for segmentIndex, segmentID := range segmentIDs {
+		records, err := s.segments[segmentID].recoverRecords(0, segmentIndex == len(segmentIDs)-1)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
@@ -183,12 +185,13 @@ func findDurableSequence(records []scannedRecord) (durableSequence uint64) {
 func (g *segment) recoverRecords(startOffset int64, isLastSegment bool) ([]scannedRecord, error) {
 	g.markAllAsGarbage()
 	var records []scannedRecord
-	err := scanRecords(g.file, g.footerCodec, extent{start: startOffset, end: g.size.Load()}, func(entry index.Entry, f *footer, isIntact bool) {
-		if !isIntact {
-			entry.State = index.Damaged
-		}
-		records = append(records, scannedRecord{entry: entry, sequence: f.sequence, durableSequence: f.durableSequence})
-	})
+	err := scanRecords(g.file, g.footerCodec, extent{start: startOffset, end: g.size.Load()},
+		func(entry index.Entry, f *footer, isIntact bool) {
+			if !isIntact {
+				entry.State = index.Damaged
+			}
+			records = append(records, scannedRecord{entry: entry, sequence: f.sequence, durableSequence: f.durableSequence})
+		})
 	if err != nil || !isLastSegment {
 		return records, err
 	}
@@ -223,7 +226,7 @@ func (s *Store) checkIndexAgainstSegments() error {
 			target.markAllAsGarbage()
 		}
 	}
-	isSuspect := map[uint32]bool{}
+	needsVerification := map[uint32]bool{}
 	for segmentID, last := range lastEntries {
 		if s.segments[segmentID] == nil {
 			if _, err := s.openSegment(segmentID); err != nil {
@@ -233,13 +236,13 @@ func (s *Store) checkIndexAgainstSegments() error {
 		isRecent := segmentID+recentSegmentCount > s.state.TailSegmentID
 		if last.State != index.Damaged && (isRecent || last.GetEndOffset() > s.segments[segmentID].size.Load()) {
 			if _, err := s.Describe(last.TransactionID); err != nil {
-				isSuspect[segmentID] = true
+				needsVerification[segmentID] = true
 			}
 		}
 	}
-	if len(isSuspect) > 0 {
+	if len(needsVerification) > 0 {
 		for entry := range s.IterateReplicas(0) {
-			if isSuspect[entry.SegmentID] {
+			if needsVerification[entry.SegmentID] {
 				_, _ = s.Verify(entry.TransactionID) // It records its result in the index.
 			}
 		}

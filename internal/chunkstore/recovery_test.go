@@ -48,7 +48,9 @@ func recordCrashPoints(t *testing.T) []crashPoint {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if operation.IsMutation() {
-			points = append(points, crashPoint{fs: current.fs.Clone(), mustExist: maps.Clone(current.mustExist), position: current.position})
+			points = append(points, crashPoint{
+				fs: current.fs.Clone(), mustExist: maps.Clone(current.mustExist), position: current.position,
+			})
 		}
 		return nil
 	})
@@ -70,7 +72,8 @@ func recordCrashPoints(t *testing.T) []crashPoint {
 			acknowledge(ids, func(id protocol.TransactionID) { current.mustExist[id] = true })
 			store.Publish(ids[:15])
 		}
-		removed := slices.DeleteFunc(listIDs(1, (round+1)*60, 1), func(id protocol.TransactionID) bool { return id%(2<<round) == 1 })
+		removed := slices.DeleteFunc(listIDs(1, (round+1)*60, 1),
+			func(id protocol.TransactionID) bool { return id%(2<<round) == 1 })
 		acknowledge(removed, func(id protocol.TransactionID) { delete(current.mustExist, id) })
 		store.Remove(removed)
 		store.mustSync()
@@ -87,7 +90,9 @@ func TestCrashAtEveryMutation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))
 		for _, point := range recordCrashPoints(t) {
-			for _, fs := range []*disktest.FS{point.fs.Crash(nil), point.fs.Crash(random), point.fs.Crash(random), point.fs} {
+			for _, fs := range []*disktest.FS{
+				point.fs.Crash(nil), point.fs.Crash(random), point.fs.Crash(random), point.fs,
+			} {
 				store := openStore(t, fs)
 				position := store.GetPosition()
 				require.Zero(t, position.UnauditedLossCount)
@@ -269,7 +274,8 @@ func TestTailLongerThanScanWindowIsReplayed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := disktest.New()
 		ids := listIDs(1, scanWindowBytes/protocol.MaxChunkBytes+1, 1)
-		openStoreWithOptions(t, Options{FS: fs, Directory: testDirectory}).stageTogether(ids, withSize(protocol.MaxChunkBytes))
+		openStoreWithOptions(t, Options{FS: fs, Directory: testDirectory}).stageTogether(ids,
+			withSize(protocol.MaxChunkBytes))
 		require.Equal(t, Position{Sequence: uint64(len(ids))}, openStore(t, fs.Crash(nil)).GetPosition())
 	})
 }
@@ -303,7 +309,8 @@ func TestSegmentOlderThanIndexRequestsAudit(t *testing.T) {
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	fs := disktest.New()
 	require.NoError(t, disk.CreateDirectory(fs, testDirectory))
-	require.NoError(t, disk.WriteStateFile(fs, fs.PathJoin(testDirectory, markerFileName), formatVersion+1, make([]byte, markerBytes)))
+	require.NoError(t,
+		disk.WriteStateFile(fs, fs.PathJoin(testDirectory, markerFileName), formatVersion+1, make([]byte, markerBytes)))
 	_, err := Open(t.Context(), Options{FS: fs, Directory: testDirectory})
 	require.ErrorContains(t, err, "format version is 2")
 }
@@ -325,7 +332,8 @@ func TestRestartDoesNotScanCheckpointedSegments(t *testing.T) {
 		var readCount, oldReadCount atomic.Int64
 		fs = fs.Crash(nil)
 		fs.SetInjector(func(operation disktest.Operation) error {
-			if operation.Kind == disktest.Read && strings.HasSuffix(operation.Path, segmentSuffix) && operation.Path < firstTailPath {
+			if operation.Kind == disktest.Read && strings.HasSuffix(operation.Path, segmentSuffix) &&
+				operation.Path < firstTailPath {
 				readCount.Add(1)
 				if operation.Path <= lastUnreadPath {
 					oldReadCount.Add(1)

@@ -14,7 +14,9 @@ const scanWindowBytes = 32 << 20
 
 // scanRecords calls visit for each record with a valid footer within target, in the order of their offsets. It skips
 // holes, padding and damage alike. The footer is valid only during the call.
-func scanRecords(file io.ReaderAt, codec footerCodec, target extent, visit func(entry index.Entry, f *footer, isIntact bool)) error {
+func scanRecords(
+	file io.ReaderAt, codec footerCodec, target extent, visit func(entry index.Entry, f *footer, isIntact bool),
+) error {
 	storage := make([]byte, min(max(target.end-target.start, 0), protocol.MaxChunkBytes+scanWindowBytes+maxFooterBytes))
 	for windowStart := target.start; windowStart < target.end; windowStart += scanWindowBytes {
 		// The content includes the whole record of every footer that starts in the window.
@@ -23,15 +25,16 @@ func scanRecords(file io.ReaderAt, codec footerCodec, target extent, visit func(
 		if _, err := file.ReadAt(content, contentOffset); err != nil {
 			return fmt.Errorf("scan segment %d at offset %d: %w", codec.segmentID, contentOffset, err)
 		}
-		for position := int(windowStart - contentOffset); ; position++ {
-			distance := bytes.Index(content[position:], codec.marker[:])
-			position += distance
-			offset := contentOffset + int64(position)
+		for footerIndex := int(windowStart - contentOffset); ; footerIndex++ {
+			distance := bytes.Index(content[footerIndex:], codec.marker[:])
+			footerIndex += distance
+			offset := contentOffset + int64(footerIndex)
 			if distance < 0 || offset >= windowStart+scanWindowBytes {
 				break
 			}
-			if f, err := codec.decodeFooter(content[position:], offset); err == nil && f.payloadBytes <= position {
-				isIntact := f.verifyPayload(content[position-f.payloadBytes:position]) == nil
+			if f, err := codec.decodeFooter(content[footerIndex:], offset); err == nil &&
+				f.payloadBytes <= footerIndex {
+				isIntact := f.verifyPayload(content[footerIndex-f.payloadBytes:footerIndex]) == nil
 				visit(f.newEntry(codec.segmentID, offset-int64(f.payloadBytes)), &f, isIntact)
 			}
 		}

@@ -64,7 +64,9 @@ func (s *Store) openSegment(segmentID uint32) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &segment{footerCodec: footerCodec{marker: s.marker, segmentID: segmentID}, file: file, openTime: time.Now()}
+	opened := &segment{
+		footerCodec: footerCodec{marker: s.marker, segmentID: segmentID}, file: file, openTime: time.Now(),
+	}
 	s.mutex.Lock()
 	s.segments[segmentID] = opened
 	s.mutex.Unlock()
@@ -96,7 +98,8 @@ func (g *segment) readExtent(target extent) (*buffer.Buffer, error) {
 	content := buffer.Get(int(roundUpToPage(target.end) - offset))
 	if readBytes, err := g.file.ReadAt(content.Bytes(), offset); offset+int64(readBytes) < target.end {
 		content.Release()
-		return nil, protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "segment %d, offset %d: %v", g.segmentID, target.start, err)
+		return nil, protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "segment %d, offset %d: %v", g.segmentID,
+			target.start, err)
 	}
 	content.Trim(int(target.start-offset), int(target.end-offset))
 	return content, nil

@@ -82,7 +82,8 @@ func (s *Store) measureFreeBytes() (int64, error) {
 	segmentBytes := p.segmentBytes.Load()
 	capacityBytes, availableBytes := int64(usage.TotalBytes), int64(usage.AvailBytes)+reserveBytes
 	if p.limitBytes > 0 {
-		capacityBytes, availableBytes = min(capacityBytes, p.limitBytes), min(availableBytes, p.limitBytes-segmentBytes-indexBytes)
+		capacityBytes, availableBytes = min(capacityBytes, p.limitBytes),
+			min(availableBytes, p.limitBytes-segmentBytes-indexBytes)
 	}
 	// A checkpoint holds each entry at most twice.
 	reserveTargetBytes := roundUpToPage(min(minReserveBytes+segmentBytes/reserveDivisor+2*indexBytes, maxReserveBytes))

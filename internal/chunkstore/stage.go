@@ -23,7 +23,8 @@ type StageHints struct {
 // Stage verifies payload against checksum and appends it to the log. It does not block, and takes its own reference to
 // payload. It calls done exactly once, with nil when the replica is durable and readable. done must not block.
 func (s *Store) Stage(
-	id protocol.TransactionID, owner *protocol.Owner, checksum uint32, payload *buffer.Buffer, hints StageHints, done func(error),
+	id protocol.TransactionID, owner *protocol.Owner, checksum uint32, payload *buffer.Buffer, hints StageHints,
+	done func(error),
 ) {
 	f, err := newFooter(id, owner, checksum, payload.Bytes())
 	if err != nil {
@@ -39,10 +40,12 @@ func (s *Store) Stage(
 
 func newFooter(id protocol.TransactionID, owner *protocol.Owner, checksum uint32, payload []byte) (footer, error) {
 	if id == 0 || owner == nil {
-		return footer{}, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "replica needs a transaction ID and an owner")
+		return footer{}, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"replica has transaction ID %s and owner %v, expected both", protocol.FormatTransactionID(id), owner)
 	}
 	if len(payload) == 0 || len(payload) > protocol.MaxChunkBytes {
-		return footer{}, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "payload has %d bytes, expected 1 to %d", len(payload), protocol.MaxChunkBytes)
+		return footer{}, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "payload has %d bytes, expected 1 to %d",
+			len(payload), protocol.MaxChunkBytes)
 	}
 	tableBytes := protocol.CountBlocks(len(payload)) * crc32.Size
 	storage := make([]byte, tableBytes+owner.SizeVT())
@@ -51,10 +54,12 @@ func newFooter(id protocol.TransactionID, owner *protocol.Owner, checksum uint32
 		blockChecksums: protocol.AppendBlockChecksums(storage[:0], payload), encodedOwner: storage[tableBytes:],
 	}
 	if f.getEncodedBytes() > maxFooterBytes {
-		return footer{}, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "owner of %d bytes exceeds the footer limit of %d", len(f.encodedOwner), maxFooterBytes)
+		return footer{}, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"owner of %d bytes exceeds the footer limit of %d", len(f.encodedOwner), maxFooterBytes)
 	}
 	if actual := protocol.ComputeCRC32C(f.blockChecksums); actual != checksum {
-		return footer{}, protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "payload has checksum %08x, expected %08x", actual, checksum)
+		return footer{}, protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "payload has checksum %08x, expected %08x",
+			actual, checksum)
 	}
 	_, err := owner.MarshalToSizedBufferVT(f.encodedOwner)
 	return f, err

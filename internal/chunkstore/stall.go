@@ -8,18 +8,18 @@ import (
 // stallTimeout is far above the latency of a disk that is merely saturated.
 const stallTimeout = 2 * time.Second
 
-// stallWatch tells other goroutines for how long one goroutine has been waiting for the disk.
-type stallWatch struct {
+// stallDetector tells other goroutines for how long one goroutine has been waiting for the disk.
+type stallDetector struct {
 	startTime atomic.Pointer[time.Time]
 }
 
-func (w *stallWatch) observe(operation func() error) error {
-	w.startTime.Store(new(time.Now()))
-	defer w.startTime.Store(nil)
+func (d *stallDetector) runOperation(operation func() error) error {
+	d.startTime.Store(new(time.Now()))
+	defer d.startTime.Store(nil)
 	return operation()
 }
 
-func (w *stallWatch) isStalled() bool {
-	startTime := w.startTime.Load()
+func (d *stallDetector) isStalled() bool {
+	startTime := d.startTime.Load()
 	return startTime != nil && time.Since(*startTime) >= stallTimeout
 }

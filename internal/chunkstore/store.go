@@ -56,9 +56,9 @@ type Store struct {
 	// syncRequests carries the channel for the result of each waiting Sync.
 	syncRequests chan chan<- error
 	// longTailSignal asks for an early checkpoint.
-	longTailSignal              async.Signal
-	writeWatch, checkpointWatch stallWatch
-	stopped                     chan struct{}
+	longTailSignal                async.Signal
+	writeStalls, checkpointStalls stallDetector
+	stopped                       chan struct{}
 
 	// mutex guards the following fields. It is never held during I/O.
 	mutex    sync.RWMutex
@@ -72,13 +72,15 @@ type Store struct {
 // Open recovers the store in options.Directory, or creates it. Replicas are readable at once; all else needs Run.
 func Open(ctx context.Context, options Options) (*Store, error) {
 	s := &Store{
-		fs:             options.FS,
-		directory:      options.Directory,
-		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		metrics:        newMetrics(options.Registerer),
-		space:          space{fs: options.FS, directory: options.Directory, limitBytes: options.CapacityBytes},
-		queue:          writeQueue{wakeSignal: async.NewSignal()},
-		writeCache:     writeCache{capacityBytes: int(options.WriteCacheBytes), records: map[protocol.TransactionID]cachedRecord{}},
+		fs:        options.FS,
+		directory: options.Directory,
+		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		metrics:   newMetrics(options.Registerer),
+		space:     space{fs: options.FS, directory: options.Directory, limitBytes: options.CapacityBytes},
+		queue:     writeQueue{wakeSignal: async.NewSignal()},
+		writeCache: writeCache{
+			capacityBytes: int(options.WriteCacheBytes), records: map[protocol.TransactionID]cachedRecord{},
+		},
 		syncRequests:   make(chan chan<- error),
 		longTailSignal: async.NewSignal(),
 		stopped:        make(chan struct{}),
@@ -139,6 +141,6 @@ func (s *Store) GetUsage() Usage {
 		CapacityBytes:       s.space.capacityBytes.Load(),
 		FreeBytes:           s.space.freeBytes.Load(),
 		IsFull:              s.space.isFull(),
-		IsStalled:           s.writeWatch.isStalled() || s.checkpointWatch.isStalled(),
+		IsStalled:           s.writeStalls.isStalled() || s.checkpointStalls.isStalled(),
 	}
 }

@@ -17,7 +17,10 @@ import (
 )
 
 func TestReplicasOfAllSizesSurviveRestartOnRealDisk(t *testing.T) {
-	sizes := []int{1, 4000, 4096, 4097, maxSmallPayloadBytes, maxSmallPayloadBytes + 1, 400_000, largeBudgetBytes, largeBudgetBytes + 1, protocol.MaxChunkBytes}
+	sizes := []int{
+		1, 4000, 4096, 4097, maxSmallPayloadBytes, maxSmallPayloadBytes + 1, 400_000, largeBudgetBytes,
+		largeBudgetBytes + 1, protocol.MaxChunkBytes,
+	}
 	getSize := func(id protocol.TransactionID) int { return sizes[int(id)%len(sizes)] }
 	ids := listIDs(1, 20, 1)
 	options := Options{FS: disk.OS, Directory: t.TempDir(), SegmentBytes: 5 << 20}
@@ -59,7 +62,8 @@ func TestReadSelectsBlocks(t *testing.T) {
 		blocks, table, err := store.Read(1, test.firstBlock, test.blockCount)
 		require.NoError(t, err)
 		require.Equal(t, test.expectedBytes, blocks.Len())
-		require.NoError(t, protocol.VerifyBlocks(protocol.ComputeChunkChecksum(newPayload(1, size)), table, int(test.firstBlock), blocks.Bytes()))
+		require.NoError(t, protocol.VerifyBlocks(protocol.ComputeChunkChecksum(newPayload(1, size)), table,
+			int(test.firstBlock), blocks.Bytes()))
 		require.EqualValues(t, test.expectedReads, readCount.Swap(0))
 	}
 	_, _, err := store.Read(1, 4, 1)
@@ -76,7 +80,8 @@ func TestStageRejectsInvalidReplicas(t *testing.T) {
 	payload := buffer.Wrap([]byte("payload"))
 	store.Stage(1, newOwner(1), 12345, payload, StageHints{}, func(stageErr error) { err = stageErr })
 	requireCode(t, protocol.Code_REPLICA_CORRUPT, err)
-	store.Stage(1, &protocol.Owner{Key: strings.Repeat("k", maxFooterBytes)}, 12345, payload, StageHints{}, func(stageErr error) { err = stageErr })
+	store.Stage(1, &protocol.Owner{Key: strings.Repeat("k", maxFooterBytes)}, 12345, payload, StageHints{},
+		func(stageErr error) { err = stageErr })
 	requireCode(t, protocol.Code_INVALID_ARGUMENT, err)
 	require.Zero(t, store.GetUsage().ReplicaCount)
 }
@@ -192,6 +197,7 @@ func TestDumpListsRecords(t *testing.T) {
 	require.NoError(t, fs.FlipBit(store.locateByte(7, 0)))
 	var output strings.Builder
 	require.NoError(t, Dump(fs, testDirectory, &output))
-	require.Regexp(t, `^{"segment":1,"offset":0,"sequence":1,"transaction":"3.1","size":100,"checksum":\d+,"intact":true,.*\n`+
-		`{"segment":1,"offset":4096,"sequence":2,"transaction":"0.7","size":200,"checksum":\d+,"intact":false,.*"key":"key-7".*\n$`, output.String())
+	require.Regexp(t,
+		`^{"segment":1,"offset":0,"sequence":1,"transaction":"3.1","size":100,"checksum":\d+,"intact":true,.*\n`+
+			`{"segment":1,"offset":4096,"sequence":2,"transaction":"0.7","size":200,"checksum":\d+,"intact":false,.*"key":"key-7".*\n$`, output.String())
 }

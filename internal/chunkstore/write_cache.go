@@ -38,7 +38,9 @@ func (c *writeCache) offer(write *pendingWrite) {
 	if _, isPresent := c.records[write.transactionID]; isPresent {
 		return // The replica was removed and staged again. Its name denotes the same bytes (R9).
 	}
-	c.records[write.transactionID] = cachedRecord{payload: write.payload.Retain(), blockChecksums: write.blockChecksums, writeTime: time.Now()}
+	c.records[write.transactionID] = cachedRecord{
+		payload: write.payload.Retain(), blockChecksums: write.blockChecksums, writeTime: time.Now(),
+	}
 	c.ids = append(c.ids, write.transactionID)
 	for c.usedBytes += write.payload.Cap(); c.usedBytes > c.capacityBytes; {
 		c.removeOldest()

@@ -50,10 +50,10 @@ func (w *writer) run(ctx context.Context) (err error) {
 	for err == nil {
 		select {
 		case <-w.store.queue.wakeSignal:
-			err = w.store.writeWatch.observe(w.writeNextBatch)
+			err = w.store.writeStalls.runOperation(w.writeNextBatch)
 		case <-w.preallocationTimer.C:
 			w.preallocationBytes = 0
-			err = w.store.writeWatch.observe(w.releasePreallocation)
+			err = w.store.writeStalls.runOperation(w.releasePreallocation)
 		case <-ctx.Done():
 			return w.releasePreallocation()
 		}
@@ -167,7 +167,10 @@ func (w *writer) allocateSpace(mayUseHeadroom bool) error {
 }
 
 func (w *writer) writeRun(run pageRun) error {
-	if err := w.store.space.retryWithReserve(func() error { return w.active.file.WritePages(run.start, run.buffers...) }); err != nil {
+	if err := w.store.space.retryWithReserve(func() error {
+		return w.active.file.WritePages(run.start,
+			run.buffers...)
+	}); err != nil {
 		return err
 	}
 	w.store.metrics.writtenBytes.Add(float64(run.end - run.start))

@@ -60,10 +60,12 @@ func (c *Config) applyDefaults() {
 
 func (c *Config) validate() error {
 	switch {
-	case c.Network == nil || c.ListenAddress == "":
-		return errors.New("volume needs a network and a listen address")
+	case c.Network == nil:
+		return errors.New("volume's Network is nil")
+	case c.ListenAddress == "":
+		return errors.New("volume's ListenAddress is empty, expected host:port")
 	case len(c.Coordinators) == 0:
-		return errors.New("volume needs at least one coordinator address")
+		return errors.New("volume's Coordinators is empty, expected at least one address")
 	case c.Weight < 0 || math.IsNaN(c.Weight) || math.IsInf(c.Weight, 0):
 		return fmt.Errorf("volume weight is %v, expected a positive number", c.Weight)
 	case c.CapacityBytes < 0:

@@ -13,11 +13,12 @@ import (
 
 var deletionsFile = stateFile[deletionProgress]{name: "deletions", formatVersion: 1}
 
-// deletionProgress shows whether a disk is older than a deletion that its volume has confirmed. Deletions do not advance
-// the log position, so such a disk may need no audit. Progress that is lost costs only a sweep.
+// deletionProgress shows whether a disk is older than a deletion that its volume has confirmed. Deletions do not
+// advance the log position, so such a disk may need no audit. Progress that is lost costs only a sweep.
 type deletionProgress struct {
 	ClusterID protocol.ClusterID
-	// Every entry of a deletion queue below its position is durably removed from this disk, or left to a recorded sweep.
+	// Every entry of a deletion queue below its position is durably removed from this disk, or left to a recorded
+	// sweep.
 	QueuePositions [protocol.DeletionQueueCount]uint64
 }
 

@@ -67,7 +67,8 @@ func startCoordinator(t *testing.T) *fakeCoordinator {
 
 // handleLocked serves calls in arrival order, so that the last heartbeat is the latest.
 func handleLocked[Request, Response rpc.Message](
-	c *fakeCoordinator, server *rpc.Server, method rpc.Method[Request, Response], handler func(Request) (Response, error),
+	c *fakeCoordinator, server *rpc.Server, method rpc.Method[Request, Response],
+	handler func(Request) (Response, error),
 ) {
 	method.HandleInline(server, func(_ context.Context, request Request, _ *buffer.Buffer, reply rpc.Reply[Response]) {
 		c.mutex.Lock()
@@ -111,7 +112,10 @@ func (s *coordinatorState) checkCluster(clusterID protocol.ClusterID) error {
 }
 
 func (s *coordinatorState) getView(*protocol.ViewRequest) (*protocol.View, error) {
-	return &protocol.View{ClusterId: s.clusterID, Term: 1, LeaderAddress: coordinatorAddress, CoordinatorAddresses: []string{coordinatorAddress}}, nil
+	return &protocol.View{
+		ClusterId: s.clusterID, Term: 1, LeaderAddress: coordinatorAddress,
+		CoordinatorAddresses: []string{coordinatorAddress},
+	}, nil
 }
 
 func (s *coordinatorState) receiveHeartbeat(heartbeat *protocol.Heartbeat) (*protocol.HeartbeatResponse, error) {
@@ -140,7 +144,8 @@ func (s *coordinatorState) registerVolume(request *protocol.RegisterVolume) (*pr
 		s.volumes[string(request.DiskId)] = logged
 	}
 	vote := s.committedVote
-	isOld := request.StoredEpoch < vote.GetEpoch() || request.StoredEpoch == vote.GetEpoch() && request.LogPosition < vote.GetLogPosition()
+	isOld := request.StoredEpoch < vote.GetEpoch() || request.StoredEpoch == vote.GetEpoch() &&
+		request.LogPosition < vote.GetLogPosition()
 	logged.Epoch++
 	logged.NeedsAudit = logged.NeedsAudit || request.RequestsAudit || isOld && vote.VolumeId == logged.VolumeId
 	return &protocol.RegisterResponse{ClusterId: s.clusterID, Volume: logged.CloneVT()}, nil
@@ -150,7 +155,8 @@ func (s *coordinatorState) resolveReplicas(request *protocol.ResolveRequest) (*p
 	response := &protocol.ResolveResponse{ClusterId: s.resolveClusterID}
 	for _, replica := range request.Replicas {
 		if !replica.IsAuditedWithoutOwner && replica.Owner.Key != formatKey(replica.TransactionId) {
-			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "replica %d has owner %v", replica.TransactionId, replica.Owner)
+			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "replica %d has owner %v",
+				replica.TransactionId, replica.Owner)
 		}
 		s.resolvedIDs = append(s.resolvedIDs, replica.TransactionId)
 		response.Resolutions = append(response.Resolutions, s.resolutions[replica.TransactionId])

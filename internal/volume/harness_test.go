@@ -44,7 +44,9 @@ type testVolume struct {
 // startVolume starts the volume that is expected to get id, and gives it time to register.
 func (c *fakeCoordinator) startVolume(id protocol.VolumeID, fs *disktest.FS) *testVolume {
 	name := fmt.Sprint("volume-", id)
-	v := &testVolume{t: c.t, coordinator: c, id: id, fs: fs, host: c.fabric.NewHost(name), registry: prometheus.NewRegistry()}
+	v := &testVolume{
+		t: c.t, coordinator: c, id: id, fs: fs, host: c.fabric.NewHost(name), registry: prometheus.NewRegistry(),
+	}
 	v.config = volume.Config{
 		FS: fs, DataDirectory: dataDirectory, Network: v.host, ListenAddress: name + ":1",
 		Coordinators: []string{coordinatorAddress}, Registerer: v.registry, SetReady: v.isReady.Store,
@@ -83,7 +85,8 @@ func newPayload(id protocol.TransactionID) []byte {
 func (v *testVolume) newStageRequest(id protocol.TransactionID) *protocol.StageRequest {
 	return &protocol.StageRequest{
 		ClusterId: testClusterID, VolumeId: v.id, TransactionId: id,
-		Owner: &protocol.Owner{Bucket: "photos", Key: formatKey(id)}, Checksum: protocol.ComputeChunkChecksum(newPayload(id)),
+		Owner:    &protocol.Owner{Bucket: "photos", Key: formatKey(id)},
+		Checksum: protocol.ComputeChunkChecksum(newPayload(id)),
 	}
 }
 
@@ -118,22 +121,26 @@ func (v *testVolume) commitReplica(id protocol.TransactionID) {
 }
 
 func (v *testVolume) deleteReplicas(clusterID protocol.ClusterID, ids ...protocol.TransactionID) error {
-	_, err := protocol.MethodDeleteReplicas.Call(v.t.Context(), v.peer, &protocol.DeleteReplicasRequest{ClusterId: clusterID, VolumeId: v.id, TransactionIds: ids})
+	_, err := protocol.MethodDeleteReplicas.Call(v.t.Context(), v.peer,
+		&protocol.DeleteReplicasRequest{ClusterId: clusterID, VolumeId: v.id, TransactionIds: ids})
 	return err
 }
 
 // tryRead also verifies the content.
 func (v *testVolume) tryRead(id protocol.TransactionID) error {
-	response, payload, err := protocol.MethodRead.CallWithPayload(v.t.Context(), v.peer, &protocol.ReadRequest{ClusterId: testClusterID, VolumeId: v.id, TransactionId: id}, nil)
+	response, payload, err := protocol.MethodRead.CallWithPayload(v.t.Context(), v.peer,
+		&protocol.ReadRequest{ClusterId: testClusterID, VolumeId: v.id, TransactionId: id}, nil)
 	if err != nil {
 		return err
 	}
 	require.Equal(v.t, payloadBytes, payload.Len())
-	return protocol.VerifyBlocks(protocol.ComputeChunkChecksum(newPayload(id)), response.BlockChecksums, 0, payload.Bytes())
+	return protocol.VerifyBlocks(protocol.ComputeChunkChecksum(newPayload(id)), response.BlockChecksums, 0,
+		payload.Bytes())
 }
 
 func (v *testVolume) pollVotes(ids ...protocol.TransactionID) (map[protocol.TransactionID]*protocol.Vote, error) {
-	response, err := protocol.MethodPollVotes.Call(v.t.Context(), v.peer, &protocol.PollVotesRequest{ClusterId: testClusterID, VolumeId: v.id, TransactionIds: ids})
+	response, err := protocol.MethodPollVotes.Call(v.t.Context(), v.peer,
+		&protocol.PollVotesRequest{ClusterId: testClusterID, VolumeId: v.id, TransactionIds: ids})
 	return response.GetVotes(), err
 }
 

@@ -17,13 +17,15 @@ const (
 )
 
 // inspectReplicas returns the result of inspect for each of ids. It fails only if ctx is done.
-func inspectReplicas[Result any](ctx context.Context, ids []protocol.TransactionID, inspect func(protocol.TransactionID) Result) ([]Result, error) {
+func inspectReplicas[Result any](
+	ctx context.Context, ids []protocol.TransactionID, inspect func(protocol.TransactionID) Result,
+) ([]Result, error) {
 	results := make([]Result, len(ids))
 	var workers sync.WaitGroup
 	for first := range min(inspectionParallelism, len(ids)) {
 		workers.Go(func() {
-			for position := first; position < len(ids) && ctx.Err() == nil; position += inspectionParallelism {
-				results[position] = inspect(ids[position])
+			for index := first; index < len(ids) && ctx.Err() == nil; index += inspectionParallelism {
+				results[index] = inspect(ids[index])
 			}
 		})
 	}
@@ -43,7 +45,9 @@ func (v *volume) readOwners(ctx context.Context, ids []protocol.TransactionID) (
 	return slices.DeleteFunc(replicas, func(replica *protocol.OwnedReplica) bool { return replica == nil }), err
 }
 
-func (v *volume) handleCheckReplicas(ctx context.Context, request *protocol.CheckReplicasRequest) (*protocol.CheckReplicasResponse, error) {
+func (v *volume) handleCheckReplicas(
+	ctx context.Context, request *protocol.CheckReplicasRequest,
+) (*protocol.CheckReplicasResponse, error) {
 	store, err := v.admitRequest(request, accessMaintain)
 	if err != nil {
 		return nil, err
@@ -57,17 +61,21 @@ func (v *volume) handleCheckReplicas(ctx context.Context, request *protocol.Chec
 		_, err := store.Verify(id)
 		return err == nil
 	})
-	for position, isIntact := range areIntact {
+	for index, isIntact := range areIntact {
 		if !isIntact {
-			response.DamagedTransactionIds = append(response.DamagedTransactionIds, request.TransactionIds[position])
+			response.DamagedTransactionIds = append(response.DamagedTransactionIds, request.TransactionIds[index])
 		}
 	}
 	return response, err
 }
 
-func (v *volume) handleListReplicas(_ context.Context, request *protocol.ListReplicasRequest) (*protocol.ListReplicasResponse, error) {
+func (v *volume) handleListReplicas(
+	_ context.Context, request *protocol.ListReplicasRequest,
+) (*protocol.ListReplicasResponse, error) {
 	store, err := v.admitRequest(request, accessMaintain)
-	response := &protocol.ListReplicasResponse{LastRetainedTransactionId: v.getLastRetainedID(), RetainedSizes: map[protocol.TransactionID]uint32{}}
+	response := &protocol.ListReplicasResponse{
+		LastRetainedTransactionId: v.getLastRetainedID(), RetainedSizes: map[protocol.TransactionID]uint32{},
+	}
 	if err != nil || request.StartAfterTransactionId == math.MaxUint64 {
 		return response, err
 	}
@@ -76,14 +84,17 @@ func (v *volume) handleListReplicas(_ context.Context, request *protocol.ListRep
 		if entry.TransactionID <= response.LastRetainedTransactionId {
 			response.RetainedSizes[entry.TransactionID] = entry.PayloadBytes
 		}
-		if response.TransactionIds = append(response.TransactionIds, entry.TransactionID); len(response.TransactionIds) == limit {
+		response.TransactionIds = append(response.TransactionIds, entry.TransactionID)
+		if len(response.TransactionIds) == limit {
 			break
 		}
 	}
 	return response, nil
 }
 
-func (v *volume) handleReadOwners(ctx context.Context, request *protocol.ReadOwnersRequest) (*protocol.ReadOwnersResponse, error) {
+func (v *volume) handleReadOwners(
+	ctx context.Context, request *protocol.ReadOwnersRequest,
+) (*protocol.ReadOwnersResponse, error) {
 	if _, err := v.admitRequest(request, accessMaintain); err != nil {
 		return nil, err
 	}

@@ -104,11 +104,13 @@ func TestUnusableDataDirectoryIsRefused(t *testing.T) {
 
 		withoutIdentity := v.fs.Clone()
 		require.NoError(t, withoutIdentity.Remove(dataDirectory+"/identity"))
-		require.ErrorContains(t, coordinator.startVolume(1, withoutIdentity).stop(), "has a chunk store but no identity")
+		require.ErrorContains(t, coordinator.startVolume(1, withoutIdentity).stop(),
+			"has a chunk store but no identity")
 
 		coordinator.withState(func(state *coordinatorState) { state.clusterID++ })
 		require.ErrorContains(t, coordinator.startVolume(1, v.fs).stop(), "/data belongs to another cluster")
-		require.EqualValues(t, testClusterID, coordinator.getLastHeartbeat().ClusterId, "an unregistered volume names its cluster (R16)")
+		require.EqualValues(t, testClusterID, coordinator.getLastHeartbeat().ClusterId,
+			"an unregistered volume names its cluster (R16)")
 		state, err := volume.ReadState(v.fs, dataDirectory)
 		require.NoError(t, err)
 		require.Equal(t, "00000000000000c1", state.ClusterID)

@@ -20,15 +20,19 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer, getUsage func() chunkstore.Usage) metrics {
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, getValue func() int64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help},
+			func() float64 { return float64(getValue()) })
 	}
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
-	addGauge("staged_bytes", "Payload bytes staged, neither published nor discarded.", func() int64 { return getUsage().StagedBytes })
-	addGauge("live_bytes", "Payload bytes of published, undeleted replicas.", func() int64 { return getUsage().LiveBytes })
+	addGauge("staged_bytes", "Payload bytes staged, neither published nor discarded.",
+		func() int64 { return getUsage().StagedBytes })
+	addGauge("live_bytes", "Payload bytes of published, undeleted replicas.",
+		func() int64 { return getUsage().LiveBytes })
 	addGauge("replicas", "Replicas in any state.", func() int64 { return getUsage().ReplicaCount })
-	addGauge("damaged_replicas", "Replicas that failed their last verification.", func() int64 { return getUsage().DamagedReplicaCount })
+	addGauge("damaged_replicas", "Replicas that failed their last verification.",
+		func() int64 { return getUsage().DamagedReplicaCount })
 	addGauge("capacity_bytes", "Disk space that the volume may use.", func() int64 { return getUsage().CapacityBytes })
 	addGauge("free_bytes", "Disk space available to new replicas.", func() int64 { return getUsage().FreeBytes })
 	return metrics{

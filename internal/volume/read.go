@@ -33,7 +33,9 @@ func (v *volume) queueReadJob(job func()) error {
 	return nil
 }
 
-func (v *volume) handleRead(_ context.Context, request *protocol.ReadRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.ReadResponse]) {
+func (v *volume) handleRead(
+	_ context.Context, request *protocol.ReadRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.ReadResponse],
+) {
 	payload.Release()
 	_, err := v.admitRequest(request, accessRead)
 	if err == nil {

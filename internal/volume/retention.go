@@ -61,7 +61,8 @@ func (v *volume) handleEndRetention(_ context.Context, request *protocol.EndRete
 		return nil, err
 	}
 	if v.isEndingRetention.Swap(true) {
-		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "another request is writing the retention file")
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "another request is ending the retention of volume %d",
+			request.VolumeId)
 	}
 	defer v.isEndingRetention.Store(false)
 	return &protocol.Empty{}, v.setRetention(0)
@@ -70,7 +71,8 @@ func (v *volume) handleEndRetention(_ context.Context, request *protocol.EndRete
 // checkEnrollment keeps a restore, or a superseded leader, from taking the witness register of a working cluster.
 func (v *volume) checkEnrollment(clusterID protocol.ClusterID) error {
 	if ownID := v.status.Load().ClusterID; clusterID != ownID && v.canCallCoordinators() {
-		return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the volume belongs to cluster %016x, which has a leader", ownID)
+		return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the volume belongs to cluster %016x, which has a leader",
+			ownID)
 	}
 	return nil
 }

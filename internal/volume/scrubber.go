@@ -65,7 +65,9 @@ func (v *volume) runScrubber(ctx context.Context, recoveredUsage chunkstore.Usag
 	}
 }
 
-func selectScrubBatch(store *chunkstore.Store, firstID protocol.TransactionID) (ids []protocol.TransactionID, costBytes int64) {
+func selectScrubBatch(
+	store *chunkstore.Store, firstID protocol.TransactionID,
+) (ids []protocol.TransactionID, costBytes int64) {
 	for entry := range store.IterateReplicas(firstID) {
 		ids = append(ids, entry.TransactionID)
 		if costBytes += int64(entry.PayloadBytes) + replicaOverheadBytes; costBytes >= scrubBatchBytes {
@@ -102,7 +104,8 @@ func (v *volume) scrubReplicas(ctx context.Context, ids []protocol.TransactionID
 	}
 	ctx, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
 	defer cancel()
-	_, err = routing.CallLeader(ctx, v.router, protocol.MethodReportDamage, &protocol.MarkDamaged{VolumeId: v.status.Load().VolumeID, Replicas: damaged})
+	_, err = routing.CallLeader(ctx, v.router, protocol.MethodReportDamage,
+		&protocol.MarkDamaged{VolumeId: v.status.Load().VolumeID, Replicas: damaged})
 	return err
 }
 
@@ -110,5 +113,6 @@ func (v *volume) scrubReplicas(ctx context.Context, ids []protocol.TransactionID
 func (v *volume) isLossAudited(id protocol.TransactionID) bool {
 	// A registration suspends voting before it clears the loss count, so the status must be read last.
 	store := v.store.Load()
-	return id > v.getLastRetainedID() && !store.HasReplica(id) && store.GetPosition().UnauditedLossCount == 0 && v.status.Load().access == accessVote
+	return id > v.getLastRetainedID() && !store.HasReplica(id) && store.GetPosition().UnauditedLossCount == 0 &&
+		v.status.Load().access == accessVote
 }

@@ -65,9 +65,11 @@ type addressedRequest interface {
 func (v *volume) admitRequest(request addressedRequest, required access) (*chunkstore.Store, error) {
 	switch current := v.status.Load(); {
 	case current.ClusterID != 0 && request.GetClusterId() != current.ClusterID:
-		return nil, protocol.Errorf(protocol.Code_WRONG_CLUSTER, "request is for cluster %016x, but the volume belongs to %016x", request.GetClusterId(), current.ClusterID)
+		return nil, protocol.Errorf(protocol.Code_WRONG_CLUSTER,
+			"request is for cluster %016x, but the volume belongs to %016x", request.GetClusterId(), current.ClusterID)
 	case current.VolumeID != 0 && request.GetVolumeId() != current.VolumeID:
-		return nil, protocol.Errorf(protocol.Code_WRONG_VOLUME, "request is for volume %d, but this is volume %d", request.GetVolumeId(), current.VolumeID)
+		return nil, protocol.Errorf(protocol.Code_WRONG_VOLUME, "request is for volume %d, but this is volume %d",
+			request.GetVolumeId(), current.VolumeID)
 	default:
 		return v.store.Load(), current.checkAccess(required)
 	}
@@ -80,6 +82,6 @@ func (s *status) checkAccess(required access) error {
 	case s.needsAudit:
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d is being audited", s.VolumeID)
 	default:
-		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume is registering")
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d is registering (epoch %d)", s.VolumeID, s.epoch)
 	}
 }

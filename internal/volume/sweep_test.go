@@ -35,7 +35,8 @@ func TestOnlyAGapInTheDeletionQueuesCausesASweep(t *testing.T) {
 	runWithVolume(t, func(t *testing.T, coordinator *fakeCoordinator, v *testVolume) {
 		causesSweep := func(start, end uint64) bool {
 			_, err := protocol.MethodDeleteReplicas.Call(t.Context(), v.peer, &protocol.DeleteReplicasRequest{
-				ClusterId: testClusterID, VolumeId: v.id, QueueRanges: []*protocol.QueueRange{{End: 100}, {Start: start, End: end}},
+				ClusterId: testClusterID, VolumeId: v.id,
+				QueueRanges: []*protocol.QueueRange{{End: 100}, {Start: start, End: end}},
 			})
 			require.NoError(t, err)
 			_, err = v.fs.Crash(nil).Stat(dataDirectory + "/sweep")
@@ -63,7 +64,8 @@ func TestSweepSkipsRetainedReplicas(t *testing.T) {
 			v.commitReplica(id)
 		}
 		require.NoError(t, v.stop())
-		require.NoError(t, disk.WriteStateFile(v.fs, dataDirectory+"/retention", 1, binary.LittleEndian.AppendUint64(nil, uint64(lastRetainedID))))
+		require.NoError(t, disk.WriteStateFile(v.fs, dataDirectory+"/retention", 1,
+			binary.LittleEndian.AppendUint64(nil, uint64(lastRetainedID))))
 		coordinator.updateVolumes(func(logged *protocol.Volume) { logged.NeedsAudit = true })
 		coordinator.withState(func(state *coordinatorState) { state.resolvedIDs = nil })
 

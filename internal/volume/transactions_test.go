@@ -120,7 +120,10 @@ func TestCopySkipsUnusableSources(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, request.Stage.Checksum, vote.Checksum)
 		require.NoError(t, coordinator.startVolume(1, destination.losePower()).tryRead(1))
-		coordinator.withState(func(state *coordinatorState) { require.EqualValues(t, 3, state.damagedKeys[formatKey(1)]) })
+		coordinator.withState(func(state *coordinatorState) {
+			require.EqualValues(t, 3,
+				state.damagedKeys[formatKey(1)])
+		})
 	})
 }
 
@@ -136,14 +139,17 @@ func TestVolumeStopsWhileARepeatedCopyWaitsForAReadWorker(t *testing.T) {
 			return nil
 		})
 		for range 1000 {
-			require.NoError(t, protocol.MethodRead.Send(destination.peer, &protocol.ReadRequest{ClusterId: testClusterID, VolumeId: 1, TransactionId: 1}, nil))
+			require.NoError(t, protocol.MethodRead.Send(destination.peer,
+				&protocol.ReadRequest{ClusterId: testClusterID, VolumeId: 1, TransactionId: 1}, nil))
 		}
 		time.Sleep(100 * time.Millisecond)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := protocol.MethodCopy.Call(ctx, destination.peer, &protocol.CopyRequest{
 			Stage: destination.newStageRequest(1), Size: payloadBytes,
-			Sources: []*protocol.CopySource{{Address: source.config.ListenAddress, Replica: &protocol.Replica{VolumeId: 2, TransactionId: 1}}},
+			Sources: []*protocol.CopySource{{
+				Address: source.config.ListenAddress, Replica: &protocol.Replica{VolumeId: 2, TransactionId: 1},
+			}},
 		})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 
@@ -173,7 +179,8 @@ func TestListReplicasPagesInOrder(t *testing.T) {
 		}
 		require.Equal(t, []protocol.TransactionID{1, 2, 3, 4, 5}, ids)
 
-		response, err := protocol.MethodReadOwners.Call(t.Context(), v.peer, &protocol.ReadOwnersRequest{ClusterId: testClusterID, VolumeId: 1, TransactionIds: ids})
+		response, err := protocol.MethodReadOwners.Call(t.Context(), v.peer,
+			&protocol.ReadOwnersRequest{ClusterId: testClusterID, VolumeId: 1, TransactionIds: ids})
 		require.NoError(t, err)
 		var keys []string
 		for _, replica := range response.Replicas {

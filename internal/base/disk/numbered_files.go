@@ -19,7 +19,8 @@ func ListNumberedFiles[Number uint32 | uint64](fs vfs.FS, directory, prefix, suf
 	for _, name := range names {
 		rest, hasPrefix := strings.CutPrefix(name, prefix)
 		digits, hasSuffix := strings.CutSuffix(rest, suffix)
-		if number, err := strconv.ParseUint(digits, 10, 64); hasPrefix && hasSuffix && err == nil && number <= uint64(^Number(0)) {
+		if number, err := strconv.ParseUint(digits, 10, 64); hasPrefix && hasSuffix && err == nil &&
+			number <= uint64(^Number(0)) {
 			numbers = append(numbers, Number(number))
 		}
 	}

@@ -29,7 +29,8 @@ func Dump(fs vfs.FS, directory string, output io.Writer, describeMetadata func([
 			"kind": "header", "file": number, "oldest_file": file.OldestFileNumber,
 			"snapshot_last_transaction": protocol.FormatTransactionID(file.SnapshotLastID), "metadata": metadata,
 		}
-		err = errors.Join(err, encoder.Encode(header), dumpEntries(encoder, "change", file.changes), dumpEntries(encoder, "snapshot", file.snapshot))
+		err = errors.Join(err, encoder.Encode(header), dumpEntries(encoder, "change", file.changes),
+			dumpEntries(encoder, "snapshot", file.snapshot))
 		if err != nil {
 			return err
 		}
@@ -41,7 +42,8 @@ func dumpEntries(encoder *json.Encoder, kind string, encoded []byte) error {
 	for encodedEntry := range slices.Chunk(encoded, EntryBytes) {
 		entry := decodeEntry(encodedEntry)
 		if err := encoder.Encode(map[string]any{
-			"kind": kind, "transaction": protocol.FormatTransactionID(entry.TransactionID), "state": entry.State.String(),
+			"kind": kind, "transaction": protocol.FormatTransactionID(entry.TransactionID),
+			"state":   entry.State.String(),
 			"segment": entry.SegmentID, "offset": entry.Offset, "size": entry.PayloadBytes,
 		}); err != nil {
 			return err

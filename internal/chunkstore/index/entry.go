@@ -57,7 +57,8 @@ func (e Entry) GetRecordBytes() int64 {
 
 // EntryBytes is the size of an entry, in memory and in a checkpoint file, where it has this little-endian layout:
 //
-//	transaction ID uint64 | segment ID uint32 | offset uint32 | payload bytes uint32 | footer bytes uint16 | state uint16
+//	transaction ID uint64 | segment ID uint32 | offset uint32 | payload bytes uint32 | footer bytes uint16 |
+//	state uint16
 const EntryBytes = 24
 
 func appendEntries(encoded []byte, entries []Entry) []byte {

@@ -69,10 +69,13 @@ func (s fileSet) readFile(number uint64) (file checkpointFile, err error) {
 	metadataOffset, err := binary.Decode(content, binary.LittleEndian, &file.fileHeader)
 	changesOffset := metadataOffset + int(file.MetadataBytes)
 	snapshotOffset := changesOffset + int(file.ChangeCount)*EntryBytes
-	if err != nil || snapshotOffset > len(content) || (len(content)-snapshotOffset)%EntryBytes != 0 || file.OldestFileNumber > number {
-		return file, fmt.Errorf("read %s: %w: header %+v does not match %d bytes", s.getPath(number), disk.ErrCorrupt, file.fileHeader, len(content))
+	if err != nil || snapshotOffset > len(content) || (len(content)-snapshotOffset)%EntryBytes != 0 ||
+		file.OldestFileNumber > number {
+		return file, fmt.Errorf("read %s: %w: header %+v does not match %d bytes", s.getPath(number), disk.ErrCorrupt,
+			file.fileHeader, len(content))
 	}
-	file.metadata, file.changes, file.snapshot = content[metadataOffset:changesOffset], content[changesOffset:snapshotOffset], content[snapshotOffset:]
+	file.metadata, file.changes, file.snapshot = content[metadataOffset:changesOffset],
+		content[changesOffset:snapshotOffset], content[snapshotOffset:]
 	return file, nil
 }
 

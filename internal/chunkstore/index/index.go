@@ -90,7 +90,9 @@ func (x *Index) BeginCheckpoint(metadata []byte) *Checkpoint {
 	}
 	return &Checkpoint{
 		files: x.files, number: x.nextFileNumber, metadata: metadata, changes: x.changes, snapshot: snapshot,
-		header:            fileHeader{OldestFileNumber: x.nextFileNumber - uint64(len(required)), SnapshotLastID: lastID},
+		header: fileHeader{
+			OldestFileNumber: x.nextFileNumber - uint64(len(required)), SnapshotLastID: lastID,
+		},
 		obsoleteFileCount: len(x.snapshotLastIDs) - len(required),
 	}
 }
@@ -113,12 +115,12 @@ func (x *Index) FinishCheckpoint(checkpoint *Checkpoint) {
 // keepLastChanges returns the last change of each ID. Most replicas are staged and published between two checkpoints.
 func keepLastChanges(changes []Entry) []Entry {
 	lastChanges := make([]Entry, 0, len(changes))
-	positions := make(map[protocol.TransactionID]int, len(changes)/2)
+	indexesByID := make(map[protocol.TransactionID]int, len(changes)/2)
 	for _, change := range changes {
-		if position, isFound := positions[change.TransactionID]; isFound {
-			lastChanges[position] = change
+		if changeIndex, isFound := indexesByID[change.TransactionID]; isFound {
+			lastChanges[changeIndex] = change
 		} else {
-			positions[change.TransactionID] = len(lastChanges)
+			indexesByID[change.TransactionID] = len(lastChanges)
 			lastChanges = append(lastChanges, change)
 		}
 	}

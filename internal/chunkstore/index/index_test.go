@@ -34,10 +34,12 @@ func createIndex(t *testing.T, fs *disktest.FS, entryCount uint64) *Index {
 }
 
 func requireContent(t *testing.T, model map[protocol.TransactionID]Entry, index *Index) {
-	expected := slices.SortedFunc(maps.Values(model), func(left, right Entry) int { return cmp.Compare(left.TransactionID, right.TransactionID) })
+	expected := slices.SortedFunc(maps.Values(model),
+		func(left, right Entry) int { return cmp.Compare(left.TransactionID, right.TransactionID) })
 	require.True(t, slices.Equal(expected, index.AppendEntries(make([]Entry, 0, len(model)+1), 0)))
 	require.EqualValues(t, len(expected), index.CountEntries())
-	require.False(t, slices.ContainsFunc(expected, func(entry Entry) bool { return index.Get(entry.TransactionID) != entry }))
+	require.False(t,
+		slices.ContainsFunc(expected, func(entry Entry) bool { return index.Get(entry.TransactionID) != entry }))
 	staged := slices.DeleteFunc(expected, func(entry Entry) bool { return entry.State != Staged })
 	require.True(t, slices.Equal(staged, index.AppendStagedEntries(make([]Entry, 0, len(model)+1), 0)))
 	require.EqualValues(t, len(staged), index.GetTotal(Staged).ReplicaCount)

@@ -51,7 +51,8 @@ func Load(fs vfs.FS, directory string) (*Index, []byte, error) {
 		return nil, nil, err
 	}
 	if !index.IsLoadable() {
-		return nil, nil, fmt.Errorf("checkpoints in %s end at ID %d: %w", directory, newest.SnapshotLastID, os.ErrNotExist)
+		return nil, nil, fmt.Errorf("checkpoints in %s end at ID %d: %w", directory, newest.SnapshotLastID,
+			os.ErrNotExist)
 	}
 	return index, newest.metadata, index.files.removeFiles(numbers[0], newest.OldestFileNumber)
 }
@@ -68,13 +69,13 @@ func (x *Index) loadFiles(newest fileHeader) error {
 	x.snapshotLastIDs = make([]protocol.TransactionID, fileCount)
 	changes := make([][]byte, fileCount)
 	for step := range fileCount {
-		position := (cycleStart + step) % fileCount
-		file, err := x.files.readFile(newest.OldestFileNumber + uint64(position))
+		fileIndex := (cycleStart + step) % fileCount
+		file, err := x.files.readFile(newest.OldestFileNumber + uint64(fileIndex))
 		if err != nil {
 			return err
 		}
 		x.applyEntries(file.snapshot)
-		x.snapshotLastIDs[position], changes[position] = file.SnapshotLastID, bytes.Clone(file.changes)
+		x.snapshotLastIDs[fileIndex], changes[fileIndex] = file.SnapshotLastID, bytes.Clone(file.changes)
 	}
 	for _, encoded := range changes {
 		x.applyEntries(encoded)
@@ -82,17 +83,17 @@ func (x *Index) loadFiles(newest fileHeader) error {
 	return nil
 }
 
-// findCycleStart returns the position, among the required files, of the first file of the current cycle. The files
+// findCycleStart returns the index, among the required files, of the first file of the current cycle. The files
 // before it remain from the previous cycle and cover the IDs above the newest snapshot.
-func (x *Index) findCycleStart(newest fileHeader, fileCount int) (position int, err error) {
-	position = sort.Search(fileCount-1, func(position int) bool {
+func (x *Index) findCycleStart(newest fileHeader, fileCount int) (fileIndex int, err error) {
+	fileIndex = sort.Search(fileCount-1, func(fileIndex int) bool {
 		var file checkpointFile
 		if err == nil {
-			file, err = x.files.readFile(newest.OldestFileNumber + uint64(position))
+			file, err = x.files.readFile(newest.OldestFileNumber + uint64(fileIndex))
 		}
 		return file.SnapshotLastID <= newest.SnapshotLastID
 	})
-	return position, err
+	return fileIndex, err
 }
 
 func (x *Index) applyEntries(encoded []byte) {

@@ -34,8 +34,8 @@ func newTable() table {
 	return table{lowerBounds: []protocol.TransactionID{0}, leaves: []leaf{{}}}
 }
 
-// findPosition returns the position that id has or would have.
-func (t *table) findPosition(id protocol.TransactionID) (leafIndex, entryIndex int, isFound bool) {
+// findEntry returns the indexes that id has or would have.
+func (t *table) findEntry(id protocol.TransactionID) (leafIndex, entryIndex int, isFound bool) {
 	leafIndex = len(t.leaves) - 1
 	if id < t.lowerBounds[leafIndex] {
 		leafIndex, _ = slices.BinarySearch(t.lowerBounds, id+1)
@@ -51,7 +51,7 @@ func (t *table) findPosition(id protocol.TransactionID) (leafIndex, entryIndex i
 
 // Get returns the entry of id, whose state is Absent if there is none.
 func (t *table) Get(id protocol.TransactionID) Entry {
-	if leafIndex, entryIndex, isFound := t.findPosition(id); isFound {
+	if leafIndex, entryIndex, isFound := t.findEntry(id); isFound {
 		return t.leaves[leafIndex].entries[entryIndex]
 	}
 	return Entry{TransactionID: id}
@@ -69,7 +69,7 @@ func (t *table) CountEntries() int64 {
 
 // AppendEntries fills the capacity of destination with the entries from firstID on, in ascending order.
 func (t *table) AppendEntries(destination []Entry, firstID protocol.TransactionID) []Entry {
-	leafIndex, entryIndex, _ := t.findPosition(firstID)
+	leafIndex, entryIndex, _ := t.findEntry(firstID)
 	for ; leafIndex < len(t.leaves) && len(destination) < cap(destination); leafIndex, entryIndex = leafIndex+1, 0 {
 		entries := t.leaves[leafIndex].entries[entryIndex:]
 		destination = append(destination, entries[:min(len(entries), cap(destination)-len(destination))]...)
@@ -79,7 +79,7 @@ func (t *table) AppendEntries(destination []Entry, firstID protocol.TransactionI
 
 // AppendStagedEntries is AppendEntries for staged replicas only.
 func (t *table) AppendStagedEntries(destination []Entry, firstID protocol.TransactionID) []Entry {
-	leafIndex, entryIndex, _ := t.findPosition(firstID)
+	leafIndex, entryIndex, _ := t.findEntry(firstID)
 	for ; leafIndex < len(t.leaves) && len(destination) < cap(destination); leafIndex, entryIndex = leafIndex+1, 0 {
 		if t.leaves[leafIndex].stagedCount == 0 {
 			continue
@@ -95,7 +95,7 @@ func (t *table) AppendStagedEntries(destination []Entry, firstID protocol.Transa
 
 // set stores entry, or removes its ID if its state is Absent.
 func (t *table) set(entry Entry) {
-	leafIndex, entryIndex, isFound := t.findPosition(entry.TransactionID)
+	leafIndex, entryIndex, isFound := t.findEntry(entry.TransactionID)
 	target := &t.leaves[leafIndex]
 	if isFound {
 		t.addToTotals(target, target.entries[entryIndex], -1)
