@@ -10,6 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/statuspage"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 func newCoordinatorCommand() *cobra.Command {
@@ -28,7 +29,7 @@ leadership first. The status page is at / on --metrics-listen.`,
 	node := addNodeFlags(command, "127.0.0.1:7100", 64<<20)
 	node.addStorageFlags(command)
 	config := coordinator.Config{
-		CacheBytes: metadata.DefaultCacheBytes, DeletionGrace: coordinator.DefaultDeletionGrace, VolumeLostTimeout: coordinator.DefaultVolumeLostTimeout,
+		CacheBytes: metadata.DefaultCacheBytes, DeletionGrace: protocol.DefaultDeletionGrace, VolumeLostTimeout: protocol.DefaultVolumeLostTimeout,
 	}
 	flags := command.Flags()
 	flags.Var((*byteSize)(&config.CacheBytes), "metadata-cache-size", "memory for cached metadata")

@@ -9,17 +9,19 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // Timeouts count ticks. A ticker drops the ticks that a starved or paused process misses, so the process does not
 // mistake its own delay for the silence of others.
 const (
-	tickInterval   = 25 * time.Millisecond
+	tickInterval   = protocol.RaftTickInterval
 	ticksPerSecond = int(time.Second / tickInterval)
-	heartbeatTicks = 2
+	heartbeatTicks = int(protocol.RaftHeartbeatInterval / tickInterval)
 	// checkQuorumTicks is the election timeout of etcd/raft, which also limits a leadership transfer. electionTimer
 	// starts elections sooner.
-	checkQuorumTicks = ticksPerSecond
+	checkQuorumTicks = int(protocol.CheckQuorumTimeout / tickInterval)
 )
 
 const (

@@ -10,13 +10,8 @@ import (
 
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
-)
-
-// Defaults of the Config fields of the same names.
-const (
-	DefaultDeletionGrace     = 10 * time.Minute
-	DefaultVolumeLostTimeout = 5 * time.Minute
 )
 
 // Config configures a coordinator. DataDirectory, Network, ListenAddress and Peers are required.
@@ -56,8 +51,8 @@ func (c Config) withDefaults() Config {
 		c.SetReady = func(bool) {}
 	}
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
-	c.DeletionGrace = cmp.Or(c.DeletionGrace, DefaultDeletionGrace)
-	c.VolumeLostTimeout = cmp.Or(c.VolumeLostTimeout, DefaultVolumeLostTimeout)
+	c.DeletionGrace = cmp.Or(c.DeletionGrace, protocol.DefaultDeletionGrace)
+	c.VolumeLostTimeout = cmp.Or(c.VolumeLostTimeout, protocol.DefaultVolumeLostTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	return c
 }

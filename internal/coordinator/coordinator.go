@@ -1,4 +1,4 @@
-// Package coordinator runs a member of the metadata group: it serves lookups, and the leader's duties while it leads.
+// Package coordinator runs a member of the metadata group: it serves lookups, and the leader's tasks while it leads.
 package coordinator
 
 import (
@@ -32,10 +32,6 @@ const (
 
 const (
 	readinessInterval = 250 * time.Millisecond
-	// handoverTimeout bounds a leadership transfer that the coordinator starts by itself.
-	handoverTimeout = 2 * time.Second
-	// drainTimeout bounds the wait for the reads that are in progress when the coordinator stops.
-	drainTimeout      = time.Second
 	drainPollInterval = 20 * time.Millisecond
 )
 
@@ -59,7 +55,7 @@ type coordinator struct {
 	goroutines      sync.WaitGroup
 }
 
-// Run serves until the coordinator fails or ctx is done. In the second case it hands over leadership, finishes the
+// Run serves until the coordinator fails or ctx is done. In the second case it transfers leadership, finishes the
 // requests in progress and returns nil.
 func Run(ctx context.Context, config Config) (err error) {
 	config = config.withDefaults()
@@ -181,11 +177,11 @@ func (c *coordinator) setReady(isReady bool) {
 // prepareToStop moves this coordinator's work elsewhere. The next leader inherits the in-doubt transactions.
 func (c *coordinator) prepareToStop(ctx context.Context) {
 	if ctx.Err() == nil {
-		c.handOverLeadership(ctx, "", "coordinator is stopping")
+		c.transferLeadership(ctx, "", "coordinator is stopping")
 	}
 	c.lookups.stopAccepting()
 	c.queries.stopAccepting()
-	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	ctx, cancel := context.WithTimeout(ctx, protocol.CoordinatorDrainTimeout)
 	defer cancel()
 	// One more interval after the last read lets its reply leave the connection's queue.
 	wasIdle := false
@@ -197,13 +193,13 @@ func (c *coordinator) prepareToStop(ctx context.Context) {
 	})
 }
 
-// handOverLeadership transfers leadership, if this coordinator has it, to address or, if that is empty, to any member.
-func (c *coordinator) handOverLeadership(ctx context.Context, address, reason string) {
+// transferLeadership transfers leadership, if this coordinator has it, to address or, if that is empty, to any member.
+func (c *coordinator) transferLeadership(ctx context.Context, address, reason string) {
 	if status := c.node.GetStatus(); !status.IsLeader || len(status.Members) == 1 {
 		return
 	}
 	c.config.Logger.Info("handing over leadership", "reason", reason)
-	transferContext, cancel := context.WithTimeout(ctx, handoverTimeout)
+	transferContext, cancel := context.WithTimeout(ctx, protocol.LeadershipTransferTimeout)
 	defer cancel()
 	if err := c.node.TransferLeadership(transferContext, address); err != nil && ctx.Err() == nil {
 		c.config.Logger.Warn("leadership was not handed over", "error", err)

@@ -37,10 +37,10 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	leader := c.newLeadership(term, cancel)
 	c.leadership.Store(leader)
-	for _, runDuty := range []func(context.Context){
-		leader.transactions.Run, leader.repair.Run, leader.maintainWitnesses, leader.runExpiry, leader.resignIfUnfit, leader.probeVolumes,
+	for _, runTask := range []func(context.Context){
+		leader.transactions.Run, leader.repair.Run, leader.maintainWitnesses, leader.runExpiry, leader.runLeadershipChecks, leader.probeVolumes,
 	} {
-		c.goroutines.Go(func() { runDuty(ctx) })
+		c.goroutines.Go(func() { runTask(ctx) })
 	}
 }
 

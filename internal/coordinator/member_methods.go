@@ -75,7 +75,7 @@ func (c *coordinator) getView(_ context.Context, request *protocol.ViewRequest) 
 func (c *coordinator) getGroupView() *protocol.View {
 	status := c.node.GetStatus()
 	view := &protocol.View{ClusterId: status.ClusterID, Term: status.Term, LeaderAddress: status.LeaderAddress, LogTime: status.LogTime}
-	// Clients take the log time from a view that names its sender, and a leader's clock starts only with its duties.
+	// Clients take the log time from a view that names its sender, and a leader's clock starts only with its tasks.
 	if !status.IsLeader && status.LeaderAddress == c.config.AdvertiseAddress {
 		view.LeaderAddress = ""
 	}

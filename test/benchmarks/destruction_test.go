@@ -9,7 +9,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/internal/admin/operator"
-	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
@@ -25,7 +25,7 @@ func BenchmarkTwoVolumesDestroyed(b *testing.B) {
 	})
 	b.Run("never-return", func(b *testing.B) {
 		measureRepair(b, func(_ []*node, faultTime time.Time) {
-			time.Sleep(time.Until(faultTime.Add(coordinator.DefaultVolumeLostTimeout)))
+			time.Sleep(time.Until(faultTime.Add(protocol.DefaultVolumeLostTimeout)))
 		})
 	})
 }

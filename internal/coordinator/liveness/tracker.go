@@ -28,7 +28,7 @@ type history struct {
 	heartbeat *protocol.Heartbeat
 	// connectionClosed belongs to the connection that delivered heartbeat.
 	connectionClosed <-chan struct{}
-	silence          time.Duration
+	heartbeatAge     time.Duration
 
 	loggedEpoch uint64
 	health      Health
@@ -42,7 +42,7 @@ func (h *history) isHeartbeatCurrent() bool {
 	case <-h.connectionClosed:
 		return false
 	default:
-		return h.heartbeat != nil && h.silence < protocol.HeartbeatTimeout
+		return h.heartbeat != nil && h.heartbeatAge < protocol.HeartbeatTimeout
 	}
 }
 
@@ -105,7 +105,7 @@ func (t *Tracker) RecordHeartbeat(heartbeat *protocol.Heartbeat, connectionClose
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	history := t.getHistory(heartbeat.VolumeId)
-	history.heartbeat, history.connectionClosed, history.silence = heartbeat, connectionClosed, 0
+	history.heartbeat, history.connectionClosed, history.heartbeatAge = heartbeat, connectionClosed, 0
 }
 
 // GetHeartbeat returns the volume's last heartbeat, or nil.
@@ -134,12 +134,12 @@ func (t *Tracker) Run(ctx context.Context) {
 func (t *Tracker) advanceTime() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	// A coordinator that hears no volume is more likely to be cut off than all volumes are to be lost.
+	// A coordinator that receives no heartbeat is more likely to be cut off than all volumes are to be lost.
 	isIsolated := t.GetSnapshot().ServingCount == 0
 	hasChanged := false
 	for _, volume := range t.volumes {
 		history := t.getHistory(volume.VolumeId)
-		history.silence += tickInterval
+		history.heartbeatAge += tickInterval
 		if !isIsolated {
 			history.stateDuration += tickInterval
 		}

@@ -27,8 +27,8 @@ type Counter struct {
 	lastScan atomic.Pointer[overlapScan]
 }
 
-// deficit is what the state machine's counters say about missing replicas.
-type deficit struct {
+// missingReplicas is what the state machine's counters say about missing replicas.
+type missingReplicas struct {
 	// unreadableIDs holds the volumes that have replicas and do not serve them.
 	unreadableIDs map[protocol.VolumeID]bool
 	// replicaCount adds up those replicas and the damaged ones. minChunkCount is a lower bound of the affected chunks.
@@ -37,7 +37,7 @@ type deficit struct {
 }
 
 type overlapScan struct {
-	deficit
+	missingReplicas
 	// overlapCount is the amount by which replicaCount exceeded the number of affected chunks.
 	overlapCount uint64
 }
@@ -47,9 +47,9 @@ func countChunks(replicaCount uint64) uint64 {
 	return (replicaCount + protocol.ReplicaCount - 1) / protocol.ReplicaCount
 }
 
-func (c *Counter) getDeficit() deficit {
+func (c *Counter) countMissingReplicas() missingReplicas {
 	damagedCount := c.Store.CountDamaged()
-	result := deficit{
+	result := missingReplicas{
 		unreadableIDs: map[protocol.VolumeID]bool{},
 		replicaCount:  damagedCount, minChunkCount: countChunks(damagedCount), damagedCount: damagedCount,
 	}
@@ -68,7 +68,7 @@ func (c *Counter) getDeficit() deficit {
 // countUnderReplicated scans nothing. It is 0 exactly if no replica is missing, and exact once a scan has seen the
 // current state.
 func (c *Counter) countUnderReplicated() uint64 {
-	current := c.getDeficit()
+	current := c.countMissingReplicas()
 	count := current.replicaCount
 	if scan := c.lastScan.Load(); scan != nil && maps.Equal(scan.unreadableIDs, current.unreadableIDs) {
 		count -= min(scan.overlapCount, count-current.minChunkCount)
@@ -76,12 +76,12 @@ func (c *Counter) countUnderReplicated() uint64 {
 	return min(count, current.totalChunkCount)
 }
 
-// Run repeats the scan after each change of the deficit until ctx is done, for about 5% of the time at most.
+// Run repeats the scan after each change of the missing replicas until ctx is done, for about 5% of the time at most.
 func (c *Counter) Run(ctx context.Context) {
-	var previous deficit
+	var previous missingReplicas
 	var nextScanTime time.Time
 	async.RunPeriodically(ctx, recountInterval, func() {
-		current, startTime := c.getDeficit(), time.Now()
+		current, startTime := c.countMissingReplicas(), time.Now()
 		isStable := maps.Equal(previous.unreadableIDs, current.unreadableIDs)
 		if previous = current; !isStable || startTime.Before(nextScanTime) || c.lastScan.Load().isValidFor(current) {
 			return
@@ -93,24 +93,24 @@ func (c *Counter) Run(ctx context.Context) {
 
 // runScan gives up once the set of unreadable volumes changes. Its result would be discarded, and a flap of seconds
 // must not cost a whole scan of a large store.
-func (c *Counter) runScan(ctx context.Context, current deficit) {
+func (c *Counter) runScan(ctx context.Context, current missingReplicas) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stopWatching := async.StartPeriodic(ctx, recountInterval, func(context.Context) {
-		if !maps.Equal(c.getDeficit().unreadableIDs, current.unreadableIDs) {
+		if !maps.Equal(c.countMissingReplicas().unreadableIDs, current.unreadableIDs) {
 			cancel()
 		}
 	})
 	defer stopWatching()
 	if overlapCount, err := c.measureOverlap(ctx, current); err == nil {
-		c.lastScan.Store(&overlapScan{deficit: current, overlapCount: overlapCount})
+		c.lastScan.Store(&overlapScan{missingReplicas: current, overlapCount: overlapCount})
 	} else if ctx.Err() == nil {
 		c.Logger.Warn("under-replicated chunks were not counted", "error", err)
 	}
 }
 
 // isValidFor reports whether another scan would measure the same overlap. s may be nil.
-func (s *overlapScan) isValidFor(current deficit) bool {
+func (s *overlapScan) isValidFor(current missingReplicas) bool {
 	if s == nil || !maps.Equal(s.unreadableIDs, current.unreadableIDs) {
 		return false
 	}
@@ -119,7 +119,7 @@ func (s *overlapScan) isValidFor(current deficit) bool {
 	return current.replicaCount == s.replicaCount || s.overlapCount == 0 && hasOnlyShrunk
 }
 
-func (c *Counter) measureOverlap(ctx context.Context, current deficit) (uint64, error) {
+func (c *Counter) measureOverlap(ctx context.Context, current missingReplicas) (uint64, error) {
 	isUnreadable := func(id protocol.VolumeID) bool { return current.unreadableIDs[id] }
 	var overlapCount atomic.Uint64
 	err := visitDamaged(ctx, c.Store, func(damaged metadata.DamagedReplica, chunk *protocol.Chunk) error {

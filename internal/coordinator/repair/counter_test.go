@@ -12,14 +12,14 @@ import (
 
 func TestOverlapIsScannedOnlyIfItCanHaveChanged(t *testing.T) {
 	ids := map[protocol.VolumeID]bool{1: true, 2: true}
-	scanned, repaired := deficit{unreadableIDs: ids, replicaCount: 100}, deficit{unreadableIDs: ids, replicaCount: 50}
-	disjoint, overlapping := &overlapScan{deficit: scanned}, &overlapScan{deficit: scanned, overlapCount: 1}
+	scanned, repaired := missingReplicas{unreadableIDs: ids, replicaCount: 100}, missingReplicas{unreadableIDs: ids, replicaCount: 50}
+	disjoint, overlapping := &overlapScan{missingReplicas: scanned}, &overlapScan{missingReplicas: scanned, overlapCount: 1}
 	require.True(t, disjoint.isValidFor(repaired))
 	require.True(t, overlapping.isValidFor(scanned))
 	require.False(t, overlapping.isValidFor(repaired))
-	require.False(t, disjoint.isValidFor(deficit{unreadableIDs: ids, replicaCount: 50, damagedCount: 1}))
-	require.False(t, disjoint.isValidFor(deficit{unreadableIDs: ids, replicaCount: 101}))
-	require.False(t, disjoint.isValidFor(deficit{unreadableIDs: map[protocol.VolumeID]bool{1: true, 3: true}, replicaCount: 50}))
+	require.False(t, disjoint.isValidFor(missingReplicas{unreadableIDs: ids, replicaCount: 50, damagedCount: 1}))
+	require.False(t, disjoint.isValidFor(missingReplicas{unreadableIDs: ids, replicaCount: 101}))
+	require.False(t, disjoint.isValidFor(missingReplicas{unreadableIDs: map[protocol.VolumeID]bool{1: true, 3: true}, replicaCount: 50}))
 }
 
 func TestOverlapScanEndsWhenTheVolumesReturn(t *testing.T) {

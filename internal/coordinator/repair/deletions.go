@@ -15,7 +15,7 @@ import (
 const (
 	deletionInterval = time.Second
 	// Applying DeletionsDone deletes two rows per replica, which delays the puts behind it. Batches are therefore small,
-	// and the volumes take turns in deletionGroupCount groups.
+	// and the volumes are served round-robin in deletionGroupCount groups.
 	deletionBatchSize  = 1024
 	deletionGroupCount = 20
 	// batchCallTimeout bounds a call that makes a volume delete or check one batch of replicas.

@@ -30,7 +30,7 @@ const (
 	// MinVolumeBytesPerSecond is the lowest rate that an operator may set.
 	MinVolumeBytesPerSecond = 64 << 10
 
-	// pollInterval is how often an idle duty checks for work. The checks read only memory.
+	// pollInterval is how often an idle task checks for work. The checks read only memory.
 	pollInterval = 250 * time.Millisecond
 )
 
@@ -54,7 +54,7 @@ type Config struct {
 	Logger            *slog.Logger
 }
 
-// Manager runs the repair duties of one leader term.
+// Manager runs the repair tasks of one leader term.
 type Manager struct {
 	config Config
 	// settingsLock is held from reading the logged settings until their replacement has been applied.
@@ -71,14 +71,14 @@ func NewManager(config Config) *Manager {
 	return &Manager{config: config, settingsLock: semaphore.NewWeighted(1)}
 }
 
-// Run performs all duties until ctx, which ends with the term, is done.
+// Run performs all tasks until ctx, which ends with the term, is done.
 func (m *Manager) Run(ctx context.Context) {
-	var duties sync.WaitGroup
-	duties.Go(func() { m.declareLostVolumes(ctx) })
-	duties.Go(func() { m.superviseCopies(ctx) })
-	duties.Go(func() { m.auditVolumes(ctx) })
-	duties.Go(func() { m.deliverDeletions(ctx) })
-	duties.Wait()
+	var tasks sync.WaitGroup
+	tasks.Go(func() { m.declareLostVolumes(ctx) })
+	tasks.Go(func() { m.superviseCopies(ctx) })
+	tasks.Go(func() { m.auditVolumes(ctx) })
+	tasks.Go(func() { m.deliverDeletions(ctx) })
+	tasks.Wait()
 }
 
 // UpdateSettings logs the current settings as modified by update.
@@ -97,7 +97,7 @@ func getVolumeBytesPerSecond(settings *protocol.RepairSettings) uint64 {
 	return cmp.Or(settings.VolumeBytesPerSecond, DefaultVolumeBytesPerSecond)
 }
 
-// logFailure logs err, if any, unless the cancellation of ctx explains it. Every duty retries by itself.
+// logFailure logs err, if any, unless the cancellation of ctx explains it. Every task retries by itself.
 func (m *Manager) logFailure(ctx context.Context, err error, message string, attributes ...any) {
 	if err != nil && ctx.Err() == nil {
 		m.config.Logger.Warn(message, append(attributes, "error", err)...)

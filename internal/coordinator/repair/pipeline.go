@@ -24,13 +24,8 @@ const (
 	maxBatchDelay      = 250 * time.Millisecond
 )
 
-var (
-	errNoSource      = errors.New("no replica is on a live volume")
-	errNoDestination = errors.New("no writable volume can take the replica")
-)
-
-// mover moves replicas at one rate.
-type mover struct {
+// copier moves replicas at one rate.
+type copier struct {
 	*Manager
 	throttle *throttle
 }
@@ -66,7 +61,7 @@ type copyBatch struct {
 
 // pipeline groups the copies of one pass by destination.
 type pipeline struct {
-	*mover
+	*copier
 	slots   *semaphore.Weighted
 	batches sync.WaitGroup
 	// inputEnded is closed after the last submission, when no batch can expect to fill.
@@ -79,9 +74,9 @@ type pipeline struct {
 }
 
 // runPipeline moves the chunks that produce submits, and waits for them. A failed chunk is left to the next pass.
-func (m *mover) runPipeline(ctx context.Context, reason string, produce func(submitFunc) error) passResult {
+func (m *copier) runPipeline(ctx context.Context, reason string, produce func(submitFunc) error) passResult {
 	p := &pipeline{
-		mover: m, slots: semaphore.NewWeighted(pipelineDepth), inputEnded: make(chan struct{}),
+		copier: m, slots: semaphore.NewWeighted(pipelineDepth), inputEnded: make(chan struct{}),
 		openBatches: map[protocol.VolumeID]*copyBatch{},
 	}
 	startTime := time.Now()
@@ -114,9 +109,10 @@ func (p *pipeline) startTask(ctx context.Context, task chunkTask) {
 	sources := listSources(volumes, task.chunk, step.replica)
 	switch destination := selectDestination(volumes, task.owner, task.chunk, step); {
 	case len(sources) == 0:
-		p.finishTask(task, errNoSource)
+		p.finishTask(task, fmt.Errorf("none of the volumes %v is live", listVolumeIDs(task.chunk)))
 	case destination == nil:
-		p.finishTask(task, errNoDestination)
+		p.finishTask(task, fmt.Errorf("no writable volume can replace volume %d among %v",
+			step.replica.VolumeId, listVolumeIDs(task.chunk)))
 	default:
 		p.addCopy(ctx, destination.VolumeId, task, txn.Copy{Owner: task.owner, Chunk: task.chunk, Replaces: step.replica, Sources: sources})
 	}
@@ -174,7 +170,7 @@ func (p *pipeline) runBatch(ctx context.Context, batch *copyBatch) {
 		// The copies that queued for a volume before it went down must not each wait for a timeout.
 		destination := p.config.Liveness.GetSnapshot().GetVolume(batch.destinationID)
 		if !destination.IsWritable {
-			return errNoDestination
+			return fmt.Errorf("destination volume %d is no longer writable", batch.destinationID)
 		}
 		for index, err := range p.config.Transactions.RunCopies(ctx, destination.Route, batch.copies) {
 			p.countCopy(batch.tasks[index], err)

@@ -148,3 +148,11 @@ func listSources(volumes *liveness.Snapshot, chunk *protocol.Chunk, replaced *pr
 	}
 	return append(sources, lastSources...)
 }
+
+func listVolumeIDs(chunk *protocol.Chunk) []protocol.VolumeID {
+	ids := make([]protocol.VolumeID, len(chunk.Replicas))
+	for index, replica := range chunk.Replicas {
+		ids[index] = replica.VolumeId
+	}
+	return ids
+}

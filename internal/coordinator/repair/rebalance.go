@@ -47,7 +47,7 @@ func (m *Manager) PreviewRebalance(ctx context.Context) (*protocol.RebalancePrev
 }
 
 // runRebalancePass counts and then moves the misplaced replicas, and ends the rebalance if none is left.
-func (m *mover) runRebalancePass(ctx context.Context) (hasProgressed bool) {
+func (m *copier) runRebalancePass(ctx context.Context) (hasProgressed bool) {
 	preview, err := m.PreviewRebalance(ctx)
 	if err != nil {
 		m.logFailure(ctx, err, "rebalance failed")

@@ -9,7 +9,7 @@ import (
 )
 
 // countScanBacklog returns the amount of work that only a scan can find.
-func (m *mover) countScanBacklog() uint64 {
+func (m *copier) countScanBacklog() uint64 {
 	status := m.GetStatus()
 	backlog := status.BacklogCount - status.DamagedCount
 	if status.IsRebalancing {
@@ -20,7 +20,7 @@ func (m *mover) countScanBacklog() uint64 {
 
 // runScanPass moves replicas in order of urgency. Each class has its own scan, because sorting the 30 million
 // replicas of a volume would take gigabytes.
-func (m *mover) runScanPass(ctx context.Context) (hasProgressed bool) {
+func (m *copier) runScanPass(ctx context.Context) (hasProgressed bool) {
 	var movedCount, urgentCount uint64
 	var urgentScan sync.WaitGroup
 	if unreadableIDs := m.selectOccupied(func(volume *liveness.Volume) bool { return !volume.IsServing }); len(unreadableIDs) > 1 {
@@ -55,7 +55,7 @@ func areSeparatedByPlacement(volumes *liveness.Snapshot, ids map[protocol.Volume
 }
 
 // selectOccupied returns the set of volumes that hold replicas and that isSelected accepts.
-func (m *mover) selectOccupied(isSelected func(*liveness.Volume) bool) map[protocol.VolumeID]bool {
+func (m *copier) selectOccupied(isSelected func(*liveness.Volume) bool) map[protocol.VolumeID]bool {
 	ids := map[protocol.VolumeID]bool{}
 	for _, volume := range m.config.Liveness.GetSnapshot().Volumes {
 		if isSelected(volume) && m.config.Store.GetReplicaCount(volume.VolumeId) > 0 {
@@ -66,7 +66,7 @@ func (m *mover) selectOccupied(isSelected func(*liveness.Volume) bool) map[proto
 }
 
 // scanVolumes applies plan to every chunk with a replica on a volume that isSelected accepts.
-func (m *mover) scanVolumes(ctx context.Context, reason string, isSelected func(*liveness.Volume) bool, plan planner) passResult {
+func (m *copier) scanVolumes(ctx context.Context, reason string, isSelected func(*liveness.Volume) bool, plan planner) passResult {
 	ids := m.selectOccupied(isSelected)
 	if len(ids) == 0 {
 		return passResult{isComplete: true}

@@ -19,7 +19,7 @@ const (
 // repeatedScanPacer keeps the scans that count, or whose work cannot progress, to about 5% of the time.
 var repeatedScanPacer = async.Pacer{PauseRatio: 20}
 
-// passInputs are the facts whose change may let stuck work progress.
+// passInputs are the facts whose change may let stalled work progress.
 type passInputs struct {
 	volumes *liveness.Snapshot
 	backlog uint64
@@ -87,10 +87,10 @@ func (m *Manager) superviseCopies(ctx context.Context) {
 func (m *Manager) copyUntilGoalChanges(ctx context.Context, goal copyGoal) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	mover := &mover{Manager: m, throttle: newThrottle(getVolumeBytesPerSecond(goal.settings), m.config.Store.GetCongestion)}
+	copier := &copier{Manager: m, throttle: newThrottle(getVolumeBytesPerSecond(goal.settings), m.config.Store.GetCongestion)}
 	var passes sync.WaitGroup
-	passes.Go(func() { m.repeatPass(ctx, mover.countScanBacklog, mover.runScanPass) })
-	passes.Go(func() { m.repeatPass(ctx, m.config.Store.CountDamaged, mover.runDamagePass) })
+	passes.Go(func() { m.repeatPass(ctx, copier.countScanBacklog, copier.runScanPass) })
+	passes.Go(func() { m.repeatPass(ctx, m.config.Store.CountDamaged, copier.runDamagePass) })
 	async.RunPeriodically(ctx, pollInterval, func() {
 		if current := m.getCopyGoal(); !current.settings.EqualVT(goal.settings) || !maps.Equal(current.volumeStates, goal.volumeStates) {
 			cancel()

@@ -26,18 +26,18 @@ type volumeLimits struct {
 	outgoingBytes  *rate.Limiter
 }
 
-// throttle limits the copy traffic of each volume, so total repair throughput grows with the cluster until pacer
+// throttle limits the copy traffic of each volume, so total repair throughput grows with the cluster until copyLimiter
 // limits it.
 type throttle struct {
 	bytesPerSecond uint64
-	pacer          *pacer
+	copyLimiter    *copyLimiter
 
 	mutex  sync.Mutex
 	limits map[protocol.VolumeID]*volumeLimits
 }
 
 func newThrottle(bytesPerSecond uint64, getCongestion func() float64) *throttle {
-	return &throttle{bytesPerSecond: bytesPerSecond, pacer: newPacer(getCongestion), limits: map[protocol.VolumeID]*volumeLimits{}}
+	return &throttle{bytesPerSecond: bytesPerSecond, copyLimiter: newCopyLimiter(getCongestion), limits: map[protocol.VolumeID]*volumeLimits{}}
 }
 
 func (t *throttle) getLimits(id protocol.VolumeID) *volumeLimits {
@@ -76,7 +76,7 @@ func (t *throttle) runCopies(ctx context.Context, destinationID protocol.VolumeI
 			return err
 		}
 	}
-	if err := t.pacer.admitCopies(ctx, len(copies)); err != nil {
+	if err := t.copyLimiter.admitCopies(ctx, len(copies)); err != nil {
 		return err
 	}
 	return run()

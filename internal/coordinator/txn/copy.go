@@ -31,7 +31,7 @@ func (m *Manager) RunCopies(ctx context.Context, destination *protocol.VolumeRou
 			VolumeIds: []protocol.VolumeID{destination.VolumeId},
 			Replaces:  job.Replaces,
 		}
-		// The leader itself waits for the vote, which takes the place of keepalives.
+		// The leader itself waits for the vote, which replaces keepalives.
 		transactions[index].activeStepCount.Add(1)
 	}
 	defer func() {

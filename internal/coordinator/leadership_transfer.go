@@ -8,40 +8,41 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const fitnessInterval = time.Second
+const leadershipCheckInterval = time.Second
 
-// resignIfUnfit hands over leadership when another term or another member could accept writes that this leader cannot.
-// Raft does not notice a leader that reaches its followers but not the volumes.
-func (l *leadership) resignIfUnfit(ctx context.Context) {
+// runLeadershipChecks transfers leadership when another term or another member could accept writes that this leader
+// cannot. Raft does not notice a leader that reaches its followers but not the volumes.
+func (l *leadership) runLeadershipChecks(ctx context.Context) {
 	var shortageDuration time.Duration
-	async.RunPeriodically(ctx, fitnessInterval, func() {
+	async.RunPeriodically(ctx, leadershipCheckInterval, func() {
 		if l.transactions.NeedsNewTerm() {
-			l.handOverLeadership(ctx, "", "term is running out of transaction IDs")
+			l.transferLeadership(ctx, "", "term is running out of transaction IDs")
 		}
 		if l.liveness.GetSnapshot().ServingCount >= protocol.ReplicaCount {
 			shortageDuration = 0
 			return
 		}
 		// Members notice one failure at different times, so compare them only after all have had time to.
-		if shortageDuration += fitnessInterval; shortageDuration > protocol.HeartbeatTimeout {
-			l.handOverToConnectedMember(ctx)
+		if shortageDuration += leadershipCheckInterval; shortageDuration > protocol.HeartbeatTimeout {
+			l.transferToConnectedMember(ctx)
 		}
 	})
 }
 
-func (l *leadership) handOverToConnectedMember(ctx context.Context) {
+func (l *leadership) transferToConnectedMember(ctx context.Context) {
 	for _, member := range l.node.GetStatus().Members {
 		isOtherVoter := !member.IsLearner && member.Address != l.config.AdvertiseAddress
 		if isOtherVoter && l.countVolumesLiveAt(ctx, member.Address) >= protocol.ReplicaCount {
-			l.handOverLeadership(ctx, member.Address, "too few volumes reach this coordinator")
+			l.transferLeadership(ctx, member.Address, "too few volumes reach this coordinator")
 			return
 		}
 	}
 }
 
-// countVolumesLiveAt returns the number of volumes that the coordinator at address hears, or 0 if it does not answer.
+// countVolumesLiveAt returns the number of volumes that are live at the coordinator at address, or 0 if it does not
+// answer.
 func (l *leadership) countVolumesLiveAt(ctx context.Context, address string) int {
-	ctx, cancel := context.WithTimeout(ctx, fitnessInterval)
+	ctx, cancel := context.WithTimeout(ctx, leadershipCheckInterval)
 	defer cancel()
 	view, _ := protocol.MethodGetView.Call(ctx, l.client.GetPeer(address), &protocol.ViewRequest{})
 	count := 0

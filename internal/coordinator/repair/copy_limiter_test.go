@@ -8,18 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func countAdmittedCopies(t *testing.T, p *pacer, duration time.Duration) (copyCount int) {
+func countAdmittedCopies(t *testing.T, p *copyLimiter, duration time.Duration) (copyCount int) {
 	for endTime := time.Now().Add(duration); time.Now().Before(endTime); copyCount += 16 {
 		require.NoError(t, p.admitCopies(t.Context(), 16))
 	}
 	return copyCount
 }
 
-func TestPacerFollowsSpareCapacity(t *testing.T) {
+func TestCopyLimiterFollowsSpareCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var p *pacer
+		var p *copyLimiter
 		var spareCopiesPerSecond float64
-		p = newPacer(func() float64 {
+		p = newCopyLimiter(func() float64 {
 			if float64(p.limiter.Limit()) > spareCopiesPerSecond {
 				return 1
 			}
@@ -32,9 +32,9 @@ func TestPacerFollowsSpareCapacity(t *testing.T) {
 	})
 }
 
-func TestPacerRaisesOnlyTheRateThatItReaches(t *testing.T) {
+func TestCopyLimiterRaisesOnlyTheRateThatItReaches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newPacer(func() float64 { return 0 })
+		p := newCopyLimiter(func() float64 { return 0 })
 		for range 10_000 {
 			time.Sleep(10 * time.Millisecond)
 			require.NoError(t, p.admitCopies(t.Context(), 16))
