@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,20 +29,28 @@ type workload struct {
 	isRunning atomic.Bool
 	// rotation selects the host of each call that may go through any client.
 	rotation atomic.Uint64
+	// storeCount alternates the workers between the Go client and S3.
+	storeCount  atomic.Uint64
+	accessKey   client.AccessKey
+	s3Transport *http.Transport
 }
 
 type clientHost struct {
 	name string
 	// client belongs to the latest process on the host.
 	client atomic.Pointer[client.Client]
+	// s3Store calls the gateway of that process.
+	s3Store history.Store
 }
 
 func newWorkload(c *cluster, recorder *history.Recorder, random generator) *workload {
 	w := &workload{cluster: c, requests: history.Workload{
 		Recorder: recorder, Seed: random.Uint64(), ThinkTime: c.ThinkTime, LargeWriteInterval: c.LargeWriteInterval,
-	}}
+	}, s3Transport: newS3Transport(c.fabric)}
+	c.fabric.SetDelay(s3HostName, rpctest.AnyHost, c.MaxNetworkDelay/2)
 	for index := range c.ClientCount {
 		host := &clientHost{name: formatName("client", index+1)}
+		host.s3Store = w.newS3Store(host.name)
 		c.setBaseDelay(host.name, random)
 		w.hosts = append(w.hosts, host)
 	}
@@ -62,6 +71,7 @@ func (w *workload) start(ctx context.Context, random generator) {
 func (w *workload) wait() {
 	w.isRunning.Store(false)
 	w.workers.Wait()
+	w.s3Transport.CloseIdleConnections()
 }
 
 // startClientProcess starts a client that crashes after a random number of network writes, and so at any step of a
@@ -82,9 +92,12 @@ func (w *workload) startClientProcess(ctx context.Context, host *clientHost, ran
 		defer started.Close()
 		var workers sync.WaitGroup
 		defer workers.Wait()
+		if w.cluster.HasGateways {
+			workers.Go(func() { w.runGateway(processContext, host.name, dialer.host, started, logger) })
+		}
 		async.Sleep(processContext, time.Millisecond) // The other hosts get their first clients meanwhile.
 		for range workersPerClient {
-			workers.Go(func() { w.requests.RunWorker(processContext, w.newStore(started)) })
+			workers.Go(func() { w.requests.RunWorker(processContext, w.newStore(host, started)) })
 		}
 		if <-processContext.Done(); ctx.Err() == nil {
 			w.startClientProcess(ctx, host, random)
@@ -103,35 +116,43 @@ func (w *workload) startBurst(random generator) {
 		w.workers.Go(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), time.Nanosecond)
 			defer cancel()
-			w.requests.RunWorker(ctx, w.newStore(w.selectClient()))
+			w.requests.RunWorker(ctx, w.newStore(w.selectHost(), w.selectClient()))
 		})
 	}
 }
 
+func (w *workload) selectHost() *clientHost {
+	return w.hosts[w.rotation.Add(1)%uint64(len(w.hosts))]
+}
+
 func (w *workload) selectClient() *client.Client {
-	return w.hosts[w.rotation.Add(1)%uint64(len(w.hosts))].client.Load()
+	return w.selectHost().client.Load()
 }
 
 func (w *workload) selectStore() history.Store {
 	return history.NewClientStore(w.selectClient(), bucket)
 }
 
-func (w *workload) newStore(preferred *client.Client) history.Store {
-	return balancedStore{Store: history.NewClientStore(preferred, bucket), workload: w}
+// newStore returns the store of one worker, which reads through goClient or through the gateway of host.
+func (w *workload) newStore(host *clientHost, goClient *client.Client) history.Store {
+	if w.cluster.HasGateways && w.storeCount.Add(1)%2 == 0 {
+		return balancedStore{Store: host.s3Store, selectStore: func() history.Store { return w.selectHost().s3Store }}
+	}
+	return balancedStore{Store: history.NewClientStore(goClient, bucket), selectStore: w.selectStore}
 }
 
 // balancedStore sends each attempt of a put or a delete through the next client, as a load balancer does.
 type balancedStore struct {
 	history.Store
-	workload *workload
+	selectStore func() history.Store
 }
 
 func (s balancedStore) Put(ctx context.Context, write history.Write, data []byte) error {
-	return s.workload.selectStore().Put(ctx, write, data)
+	return s.selectStore().Put(ctx, write, data)
 }
 
 func (s balancedStore) Delete(ctx context.Context, write history.Write) error {
-	return s.workload.selectStore().Delete(ctx, write)
+	return s.selectStore().Delete(ctx, write)
 }
 
 type crashingDialer struct {

@@ -38,6 +38,8 @@ type node struct {
 	diskFault atomic.Pointer[disktest.Injector]
 	// isRetiring allows the cluster to refuse the node as a removed volume.
 	isRetiring atomic.Bool
+	// mayExit allows a process to exit with an error. Its successor finds the same disk.
+	mayExit atomic.Bool
 
 	// mutex guards the following fields.
 	mutex         sync.Mutex
@@ -189,6 +191,8 @@ func (n *node) recordExit(exited *process, err error, wasStopRequested bool) boo
 	case disk.IsFull(err) && exited.hadFullDisk:
 		n.logger.Info("exited on a full disk", "error", err)
 	case protocol.GetCode(err) == protocol.Code_VOLUME_NOT_FOUND && n.isRetiring.Load():
+	case err != nil && n.mayExit.Load():
+		n.logger.Info("exited on a damaged disk", "error", err)
 	case err != nil && n.disk.hasBitRot:
 		n.logger.Info("refused a corrupt disk", "error", err)
 		change = wipeDisk

@@ -23,8 +23,15 @@ type simulation struct {
 	workload *workload
 }
 
-// runScenario fails t if a check fails, and returns the event counts. The bubble itself fails if a goroutine leaks.
 func runScenario(t *testing.T, scenario scenario) map[string]int {
+	return runSimulation(t, scenario, scenario.settings, scenario.random, func(s *simulation) error {
+		return s.runRounds(scenario.rounds, scenario.random)
+	})
+}
+
+// runSimulation fails t if run or a check fails, and returns the event counts. The bubble itself fails if a goroutine
+// leaks.
+func runSimulation(t *testing.T, scenario fmt.Stringer, settings settings, random generator, run func(*simulation) error) map[string]int {
 	var s *simulation
 	defer func() {
 		if t.Failed() || *printsLogs {
@@ -35,10 +42,10 @@ func runScenario(t *testing.T, scenario scenario) map[string]int {
 		}
 	}()
 	synctest.Test(t, func(*testing.T) {
-		s = startSimulation(scenario.settings, scenario.random)
+		s = startSimulation(settings, random)
 		defer s.stop()
 		defer s.admin.Close()
-		if err := s.runRounds(scenario.rounds, scenario.random); err != nil {
+		if err := run(s); err != nil {
 			s.reportViolation("%w", err)
 		}
 	})
@@ -48,6 +55,7 @@ func runScenario(t *testing.T, scenario scenario) map[string]int {
 	}
 	for _, operation := range operations {
 		s.countEvent(fmt.Sprintf("%s: %s", operation.Kind, operation.Outcome), 1)
+		s.countEvent(fmt.Sprintf("%s %s: %s", operation.Store, operation.Kind, operation.Outcome), 1)
 	}
 	return s.eventCounts
 }
@@ -61,10 +69,17 @@ func startSimulation(settings settings, random generator) *simulation {
 	}
 }
 
+func (s *simulation) waitUntilFormed() error {
+	if err := waitUntil(serviceTimeout, func(ctx context.Context) error { return s.admin.CheckWritable(ctx, s.VolumeCount) }); err != nil {
+		return fmt.Errorf("formation: %w", err)
+	}
+	return nil
+}
+
 func (s *simulation) runRounds(rounds []round, random generator) error {
 	if !s.HasFaultyFormation {
-		if err := waitUntil(serviceTimeout, func(ctx context.Context) error { return s.admin.CheckWritable(ctx, s.VolumeCount) }); err != nil {
-			return fmt.Errorf("formation: %w", err)
+		if err := s.waitUntilFormed(); err != nil {
+			return err
 		}
 	}
 	for index, round := range rounds {
@@ -94,15 +109,15 @@ func (s *simulation) runRound(round round, random generator) error {
 	return nil
 }
 
-// createBucket succeeds if the bucket exists.
+// createBucket also creates the access key, and succeeds if they exist.
 func (s *simulation) createBucket() error {
 	checkingClient := s.newCheckingClient()
 	defer checkingClient.Close()
 	return waitUntil(procedureTimeout, func(ctx context.Context) error {
-		if err := checkingClient.CreateBucket(ctx, bucket); !errors.Is(err, client.ErrBucketExists) {
+		if err := checkingClient.CreateBucket(ctx, bucket); err != nil && !errors.Is(err, client.ErrBucketExists) {
 			return err
 		}
-		return nil
+		return s.workload.createAccessKey(ctx, checkingClient)
 	})
 }
 

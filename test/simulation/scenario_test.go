@@ -20,6 +20,8 @@ type settings struct {
 	ClientCacheBytes, ClientBufferBytes int64
 	// LargeWriteInterval is that of history.Workload.
 	LargeWriteInterval time.Duration
+	// HasGateways runs a gateway in each client process, and sends half of the requests through S3.
+	HasGateways bool
 	// HasFaultyFormation starts the faults before the cluster has formed.
 	HasFaultyFormation bool
 }
@@ -47,6 +49,7 @@ type scheduledFault struct {
 func generateScenario(seed uint64) scenario {
 	random := newGenerator(seed)
 	generated := scenario{settings: generateSettings(random), random: random}
+	generated.HasGateways = seed%2 == 0
 	for range 1 + random.IntN(2) {
 		generated.rounds = append(generated.rounds, generateRound(random))
 	}

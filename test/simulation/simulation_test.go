@@ -15,7 +15,7 @@ import (
 const minCoverageSeedCount = 100
 
 var (
-	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
+	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults and TestFileDamage")
 	seedCount  = flag.Uint64("seed-count", minCoverageSeedCount, "number of seeds of TestRandomFaults")
 	printsLogs = flag.Bool("print-logs", false, "print the scenario and the log of passing seeds too")
 )
@@ -38,16 +38,28 @@ var requiredEvents = []string{
 	"replica is damaged",
 	"zalstore_volume_compacted_bytes_total",
 	"abort: ok", "abort: refused", "complete: ok", "complete: refused", "complete: unknown",
+	"s3 get: ok", "s3 put: ok", "s3 put: unknown", "s3 delete: ok",
 	"put: ok", "put: precondition-failed", "put: refused", "put: unknown",
 }
 
 func TestRandomFaults(t *testing.T) {
+	runSeeds(t, *seedCount, func(t *testing.T, seed uint64) map[string]int {
+		return runScenario(t, generateScenario(seed))
+	}, func(finishedCount int, eventCounts map[string]int) {
+		if finishedCount >= minCoverageSeedCount {
+			assertCoverage(t, eventCounts)
+		}
+	})
+}
+
+// runSeeds calls runSeed in parallel subtests, and then checkTotals with the sums of their event counts.
+func runSeeds(t *testing.T, count uint64, runSeed func(*testing.T, uint64) map[string]int, checkTotals func(int, map[string]int)) {
 	var mutex sync.Mutex
 	totals, finishedCount := map[string]int{}, 0
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			eventCounts := runScenario(t, generateScenario(seed))
+			eventCounts := runSeed(t, seed)
 			mutex.Lock()
 			defer mutex.Unlock()
 			finishedCount++
@@ -60,9 +72,7 @@ func TestRandomFaults(t *testing.T) {
 		for _, name := range slices.Sorted(maps.Keys(totals)) {
 			t.Logf("event count: %d %s", totals[name], name)
 		}
-		if finishedCount >= minCoverageSeedCount {
-			assertCoverage(t, totals)
-		}
+		checkTotals(finishedCount, totals)
 	})
 }
 
