@@ -55,7 +55,7 @@ func (v *volume) sendHeartbeats(ctx context.Context) {
 				}
 			case protocol.GetCode(reply.err) == protocol.Code_WRONG_CLUSTER && v.status.Load().epoch == 0:
 				// A registration turns this into a permanent error, if the leader agrees.
-				async.TrySend(v.loggedStates, nil)
+				async.TrySend(v.heartbeatResponses, nil)
 			case time.Now().After(nextLogTime):
 				nextLogTime = time.Now().Add(failureLogInterval)
 				v.logger.Warn("no coordinator accepts heartbeats", "error", reply.err)
@@ -85,9 +85,10 @@ func (v *volume) startHeartbeats(previousCalls []rpc.Call, addresses []string, r
 	current, usage := v.status.Load(), v.getUsage()
 	heartbeat := &protocol.Heartbeat{
 		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Epoch: current.epoch,
-		IsRetaining:   v.getLastRetainedID() != 0,
-		IsWritable:    v.isReady() && !usage.IsFull && !usage.IsStalled,
-		CapacityBytes: uint64(usage.CapacityBytes), FreeBytes: uint64(usage.FreeBytes),
+		SupportedVersion: protocol.SupportedClusterVersion,
+		IsRetaining:      v.getLastRetainedID() != 0,
+		IsWritable:       v.isReady() && !usage.IsFull && !usage.IsStalled,
+		CapacityBytes:    uint64(usage.CapacityBytes), FreeBytes: uint64(usage.FreeBytes),
 		LiveBytes: uint64(usage.LiveBytes), StagedBytes: uint64(usage.StagedBytes), ReplicaCount: uint64(usage.ReplicaCount),
 	}
 	calls := previousCalls[:0]
@@ -108,7 +109,7 @@ func (v *volume) observeHeartbeatResponse(response *protocol.HeartbeatResponse, 
 	}
 	v.router.ObserveView(view)
 	v.leaderHeardTime.Store(new(time.Now()))
-	async.TrySend(v.loggedStates, response.Volume)
+	async.TrySend(v.heartbeatResponses, response)
 	if view.Term < latestView.Term {
 		return latestView
 	}

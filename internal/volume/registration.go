@@ -21,12 +21,13 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 	store := v.store.Load()
 	var lastAuditTime time.Time
 	for mustRegister := true; ; {
-		var logged *protocol.Volume
+		var response *protocol.HeartbeatResponse
 		select {
-		case logged = <-v.loggedStates:
+		case response = <-v.heartbeatResponses:
 		case <-ctx.Done():
 			return nil
 		}
+		logged := response.GetVolume()
 		isAuditDue := store.GetPosition().UnauditedLossCount > 0 && time.Since(lastAuditTime) >= minAuditInterval
 		if mustRegister || isAuditDue || logged.GetEpoch() > v.status.Load().epoch {
 			isRegistered, err := v.register(ctx)
@@ -44,6 +45,7 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 				v.logger.Info("audit finished", "epoch", next.epoch)
 			}
 		}
+		v.adoptClusterVersion(&next, response.GetView())
 		// Sync can fail only temporarily, on a full disk. Any other failure stops the store.
 		next.isEpochDurable = next.isEpochDurable || store.Sync(ctx) == nil
 		v.setStatus(next)
@@ -69,13 +71,14 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 		ClusterId: next.ClusterID, DiskId: next.DiskID[:], Address: v.config.AdvertiseAddress,
 		Name: v.config.Name, FailureDomain: v.config.FailureDomain, Weight: v.config.Weight,
 		StoredEpoch: position.Epoch, LogPosition: position.Sequence, RequestsAudit: position.UnauditedLossCount > 0,
-		IsMoving: next.isMoving(), LastTransactionId: lastID,
+		IsMoving: next.isMoving(), LastTransactionId: lastID, SupportedVersion: protocol.SupportedClusterVersion,
 	})
 	switch protocol.GetCode(err) {
 	case protocol.Code_OK:
 	case protocol.Code_WRONG_CLUSTER:
 		return false, fmt.Errorf("data directory %s belongs to another cluster (after a restore, set --move-to-cluster to the new ID): %w", v.config.DataDirectory, err)
-	case protocol.Code_INVALID_ARGUMENT, protocol.Code_VOLUME_NOT_FOUND, protocol.Code_WRONG_VOLUME:
+	case protocol.Code_INVALID_ARGUMENT, protocol.Code_VOLUME_NOT_FOUND, protocol.Code_WRONG_VOLUME,
+		protocol.Code_UNSUPPORTED_VERSION:
 		return false, fmt.Errorf("cluster refused the volume in %s: %w", v.config.DataDirectory, err)
 	default:
 		v.logger.Warn("registration failed", "error", err)

@@ -27,6 +27,8 @@ type status struct {
 	epoch          uint64
 	isEpochDurable bool
 	needsAudit     bool
+	// clusterVersion is the highest version of its cluster to which this process has raised the data directory.
+	clusterVersion protocol.ClusterVersion
 }
 
 // setStatus derives the access level from the other fields of next, and publishes the result.

@@ -50,10 +50,10 @@ type volume struct {
 	// leaderHeardTime is when a coordinator last named a leader.
 	leaderHeardTime   atomic.Pointer[time.Time]
 	heartbeatRequests async.Signal
-	// loggedStates carries the volume's logged state, or nil, from each heartbeat reply that names a leader.
-	loggedStates chan *protocol.Volume
-	readJobs     chan func()
-	copyBytes    *semaphore.Weighted
+	// heartbeatResponses carries each reply that names a leader, and nil for a refusal by another cluster.
+	heartbeatResponses chan *protocol.HeartbeatResponse
+	readJobs           chan func()
+	copyBytes          *semaphore.Weighted
 }
 
 // Run serves the volume until ctx is done, its disk fails or the cluster refuses it.
@@ -110,16 +110,16 @@ func (v *volume) runServices(ctx context.Context, listener net.Listener, registe
 
 func newVolume(config Config, stored storedState) *volume {
 	v := &volume{
-		config:            config,
-		logger:            config.Logger,
-		rpcClient:         rpc.NewClient(config.Network),
-		sweepLock:         semaphore.NewWeighted(1),
-		deletionsLock:     semaphore.NewWeighted(1),
-		deletions:         stored.deletions,
-		heartbeatRequests: async.NewSignal(),
-		loggedStates:      make(chan *protocol.Volume, maxQueuedHeartbeatReplies),
-		readJobs:          make(chan func(), maxQueuedReads),
-		copyBytes:         semaphore.NewWeighted(maxCopyBytes),
+		config:             config,
+		logger:             config.Logger,
+		rpcClient:          rpc.NewClient(config.Network),
+		sweepLock:          semaphore.NewWeighted(1),
+		deletionsLock:      semaphore.NewWeighted(1),
+		deletions:          stored.deletions,
+		heartbeatRequests:  async.NewSignal(),
+		heartbeatResponses: make(chan *protocol.HeartbeatResponse, maxQueuedHeartbeatReplies),
+		readJobs:           make(chan func(), maxQueuedReads),
+		copyBytes:          semaphore.NewWeighted(maxCopyBytes),
 	}
 	v.router = routing.New(v.rpcClient, config.Coordinators)
 	v.status.Store(&status{identity: stored.identity.withMove(config.MoveToClusterID)})

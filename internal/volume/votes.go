@@ -53,7 +53,10 @@ func (v *volume) castVote(checksum uint32) (*protocol.Vote, error) {
 		return nil, err
 	}
 	v.metrics.votes.Inc()
-	return &protocol.Vote{VolumeId: current.VolumeID, Epoch: current.epoch, LogPosition: position.Sequence, Checksum: checksum}, nil
+	return &protocol.Vote{
+		VolumeId: current.VolumeID, Epoch: current.epoch, LogPosition: position.Sequence, Checksum: checksum,
+		SupportedVersion: protocol.SupportedClusterVersion,
+	}, nil
 }
 
 func (v *volume) voteForStoredReplica(id protocol.TransactionID) (*protocol.Vote, error) {

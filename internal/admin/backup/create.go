@@ -103,7 +103,10 @@ func (s *source) openCheckpoint(ctx context.Context) error {
 	defer cancel()
 	// After a linearizable read, the source has applied every write that was acknowledged before it (R8).
 	startTime := time.Now().UTC().Truncate(time.Second)
-	query := &protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{OmitCors: true}}}
+	query := &protocol.Query{
+		SupportedVersion: protocol.SupportedClusterVersion,
+		Operation:        &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{OmitCors: true}},
+	}
 	if _, err := protocol.MethodQuery.Call(ctx, s.peer, query); err != nil {
 		return err
 	}

@@ -43,7 +43,10 @@ func InspectObject(ctx context.Context, admin *operator.Client, bucket, key stri
 
 // newNotFoundError tells an absent bucket from an absent key, which the inventory does not.
 func newNotFoundError(ctx context.Context, admin *operator.Client, bucket, key string) error {
-	query := &protocol.Query{Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: bucket}}}
+	query := &protocol.Query{
+		SupportedVersion: protocol.SupportedClusterVersion,
+		Operation:        &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: bucket}},
+	}
 	if _, err := callCoordinator(ctx, admin, protocol.MethodQuery, query); protocol.GetCode(err) == protocol.Code_BUCKET_NOT_FOUND {
 		return err
 	}

@@ -66,6 +66,7 @@ func (i *inspector) addOmittedChunks(ctx context.Context, entry *protocol.Invent
 	for offset := sumChunkBytes(entry.Chunks); offset < entry.Object.GetSize(); {
 		response, err := callCoordinator(ctx, i.admin, protocol.MethodLookup, &protocol.LookupRequest{
 			Bucket: entry.Owner.Bucket, Key: entry.Owner.Key, Offset: int64(offset), MaxResponseBytes: maxEntryBytes,
+			SupportedVersion: protocol.SupportedClusterVersion,
 		})
 		if code := protocol.GetCode(err); code == protocol.Code_KEY_NOT_FOUND || code == protocol.Code_BUCKET_NOT_FOUND {
 			return false, nil

@@ -35,8 +35,10 @@ func (s Scope) isWholeCluster() bool {
 
 // selectPrefixes rejects an unknown bucket, so that a misspelled name does not pass as a clean check.
 func (s Scope) selectPrefixes(ctx context.Context, admin *operator.Client) ([]Prefix, error) {
-	listing, err := callCoordinator(ctx, admin, protocol.MethodQuery,
-		&protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{OmitCors: true}}})
+	listing, err := callCoordinator(ctx, admin, protocol.MethodQuery, &protocol.Query{
+		SupportedVersion: protocol.SupportedClusterVersion,
+		Operation:        &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{OmitCors: true}},
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -13,8 +13,10 @@ import (
 const (
 	lockFileName = "LOCK"
 	// roleFileName is a state file that holds the role's name. Its format version is that of the directory layout.
-	roleFileName           = "ROLE"
-	directoryFormatVersion = 1
+	roleFileName = "ROLE"
+	// A directory has firstDirectoryVersion plus the highest cluster version that its node has followed (R18).
+	firstDirectoryVersion = 1
+	lastDirectoryVersion  = 2
 )
 
 // LockDataDirectory creates directory if necessary and locks it until the result is closed. It fails if another
@@ -40,7 +42,8 @@ func LockDataDirectory(fs vfs.FS, directory, role string) (io.Closer, error) {
 
 // ReadRole returns the role to which a data directory belongs.
 func ReadRole(fs vfs.FS, directory string) (string, error) {
-	role, err := ReadStateFile(fs, fs.PathJoin(directory, roleFileName), directoryFormatVersion)
+	path := fs.PathJoin(directory, roleFileName)
+	role, _, err := readVersionedStateFile(fs, path, firstDirectoryVersion, lastDirectoryVersion)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		err = fmt.Errorf("%s is not a data directory: %w", directory, err)
 	}
@@ -59,9 +62,25 @@ func CheckRole(fs vfs.FS, directory, role string) error {
 func claimRole(fs vfs.FS, directory, role string) error {
 	err := CheckRole(fs, directory, role)
 	if errors.Is(err, os.ErrNotExist) {
-		return WriteStateFile(fs, fs.PathJoin(directory, roleFileName), directoryFormatVersion, []byte(role))
+		return WriteStateFile(fs, fs.PathJoin(directory, roleFileName), firstDirectoryVersion, []byte(role))
 	}
 	return err
+}
+
+// RaiseDirectoryVersion durably gives a locked data directory at least the format version of clusterVersion, after
+// which a release that does not support clusterVersion refuses it.
+func RaiseDirectoryVersion(fs vfs.FS, directory string, clusterVersion uint32) error {
+	path := fs.PathJoin(directory, roleFileName)
+	role, version, err := readVersionedStateFile(fs, path, firstDirectoryVersion, lastDirectoryVersion)
+	switch {
+	case clusterVersion > lastDirectoryVersion-firstDirectoryVersion:
+		return fmt.Errorf("cluster version is %d, but this build supports only %d",
+			clusterVersion, lastDirectoryVersion-firstDirectoryVersion)
+	case err != nil || version >= firstDirectoryVersion+clusterVersion:
+		return err
+	default:
+		return WriteStateFile(fs, path, firstDirectoryVersion+clusterVersion, role)
+	}
 }
 
 // CreateDirectory durably creates directory and its missing parents.

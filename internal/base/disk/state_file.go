@@ -58,22 +58,30 @@ func replaceFile(fs vfs.FS, path string, encoded []byte) error {
 // ReadStateFile returns the content that WriteStateFile stored with formatVersion. The error wraps os.ErrNotExist if
 // the file is missing, and ErrCorrupt if it is damaged.
 func ReadStateFile(fs vfs.FS, path string, formatVersion uint32) ([]byte, error) {
+	content, _, err := readVersionedStateFile(fs, path, formatVersion, formatVersion)
+	return content, err
+}
+
+// readVersionedStateFile is ReadStateFile for the format versions from minVersion to maxVersion.
+func readVersionedStateFile(
+	fs vfs.FS, path string, minVersion, maxVersion uint32,
+) (content []byte, version uint32, err error) {
 	encoded, err := readFile(fs, path)
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+		return nil, 0, fmt.Errorf("read %s: %w", path, err)
 	}
 	checksumOffset := len(encoded) - crc32.Size
 	if checksumOffset < stateFileHeaderBytes || string(encoded[:len(stateFileMagic)]) != stateFileMagic {
-		return nil, fmt.Errorf("read %s: %w: no state file header in %d bytes", path, ErrCorrupt, len(encoded))
+		return nil, 0, fmt.Errorf("read %s: %w: no state file header in %d bytes", path, ErrCorrupt, len(encoded))
 	}
 	expected := binary.LittleEndian.Uint32(encoded[checksumOffset:])
 	if actual := crc32.Checksum(encoded[:checksumOffset], castagnoliTable); actual != expected {
-		return nil, fmt.Errorf("read %s: %w: checksum %08x, expected %08x", path, ErrCorrupt, actual, expected)
+		return nil, 0, fmt.Errorf("read %s: %w: checksum %08x, expected %08x", path, ErrCorrupt, actual, expected)
 	}
-	if actual := binary.LittleEndian.Uint32(encoded[len(stateFileMagic):]); actual != formatVersion {
-		return nil, fmt.Errorf("read %s: format version is %d, but this build supports only %d", path, actual, formatVersion)
+	if version = binary.LittleEndian.Uint32(encoded[len(stateFileMagic):]); version < minVersion || version > maxVersion {
+		return nil, 0, fmt.Errorf("read %s: format version is %d, but this build supports only %d", path, version, maxVersion)
 	}
-	return encoded[stateFileHeaderBytes:checksumOffset], nil
+	return encoded[stateFileHeaderBytes:checksumOffset], version, nil
 }
 
 func readFile(fs vfs.FS, path string) (content []byte, err error) {
