@@ -148,11 +148,19 @@ func (c *Cluster) registerNode(description manifest.Node) *Node {
 // AddNode starts a further node with the cluster's Options.Environment. It does not wait until the node is ready.
 func (c *Cluster) AddNode(role manifest.Role, arguments ...string) *Node {
 	c.t.Helper()
+	node := c.DescribeNewNode(role)
+	node.Argv = append(node.Argv, arguments...)
+	node.Start()
+	return node
+}
+
+// DescribeNewNode is AddNode that leaves it to the caller to start the node.
+func (c *Cluster) DescribeNewNode(role manifest.Role) *Node {
+	c.t.Helper()
 	port := ReservePorts(c.t, devcluster.PortsPerNode)
 	node := c.registerNode(c.config.DescribeNode(role, len(*c.getRoleNodes(role))+1, port, c.Manifest.Coordinators))
-	node.Argv, node.Environment = append(node.Argv, arguments...), c.environment
+	node.Environment = c.environment
 	c.t.Cleanup(node.Kill) // Before its ports are released.
-	node.Start()
 	return node
 }
 

@@ -1,0 +1,63 @@
+package upgrade_test
+
+import (
+	"slices"
+	"testing"
+)
+
+var (
+	stopGracefully = (*node).Stop
+	// kill leaves the other release a log to replay.
+	kill = (*node).Kill
+)
+
+func TestUpgradeRollbackAndRaise(t *testing.T) {
+	c := startMixedCluster(t)
+	previousGateway, currentGateway := c.Gateways[0], c.Gateways[1]
+	buckets := []*bucketContents{c.createBucketContents("before-upgrade", previousGateway, c.previous)}
+	c.workload.writeLargeObjects()
+
+	c.logStep("both releases serve in every role")
+	previousMember, currentMember := c.Coordinators[0], c.Coordinators[1]
+	c.installRelease(c.current, stopGracefully, currentMember, c.Volumes[0], c.Volumes[1], currentGateway)
+	c.transferLeadership(previousMember)
+	buckets = append(buckets, c.createBucketContents("previous-leader", currentGateway, c.current))
+	c.workload.writeLargeObjects()
+	c.replaceVolume(c.Volumes[2], c.current)
+	c.runWithoutWorkload(c.requireEqualRows)
+
+	c.transferLeadership(currentMember)
+	buckets = append(buckets, c.createBucketContents("current-leader", previousGateway, c.previous))
+	c.workload.writeLargeObjects()
+	c.replaceVolume(c.Volumes[1], c.previous)
+	c.verifyBucketContents(buckets...)
+	c.runWithoutWorkload(c.requireEqualRows)
+
+	c.logStep("finishing the upgrade")
+	c.installRelease(c.current, stopGracefully, c.getRunningNodes()...)
+	buckets = append(buckets, c.createBucketContents("before-rollback", currentGateway, c.current))
+
+	c.logStep("rolling back")
+	c.transferLeadership(currentMember)
+	c.installRelease(c.previous, kill, previousMember, c.Volumes[0])
+	c.runWithoutWorkload(c.requireEqualRows)
+	nodes := c.getRunningNodes()
+	slices.Reverse(nodes)
+	c.installRelease(c.previous, stopGracefully, nodes...)
+	c.completeOpenUpload(buckets[len(buckets)-1], previousGateway)
+	c.verifyBucketContents(buckets...)
+	c.newCommand(c.previous).MustRun(t, "fsck", "--deep")
+	c.runWithoutWorkload(func() {
+		c.requireEqualRows()
+		c.workload.verifyHistory(c.gatewayEndpoints[previousGateway])
+	})
+
+	c.logStep("upgrading again")
+	c.installRelease(c.current, stopGracefully, slices.DeleteFunc(c.getRunningNodes(), func(n *node) bool { return n == previousGateway })...)
+	c.verifyBucketContents(buckets...)
+	c.newCommand(c.current).MustRun(t, "fsck", "--deep")
+	c.workload.stopWorkers(c.workload.endpoints...)
+	c.requireEqualRows()
+	c.workload.verifyHistory(c.workload.endpoints...)
+	c.requireNoPanic()
+}
