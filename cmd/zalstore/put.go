@@ -2,7 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -64,7 +64,7 @@ func addIfMatchFlag(command *cobra.Command, condition *client.Condition) {
 	command.Flags().Func("if-match", "fail unless the key's current version has this `ETag`", func(text string) error {
 		// An unset shell variable must not turn the request into an unconditional one.
 		if condition.IfMatch = strings.ToLower(strings.Trim(text, `"`)); condition.IfMatch == "" {
-			return errors.New("ETag is empty")
+			return fmt.Errorf("ETag is empty in %q", text)
 		}
 		return nil
 	})

@@ -75,7 +75,8 @@ func (h *handler) setCORSHeaders(r *request) error {
 func (h *handler) answerPreflight(r *request) error {
 	origin, method := r.Header.Get("Origin"), r.Header.Get("Access-Control-Request-Method")
 	if origin == "" || method == "" {
-		return s3error.InvalidRequest.Errorf("an OPTIONS request requires the Origin and Access-Control-Request-Method headers")
+		return s3error.InvalidRequest.Errorf(
+			"an OPTIONS request requires Origin and Access-Control-Request-Method, which are %q and %q", origin, method)
 	}
 	configuration, err := h.getCachedCORS(r)
 	if err != nil {

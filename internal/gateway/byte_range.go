@@ -12,8 +12,8 @@ type byteRange struct {
 	offset, length int64
 }
 
-// positionBits saturates byte positions far above any object size, but low enough that sums cannot overflow.
-const positionBits = 61
+// offsetBits saturates byte offsets far above any object size, but low enough that sums cannot overflow.
+const offsetBits = 61
 
 // parseByteRange parses a Range header with one range. HTTP requires that any other value is ignored.
 func parseByteRange(header string) (_ byteRange, isValid bool) {
@@ -22,8 +22,8 @@ func parseByteRange(header string) (_ byteRange, isValid bool) {
 		return byteRange{}, false
 	}
 	firstText, lastText, hasHyphen := strings.Cut(strings.TrimSpace(header[len(unit):]), "-")
-	first, hasFirst := parseBytePosition(firstText)
-	last, hasLast := parseBytePosition(lastText)
+	first, hasFirst := parseByteOffset(firstText)
+	last, hasLast := parseByteOffset(lastText)
 	switch {
 	case hasFirst && hasLast && first <= last:
 		return byteRange{offset: first, length: last - first + 1}, true
@@ -31,7 +31,7 @@ func parseByteRange(header string) (_ byteRange, isValid bool) {
 		return byteRange{offset: first}, true
 	case firstText == "" && hasLast && last == 0:
 		// An empty suffix is valid, but no object satisfies it.
-		return byteRange{offset: 1 << positionBits}, true
+		return byteRange{offset: 1 << offsetBits}, true
 	case firstText == "" && hasLast:
 		return byteRange{offset: -last}, true
 	default:
@@ -39,10 +39,10 @@ func parseByteRange(header string) (_ byteRange, isValid bool) {
 	}
 }
 
-func parseBytePosition(text string) (int64, bool) {
-	position, err := strconv.ParseUint(text, 10, positionBits)
+func parseByteOffset(text string) (int64, bool) {
+	offset, err := strconv.ParseUint(text, 10, offsetBits)
 	// ParseUint stops at an overflow, without checking the remaining characters.
-	return int64(position), err == nil || errors.Is(err, strconv.ErrRange) && strings.Trim(text, "0123456789") == ""
+	return int64(offset), err == nil || errors.Is(err, strconv.ErrRange) && strings.Trim(text, "0123456789") == ""
 }
 
 func (b byteRange) isSatisfiable(objectBytes int64) bool {

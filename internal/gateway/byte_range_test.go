@@ -13,7 +13,7 @@ func TestParseByteRange(t *testing.T) {
 		"Bytes=5-9":                      {offset: 5, length: 5},
 		"bytes=5-":                       {offset: 5},
 		"bytes=-5":                       {offset: -5},
-		"bytes=0-9999999999999999999999": {length: 1 << positionBits},
+		"bytes=0-9999999999999999999999": {length: 1 << offsetBits},
 	} {
 		actual, isValid := parseByteRange(header)
 		require.True(t, isValid, header)

@@ -92,7 +92,7 @@ func parseWriteCondition(header http.Header) (condition client.Condition, err er
 func parseExpectedETag(value string) (string, error) {
 	switch etag := unquoteETag(value); {
 	case etag == "":
-		return "", s3error.InvalidArgument.Errorf("the ETag of the condition is empty")
+		return "", s3error.InvalidArgument.Errorf("the condition is %q, expected an ETag", value)
 	case strings.Contains(etag, ","):
 		return "", s3error.NotImplemented.Errorf("the condition lists the ETags %s, but a write supports only one", value)
 	default:

@@ -41,7 +41,8 @@ func (r *request) parseObjectSelection() (selection objectSelection, err error) 
 	}
 	if r.query.Has("partNumber") {
 		if selection.hasRange {
-			return selection, s3error.InvalidRequest.Errorf("the request has both a Range header and a partNumber")
+			return selection, s3error.InvalidRequest.Errorf("the request has both Range %q and partNumber %q",
+				joinHeader(r.Header, "Range"), r.query.Get("partNumber"))
 		}
 		selection.partNumber, err = r.parsePartNumber()
 	}

@@ -71,7 +71,8 @@ func (g *Generator) executeMeasurements(ctx context.Context, plan Plan) (Result,
 		case result.Steps[len(result.Steps)-1].WrongCount > 0:
 			return result, errWrongAnswer
 		case result.Best == nil:
-			return result, errors.New("no rate met the limits")
+			return result, fmt.Errorf("no rate met the limits: put p99 %v, get p99 %v and no errors",
+				plan.Search.Limits.PutP99, plan.Search.Limits.GetP99)
 		}
 		return result, nil
 	}

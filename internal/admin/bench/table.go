@@ -64,10 +64,10 @@ func (r *SearchResult) WriteTable(output io.Writer) {
 }
 
 func (s SearchStep) String() string {
-	verdict := "failed"
+	outcome := "failed"
 	if s.HasPassed {
-		verdict = "passed"
+		outcome = "passed"
 	}
 	return fmt.Sprintf("%.0f ops/s %s: put p99 %.1f ms, get p99 %.1f ms, %d errors, %d wrong answers",
-		s.TargetRate, verdict, s.PutP99Millis, s.GetP99Millis, s.ErrorCount, s.WrongCount)
+		s.TargetRate, outcome, s.PutP99Millis, s.GetP99Millis, s.ErrorCount, s.WrongCount)
 }

@@ -3,6 +3,7 @@ package fsck
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -114,7 +115,7 @@ func (c *checker) reportOrphans(ctx context.Context, volume *volumeHandle, deadR
 	deadline := time.Now().Add(discardTimeout)
 	waitErr := operator.WaitUntil(ctx, func() error {
 		if deadReplicas, err = volume.selectPresent(ctx, deadReplicas); len(deadReplicas) > 0 && time.Now().Before(deadline) {
-			return errors.New("volume holds dead replicas")
+			return fmt.Errorf("volume %s holds %d dead replicas", volume.Name, len(deadReplicas))
 		}
 		return nil
 	})

@@ -3,7 +3,6 @@ package fsck
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -54,7 +53,7 @@ func (s *volumeSet) listVolumes(ctx context.Context) ([]*volumeHandle, error) {
 			peer: s.admin.RPC.GetPeer(volume.Volume.Address), calls: semaphore.NewWeighted(maxCallsPerVolume),
 		}
 		if !volume.IsLive {
-			handle.failure.Store(new(errors.New("volume is down")))
+			handle.failure.Store(new(fmt.Errorf("volume %s is down", handle.Name)))
 		}
 		handles[index] = s.storeHandle(handle)
 	}
@@ -74,7 +73,7 @@ func (s *volumeSet) getVolume(ctx context.Context, id protocol.VolumeID) (*volum
 		return nil, err
 	}
 	removed := &volumeHandle{VolumeReport: operator.VolumeReport{ID: id, Name: fmt.Sprint(id)}}
-	removed.failure.Store(new(errors.New("volume has been removed")))
+	removed.failure.Store(new(fmt.Errorf("volume %d has been removed", id)))
 	return s.storeHandle(removed), nil
 }
 

@@ -41,14 +41,14 @@ func openOrigin(fs vfs.FS, stagingDirectory string, fill func(*origin) error) (*
 	return opened, nil
 }
 
-// RestoreBackup founds a cluster on the backup at path.
+// RestoreBackup creates a cluster from the backup at path.
 func RestoreBackup(ctx context.Context, config Config, path string) (*Plan, error) {
 	file, err := backup.Open(ctx, path, config.OnProgress)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return foundCluster(ctx, config, func(stagingDirectory string) (*origin, error) {
+	return createCluster(ctx, config, func(stagingDirectory string) (*origin, error) {
 		checkpointDirectory := config.FS.PathJoin(stagingDirectory, "checkpoint")
 		if err := file.Extract(ctx, config.FS, checkpointDirectory); err != nil {
 			return nil, err
@@ -60,7 +60,7 @@ func RestoreBackup(ctx context.Context, config Config, path string) (*Plan, erro
 	})
 }
 
-// RecoverCoordinator founds a cluster on the metadata and the whole log of the stopped coordinator in oldDirectory.
+// RecoverCoordinator creates a cluster from the metadata and the whole log of the stopped coordinator in oldDirectory.
 func RecoverCoordinator(ctx context.Context, config Config, oldDirectory string) (*Plan, error) {
 	fs := config.FS
 	if err := disk.CheckRole(fs, oldDirectory, string(manifest.RoleCoordinator)); err != nil {
@@ -74,7 +74,7 @@ func RecoverCoordinator(ctx context.Context, config Config, oldDirectory string)
 		return nil, err
 	}
 	defer lock.Close()
-	return foundCluster(ctx, config, func(stagingDirectory string) (*origin, error) {
+	return createCluster(ctx, config, func(stagingDirectory string) (*origin, error) {
 		config.OnProgress("copying " + oldDirectory)
 		// Hard links are safe, because neither Pebble nor the log changes the content of a file that it found.
 		for _, name := range []string{coordinator.MetadataDirectoryName, coordinator.ConsensusDirectoryName} {

@@ -1,4 +1,4 @@
-// Package recovery founds a new cluster on what is left of one that has lost its coordinator majority: a backup, or
+// Package recovery creates a new cluster from what is left of one that has lost its coordinator majority: a backup, or
 // the data directory of a surviving coordinator. It changes neither, and frees no replica (R7).
 package recovery
 
@@ -38,8 +38,8 @@ type Config struct {
 	OnProgress  func(message string)
 }
 
-// foundCluster makes config.DataDirectory that of a member of a new cluster, with the metadata that load provides.
-func foundCluster(ctx context.Context, config Config, load func(stagingDirectory string) (*origin, error)) (_ *Plan, err error) {
+// createCluster makes config.DataDirectory that of a member of a new cluster, with the metadata that load provides.
+func createCluster(ctx context.Context, config Config, load func(stagingDirectory string) (*origin, error)) (_ *Plan, err error) {
 	if !slices.Contains(config.Coordinators, config.Address) {
 		return nil, fmt.Errorf("address %s is not among the new cluster's coordinators %q", config.Address, config.Coordinators)
 	}
@@ -93,8 +93,8 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 		return nil, fmt.Errorf("cluster %016x has not lost its majority: the coordinators %q are running", source.cluster.ClusterId, predecessor.RunningMembers)
 	}
 	if !predecessor.CanFence && !config.SkipsFence {
-		return nil, errors.New("most witnesses of the old cluster are unreachable, so its coordinators cannot be fenced; " +
-			"start the volumes and check the cluster secret, or pass --skip-fence")
+		return nil, fmt.Errorf("most witnesses of cluster %016x are unreachable, so its coordinators cannot be fenced; "+
+			"start the volumes and check the cluster secret, or pass --skip-fence", source.cluster.ClusterId)
 	}
 	plan := newPlan(config, source, succession.ClusterID, predecessor)
 	if err := config.ConfirmPlan(plan); err != nil {

@@ -88,7 +88,7 @@ func (r *Reader) advanceChunk() error {
 			return rejectEOF(err)
 		}
 		if line != "" {
-			return s3error.InvalidRequest.Errorf("an aws-chunked chunk is longer than its declared size")
+			return s3error.InvalidRequest.Errorf("an aws-chunked chunk exceeds its declared size by %d bytes", len(line))
 		}
 		if err := r.verifyChunk(); err != nil {
 			return err

@@ -46,7 +46,9 @@ func (c *Configuration) Validate() error {
 
 func (r *Rule) validate() error {
 	if len(r.AllowedOrigins) == 0 || len(r.AllowedMethods) == 0 {
-		return s3error.MalformedXML.Errorf("each CORSRule must have an AllowedOrigin and an AllowedMethod")
+		return s3error.MalformedXML.Errorf(
+			"a CORSRule has %d AllowedOrigin and %d AllowedMethod elements, expected at least 1 of each",
+			len(r.AllowedOrigins), len(r.AllowedMethods))
 	}
 	for _, method := range r.AllowedMethods {
 		if !slices.Contains(supportedMethods, method) {

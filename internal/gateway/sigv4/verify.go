@@ -39,7 +39,7 @@ func (a *Authorization) checkSignedHeaders(header http.Header) error {
 		names = append(names, name)
 	}
 	if !slices.Contains(names, "host") {
-		return s3error.AccessDenied.Errorf("the host header must be signed")
+		return s3error.AccessDenied.Errorf("SignedHeaders is %q, expected it to include host", a.signedHeaders)
 	}
 	for name := range header {
 		// The payload hash is a line of the canonical request.
