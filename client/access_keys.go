@@ -38,8 +38,8 @@ type Grant struct {
 	CanWrite bool
 }
 
-// CreateAccessKey generates and stores a credential for the S3 gateway. name is a label for operators. A repetition under
-// an idempotency token returns the first key, or [ErrAccessKeyNotFound] if that has been revoked.
+// CreateAccessKey generates and stores a credential for the S3 gateway. name is a label for operators. A repetition
+// under an idempotency token returns the first key, or [ErrAccessKeyNotFound] if that has been revoked.
 func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Grant) (AccessKey, error) {
 	key := &protocol.AccessKey{
 		Id:     (accessKeyIDPrefix + rand.Text())[:accessKeyIDLength],
@@ -49,7 +49,8 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 	fields, token := identity{"CreateAccessKey", name, fmt.Sprint(grants)}, getIdempotencyToken(ctx)
 	if token != "" {
 		// An outcome does not contain the key, so a repetition has to find it by its ID.
-		key.Id = (accessKeyIDPrefix + base32.StdEncoding.EncodeToString(fields.deriveRequestID(token)))[:accessKeyIDLength]
+		derivedID := base32.StdEncoding.EncodeToString(fields.deriveRequestID(token))
+		key.Id = (accessKeyIDPrefix + derivedID)[:accessKeyIDLength]
 	}
 	for _, grant := range grants {
 		if err := validateBucketName(grant.Bucket); err != nil && grant.Bucket != AllBuckets {
@@ -85,30 +86,28 @@ func (c *Client) readCreatedKey(ctx context.Context, id string) (AccessKey, erro
 
 // ListAccessKeys returns all access keys, with their secrets.
 func (c *Client) ListAccessKeys(ctx context.Context) ([]AccessKey, error) {
-	var keys []AccessKey
-	for {
-		request := &protocol.ListAccessKeys{Page: &protocol.Page{StartAfter: getLast(keys).ID}}
-		result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListAccessKeys{ListAccessKeys: request}})
-		if err != nil {
-			return nil, exportError(err)
-		}
-		if keys = append(keys, convertSlice(result.AccessKeys, decodeAccessKey)...); !result.IsTruncated {
-			return keys, nil
-		}
+	newQuery := func(last *protocol.AccessKey) *protocol.Query {
+		request := &protocol.ListAccessKeys{Page: &protocol.Page{StartAfter: last.GetId()}}
+		return &protocol.Query{Operation: &protocol.Query_ListAccessKeys{ListAccessKeys: request}}
 	}
+	keys, err := queryAllPages(ctx, c, newQuery, (*protocol.QueryResult).GetAccessKeys)
+	return convertSlice(keys, decodeAccessKey), exportError(err)
 }
 
 // RevokeAccessKey removes an access key, or fails with [ErrAccessKeyNotFound].
 func (c *Client) RevokeAccessKey(ctx context.Context, id string) error {
-	_, err := c.mutate(ctx, identity{"RevokeAccessKey", id}, &protocol.Mutation{Operation: &protocol.Mutation_RevokeAccessKey{
-		RevokeAccessKey: &protocol.RevokeAccessKey{Id: id},
-	}})
+	_, err := c.mutate(ctx, identity{"RevokeAccessKey", id},
+		&protocol.Mutation{Operation: &protocol.Mutation_RevokeAccessKey{
+			RevokeAccessKey: &protocol.RevokeAccessKey{Id: id},
+		}})
 	return exportError(err)
 }
 
 func decodeAccessKey(key *protocol.AccessKey) AccessKey {
 	return AccessKey{
 		ID: key.Id, Secret: key.Secret, Name: key.Name, Created: time.UnixMilli(key.CreatedUnixMs),
-		Grants: convertSlice(key.Grants, func(grant *protocol.Grant) Grant { return Grant{Bucket: grant.Bucket, CanWrite: grant.CanWrite} }),
+		Grants: convertSlice(key.Grants, func(grant *protocol.Grant) Grant {
+			return Grant{Bucket: grant.Bucket, CanWrite: grant.CanWrite}
+		}),
 	}
 }

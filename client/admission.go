@@ -12,12 +12,14 @@ const maxWritingUtilization = 0.85
 // Refusals are allocated once, because under overload their cost is taken from the requests that are served.
 var (
 	errTooManyRequests = newErrorf(ErrOverloaded, "more requests are waiting than the cluster can serve in time")
-	errTooManyBytes    = newErrorf(ErrOverloaded, "the upload buffers are full of writes that wait for the cluster")
+	errTooManyBytes    = newErrorf(ErrOverloaded,
+		"writes that wait for the cluster hold over %.0f%% of the upload buffers", 100*maxWritingUtilization)
 )
 
 // checkAdmission runs before a body is read, so that excess load costs neither memory nor hashing.
 func (c *Client) checkAdmission(kind admission.Kind) error {
-	if kind == admission.Write && float64(c.writingBytes.Load()) > maxWritingUtilization*float64(c.uploadBudget.GetCapacity()) {
+	if kind == admission.Write &&
+		float64(c.writingBytes.Load()) > maxWritingUtilization*float64(c.uploadBudget.GetCapacity()) {
 		c.limiter.RecordOverload()
 		return errTooManyBytes
 	}

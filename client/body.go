@@ -26,7 +26,8 @@ func (c *Client) openBody(reader io.Reader, options PutOptions) (*putBody, error
 		return nil, newErrorf(ErrInvalidArgument, "size %d is negative", options.Size)
 	}
 	if options.Size > MaxPartBytes {
-		return nil, newErrorf(ErrTooLarge, "size %d exceeds the limit of %d bytes for one put or part", options.Size, MaxPartBytes)
+		return nil, newErrorf(ErrTooLarge, "size %d exceeds the limit of %d bytes for one put or part", options.Size,
+			MaxPartBytes)
 	}
 	if err := c.checkAdmission(admission.Write); err != nil {
 		return nil, err
@@ -35,7 +36,8 @@ func (c *Client) openBody(reader io.Reader, options PutOptions) (*putBody, error
 		reader = bytes.NewReader(nil)
 	}
 	return &putBody{
-		splitter: c.allocator.NewSplitter(reader, options.Size, options.Tee), expectedMD5: options.ExpectedMD5, verify: options.Verify,
+		splitter: c.allocator.NewSplitter(reader, options.Size, options.Tee), expectedMD5: options.ExpectedMD5,
+		verify: options.Verify,
 	}, nil
 }
 
@@ -72,11 +74,7 @@ func (b *putBody) checkDigests() error {
 			return callbackError{err}
 		}
 	}
-	// The leader would abort the transaction without a reason, and the client would retry it.
-	if len(checksum.Value) > protocol.MaxChecksumBytes || len(checksum.Algorithm) > protocol.MaxChecksumAlgorithmBytes {
-		return newErrorf(ErrInvalidArgument, "checksum value and algorithm have %d and %d bytes, expected at most %d and %d",
-			len(checksum.Value), len(checksum.Algorithm), protocol.MaxChecksumBytes, protocol.MaxChecksumAlgorithmBytes)
-	}
 	b.size, b.digests = size, encodeDigests(md5, checksum)
-	return nil
+	// The leader would abort a transaction with invalid digests without a reason, and the client would retry it.
+	return classifyError(ErrInvalidArgument, protocol.ValidateChecksum(b.digests))
 }

@@ -17,22 +17,26 @@ type BucketInfo struct {
 
 // CreateBucket creates an empty bucket, or fails with [ErrBucketExists]. The name follows S3's rules.
 func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
-	return c.mutateBucket(ctx, bucket, identity{"CreateBucket"}, &protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{
-		CreateBucket: &protocol.CreateBucket{Bucket: bucket},
-	}})
+	return c.mutateBucket(ctx, bucket, identity{"CreateBucket"},
+		&protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{
+			CreateBucket: &protocol.CreateBucket{Bucket: bucket},
+		}})
 }
 
 // DeleteBucket removes a bucket and aborts its open uploads, or fails with [ErrBucketNotEmpty].
 func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
-	return c.mutateBucket(ctx, bucket, identity{"DeleteBucket"}, &protocol.Mutation{Operation: &protocol.Mutation_DeleteBucket{
-		DeleteBucket: &protocol.DeleteBucket{Bucket: bucket},
-	}})
+	return c.mutateBucket(ctx, bucket, identity{"DeleteBucket"},
+		&protocol.Mutation{Operation: &protocol.Mutation_DeleteBucket{
+			DeleteBucket: &protocol.DeleteBucket{Bucket: bucket},
+		}})
 }
 
 // SetBucketCORS stores the CORS configuration that gateways apply to a bucket. nil removes it.
 func (c *Client) SetBucketCORS(ctx context.Context, bucket string, configuration []byte) error {
 	return c.mutateBucket(ctx, bucket, identity{"SetBucketCORS", string(configuration)}, &protocol.Mutation{
-		Operation: &protocol.Mutation_SetBucketCors{SetBucketCors: &protocol.SetBucketCORS{Bucket: bucket, CorsConfiguration: configuration}},
+		Operation: &protocol.Mutation_SetBucketCors{
+			SetBucketCors: &protocol.SetBucketCORS{Bucket: bucket, CorsConfiguration: configuration},
+		},
 	})
 }
 
@@ -49,7 +53,9 @@ func (c *Client) GetBucket(ctx context.Context, bucket string) (BucketInfo, erro
 	if err := validateBucketName(bucket); err != nil {
 		return BucketInfo{}, err
 	}
-	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: bucket}}})
+	result, err := c.query(ctx, &protocol.Query{
+		Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: bucket}},
+	})
 	if err != nil {
 		return BucketInfo{}, exportError(err)
 	}
@@ -58,17 +64,12 @@ func (c *Client) GetBucket(ctx context.Context, bucket string) (BucketInfo, erro
 
 // ListBuckets returns all buckets in order of name.
 func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
-	var buckets []BucketInfo
-	for {
-		request := &protocol.ListBuckets{Page: &protocol.Page{StartAfter: getLast(buckets).Name}}
-		result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: request}})
-		if err != nil {
-			return nil, exportError(err)
-		}
-		if buckets = append(buckets, convertSlice(result.Buckets, decodeBucket)...); !result.IsTruncated {
-			return buckets, nil
-		}
+	newQuery := func(last *protocol.Bucket) *protocol.Query {
+		request := &protocol.ListBuckets{Page: &protocol.Page{StartAfter: last.GetName()}}
+		return &protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: request}}
 	}
+	buckets, err := queryAllPages(ctx, c, newQuery, (*protocol.QueryResult).GetBuckets)
+	return convertSlice(buckets, decodeBucket), exportError(err)
 }
 
 func decodeBucket(bucket *protocol.Bucket) BucketInfo {

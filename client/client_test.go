@@ -36,7 +36,9 @@ func TestWrongSecretIsReported(t *testing.T) {
 	serving.Go(func() { rpc.NewServer(slog.New(slog.DiscardHandler)).Serve(t.Context(), listener) })
 	t.Cleanup(serving.Wait)
 
-	store, err := client.New(client.Config{Coordinators: []string{listener.Addr().String()}, Secret: rpc.GenerateSecret().Encode()})
+	store, err := client.New(client.Config{
+		Coordinators: []string{listener.Addr().String()}, Secret: rpc.GenerateSecret().Encode(),
+	})
 	require.NoError(t, err)
 	defer store.Close()
 	_, err = store.Head(t.Context(), bucket, "key")
@@ -82,7 +84,9 @@ func TestBuckets(t *testing.T) {
 
 func TestAccessKeys(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
-		key, err := store.CreateAccessKey(t.Context(), "web", []client.Grant{{Bucket: client.AllBuckets}, {Bucket: bucket, CanWrite: true}})
+		key, err := store.CreateAccessKey(t.Context(), "web", []client.Grant{{Bucket: client.AllBuckets}, {
+			Bucket: bucket, CanWrite: true,
+		}})
 		require.NoError(t, err)
 		keys, err := store.ListAccessKeys(t.Context())
 		require.NoError(t, err)
@@ -129,7 +133,9 @@ func TestListPagination(t *testing.T) {
 		page, err := store.List(t.Context(), bucket, &client.ListOptions{Delimiter: "/", Limit: 2})
 		require.NoError(t, err)
 		require.Equal(t, []string{"b/"}, page.CommonPrefixes)
-		page, err = store.List(t.Context(), bucket, &client.ListOptions{Delimiter: "/", StartAfter: page.NextStartAfter})
+		page, err = store.List(t.Context(), bucket, &client.ListOptions{
+			Delimiter: "/", StartAfter: page.NextStartAfter,
+		})
 		require.NoError(t, err)
 		require.Empty(t, page.CommonPrefixes)
 		require.Len(t, page.Objects, 1)

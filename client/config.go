@@ -56,7 +56,8 @@ func ReadConfig(manifestPath string) (Config, error) {
 		return Config{}, err
 	}
 	if len(cluster.Coordinators) == 0 || cluster.SecretFile == "" {
-		return Config{}, fmt.Errorf(`cluster manifest %s needs the fields "coordinators" and "secret_file"`, manifestPath)
+		return Config{}, fmt.Errorf(`cluster manifest %s needs the fields "coordinators" and "secret_file"`,
+			manifestPath)
 	}
 	secret, err := rpc.ReadSecretFile(cluster.SecretFile)
 	if err != nil {
@@ -67,11 +68,11 @@ func ReadConfig(manifestPath string) (Config, error) {
 
 func (c *Config) validate() error {
 	if len(c.Coordinators) == 0 {
-		return errors.New("no coordinator address is configured")
+		return errors.New("no coordinator address is configured, expected at least 1 host:port")
 	}
 	for _, address := range c.Coordinators {
 		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("coordinator must be host:port: %w", err)
+			return fmt.Errorf("coordinator is %q, expected host:port: %w", address, err)
 		}
 	}
 	if c.BufferBytes != 0 && c.BufferBytes < minBufferBytes {

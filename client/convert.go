@@ -65,7 +65,9 @@ func encodeCondition(condition Condition) *protocol.Condition {
 		return nil
 	}
 	// An ETag that consists only of quotes must not become the absence of a condition.
-	return &protocol.Condition{IfMatch: cmp.Or(unquoteETag(condition.IfMatch), condition.IfMatch), IfAbsent: condition.IfAbsent}
+	return &protocol.Condition{
+		IfMatch: cmp.Or(unquoteETag(condition.IfMatch), condition.IfMatch), IfAbsent: condition.IfAbsent,
+	}
 }
 
 func unquoteETag(etag string) string {
@@ -74,12 +76,16 @@ func unquoteETag(etag string) string {
 
 func encodeDigests(md5 []byte, checksum Checksum) *protocol.Digests {
 	return &protocol.Digests{
-		Md5: md5, ChecksumAlgorithm: checksum.Algorithm, Checksum: checksum.Value, ChecksumIsComposite: checksum.IsComposite,
+		Md5: md5, ChecksumAlgorithm: checksum.Algorithm, Checksum: checksum.Value,
+		ChecksumIsComposite: checksum.IsComposite,
 	}
 }
 
 func decodeChecksum(digests *protocol.Digests) Checksum {
-	return Checksum{Algorithm: digests.GetChecksumAlgorithm(), Value: digests.GetChecksum(), IsComposite: digests.GetChecksumIsComposite()}
+	return Checksum{
+		Algorithm: digests.GetChecksumAlgorithm(), Value: digests.GetChecksum(),
+		IsComposite: digests.GetChecksumIsComposite(),
+	}
 }
 
 func decodeObject(key string, object *protocol.Object) ObjectInfo {

@@ -9,33 +9,35 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const (
-	maxCopyAttempts      = 8
-	sourceRefusalMessage = "the source of the copy was absent, too short or failed its check"
-)
-
-var errSourceChanged = newErrorf(ErrUnavailable, "the key kept changing while it was copied onto itself")
+const maxCopyAttempts = 8
 
 // Copy stores one version of source as the new version of key. The bytes pass through the client, and the copy shares
 // nothing with its source. It keeps the source's headers if options.Headers is nil, and the source's checksum if
 // options.Verify is nil and that checksum covers exactly the copied content. options.Size is ignored.
 //
-// A copy of a key onto itself, which changes its headers, never restores content that was replaced or deleted meanwhile.
-func (c *Client) Copy(ctx context.Context, bucket, key string, source CopySource, options *PutOptions) (ObjectInfo, error) {
+// A copy of a key onto itself, which changes its headers, never restores content that was replaced or deleted
+// meanwhile.
+func (c *Client) Copy(
+	ctx context.Context, bucket, key string, source CopySource, options *PutOptions,
+) (ObjectInfo, error) {
 	putOptions := getOptions(options)
 	for attempt := range maxCopyAttempts {
 		// A conflict is the final outcome of its attempt, so each attempt is a request of its own.
 		fields := source.getIdentity("Copy", bucket, key, strconv.Itoa(attempt))
 		info, err := c.copyVersion(ctx, fields, bucket, key, source, putOptions)
-		isConflict := protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED && err.Error() != sourceRefusalMessage
+		_, isSourceRefusal := errors.AsType[sourceRefusalError](err)
+		isConflict := protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED && !isSourceRefusal
 		if !isConflict || !source.isInPlace(bucket, key, putOptions.Condition) {
 			return info, err
 		}
 	}
-	return ObjectInfo{}, errSourceChanged
+	return ObjectInfo{}, newErrorf(ErrUnavailable,
+		"key %q changed during each of %d attempts to copy it onto itself", key, maxCopyAttempts)
 }
 
-func (c *Client) copyVersion(ctx context.Context, fields identity, bucket, key string, source CopySource, options PutOptions) (ObjectInfo, error) {
+func (c *Client) copyVersion(
+	ctx context.Context, fields identity, bucket, key string, source CopySource, options PutOptions,
+) (ObjectInfo, error) {
 	object, err := c.Get(ctx, source.Bucket, source.Key, source.getOptions())
 	if err != nil {
 		stored, err := c.refuseCopy(ctx, fields, err)
@@ -60,7 +62,9 @@ func (c *Client) copyVersion(ctx context.Context, fields identity, bucket, key s
 }
 
 // CopyPart is [Client.PutPart] with one version of source as the body. options.Size is ignored.
-func (c *Client) CopyPart(ctx context.Context, upload Upload, number int, source CopySource, options *PutOptions) (Part, error) {
+func (c *Client) CopyPart(
+	ctx context.Context, upload Upload, number int, source CopySource, options *PutOptions,
+) (Part, error) {
 	fields := source.getIdentity("CopyPart", upload.ID, strconv.Itoa(number))
 	object, err := c.Get(ctx, source.Bucket, source.Key, source.getOptions())
 	if err != nil {
@@ -68,7 +72,10 @@ func (c *Client) CopyPart(ctx context.Context, upload Upload, number int, source
 		if err != nil {
 			return Part{}, err
 		}
-		return decodePart(&protocol.Part{Number: uint32(number), Size: stored.GetSize(), Digests: stored.GetDigests(), ModifiedUnixMs: stored.GetModifiedUnixMs()}), nil
+		return decodePart(&protocol.Part{
+			Number: uint32(number), Size: stored.GetSize(), Digests: stored.GetDigests(),
+			ModifiedUnixMs: stored.GetModifiedUnixMs(),
+		}), nil
 	}
 	defer object.Close()
 	putOptions := getOptions(options)
@@ -78,16 +85,15 @@ func (c *Client) CopyPart(ctx context.Context, upload Upload, number int, source
 }
 
 // refuseCopy ends a copy whose source could not be opened because of sourceError. Under an idempotency token, another
-// attempt may have applied or still be under way, so the log decides: the result is what that attempt stored, or an error.
+// attempt may have applied or still be under way, so the log decides: the result is what that attempt stored, or an
+// error.
 func (c *Client) refuseCopy(ctx context.Context, fields identity, sourceError error) (*protocol.Object, error) {
 	code := getSourceRefusalCode(sourceError)
 	if code == protocol.Code_OK || getIdempotencyToken(ctx) == "" {
 		return nil, sourceError
 	}
-	outcome, err := c.mutate(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_RefuseRequest{
-		RefuseRequest: &protocol.RefuseRequest{Code: code, Message: sourceRefusalMessage},
-	}})
-	if outcome.GetMessage() == sourceRefusalMessage {
+	outcome, err := c.mutate(ctx, fields, protocol.NewSourceRefusal(code))
+	if outcome.IsSourceRefusal() {
 		return nil, sourceError
 	}
 	return outcome.GetObject(), exportError(err)

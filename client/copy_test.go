@@ -17,7 +17,8 @@ func TestCopyIsIndependentOfItsSource(t *testing.T) {
 		headers := map[string]string{"content-type": "image/png"}
 		for _, size := range objectSizes {
 			content := generateContent(size)
-			_, err := store.Put(t.Context(), bucket, "source", bytes.NewReader(content), &client.PutOptions{Headers: headers})
+			_, err := store.Put(t.Context(), bucket, "source", bytes.NewReader(content),
+				&client.PutOptions{Headers: headers})
 			require.NoError(t, err)
 			_, err = store.Copy(t.Context(), bucket, "copy", client.CopySource{Bucket: bucket, Key: "source"}, nil)
 			require.NoError(t, err)
@@ -33,18 +34,20 @@ func TestCopyIsIndependentOfItsSource(t *testing.T) {
 func TestCopyInPlaceDoesNotUndoAConcurrentMutation(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		copyDuring := func(mutate func()) error {
-			_, err := store.Copy(t.Context(), bucket, "key", client.CopySource{Bucket: bucket, Key: "key"}, &client.PutOptions{
-				Verify: func() (client.Checksum, error) {
-					mutate()
-					return client.Checksum{}, nil
-				},
-			})
+			_, err := store.Copy(t.Context(), bucket, "key", client.CopySource{Bucket: bucket, Key: "key"},
+				&client.PutOptions{
+					Verify: func() (client.Checksum, error) {
+						mutate()
+						return client.Checksum{}, nil
+					},
+				})
 			return err
 		}
 		store.putContent("key", []byte("old"))
 		require.NoError(t, copyDuring(func() { store.putContent("key", []byte("new")) }))
 		store.requireContent("key", []byte("new"))
-		require.ErrorIs(t, copyDuring(func() { require.NoError(t, store.Delete(t.Context(), bucket, "key", nil)) }), client.ErrKeyNotFound)
+		require.ErrorIs(t, copyDuring(func() { require.NoError(t, store.Delete(t.Context(), bucket, "key", nil)) }),
+			client.ErrKeyNotFound)
 		store.requireAbsent("key")
 	})
 }
@@ -62,7 +65,9 @@ func (f *fixture) changeKey(key string, check func()) {
 
 func TestRepeatedCopyReturnsTheFirstResultAfterItsSourceChanged(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
-		source, options := client.CopySource{Bucket: bucket, Key: "source"}, &client.PutOptions{Condition: client.Condition{IfAbsent: true}}
+		source, options := client.CopySource{Bucket: bucket, Key: "source"}, &client.PutOptions{
+			Condition: client.Condition{IfAbsent: true},
+		}
 		for _, size := range objectSizes {
 			key, content := fmt.Sprint("copy-", size), generateContent(size)
 			ctx := client.WithIdempotencyToken(t.Context(), key)
@@ -93,10 +98,11 @@ func TestRepeatedCopyInPlaceReturnsTheFirstResult(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		ctx, source := client.WithIdempotencyToken(t.Context(), "token"), client.CopySource{Bucket: bucket, Key: "key"}
 		store.putContent("key", []byte("old"))
-		expected, err := store.Copy(ctx, bucket, "key", source, &client.PutOptions{Verify: func() (client.Checksum, error) {
-			store.putContent("key", []byte("new")) // The first attempt conflicts with this put.
-			return client.Checksum{}, nil
-		}})
+		expected, err := store.Copy(ctx, bucket, "key", source,
+			&client.PutOptions{Verify: func() (client.Checksum, error) {
+				store.putContent("key", []byte("new")) // The first attempt conflicts with this put.
+				return client.Checksum{}, nil
+			}})
 		require.NoError(t, err)
 		store.changeKey("key", func() {
 			actual, err := store.Copy(ctx, bucket, "key", source, nil)
@@ -108,7 +114,9 @@ func TestRepeatedCopyInPlaceReturnsTheFirstResult(t *testing.T) {
 
 func TestCopyThatItsSourceRefusedNeverApplies(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
-		ctx, source := client.WithIdempotencyToken(t.Context(), "token"), client.CopySource{Bucket: bucket, Key: "source"}
+		ctx, source := client.WithIdempotencyToken(t.Context(), "token"), client.CopySource{
+			Bucket: bucket, Key: "source",
+		}
 		for range 2 {
 			_, err := store.Copy(ctx, bucket, "copy", source, nil)
 			require.ErrorIs(t, err, client.ErrKeyNotFound)

@@ -61,7 +61,9 @@ type download struct {
 	lastReturnTime time.Time
 }
 
-func newDownload(ctx context.Context, client *Client, request *protocol.LookupRequest, response *protocol.LookupResponse) download {
+func newDownload(
+	ctx context.Context, client *Client, request *protocol.LookupRequest, response *protocol.LookupResponse,
+) download {
 	return download{
 		ctx: ctx,
 		source: versionSource{

@@ -108,6 +108,13 @@ type callbackError struct {
 
 func (e callbackError) Unwrap() error { return e.error }
 
+// sourceRefusalError is the stored outcome of a copy that its source refused, as opposed to its destination.
+type sourceRefusalError struct {
+	error
+}
+
+func (e sourceRefusalError) Unwrap() error { return e.error }
+
 // exportError gives an internal error its public class. Every exported method returns its errors through it.
 func exportError(err error) error {
 	if err == nil {
@@ -124,12 +131,13 @@ func exportError(err error) error {
 	}
 	class := cmp.Or(errorsByCode[protocol.GetCode(err)], ErrUnavailable)
 	isClusterFailure := errors.Is(class, ErrUnavailable) || errors.Is(class, ErrOutcomeUnknown)
+	_, isSourceRefusal := errors.AsType[sourceRefusalError](err)
 	switch refusal, hasCode := errors.AsType[*rpc.Error](err); {
 	case errors.Is(err, rpc.ErrWrongSecret):
 		err = classifyError(ErrWrongSecret, err)
 	case errors.Is(err, routing.ErrClosed):
 		err = classifyError(ErrClosed, err)
-	case !isClusterFailure && hasCode && refusal.Message != "":
+	case !isClusterFailure && hasCode && refusal.Message != "" && !isSourceRefusal:
 		err = refusal // Every coordinator would refuse the request, so the message names none.
 	}
 	return classifyError(class, err)
@@ -140,5 +148,9 @@ func getOutcomeError(outcome *protocol.Outcome) error {
 	if outcome.Code == protocol.Code_OK {
 		return nil
 	}
-	return protocol.Errorf(outcome.Code, "%s", cmp.Or(outcome.Message, outcome.Code.String()))
+	err := protocol.Errorf(outcome.Code, "%s", cmp.Or(outcome.Message, outcome.Code.String()))
+	if outcome.IsSourceRefusal() {
+		return sourceRefusalError{err}
+	}
+	return err
 }

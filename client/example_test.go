@@ -17,7 +17,9 @@ import (
 func startExampleCluster() (store *client.Client, stop func()) {
 	cluster, err := clustertest.Start(clustertest.Config{CoordinatorCount: 1, VolumeCount: 3})
 	checkError(err)
-	store, err = client.New(client.Config{Coordinators: cluster.CoordinatorAddresses, Dialer: cluster.NewNetwork("client")})
+	store, err = client.New(client.Config{
+		Coordinators: cluster.CoordinatorAddresses, Dialer: cluster.NewNetwork("client"),
+	})
 	checkError(err)
 	checkError(store.CreateBucket(context.Background(), "photos"))
 	return store, func() { checkError(errors.Join(store.Close(), cluster.Close())) }

@@ -67,7 +67,9 @@ func (f *fixture) createAndRead(key string, maxLatency time.Duration) error {
 	var putError, getError error
 	var content []byte
 	putLatency := measureDuration(func() {
-		_, putError = f.Put(f.t.Context(), bucket, key, strings.NewReader(key), &client.PutOptions{Condition: client.Condition{IfAbsent: true}})
+		_, putError = f.Put(f.t.Context(), bucket, key, strings.NewReader(key), &client.PutOptions{
+			Condition: client.Condition{IfAbsent: true},
+		})
 	})
 	getLatency := measureDuration(func() { content, getError = f.readContent(key, nil) })
 	if err := errors.Join(putError, getError); err != nil {
@@ -104,7 +106,9 @@ func TestVolumeFaultsAreRoutedAround(t *testing.T) {
 
 func TestStalledDiskIsRoutedAround(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
-		store.requireServiceDuring(maxReroutingLatency, func() { t.Cleanup(store.cluster.Volumes[0].FS.(*disktest.FS).Stall()) })
+		store.requireServiceDuring(maxReroutingLatency, func() {
+			t.Cleanup(store.cluster.Volumes[0].FS.(*disktest.FS).Stall())
+		})
 	})
 }
 
@@ -195,18 +199,25 @@ func TestSlowVolumeWithoutAlternativeCausesNoAbort(t *testing.T) {
 func (f *fixture) requireRefusals(key string, expected ...error) {
 	f.t.Helper()
 	var putError, deleteError error
-	require.Less(f.t, measureDuration(func() { _, putError = f.Put(f.t.Context(), bucket, key, strings.NewReader("refused"), nil) }), maxRefusalLatency)
-	require.Less(f.t, measureDuration(func() { deleteError = f.Delete(f.t.Context(), bucket, key, nil) }), maxRefusalLatency)
+	require.Less(f.t, measureDuration(func() {
+		_,
+			putError = f.Put(f.t.Context(), bucket, key, strings.NewReader("refused"), nil)
+	}), maxRefusalLatency)
+	require.Less(f.t, measureDuration(func() { deleteError = f.Delete(f.t.Context(), bucket, key, nil) }),
+		maxRefusalLatency)
 	for _, err := range []error{putError, deleteError} {
-		require.True(f.t, slices.ContainsFunc(expected, func(class error) bool { return errors.Is(err, class) }), "unexpected result: %v", err)
+		require.True(f.t, slices.ContainsFunc(expected, func(class error) bool { return errors.Is(err, class) }),
+			"unexpected result: %v", err)
 	}
 }
 
 func TestMutationsAreRefusedWithoutEnoughNodes(t *testing.T) {
 	for name, selectNodes := range map[string]func(*fixture) []*clustertest.Node{
-		"followers":           (*fixture).findFollowers,
-		"leader and follower": func(store *fixture) []*clustertest.Node { return append(store.findFollowers()[:1], store.findLeader()) },
-		"one of 3 volumes":    func(store *fixture) []*clustertest.Node { return store.cluster.Volumes[:1] },
+		"followers": (*fixture).findFollowers,
+		"leader and follower": func(store *fixture) []*clustertest.Node {
+			return append(store.findFollowers()[:1], store.findLeader())
+		},
+		"one of 3 volumes": func(store *fixture) []*clustertest.Node { return store.cluster.Volumes[:1] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(_ *testing.T, store *fixture) {
@@ -262,10 +273,14 @@ func TestWritesEndWhileTheLeaderCannotCommit(t *testing.T) {
 		defer admin.Close()
 		report, err := admin.GetReport(t.Context())
 		require.NoError(t, err)
-		witnesses := slices.DeleteFunc(report.Volumes, func(volume operator.VolumeReport) bool { return !volume.IsWitness })
+		witnesses := slices.DeleteFunc(report.Volumes, func(volume operator.VolumeReport) bool {
+			return !volume.IsWitness
+		})
 		isolateNode(store, store.findFollowers()[0])
 		for _, node := range store.cluster.Volumes {
-			if slices.ContainsFunc(witnesses[:len(witnesses)/2+1], func(witness operator.VolumeReport) bool { return witness.Address == node.Address }) {
+			if slices.ContainsFunc(witnesses[:len(witnesses)/2+1], func(witness operator.VolumeReport) bool {
+				return witness.Address == node.Address
+			}) {
 				isolateNode(store, node)
 			}
 		}

@@ -40,7 +40,9 @@ type fixture struct {
 func runWithCluster(t *testing.T, config clustertest.Config, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		store := newFixture(t, clustertest.StartForTest(t, config), clientHost, client.Config{CacheBytes: client.CacheDisabled})
+		store := newFixture(t, clustertest.StartForTest(t, config), clientHost, client.Config{
+			CacheBytes: client.CacheDisabled,
+		})
 		require.NoError(t, store.CreateBucket(t.Context(), bucket))
 		test(t, store)
 	})
@@ -52,7 +54,8 @@ func runWithDefaultCluster(t *testing.T, test func(*testing.T, *fixture)) {
 
 func newFixture(t *testing.T, cluster *clustertest.Cluster, hostName string, config client.Config) *fixture {
 	registry := prometheus.NewRegistry()
-	config.Coordinators, config.Dialer, config.Registerer = cluster.CoordinatorAddresses, cluster.NewNetwork(hostName), registry
+	config.Coordinators, config.Dialer, config.Registerer = cluster.CoordinatorAddresses, cluster.NewNetwork(hostName),
+		registry
 	store, err := client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
@@ -95,7 +98,8 @@ func (f *fixture) requireRange(key string, options *client.GetOptions, expected 
 	f.t.Helper()
 	actual, err := f.readContent(key, options)
 	require.NoError(f.t, err)
-	require.True(f.t, bytes.Equal(expected, actual), "%+v returned %d bytes that differ from the expected %d", options, len(actual), len(expected))
+	require.True(f.t, bytes.Equal(expected, actual), "%+v returned %d bytes that differ from the expected %d", options,
+		len(actual), len(expected))
 }
 
 func (f *fixture) requireContent(key string, expected []byte) {
@@ -137,7 +141,8 @@ func (f *fixture) findLeader() *clustertest.Node {
 
 func (f *fixture) findFollowers() []*clustertest.Node {
 	leader := f.findLeader()
-	return slices.DeleteFunc(slices.Clone(f.cluster.Coordinators), func(node *clustertest.Node) bool { return node == leader })
+	return slices.DeleteFunc(slices.Clone(f.cluster.Coordinators),
+		func(node *clustertest.Node) bool { return node == leader })
 }
 
 // findVolumes returns the volumes of the first chunk of key.
@@ -149,12 +154,17 @@ func (f *fixture) findVolumes(key string) []*clustertest.Node {
 	defer router.Close()
 	view, err := routing.CallLeader(f.t.Context(), router, protocol.MethodGetView, &protocol.ViewRequest{})
 	require.NoError(f.t, err)
-	response, err := routing.CallAny(f.t.Context(), router, protocol.MethodLookup, &protocol.LookupRequest{Bucket: bucket, Key: key})
+	response, err := routing.CallAny(f.t.Context(), router, protocol.MethodLookup,
+		&protocol.LookupRequest{Bucket: bucket, Key: key})
 	require.NoError(f.t, err)
 	var volumes []*clustertest.Node
 	for _, replica := range response.Chunks[0].Replicas {
-		route := view.Volumes[slices.IndexFunc(view.Volumes, func(route *protocol.VolumeRoute) bool { return route.VolumeId == replica.VolumeId })]
-		index := slices.IndexFunc(f.cluster.Volumes, func(node *clustertest.Node) bool { return node.Address == route.Address })
+		route := view.Volumes[slices.IndexFunc(view.Volumes, func(route *protocol.VolumeRoute) bool {
+			return route.VolumeId == replica.VolumeId
+		})]
+		index := slices.IndexFunc(f.cluster.Volumes, func(node *clustertest.Node) bool {
+			return node.Address == route.Address
+		})
 		volumes = append(volumes, f.cluster.Volumes[index])
 	}
 	return volumes

@@ -63,7 +63,8 @@ func newLookupRequest(bucket, key string, options GetOptions) (*protocol.LookupR
 // lookUpObject makes a linearizable lookup (R8). The response omits the chunks that do not fit in one message.
 func (c *Client) lookUpObject(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	request.MaxResponseBytes = c.maxLookupBytes
-	response, err := routing.CallWithAffinity(ctx, c.router, protocol.MethodLookup, request, xxh3.HashString(request.Key))
+	response, err := routing.CallWithAffinity(ctx, c.router, protocol.MethodLookup, request,
+		xxh3.HashString(request.Key))
 	return response, protocol.WithoutEffect(err)
 }
 
@@ -78,7 +79,8 @@ func (c *Client) openObject(ctx context.Context, request *protocol.LookupRequest
 	}
 	*object = Object{
 		ObjectInfo: decodeObjectInto(object.Headers, request.Key, response.Object),
-		Offset:     int64(response.RangeOffset), Length: int64(response.RangeLength), Parts: convertSlice(response.Parts, decodePart),
+		Offset:     int64(response.RangeOffset), Length: int64(response.RangeLength),
+		Parts: convertSlice(response.Parts, decodePart),
 	}
 	if options.Check != nil {
 		if err := options.Check(object.ObjectInfo); err != nil {
@@ -104,7 +106,8 @@ func checkRange(object *Object, options GetOptions) error {
 		return newErrorf(ErrInvalidRange, "part number %d exceeds the object's %d parts", options.PartNumber, partCount)
 	}
 	if options.PartNumber == 0 && object.Length == 0 && (options.Offset != 0 || options.Length != 0) {
-		return newErrorf(ErrInvalidRange, "offset %d selects none of the object's %d bytes", options.Offset, object.Size)
+		return newErrorf(ErrInvalidRange, "offset %d selects none of the object's %d bytes", options.Offset,
+			object.Size)
 	}
 	return nil
 }

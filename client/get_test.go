@@ -24,9 +24,11 @@ func TestGetRange(t *testing.T) {
 		} {
 			content := generateContent(int(size))
 			store.putContent("key", content)
-			for _, offset := range []int64{0, 1, protocol.BlockBytes - 1, protocol.BlockBytes, (protocol.MaxChunkBytes - 1) % size, size - 1} {
+			for _, offset := range []int64{0, 1, protocol.BlockBytes - 1, protocol.BlockBytes,
+				(protocol.MaxChunkBytes - 1) % size, size - 1} {
 				for _, length := range []int64{1, 2, protocol.BlockBytes, 1<<20 + 1} {
-					store.requireRange("key", &client.GetOptions{Offset: offset, Length: length}, content[offset:min(offset+length, size)])
+					store.requireRange("key", &client.GetOptions{Offset: offset, Length: length},
+						content[offset:min(offset+length, size)])
 				}
 			}
 			store.requireRange("key", &client.GetOptions{Offset: 7}, content[7:])
@@ -49,10 +51,11 @@ func TestCheckAndOmitContentReadNoVolume(t *testing.T) {
 			store.cluster.Fabric.Block(clientHost, volume.Name)
 		}
 		errNotModified := errors.New("not modified")
-		_, err := store.Get(t.Context(), bucket, "key", &client.GetOptions{Offset: 100, Check: func(info client.ObjectInfo) error {
-			require.Equal(t, etag, info.ETag)
-			return errNotModified
-		}})
+		_, err := store.Get(t.Context(), bucket, "key",
+			&client.GetOptions{Offset: 100, Check: func(info client.ObjectInfo) error {
+				require.Equal(t, etag, info.ETag)
+				return errNotModified
+			}})
 		require.ErrorIs(t, err, errNotModified)
 
 		object, err := store.Get(t.Context(), bucket, "key", &client.GetOptions{Offset: -3, OmitContent: true})
@@ -81,7 +84,9 @@ func TestCacheServesPhotosButNeverAStaleVersion(t *testing.T) {
 
 func TestDownloadOfAReplacedVersion(t *testing.T) {
 	const deletionGrace = 2 * time.Second
-	config := clustertest.Config{ConfigureCoordinator: func(config *coordinator.Config) { config.DeletionGrace = deletionGrace }}
+	config := clustertest.Config{
+		ConfigureCoordinator: func(config *coordinator.Config) { config.DeletionGrace = deletionGrace },
+	}
 	runWithCluster(t, config, func(t *testing.T, store *fixture) {
 		content := generateContent(videoBytes)
 		downloadAfterOverwrite := func(delay time.Duration) ([]byte, error) {
@@ -146,7 +151,8 @@ func TestReusedObjectKeepsNothingOfEarlierGet(t *testing.T) {
 		var reused client.Object
 		for index, headers := range []map[string]string{{"first": "1"}, {"second": "2"}, {}} {
 			expected := generateContent(2000 - 1000*index)
-			_, err := store.Put(t.Context(), bucket, "key", bytes.NewReader(expected), &client.PutOptions{Headers: headers})
+			_, err := store.Put(t.Context(), bucket, "key", bytes.NewReader(expected),
+				&client.PutOptions{Headers: headers})
 			require.NoError(t, err)
 			object, err := store.Get(t.Context(), bucket, "key", &client.GetOptions{Reuse: &reused})
 			require.NoError(t, err)

@@ -19,7 +19,9 @@ func (c *Client) List(ctx context.Context, bucket string, options *ListOptions) 
 		return ListPage{}, exportError(err)
 	}
 	page := ListPage{
-		Objects:        convertSlice(result.Objects, func(object *protocol.Object) ObjectInfo { return decodeObject(object.Key, object) }),
+		Objects: convertSlice(result.Objects, func(object *protocol.Object) ObjectInfo {
+			return decodeObject(object.Key, object)
+		}),
 		CommonPrefixes: result.CommonPrefixes,
 		IsTruncated:    result.IsTruncated,
 	}
@@ -35,7 +37,8 @@ func (c *Client) ListAll(ctx context.Context, bucket, prefix string) iter.Seq2[O
 	return func(yield func(ObjectInfo, error) bool) {
 		for page := (ListPage{IsTruncated: true}); page.IsTruncated; {
 			var err error
-			if page, err = c.List(ctx, bucket, &ListOptions{Prefix: prefix, StartAfter: page.NextStartAfter}); err != nil {
+			page, err = c.List(ctx, bucket, &ListOptions{Prefix: prefix, StartAfter: page.NextStartAfter})
+			if err != nil {
 				yield(ObjectInfo{}, err)
 				return
 			}
@@ -48,9 +51,28 @@ func (c *Client) ListAll(ctx context.Context, bucket, prefix string) iter.Seq2[O
 	}
 }
 
+// queryAllPages concatenates the rows of every page. newQuery gets the last row so far, which is nil for the first
+// page.
+func queryAllPages[Row any](
+	ctx context.Context, c *Client, newQuery func(last *Row) *protocol.Query,
+	getRows func(*protocol.QueryResult) []*Row,
+) ([]*Row, error) {
+	var rows []*Row
+	for {
+		result, err := c.query(ctx, newQuery(getLast(rows)))
+		if err != nil {
+			return nil, err
+		}
+		if rows = append(rows, getRows(result)...); !result.IsTruncated {
+			return rows, nil
+		}
+	}
+}
+
 func encodeListOptions(bucket string, options ListOptions) *protocol.ListObjects {
 	return &protocol.ListObjects{
-		Bucket: bucket, Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter, Limit: encodeLimit(options.Limit),
+		Bucket: bucket, Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter,
+		Limit: encodeLimit(options.Limit),
 	}
 }
 

@@ -9,7 +9,10 @@ type metric struct {
 }
 
 func newMetric(valueType prometheus.ValueType, name, help string, getValue func() uint64) metric {
-	return metric{description: prometheus.NewDesc("zalstore_client_"+name, help, nil, nil), valueType: valueType, getValue: getValue}
+	return metric{
+		description: prometheus.NewDesc("zalstore_client_"+name, help, nil, nil), valueType: valueType,
+		getValue: getValue,
+	}
 }
 
 // collector reads its metrics when it is scraped.

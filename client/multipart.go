@@ -26,7 +26,9 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options *
 	return Upload{Bucket: bucket, Key: key, ID: protocol.FormatUploadID(reference.UploadId)}, nil
 }
 
-func (c *Client) createUpload(ctx context.Context, fields identity, upload *protocol.Upload) (*protocol.UploadReference, error) {
+func (c *Client) createUpload(
+	ctx context.Context, fields identity, upload *protocol.Upload,
+) (*protocol.UploadReference, error) {
 	outcome, err := c.mutate(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateUpload{
 		CreateUpload: &protocol.CreateUpload{Upload: upload},
 	}})
@@ -38,19 +40,24 @@ func (c *Client) createUpload(ctx context.Context, fields identity, upload *prot
 
 // PutPart stores body as the part of upload with the given number, from 1 to MaxPartCount, and atomically replaces an
 // earlier part of that number. Parts may be uploaded concurrently and in any order.
-func (c *Client) PutPart(ctx context.Context, upload Upload, number int, body io.Reader, options *PutOptions) (Part, error) {
+func (c *Client) PutPart(
+	ctx context.Context, upload Upload, number int, body io.Reader, options *PutOptions,
+) (Part, error) {
 	part, err := c.putPart(ctx, nil, upload, number, body, getOptions(options))
 	return part, exportError(err)
 }
 
 // putPart identifies the request by its content if fields is nil.
-func (c *Client) putPart(ctx context.Context, fields identity, upload Upload, number int, reader io.Reader, options PutOptions) (Part, error) {
+func (c *Client) putPart(
+	ctx context.Context, fields identity, upload Upload, number int, reader io.Reader, options PutOptions,
+) (Part, error) {
 	reference, err := encodeUpload(upload)
 	if err = cmp.Or(validatePartNumber(number), err); err != nil {
 		return Part{}, err
 	}
 	if len(options.Headers) > 0 || options.Condition != (Condition{}) {
-		return Part{}, newErrorf(ErrInvalidArgument, "a part has neither headers nor a condition")
+		return Part{}, newErrorf(ErrInvalidArgument, "part %d has %d headers and the condition %+v, expected neither",
+			number, len(options.Headers), options.Condition)
 	}
 	body, err := c.openBody(reader, options)
 	if err != nil {
@@ -83,13 +90,16 @@ func (c *Client) putPart(ctx context.Context, fields identity, upload Upload, nu
 func (c *Client) AbortUpload(ctx context.Context, upload Upload) error {
 	reference, err := encodeUpload(upload)
 	if err == nil {
-		_, err = c.mutate(ctx, identity{"AbortUpload", upload.Bucket, upload.Key, upload.ID}, newAbortUploadMutation(reference))
+		_, err = c.mutate(ctx, identity{"AbortUpload", upload.Bucket, upload.Key, upload.ID},
+			newAbortUploadMutation(reference))
 	}
 	return exportError(err)
 }
 
 func newAbortUploadMutation(upload *protocol.UploadReference) *protocol.Mutation {
-	return &protocol.Mutation{Operation: &protocol.Mutation_AbortUpload{AbortUpload: &protocol.AbortUpload{Upload: upload}}}
+	return &protocol.Mutation{
+		Operation: &protocol.Mutation_AbortUpload{AbortUpload: &protocol.AbortUpload{Upload: upload}},
+	}
 }
 
 func validatePartNumber(number int) error {

@@ -12,7 +12,9 @@ import (
 // CompleteUpload atomically makes the concatenation of parts the new version of the upload's key, and discards the
 // upload's other parts. Only Number and ETag of parts are read, and the numbers must ascend. Repeating a recent
 // completion with the same parts returns the first result and changes nothing.
-func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part, options *CompleteOptions) (ObjectInfo, error) {
+func (c *Client) CompleteUpload(
+	ctx context.Context, upload Upload, parts []Part, options *CompleteOptions,
+) (ObjectInfo, error) {
 	command, err := c.newCompleteCommand(ctx, upload, parts, getOptions(options))
 	if err != nil {
 		return ObjectInfo{}, exportError(err)
@@ -26,7 +28,9 @@ func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part
 }
 
 // newCompleteCommand names the parts by ID, so the command fails if one is replaced after its digests were read.
-func (c *Client) newCompleteCommand(ctx context.Context, upload Upload, parts []Part, options CompleteOptions) (*protocol.CompleteUpload, error) {
+func (c *Client) newCompleteCommand(
+	ctx context.Context, upload Upload, parts []Part, options CompleteOptions,
+) (*protocol.CompleteUpload, error) {
 	reference, err := encodeUpload(upload)
 	if err != nil {
 		return nil, err
@@ -38,12 +42,15 @@ func (c *Client) newCompleteCommand(ctx context.Context, upload Upload, parts []
 	if err != nil {
 		return nil, err
 	}
-	command := &protocol.CompleteUpload{Upload: reference, Condition: encodeCondition(cmp.Or(options.Condition, info.Condition))}
+	command := &protocol.CompleteUpload{
+		Upload: reference, Condition: encodeCondition(cmp.Or(options.Condition, info.Condition)),
+	}
 	digest, selectedParts := md5.New(), make([]Part, len(parts))
 	for index, requested := range parts {
 		stored := storedParts[requested.Number]
 		if stored == nil || !strings.EqualFold(unquoteETag(requested.ETag), decodePart(stored).ETag) {
-			return nil, newErrorf(ErrInvalidPart, "the upload has no part %d with ETag %q", requested.Number, requested.ETag)
+			return nil, newErrorf(ErrInvalidPart, "the upload has no part %d with ETag %q", requested.Number,
+				requested.ETag)
 		}
 		digest.Write(stored.Digests.GetMd5())
 		command.PartIds, selectedParts[index] = append(command.PartIds, stored.PartId), decodePart(stored)
@@ -60,7 +67,7 @@ func (c *Client) newCompleteCommand(ctx context.Context, upload Upload, parts []
 
 func validatePartOrder(parts []Part) error {
 	if len(parts) == 0 {
-		return newErrorf(ErrInvalidPart, "an upload needs at least one part")
+		return newErrorf(ErrInvalidPart, "the completion lists 0 parts, expected at least 1")
 	}
 	for index := 1; index < len(parts); index++ {
 		if previous, number := parts[index-1].Number, parts[index].Number; number <= previous {
@@ -71,7 +78,9 @@ func validatePartOrder(parts []Part) error {
 }
 
 // readAllParts returns an open or recently completed upload and its parts by number.
-func (c *Client) readAllParts(ctx context.Context, upload *protocol.UploadReference) (UploadInfo, map[int]*protocol.Part, error) {
+func (c *Client) readAllParts(
+	ctx context.Context, upload *protocol.UploadReference,
+) (UploadInfo, map[int]*protocol.Part, error) {
 	parts := map[int]*protocol.Part{}
 	request := &protocol.ListParts{Upload: upload, Limit: MaxListEntries, IncludeCompleted: true}
 	for {

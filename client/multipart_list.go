@@ -21,12 +21,16 @@ func (c *Client) ListParts(ctx context.Context, upload Upload, options *ListPart
 	}
 	selection := getOptions(options)
 	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListParts{ListParts: &protocol.ListParts{
-		Upload: reference, StartAfterNumber: uint32(min(max(selection.StartAfterNumber, 0), MaxPartCount)), Limit: encodeLimit(selection.Limit),
+		Upload: reference, StartAfterNumber: uint32(min(max(selection.StartAfterNumber, 0), MaxPartCount)),
+		Limit: encodeLimit(selection.Limit),
 	}}})
 	if err != nil {
 		return PartsPage{}, exportError(err)
 	}
-	return PartsPage{Upload: decodeUpload(result.Uploads[0]), Parts: convertSlice(result.Parts, decodePart), IsTruncated: result.IsTruncated}, nil
+	return PartsPage{
+		Upload: decodeUpload(result.Uploads[0]), Parts: convertSlice(result.Parts, decodePart),
+		IsTruncated: result.IsTruncated,
+	}, nil
 }
 
 // ListUploads returns one page of a bucket's open multipart uploads.
@@ -40,12 +44,17 @@ func (c *Client) ListUploads(ctx context.Context, bucket string, options *ListUp
 		return UploadsPage{}, newErrorf(ErrInvalidArgument, "%q is not an upload ID", selection.StartAfterID)
 	}
 	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListUploads{
-		ListUploads: &protocol.ListUploads{Range: encodeListOptions(bucket, selection.ListOptions), StartAfterUploadId: startAfterID},
+		ListUploads: &protocol.ListUploads{
+			Range: encodeListOptions(bucket, selection.ListOptions), StartAfterUploadId: startAfterID,
+		},
 	}})
 	if err != nil {
 		return UploadsPage{}, exportError(err)
 	}
-	page := UploadsPage{Uploads: convertSlice(result.Uploads, decodeUpload), CommonPrefixes: result.CommonPrefixes, IsTruncated: result.IsTruncated}
+	page := UploadsPage{
+		Uploads: convertSlice(result.Uploads, decodeUpload), CommonPrefixes: result.CommonPrefixes,
+		IsTruncated: result.IsTruncated,
+	}
 	if page.IsTruncated {
 		page.NextStartAfter = getLast(page.CommonPrefixes)
 		if last := getLast(page.Uploads); last.Key > page.NextStartAfter {
@@ -59,8 +68,11 @@ func decodeUpload(upload *protocol.Upload) UploadInfo {
 	return UploadInfo{
 		Upload: Upload{Bucket: upload.Bucket, Key: upload.Key, ID: protocol.FormatUploadID(upload.UploadId)},
 		UploadOptions: UploadOptions{
-			Headers: decodeHeadersInto(nil, upload.Headers), ChecksumAlgorithm: upload.ChecksumAlgorithm, ChecksumIsComposite: upload.ChecksumIsComposite,
-			Condition: Condition{IfMatch: upload.Condition.GetIfMatch(), IfAbsent: upload.Condition.GetIfAbsent()},
+			Headers: decodeHeadersInto(nil, upload.Headers), ChecksumAlgorithm: upload.ChecksumAlgorithm,
+			ChecksumIsComposite: upload.ChecksumIsComposite,
+			Condition: Condition{
+				IfMatch: upload.Condition.GetIfMatch(), IfAbsent: upload.Condition.GetIfAbsent(),
+			},
 		},
 		Created: time.UnixMilli(upload.CreatedUnixMs),
 	}

@@ -14,7 +14,9 @@ import (
 
 func (f *fixture) createUpload(key string) client.Upload {
 	f.t.Helper()
-	upload, err := f.CreateUpload(f.t.Context(), bucket, key, &client.UploadOptions{ChecksumAlgorithm: "CRC32", ChecksumIsComposite: true})
+	upload, err := f.CreateUpload(f.t.Context(), bucket, key, &client.UploadOptions{
+		ChecksumAlgorithm: "CRC32", ChecksumIsComposite: true,
+	})
 	require.NoError(f.t, err)
 	return upload
 }
@@ -34,7 +36,9 @@ func TestMultipartUpload(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		upload, first, last := store.createUpload("video"), generateContent(videoBytes), []byte("tail")
 		store.putContent("source", []byte("the tail"))
-		lastPart, err := store.CopyPart(t.Context(), upload, 7, client.CopySource{Bucket: bucket, Key: "source", GetOptions: client.GetOptions{Offset: 4}}, nil)
+		lastPart, err := store.CopyPart(t.Context(), upload, 7, client.CopySource{
+			Bucket: bucket, Key: "source", GetOptions: client.GetOptions{Offset: 4},
+		}, nil)
 		require.NoError(t, err)
 		store.putPart(upload, 2, []byte("replaced"))
 		store.putPart(upload, 3, nil)
@@ -100,7 +104,8 @@ func TestListUploadsPagination(t *testing.T) {
 		for page := (client.UploadsPage{IsTruncated: true}); page.IsTruncated; {
 			var err error
 			page, err = store.ListUploads(t.Context(), bucket, &client.ListUploadsOptions{
-				ListOptions: client.ListOptions{Delimiter: "/", Limit: 1, StartAfter: page.NextStartAfter}, StartAfterID: page.NextStartAfterID,
+				ListOptions:  client.ListOptions{Delimiter: "/", Limit: 1, StartAfter: page.NextStartAfter},
+				StartAfterID: page.NextStartAfterID,
 			})
 			require.NoError(t, err)
 			for _, upload := range page.Uploads {

@@ -35,7 +35,9 @@ type partWriter struct {
 
 // write begins the part and commits first, which it releases, and the rest of the body. Nothing becomes visible.
 func (w *partWriter) write(ctx context.Context, first *splitter.Chunk) error {
-	begin := &protocol.Mutation{Operation: &protocol.Mutation_BeginPart{BeginPart: &protocol.BeginPart{Upload: w.upload, Number: w.number}}}
+	begin := &protocol.Mutation{
+		Operation: &protocol.Mutation_BeginPart{BeginPart: &protocol.BeginPart{Upload: w.upload, Number: w.number}},
+	}
 	outcome, err := w.client.mutate(ctx, nil, begin)
 	if err != nil {
 		first.Release()
@@ -93,7 +95,9 @@ func (w *partWriter) writeChunk(ctx context.Context, index uint32, chunk *splitt
 }
 
 func (w *partWriter) renewLease(ctx context.Context) error {
-	renewal := &protocol.Mutation{Operation: &protocol.Mutation_RenewLease{RenewLease: &protocol.RenewLease{Upload: w.upload, PartId: w.partID}}}
+	renewal := &protocol.Mutation{
+		Operation: &protocol.Mutation_RenewLease{RenewLease: &protocol.RenewLease{Upload: w.upload, PartId: w.partID}},
+	}
 	if _, err := w.client.mutate(ctx, nil, renewal); err != nil {
 		return protocol.WithoutEffect(err)
 	}
@@ -103,7 +107,9 @@ func (w *partWriter) renewLease(ctx context.Context) error {
 
 // mutateUnderLease sends mutation only under a lease that outlasts its deadline. The refusal for an expired lease
 // would otherwise be the stored outcome of every retry under the same idempotency token.
-func (w *partWriter) mutateUnderLease(ctx context.Context, fields identity, mutation *protocol.Mutation) (_ *protocol.Outcome, err error) {
+func (w *partWriter) mutateUnderLease(
+	ctx context.Context, fields identity, mutation *protocol.Mutation,
+) (_ *protocol.Outcome, err error) {
 	if mutation.Request, err = w.client.newRequest(ctx, fields, 0); err != nil {
 		return nil, err
 	}
@@ -118,7 +124,9 @@ func (w *partWriter) mutateUnderLease(ctx context.Context, fields identity, muta
 // finish makes the written chunks the upload's current part of this number.
 func (w *partWriter) finish(ctx context.Context, fields identity) (*protocol.Outcome, error) {
 	return w.mutateUnderLease(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_FinishPart{
-		FinishPart: &protocol.FinishPart{Upload: w.upload, PartId: w.partID, Size: uint64(w.body.size), Digests: w.body.digests},
+		FinishPart: &protocol.FinishPart{
+			Upload: w.upload, PartId: w.partID, Size: uint64(w.body.size), Digests: w.body.digests,
+		},
 	}})
 }
 

@@ -30,7 +30,9 @@ type objectPut struct {
 	copyIdentity identity
 }
 
-func (c *Client) put(ctx context.Context, copyIdentity identity, bucket, key string, reader io.Reader, options PutOptions) (ObjectInfo, error) {
+func (c *Client) put(
+	ctx context.Context, copyIdentity identity, bucket, key string, reader io.Reader, options PutOptions,
+) (ObjectInfo, error) {
 	headers, err := encodeHeaders(options.Headers)
 	if err = cmp.Or(validateObjectName(bucket, key), err); err != nil {
 		return ObjectInfo{}, err
@@ -41,7 +43,8 @@ func (c *Client) put(ctx context.Context, copyIdentity identity, bucket, key str
 	}
 	defer body.close()
 	put := objectPut{
-		client: c, bucket: bucket, key: key, headers: headers, condition: encodeCondition(options.Condition), body: body, copyIdentity: copyIdentity,
+		client: c, bucket: bucket, key: key, headers: headers, condition: encodeCondition(options.Condition),
+		body: body, copyIdentity: copyIdentity,
 	}
 	outcome, err := put.run(ctx)
 	if err != nil {
@@ -84,7 +87,8 @@ func (p *objectPut) getIdentity() identity {
 
 func (p *objectPut) writeSingleChunk(ctx context.Context, payload *buffer.Buffer) (*protocol.Outcome, error) {
 	outcome, chunk, err := p.client.writeChunk(ctx, p.getIdentity(), &protocol.ChunkWrite{
-		Owner: &protocol.Owner{Bucket: p.bucket, Key: p.key}, Headers: p.headers, Condition: p.condition, Digests: p.body.digests,
+		Owner: &protocol.Owner{Bucket: p.bucket, Key: p.key}, Headers: p.headers, Condition: p.condition,
+		Digests:         p.body.digests,
 		DescribesObject: p.copyIdentity != nil,
 	}, payload)
 	if err == nil {
@@ -106,11 +110,12 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 		_, err = part.finish(ctx, nil)
 	}
 	if err = protocol.WithoutEffect(err); err == nil {
-		outcome, err = part.mutateUnderLease(ctx, p.getIdentity(), &protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{
-			CompleteUpload: &protocol.CompleteUpload{
-				Upload: upload, PartIds: []uint64{part.partID}, Digests: p.body.digests, Condition: p.condition,
-			},
-		}})
+		outcome, err = part.mutateUnderLease(ctx, p.getIdentity(),
+			&protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{
+				CompleteUpload: &protocol.CompleteUpload{
+					Upload: upload, PartIds: []uint64{part.partID}, Digests: p.body.digests, Condition: p.condition,
+				},
+			}})
 	}
 	if err != nil {
 		p.client.cleanUp(ctx, newAbortUploadMutation(upload))

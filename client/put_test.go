@@ -33,7 +33,9 @@ func TestPutGetDelete(t *testing.T) {
 			})
 			require.NoError(t, err)
 			require.WithinDuration(t, time.Now(), info.Modified, time.Second)
-			expected := client.ObjectInfo{Key: "key", Size: int64(size), ETag: computeETag(content), Modified: info.Modified, Checksum: checksum}
+			expected := client.ObjectInfo{
+				Key: "key", Size: int64(size), ETag: computeETag(content), Modified: info.Modified, Checksum: checksum,
+			}
 			require.Equal(t, expected, info)
 
 			expected.Headers = map[string]string{"content-type": "image/jpeg"}
@@ -62,15 +64,20 @@ func TestFailedPutChangesNothing(t *testing.T) {
 				client.ErrPreconditionFailed: {Condition: client.Condition{IfAbsent: true}},
 				client.ErrTooLarge:           {Size: client.MaxPartBytes + 1},
 				client.ErrInvalidHeaders:     {Headers: map[string]string{"name": "1", "Name": "2"}},
-				client.ErrInvalidArgument:    {Verify: func() (client.Checksum, error) { return client.Checksum{Value: make([]byte, 65)}, nil }},
-				errCaller:                    {Verify: func() (client.Checksum, error) { return client.Checksum{}, errCaller }},
+				client.ErrInvalidArgument: {
+					Verify: func() (client.Checksum, error) { return client.Checksum{Value: make([]byte, 65)}, nil },
+				},
+				errCaller: {
+					Verify: func() (client.Checksum, error) { return client.Checksum{}, errCaller },
+				},
 			} {
 				_, err := store.Put(t.Context(), bucket, "key", bytes.NewReader(content), options)
 				require.ErrorIs(t, err, expected)
 				require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
 				require.NotErrorIs(t, err, client.ErrUnavailable)
 			}
-			_, err := store.Put(t.Context(), bucket, "key", io.MultiReader(bytes.NewReader(content), iotest.ErrReader(errCaller)), nil)
+			_, err := store.Put(t.Context(), bucket, "key",
+				io.MultiReader(bytes.NewReader(content), iotest.ErrReader(errCaller)), nil)
 			require.ErrorIs(t, err, errCaller)
 			_, err = store.Put(t.Context(), "absent", "key", bytes.NewReader(content), nil)
 			require.ErrorIs(t, err, client.ErrBucketNotFound)
@@ -95,7 +102,9 @@ func TestCancelledLargePutHasNoEffect(t *testing.T) {
 func TestSlowPutOutlivesItsLease(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		content := generateContent(videoBytes)
-		_, err := store.Put(t.Context(), bucket, "video", interruptBody(content, func() { time.Sleep(protocol.LeaseDuration * 3 / 2) }), nil)
+		_, err := store.Put(t.Context(), bucket, "video", interruptBody(content, func() {
+			time.Sleep(protocol.LeaseDuration * 3 / 2)
+		}), nil)
 		require.NoError(t, err)
 		store.requireContent("video", content)
 	})
@@ -104,12 +113,15 @@ func TestSlowPutOutlivesItsLease(t *testing.T) {
 func TestExactlyOneConditionalPutWins(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		etag := store.putContent("existing", []byte("original")).ETag
-		for key, condition := range map[string]client.Condition{"new": {IfAbsent: true}, "existing": {IfMatch: `"` + etag + `"`}} {
+		for key, condition := range map[string]client.Condition{"new": {IfAbsent: true}, "existing": {
+			IfMatch: `"` + etag + `"`,
+		}} {
 			var winnerCount atomic.Int64
 			var writers errgroup.Group
 			for index := range 20 {
 				writers.Go(func() error {
-					_, err := store.Put(t.Context(), bucket, key, strings.NewReader(fmt.Sprint(index)), &client.PutOptions{Condition: condition})
+					_, err := store.Put(t.Context(), bucket, key, strings.NewReader(fmt.Sprint(index)),
+						&client.PutOptions{Condition: condition})
 					if errors.Is(err, client.ErrPreconditionFailed) {
 						return nil
 					}
@@ -120,7 +132,9 @@ func TestExactlyOneConditionalPutWins(t *testing.T) {
 			require.NoError(t, writers.Wait())
 			require.EqualValues(t, 1, winnerCount.Load())
 		}
-		err := store.Delete(t.Context(), bucket, "existing", &client.DeleteOptions{Condition: client.Condition{IfMatch: etag}})
+		err := store.Delete(t.Context(), bucket, "existing", &client.DeleteOptions{
+			Condition: client.Condition{IfMatch: etag},
+		})
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)
 	})
 }

@@ -60,7 +60,9 @@ func (c *Client) newRequest(ctx context.Context, fields identity, payloadBytes i
 
 // mutate applies mutation at most once, and first derives its Request from fields unless it has one. An outcome other
 // than Code_OK is returned as an error.
-func (c *Client) mutate(ctx context.Context, fields identity, mutation *protocol.Mutation) (outcome *protocol.Outcome, err error) {
+func (c *Client) mutate(
+	ctx context.Context, fields identity, mutation *protocol.Mutation,
+) (outcome *protocol.Outcome, err error) {
 	c.limiter.RecordStart(admission.Write)
 	defer func() { c.recordWriteEnd(outcome, err) }()
 	startTime := time.Now()
@@ -71,11 +73,13 @@ func (c *Client) mutate(ctx context.Context, fields identity, mutation *protocol
 	}
 	var backoff retry.Backoff
 	for {
-		outcome, err = routing.CallLeaderWithTimeout(ctx, c.router, protocol.MethodMutate, mutation, chunkio.ComputeRequestTimeout(0))
+		outcome, err = routing.CallLeaderWithTimeout(ctx, c.router, protocol.MethodMutate, mutation,
+			chunkio.ComputeRequestTimeout(0))
 		if err == nil {
 			return outcome, getOutcomeError(outcome)
 		}
-		if protocol.GetCode(err) != protocol.Code_TOO_FEW_VOLUMES || time.Since(startTime) >= routing.UnavailableTimeout {
+		if protocol.GetCode(err) != protocol.Code_TOO_FEW_VOLUMES ||
+			time.Since(startTime) >= routing.UnavailableTimeout {
 			return nil, err
 		}
 		if err := backoff.Wait(ctx); err != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,7 +15,8 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 )
 
-// minSilenceTimeout is the time that volumes get to answer a read which starts near or after routing.UnavailableTimeout.
+// minSilenceTimeout is the time that volumes get to answer a read which starts near or after
+// routing.UnavailableTimeout.
 const minSilenceTimeout = time.Second
 
 // errVersionReclaimed makes Get start over, or ends a download that has already returned bytes.
@@ -29,7 +31,8 @@ type chunkRange struct {
 
 // alignToBlocks returns the smallest range of whole blocks that contains r.
 func (r chunkRange) alignToBlocks() (start, end int) {
-	return r.start - r.start%protocol.BlockBytes, min(protocol.CountBlocks(r.end)*protocol.BlockBytes, int(r.chunk.Size))
+	end = min(protocol.CountBlocks(r.end)*protocol.BlockBytes, int(r.chunk.Size))
+	return r.start - r.start%protocol.BlockBytes, end
 }
 
 func (r chunkRange) countBlockBytes() int {
@@ -46,14 +49,18 @@ type versionSource struct {
 }
 
 // readSegment returns the bytes of selection. It passes reservation on to the segment, or releases it.
-func (s *versionSource) readSegment(ctx context.Context, selection chunkRange, reservation memory.Reservation) (segment, error) {
+func (s *versionSource) readSegment(
+	ctx context.Context, selection chunkRange, reservation memory.Reservation,
+) (segment, error) {
 	payload, err := s.readBlocks(ctx, selection)
 	if err != nil {
 		reservation.Release()
 		return segment{}, protocol.WithoutEffect(err)
 	}
 	start, _ := selection.alignToBlocks()
-	return segment{data: payload.Bytes()[selection.start-start : selection.end-start], owner: payload, reservation: reservation}, nil
+	return segment{
+		data: payload.Bytes()[selection.start-start : selection.end-start], owner: payload, reservation: reservation,
+	}, nil
 }
 
 func (s *versionSource) readBlocks(ctx context.Context, selection chunkRange) (*buffer.Buffer, error) {
@@ -62,7 +69,9 @@ func (s *versionSource) readBlocks(ctx context.Context, selection chunkRange) (*
 	}
 	start, end := selection.alignToBlocks()
 	if end-start == int(selection.chunk.Size) {
-		return s.client.cache.GetOrLoad(ctx, selection.chunk, func() (*buffer.Buffer, error) { return s.readFromVolumes(ctx, selection) })
+		return s.client.cache.GetOrLoad(ctx, selection.chunk, func() (*buffer.Buffer, error) {
+			return s.readFromVolumes(ctx, selection)
+		})
 	}
 	cached := s.client.cache.Get(selection.chunk)
 	if cached == nil {
@@ -93,9 +102,11 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 		if err != nil {
 			return nil, err
 		}
-		isFutile := errors.Is(readError, chunkio.ErrAllReplicasDamaged) || time.Since(startTime) >= routing.UnavailableTimeout
-		if isFutile && hasSameReplicas(current[0], blocks.Chunk) {
-			return nil, newErrorf(ErrUnreadable, "chunk at offset %d of key %q is unreadable: %v", selection.chunkOffset, s.key, readError)
+		needsOtherReplicas := errors.Is(readError, chunkio.ErrAllReplicasDamaged) ||
+			time.Since(startTime) >= routing.UnavailableTimeout
+		if needsOtherReplicas && hasSameReplicas(current[0], blocks.Chunk) {
+			return nil, newErrorf(ErrUnreadable, "chunk at offset %d of key %q is unreadable: %v",
+				selection.chunkOffset, s.key, readError)
 		}
 		blocks.Chunk = current[0]
 	}
@@ -103,12 +114,14 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 
 // findChunks returns at least the first of the chunks that hold length bytes from chunkOffset on.
 func (s *versionSource) findChunks(ctx context.Context, chunkOffset, length int64) ([]*protocol.Chunk, error) {
-	response, err := s.client.lookUpObject(ctx, &protocol.LookupRequest{Bucket: s.bucket, Key: s.key, Offset: chunkOffset, Length: uint64(length)})
+	response, err := s.client.lookUpObject(ctx, &protocol.LookupRequest{
+		Bucket: s.bucket, Key: s.key, Offset: chunkOffset, Length: uint64(length),
+	})
 	switch code := protocol.GetCode(err); {
 	case err == nil && response.Object.Version == s.version:
 		return response.Chunks, nil
 	case err == nil || code == protocol.Code_KEY_NOT_FOUND || code == protocol.Code_BUCKET_NOT_FOUND:
-		return nil, errVersionReclaimed
+		return nil, fmt.Errorf("key %q, offset %d: %w", s.key, chunkOffset, errVersionReclaimed)
 	default:
 		return nil, err
 	}

@@ -67,3 +67,15 @@ func ValidateHeaders(headers []*Header) error {
 	}
 	return nil
 }
+
+// ValidateChecksum returns a Code_INVALID_ARGUMENT error unless the application's checksum in digests is within
+// MaxChecksumBytes and MaxChecksumAlgorithmBytes.
+func ValidateChecksum(digests *Digests) error {
+	valueBytes, algorithmBytes := len(digests.GetChecksum()), len(digests.GetChecksumAlgorithm())
+	if valueBytes > MaxChecksumBytes || algorithmBytes > MaxChecksumAlgorithmBytes {
+		return Errorf(Code_INVALID_ARGUMENT,
+			"checksum value and algorithm have %d and %d bytes, expected at most %d and %d",
+			valueBytes, algorithmBytes, MaxChecksumBytes, MaxChecksumAlgorithmBytes)
+	}
+	return nil
+}

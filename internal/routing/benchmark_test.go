@@ -19,9 +19,11 @@ func BenchmarkCallAny(b *testing.B) {
 	require.NoError(b, err)
 	listener, err := network.Listen("127.0.0.1:0")
 	require.NoError(b, err)
-	server, request, response := rpc.NewServer(slog.New(slog.DiscardHandler)), &protocol.LookupRequest{}, &protocol.LookupResponse{}
+	server, request, response := rpc.NewServer(slog.New(slog.DiscardHandler)), &protocol.LookupRequest{},
+		&protocol.LookupResponse{}
 	protocol.MethodLookup.HandleInline(server,
-		func(_ context.Context, _ *protocol.LookupRequest, _ *buffer.Buffer, reply rpc.Reply[*protocol.LookupResponse]) {
+		func(_ context.Context, _ *protocol.LookupRequest, _ *buffer.Buffer,
+			reply rpc.Reply[*protocol.LookupResponse]) {
 			reply.Send(response, nil)
 		})
 	var serving sync.WaitGroup

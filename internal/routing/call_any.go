@@ -32,7 +32,8 @@ func CallWithAffinity[Request, Response rpc.Message](
 	for timeout := UnavailableTimeout; ctx.Err() == nil; timeout = time.Until(deadline).Round(time.Millisecond) {
 		members, isOverloaded := router.members.Load(), false
 		call := retry.HedgedCall[Response]{
-			Targets: members.healths, Affinity: members.selectReader(affinity, router.leader.Load().address), Timeout: timeout,
+			Targets: members.healths, Affinity: members.selectReader(affinity, router.leader.Load().address),
+			Timeout: timeout,
 			Start: func(index int, callback func(Response, *buffer.Buffer, error)) rpc.Call {
 				return method.Start(members.peers[index], request, nil, callback)
 			},

@@ -16,8 +16,8 @@ import (
 // delayedCallTimeout is how long a call waits for its reply before the router polls for a newer leader.
 const delayedCallTimeout = 50 * time.Millisecond
 
-// leaderSilenceTimeout extends a call past the last time that a leader was heard. A leader keeps answering for up to 2 s
-// after it has lost its majority, and the call must still be refused within 5 s.
+// leaderSilenceTimeout extends a call past the last time that a leader was heard. A leader keeps answering for up to 2
+// s after it has lost its majority, and the call must still be refused within 5 s.
 const leaderSilenceTimeout = 2500 * time.Millisecond
 
 const noTimeout time.Duration = math.MaxInt64
@@ -40,13 +40,16 @@ func CallLeader[Request, Response rpc.Message](
 func CallLeaderWithTimeout[Request, Response rpc.Message](
 	ctx context.Context, router *Router, method rpc.Method[Request, Response], request Request, timeout time.Duration,
 ) (Response, error) {
-	return callLeader(ctx, router, timeout, func(leader *leaderState, callback func(Response, *buffer.Buffer, error)) rpc.Call {
-		return method.Start(leader.peer, request, nil, callback)
-	})
+	return callLeader(ctx, router, timeout,
+		func(leader *leaderState, callback func(Response, *buffer.Buffer, error)) rpc.Call {
+			return method.Start(leader.peer, request, nil, callback)
+		})
 }
 
 // NotifyLeader sends a hint to the known leader, if any, without waiting. It arrives before later Control calls.
-func NotifyLeader[Request, Response rpc.Message](router *Router, method rpc.Method[Request, Response], request Request) {
+func NotifyLeader[Request, Response rpc.Message](
+	router *Router, method rpc.Method[Request, Response], request Request,
+) {
 	leader := router.leader.Load()
 	if leader.address == "" {
 		router.RequestViews()
@@ -71,7 +74,9 @@ type leaderCall struct {
 	backoff          retry.Backoff
 }
 
-func callLeader[Response any](ctx context.Context, router *Router, timeout time.Duration, start startFunc[Response]) (Response, error) {
+func callLeader[Response any](
+	ctx context.Context, router *Router, timeout time.Duration, start startFunc[Response],
+) (Response, error) {
 	call := leaderCall{router: router, startTime: time.Now(), timeout: timeout}
 	for {
 		leader, err := call.waitForLeader(ctx)
@@ -107,7 +112,9 @@ func (c *leaderCall) waitForLeader(ctx context.Context) (*leaderState, error) {
 	}
 }
 
-func runAttempt[Response any](ctx context.Context, call *leaderCall, leader *leaderState, start startFunc[Response]) retry.Reply[Response] {
+func runAttempt[Response any](
+	ctx context.Context, call *leaderCall, leader *leaderState, start startFunc[Response],
+) retry.Reply[Response] {
 	waiter := call.router.waiters.Get(1, delayedCallTimeout)
 	defer call.router.waiters.Release(waiter)
 	attempt := start(leader, retry.NewCallback[Response](waiter, 0))
@@ -124,7 +131,8 @@ func runAttempt[Response any](ctx context.Context, call *leaderCall, leader *lea
 	return retry.AcceptReply[Response](waiter, reply)
 }
 
-// waitWithPolls keeps the router polling until a reply arrives. It fails if leader is replaced or the call has to give up.
+// waitWithPolls keeps the router polling until a reply arrives. It fails if leader is replaced or the call has to give
+// up.
 func waitWithPolls(
 	ctx context.Context, call *leaderCall, leader *leaderState, replies <-chan retry.Reply[any],
 ) (reply retry.Reply[any], err error) {
@@ -140,7 +148,7 @@ func waitWithPolls(
 			// Another call's failure says nothing about a pending attempt, until there is a different leader.
 			successor := router.leader.Load()
 			if replies == nil || successor.term != leader.term {
-				return reply, errLeaderReplaced
+				return reply, fmt.Errorf("term %d: %w", leader.term, errLeaderReplaced)
 			}
 			leader = successor
 		case <-ctx.Done():
@@ -201,7 +209,8 @@ func (c *leaderCall) prepareRetry(ctx context.Context, leader *leaderState, fail
 
 // isCoordinatorFailure reports whether code describes the coordinator that was called, not the request.
 func isCoordinatorFailure(code protocol.Code) bool {
-	return code == protocol.Code_NOT_LEADER || code == protocol.Code_UNAVAILABLE || code == protocol.Code_OUTCOME_UNKNOWN
+	return code == protocol.Code_NOT_LEADER || code == protocol.Code_UNAVAILABLE ||
+		code == protocol.Code_OUTCOME_UNKNOWN
 }
 
 func newAbandonedError(cause error, mayHaveExecuted bool) error {

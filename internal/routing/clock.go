@@ -36,13 +36,14 @@ func (r *Router) GetLogTime(ctx context.Context) (int64, error) {
 		}
 		return sample.logTime + age.Milliseconds(), nil
 	}
-	view, err := callLeader(ctx, r, noTimeout, func(leader *leaderState, callback func(*protocol.View, *buffer.Buffer, error)) rpc.Call {
-		return r.startViewRequest(leader.address, func(view *protocol.View, err error) {
-			if err == nil && view.LeaderAddress != leader.address {
-				err = protocol.NewNotLeaderError()
-			}
-			callback(view, nil, err)
+	view, err := callLeader(ctx, r, noTimeout,
+		func(leader *leaderState, callback func(*protocol.View, *buffer.Buffer, error)) rpc.Call {
+			return r.startViewRequest(leader.address, func(view *protocol.View, err error) {
+				if err == nil && view.LeaderAddress != leader.address {
+					err = protocol.NewNotLeaderError()
+				}
+				callback(view, nil, err)
+			})
 		})
-	})
 	return view.GetLogTime(), err
 }

@@ -24,7 +24,9 @@ func ProbeVolumes(
 	failures := map[protocol.VolumeID]error{}
 	for id, address := range addresses {
 		group.Go(func() {
-			_, err := protocol.MethodPollVotes.Call(ctx, client.GetPeer(address), &protocol.PollVotesRequest{ClusterId: clusterID, VolumeId: id})
+			_, err := protocol.MethodPollVotes.Call(ctx, client.GetPeer(address), &protocol.PollVotesRequest{
+				ClusterId: clusterID, VolumeId: id,
+			})
 			if err != nil && protocol.GetCode(err) != protocol.Code_OVERLOADED {
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -16,7 +16,8 @@ func (m *memberList) selectReader(affinity uint64, leaderAddress string) uint64 
 	memberCount := uint64(len(m.addresses))
 	for digits := affinity; digits > 0 && memberCount > 1; digits /= memberCount {
 		index := digits % memberCount
-		if !m.healths[index].IsSuspected() && (m.addresses[index] != leaderAddress || followerCount < minReadingFollowerCount) {
+		if !m.healths[index].IsSuspected() &&
+			(m.addresses[index] != leaderAddress || followerCount < minReadingFollowerCount) {
 			return index
 		}
 	}

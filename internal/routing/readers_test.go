@@ -31,7 +31,8 @@ func TestReadsSpreadEvenlyOverTrustedMembers(t *testing.T) {
 			if index >= len(test.expectedShares)-test.suspectedCount {
 				health.Suspect()
 			}
-			members.addresses, members.healths = append(members.addresses, fmt.Sprint(index)), append(members.healths, health)
+			members.addresses, members.healths = append(members.addresses, fmt.Sprint(index)),
+				append(members.healths, health)
 		}
 		const keyCount = 100_000
 		shares := make([]float64, len(test.expectedShares))

@@ -143,10 +143,11 @@ func (r *Router) startPoll(target *coordinator) {
 // startViewRequest asks the coordinator at address for its view, and observes the view before it runs callback.
 func (r *Router) startViewRequest(address string, callback func(*protocol.View, error)) rpc.Call {
 	request := &protocol.ViewRequest{VolumesVersion: r.volumes.Load().version}
-	return protocol.MethodGetView.Start(r.rpcClient.GetPeer(address), request, nil, func(view *protocol.View, _ *buffer.Buffer, err error) {
-		if err == nil {
-			r.observeView(view, view.LeaderAddress == address, view.VolumesVersion != request.VolumesVersion)
-		}
-		callback(view, err)
-	})
+	return protocol.MethodGetView.Start(r.rpcClient.GetPeer(address), request, nil,
+		func(view *protocol.View, _ *buffer.Buffer, err error) {
+			if err == nil {
+				r.observeView(view, view.LeaderAddress == address, view.VolumesVersion != request.VolumesVersion)
+			}
+			callback(view, err)
+		})
 }

@@ -31,7 +31,9 @@ type fakeGroup struct {
 
 func runWithGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
 	synctest.Test(t, func(t *testing.T) {
-		group := &fakeGroup{fabric: rpctest.NewFabric(), hosts: map[string]*rpctest.Host{}, failures: make(chan error, 10)}
+		group := &fakeGroup{
+			fabric: rpctest.NewFabric(), hosts: map[string]*rpctest.Host{}, failures: make(chan error, 10),
+		}
 		group.setLeader(1, "b:1", 0)
 		for _, address := range addresses {
 			group.startCoordinator(t, address)
@@ -64,9 +66,10 @@ func (g *fakeGroup) startCoordinator(t *testing.T, address string) {
 		}
 		return &protocol.Outcome{Message: address}, nil
 	})
-	protocol.MethodLookup.Handle(server, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-		return nil, protocol.Errorf(protocol.Code_KEY_NOT_FOUND, "answered by %s", address)
-	})
+	protocol.MethodLookup.Handle(server,
+		func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+			return nil, protocol.Errorf(protocol.Code_KEY_NOT_FOUND, "answered by %s", address)
+		})
 	g.hosts[address] = g.fabric.NewHost(address)
 	listener, err := g.hosts[address].Listen(address)
 	require.NoError(t, err)
@@ -139,7 +142,8 @@ func TestPendingCallHasAnUnknownOutcomeWhateverEndsIt(t *testing.T) {
 	})
 	runWithGroup(t, func(t *testing.T, group *fakeGroup) {
 		group.fabric.Block("b:1", "client")
-		ctx, cancel := context.WithTimeoutCause(t.Context(), time.Second, protocol.Errorf(protocol.Code_UNAVAILABLE, "another call failed"))
+		ctx, cancel := context.WithTimeoutCause(t.Context(), time.Second,
+			protocol.Errorf(protocol.Code_UNAVAILABLE, "another call failed"))
 		defer cancel()
 		_, err := group.mutate(ctx)
 		require.Equal(t, protocol.Code_OUTCOME_UNKNOWN, protocol.GetCode(err))
@@ -190,7 +194,8 @@ func TestLogTimeIsNotExtrapolatedOverALeaderlessPeriod(t *testing.T) {
 func TestAffinityYieldsToAPausedCoordinator(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *fakeGroup) {
 		for affinity, address := range addresses {
-			_, err := CallWithAffinity(t.Context(), group.router, protocol.MethodLookup, &protocol.LookupRequest{}, uint64(affinity))
+			_, err := CallWithAffinity(t.Context(), group.router, protocol.MethodLookup, &protocol.LookupRequest{},
+				uint64(affinity))
 			require.ErrorContains(t, err, "answered by "+address)
 		}
 		group.fabric.Isolate("c:1")

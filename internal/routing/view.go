@@ -18,7 +18,7 @@ type leaderState struct {
 	// address is empty while no leader is known.
 	address string
 	peer    rpc.Peer
-	// hasWrongSecret means that waiting for a leader is futile.
+	// hasWrongSecret makes calls fail without waiting for a leader.
 	hasWrongSecret bool
 	replaced       chan struct{}
 }
@@ -54,11 +54,14 @@ func (r *Router) observeView(view *protocol.View, isFromLeader, hasVolumes bool)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// A leader that a call has given up on returns only by naming itself, because followers name a dead one for a while.
+	// A leader that a call has given up on returns only by naming itself, because followers name a dead one for a
+	// while.
 	leader := r.leader.Load()
 	isNewLeader := view.Term > leader.term || isFromLeader && leader.address == ""
 	if isNewLeader {
-		r.setLeader(&leaderState{term: view.Term, address: view.LeaderAddress, peer: r.rpcClient.GetPeer(view.LeaderAddress)})
+		r.setLeader(&leaderState{
+			term: view.Term, address: view.LeaderAddress, peer: r.rpcClient.GetPeer(view.LeaderAddress),
+		})
 	} else if view.Term < leader.term {
 		return
 	}

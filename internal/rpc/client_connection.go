@@ -97,7 +97,9 @@ func (c *clientConnection) run(ctx context.Context, network Network, pingPhase t
 			// A caller must not mistake this for the expiry of its own context.
 			err = fmt.Errorf("no connection within %v", dialTimeout)
 		}
-		c.failCalls(&connectionFailure{err: fmt.Errorf("%w: %w", ErrNotSent, err), redialTime: time.Now().Add(redialDelay)})
+		c.failCalls(&connectionFailure{
+			err: fmt.Errorf("%w: %w", ErrNotSent, err), redialTime: time.Now().Add(redialDelay),
+		})
 		return
 	}
 	group, groupContext := errgroup.WithContext(ctx)

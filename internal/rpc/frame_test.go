@@ -17,7 +17,8 @@ func (m rawMessage) UnmarshalVT([]byte) error                        { return ni
 
 // FuzzFrameReader checks that every accepted frame encodes to the bytes from which it was decoded.
 func FuzzFrameReader(f *testing.F) {
-	seed, err := appendFrame(nil, frameHeader{kind: kindError, callID: 7, payloadBytes: 3}, &errorMessage{Code: 3, Message: "m"})
+	seed, err := appendFrame(nil, frameHeader{kind: kindError, callID: 7, payloadBytes: 3},
+		&errorMessage{Code: 3, Message: "m"})
 	require.NoError(f, err)
 	f.Add(append(seed, "abc"...))
 	f.Add(bytes.Repeat([]byte{1}, headerBytes))
@@ -41,7 +42,8 @@ func FuzzFrameReader(f *testing.F) {
 
 func TestUnknownWireVersionIsRefused(t *testing.T) {
 	require.NoError(t, newFrameReader(bytes.NewReader(appendPreamble(nil))).readPreamble())
-	require.ErrorContains(t, newFrameReader(strings.NewReader("ZALS\x02\x00\x00\x00")).readPreamble(), "peer uses version 2")
+	require.ErrorContains(t, newFrameReader(strings.NewReader("ZALS\x02\x00\x00\x00")).readPreamble(),
+		"peer uses version 2")
 	require.ErrorIs(t, newFrameReader(strings.NewReader("GET / HTTP/1.1")).readPreamble(), errWireVersion)
 }
 

@@ -96,9 +96,12 @@ func (m Method[Request, Response]) HandleWithPayload(
 }
 
 // Handle is HandleWithPayload for a method without payload.
-func (m Method[Request, Response]) Handle(server *Server, handler func(ctx context.Context, request Request) (Response, error)) {
-	m.HandleWithPayload(server, func(ctx context.Context, request Request, _ *buffer.Buffer) (Response, *buffer.Buffer, error) {
-		response, err := handler(ctx, request)
-		return response, nil, err
-	})
+func (m Method[Request, Response]) Handle(
+	server *Server, handler func(ctx context.Context, request Request) (Response, error),
+) {
+	m.HandleWithPayload(server,
+		func(ctx context.Context, request Request, _ *buffer.Buffer) (Response, *buffer.Buffer, error) {
+			response, err := handler(ctx, request)
+			return response, nil, err
+		})
 }

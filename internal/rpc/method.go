@@ -30,7 +30,8 @@ type messagePointer[T any] interface {
 }
 
 // NewMethod returns the method with the given wire ID.
-func NewMethod[RequestValue, ResponseValue any, Request messagePointer[RequestValue], Response messagePointer[ResponseValue]](
+func NewMethod[RequestValue, ResponseValue any, Request messagePointer[RequestValue],
+	Response messagePointer[ResponseValue]](
 	id uint8, name string, class Class,
 ) Method[Request, Response] {
 	return Method[Request, Response]{
@@ -65,7 +66,9 @@ func (m *untypedMethod) wrapError(address string, err error) error {
 	return fmt.Errorf("%s at %s: %w", m.name, address, err)
 }
 
-func (m *untypedMethod) enqueueRequest(peer Peer, request Message, payload *buffer.Buffer, callback any) (call Call, err error) {
+func (m *untypedMethod) enqueueRequest(
+	peer Peer, request Message, payload *buffer.Buffer, callback any,
+) (call Call, err error) {
 	pending := pendingCall{method: m, callback: callback, transferBytes: payload.Len() + peer.replyBytes}
 	if call.connection, err = peer.endpoint.getConnection(m.class, pending.transferBytes); err == nil {
 		call.id, err = call.connection.startCall(request, payload, pending)

@@ -36,7 +36,8 @@ func startServer(t *testing.T, network rpc.Network, address string) (*rpc.Server
 	require.NoError(t, err)
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
 	methodEcho.HandleWithPayload(server,
-		func(_ context.Context, request *protocol.Header, payload *buffer.Buffer) (*protocol.Header, *buffer.Buffer, error) {
+		func(_ context.Context, request *protocol.Header, payload *buffer.Buffer) (*protocol.Header, *buffer.Buffer,
+			error) {
 			return request, payload.Retain(), nil
 		})
 	var group sync.WaitGroup
@@ -88,7 +89,8 @@ func TestConcurrentCallsOverTLSReturnTheirOwnReplies(t *testing.T) {
 
 func TestWrongSecretIsRefused(t *testing.T) {
 	_, address := startServer(t, newTLSNetwork(t, rpc.GenerateSecret()), "127.0.0.1:0")
-	_, err := methodEcho.Call(t.Context(), connectPeer(t, newTLSNetwork(t, rpc.GenerateSecret()), address), &protocol.Header{})
+	_, err := methodEcho.Call(t.Context(), connectPeer(t, newTLSNetwork(t, rpc.GenerateSecret()), address),
+		&protocol.Header{})
 	require.ErrorIs(t, err, rpc.ErrWrongSecret)
 	require.ErrorIs(t, err, rpc.ErrNotSent)
 }
@@ -110,10 +112,11 @@ func TestErrorKeepsCodeAndMessage(t *testing.T) {
 func TestOneWayRequestsArriveInOrder(t *testing.T) {
 	runOnFabric(t, func(t *testing.T, _ *rpctest.Fabric, server *rpc.Server, peer rpc.Peer) {
 		var expected, actual []string
-		methodControl.HandleInline(server, func(_ context.Context, request *protocol.Header, _ *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
-			actual = append(actual, request.Name)
-			reply.Send(&protocol.Empty{}, nil)
-		})
+		methodControl.HandleInline(server,
+			func(_ context.Context, request *protocol.Header, _ *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
+				actual = append(actual, request.Name)
+				reply.Send(&protocol.Empty{}, nil)
+			})
 		for index := range 1000 {
 			expected = append(expected, fmt.Sprint(index))
 			require.NoError(t, methodControl.Send(peer, &protocol.Header{Name: expected[index]}, nil))

@@ -32,7 +32,8 @@ func ParseSecret(text string) (Secret, error) {
 	digits := strings.TrimSpace(strings.TrimPrefix(text, "\ufeff"))
 	decoded, err := hex.DecodeString(digits)
 	if err != nil || len(decoded) != len(Secret{}) {
-		return Secret{}, fmt.Errorf("cluster secret must be 64 hexadecimal digits in UTF-8; found %d bytes of other text", len(digits))
+		return Secret{}, fmt.Errorf(
+			"cluster secret must be 64 hexadecimal digits in UTF-8; found %d bytes of other text", len(digits))
 	}
 	return Secret(decoded), nil
 }

@@ -52,7 +52,9 @@ func NewTLSNetwork(secret Secret) (Network, error) {
 	roots := x509.NewCertPool()
 	roots.AddCert(certificate)
 	return &tlsNetwork{config: &tls.Config{
-		Certificates:                []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey, Leaf: certificate}},
+		Certificates: []tls.Certificate{{
+			Certificate: [][]byte{encoded}, PrivateKey: privateKey, Leaf: certificate,
+		}},
 		RootCAs:                     roots,
 		ClientCAs:                   roots,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,

@@ -24,6 +24,9 @@ const (
 	deadlineResolution = 100 * time.Millisecond
 )
 
+// errSendQueueFull is allocated once, because it is returned under overload.
+var errSendQueueFull = fmt.Errorf("%w: more than %d bytes wait for the connection", ErrOverloaded, maxQueuedBytes)
+
 // batchWriter is implemented by connections that can combine several writes into one system call.
 type batchWriter interface {
 	beginBatch()
@@ -73,7 +76,9 @@ type frameWriter struct {
 
 func newFrameWriter(load *callCounter) *frameWriter {
 	preamble := appendPreamble(nil)
-	return &frameWriter{wakeup: async.NewSignal(), load: load, pending: frameBatch{encoded: preamble}, queuedBytes: len(preamble)}
+	return &frameWriter{
+		wakeup: async.NewSignal(), load: load, pending: frameBatch{encoded: preamble}, queuedBytes: len(preamble),
+	}
 }
 
 // enqueue encodes message, retains payload and returns without blocking. A full queue refuses all frames but those
@@ -86,7 +91,7 @@ func (w *frameWriter) enqueue(header frameHeader, message Message, payload *buff
 		return fmt.Errorf("%w: %w", ErrNotSent, net.ErrClosed)
 	}
 	if w.queuedBytes > maxQueuedBytes && message != nil {
-		return ErrOverloaded
+		return errSendQueueFull
 	}
 	previousBytes := len(w.pending.encoded)
 	encoded, err := appendFrame(w.pending.encoded, header, message)

@@ -19,15 +19,15 @@ const (
 const (
 	// minBurstLimit requests may be active at once without any history.
 	minBurstLimit = 8192
-	// A backlog of burstHorizon at the recent throughput is not yet an overload, which covers an election.
-	burstHorizon = 1200 * time.Millisecond
+	// A backlog of burstWindow at the recent throughput is not yet an overload, which covers an election.
+	burstWindow = 1200 * time.Millisecond
 
-	// An overload ends overloadDuration after the last refusal. Until then, shorter horizons keep the queues short.
+	// An overload ends overloadDuration after the last refusal. Until then, shorter windows keep the queues short.
 	overloadDuration = time.Second
-	overloadHorizon  = 100 * time.Millisecond
+	overloadWindow   = 100 * time.Millisecond
 	minOverloadLimit = 256
 	// Writes have a limit of their own too, because fast reads would hide a queue at the disks.
-	overloadWriteHorizon  = 300 * time.Millisecond
+	overloadWriteWindow   = 300 * time.Millisecond
 	minOverloadWriteLimit = 64
 	// maxWriteShare is the part of the limit that writes can take from reads, which keeps reads going while writes wait
 	// for slow or missing volumes.
@@ -71,7 +71,7 @@ func (l *Limiter) computeLimits() (limit, writeLimit float64) {
 	if l.isOverloaded() {
 		return sample.computeOverloadLimits()
 	}
-	burstLimit := max(minBurstLimit, sample.countServedWithin(burstHorizon))
+	burstLimit := max(minBurstLimit, sample.countServedWithin(burstWindow))
 	return burstLimit, burstLimit
 }
 
@@ -110,7 +110,7 @@ func (l *Limiter) takeSample(previous *throughputSample) {
 	if previous != nil {
 		next.deriveFrom(previous, l.isOverloaded())
 	}
-	if l.sample.CompareAndSwap(previous, next) && next.standingCount > maxStandingCount {
+	if l.sample.CompareAndSwap(previous, next) && next.backlogScore > maxBacklogScore {
 		l.RecordOverload()
 	}
 }

@@ -50,7 +50,8 @@ func (m *queueModel) offerLoad(duration time.Duration, utilization float64) (res
 		for range int(utilization * capacityPerMillisecond) {
 			m.offerRequest(&result)
 		}
-		for count := 0; count < m.capacity && len(m.queue) > 0 && time.Since(m.queue[0].startTime) >= m.minLatency; count++ {
+		for count := 0; count < m.capacity && len(m.queue) > 0 &&
+			time.Since(m.queue[0].startTime) >= m.minLatency; count++ {
 			m.serveRequest(m.queue[0], &result)
 			m.queue = m.queue[1:]
 		}
@@ -97,9 +98,9 @@ func TestOverloadKeepsGoodputAndMixWithAShortQueue(t *testing.T) {
 		result := model.offerLoad(3*time.Second, 2)
 		require.Equal(t, 3000*capacityPerMillisecond, result.servedCounts[Read]+result.servedCounts[Write])
 		require.InEpsilon(t, 3000*capacityPerMillisecond*writeShare, result.servedCounts[Write], 0.05)
-		require.Less(t, result.maxLatency, 5*overloadHorizon)
+		require.Less(t, result.maxLatency, 5*overloadWindow)
 
-		model.offerLoad(overloadHorizon, 0.5)
+		model.offerLoad(overloadWindow, 0.5)
 		require.Zero(t, model.offerLoad(time.Second, 0.5).refusedCounts)
 	})
 }
@@ -115,21 +116,21 @@ func TestOverloadedDisksRefuseOnlyWrites(t *testing.T) {
 	})
 }
 
-func TestRefusalsEndAlthoughLatencyExceedsTheHorizon(t *testing.T) {
+func TestRefusalsEndAlthoughLatencyExceedsTheWindow(t *testing.T) {
 	runWithModel(t, func(t *testing.T, model *queueModel) {
-		model.minLatency = 3 * overloadHorizon
+		model.minLatency = 3 * overloadWindow
 		require.NotZero(t, model.offerLoad(10*time.Second, 2).refusedCounts)
 		model.offerLoad(5*time.Second, 0.7)
 		require.Zero(t, model.offerLoad(5*time.Second, 0.7).refusedCounts)
 	})
 }
 
-func TestSlowClusterRefusesAStandingBacklogButNoClosedLoop(t *testing.T) {
+func TestSlowClusterRefusesASustainedBacklogButNoClosedLoop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		model := &queueModel{random: rand.New(rand.NewPCG(1, 1)), capacity: 1}
 		var closedLoop loadResult
 		for range 5000 {
-			for range minStandingBacklog - len(model.queue) {
+			for range minSustainedBacklog - len(model.queue) {
 				model.offerRequest(&closedLoop)
 			}
 			model.offerLoad(time.Millisecond, 0)

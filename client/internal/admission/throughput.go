@@ -9,11 +9,12 @@ const (
 	sampleInterval     = 500 * time.Millisecond
 	throughputHalfLife = 10 * time.Second
 
-	// A backlog beyond both standingHorizon and minStandingBacklog is an overload once it has stood for longer than that
-	// of an election takes to drain. Up to minStandingBacklog callers that wait for their answers never cause one.
-	standingHorizon    = 200 * time.Millisecond
-	minStandingBacklog = 2048
-	maxStandingCount   = int(3500 * time.Millisecond / sampleInterval)
+	// A backlog beyond both sustainedBacklogWindow and minSustainedBacklog is an overload once it has lasted longer
+	// than that of an election takes to drain. Up to minSustainedBacklog callers that wait for their answers never
+	// cause one.
+	sustainedBacklogWindow = 200 * time.Millisecond
+	minSustainedBacklog    = 2048
+	maxBacklogScore        = int(3500 * time.Millisecond / sampleInterval)
 	// A sample counts longBacklogWeight times if its backlog is more than an election causes.
 	longBacklogWeight = 4
 )
@@ -24,9 +25,9 @@ type throughputSample struct {
 	activeCounts, servedCounts [kindCount]int64
 	// peakRates are the decaying maxima of the requests served per second.
 	peakRates [kindCount]float64
-	// standingCount rises with each sample that finds a standing backlog, and falls with each that does not.
-	standingCount int
-	search        scaleSearch
+	// backlogScore rises with each sample that finds a backlog, and falls with each that does not.
+	backlogScore int
+	search       scaleSearch
 }
 
 // deriveFrom sets the fields that depend on earlier samples.
@@ -37,43 +38,44 @@ func (s *throughputSample) deriveFrom(previous *throughputSample, isOverloaded b
 		rates[kind] = float64(s.servedCounts[kind]-previous.servedCounts[kind]) / seconds
 		s.peakRates[kind] = max(rates[kind], previous.peakRates[kind]*math.Exp2(-seconds/throughputHalfLife.Seconds()))
 	}
-	s.standingCount, s.search = min(previous.standingCount, maxStandingCount), previous.search
+	s.backlogScore, s.search = min(previous.backlogScore, maxBacklogScore), previous.search
 	backlog := float64(s.activeCounts[Read])
 	if rates[Write] > 0 { // Otherwise the writes may be waiting for a fault to end, which says nothing about the load.
 		backlog += float64(s.activeCounts[Write])
 	}
-	standingBacklog := max(minStandingBacklog, s.countServedWithin(standingHorizon))
+	backlogThreshold := max(minSustainedBacklog, s.countServedWithin(sustainedBacklogWindow))
 	switch {
 	case isOverloaded:
 		// A backlog that returns soon after the refusals have paused is the same overload.
-		s.standingCount, s.search = maxStandingCount, s.search.advance(rates, s.isDraining())
-	case backlog <= standingBacklog:
+		s.backlogScore, s.search = maxBacklogScore, s.search.advance(rates, s.isDraining())
+	case backlog <= backlogThreshold:
 		// One low sample may only mean that requests are waiting for a CPU before they are counted.
-		s.standingCount, s.search = max(0, s.standingCount-1), scaleSearch{}
-	case backlog <= s.countServedWithin(standingHorizon)*s.search.getScale():
+		s.backlogScore, s.search = max(0, s.backlogScore-1), scaleSearch{}
+	case backlog <= s.countServedWithin(sustainedBacklogWindow)*s.search.getScale():
 		// The last overload has shown that the cluster needs this backlog for its throughput.
-	case backlog > s.countServedWithin(burstHorizon):
-		s.standingCount += longBacklogWeight
+	case backlog > s.countServedWithin(burstWindow):
+		s.backlogScore += longBacklogWeight
 	default:
-		s.standingCount++
+		s.backlogScore++
 	}
 }
 
 // computeOverloadLimits returns the limits on all active requests and on the active writes during an overload.
 func (s *throughputSample) computeOverloadLimits() (limit, writeLimit float64) {
 	scale := s.search.getScale()
-	return scale * max(minOverloadLimit, s.countServedWithin(overloadHorizon)),
-		scale * max(minOverloadWriteLimit, s.peakRates[Write]*overloadWriteHorizon.Seconds())
+	return scale * max(minOverloadLimit, s.countServedWithin(overloadWindow)),
+		scale * max(minOverloadWriteLimit, s.peakRates[Write]*overloadWriteWindow.Seconds())
 }
 
 // isDraining reports whether the backlog still reflects earlier, higher limits.
 func (s *throughputSample) isDraining() bool {
 	const tolerance = 1.5
 	limit, writeLimit := s.computeOverloadLimits()
-	return float64(s.activeCounts[Read]+s.activeCounts[Write]) > tolerance*limit || float64(s.activeCounts[Write]) > tolerance*writeLimit
+	return float64(s.activeCounts[Read]+s.activeCounts[Write]) > tolerance*limit ||
+		float64(s.activeCounts[Write]) > tolerance*writeLimit
 }
 
-// countServedWithin returns the number of requests that the cluster serves in horizon at its recent throughput.
-func (s *throughputSample) countServedWithin(horizon time.Duration) float64 {
-	return (s.peakRates[Read] + s.peakRates[Write]) * horizon.Seconds()
+// countServedWithin returns the number of requests that the cluster serves in window at its recent throughput.
+func (s *throughputSample) countServedWithin(window time.Duration) float64 {
+	return (s.peakRates[Read] + s.peakRates[Write]) * window.Seconds()
 }

@@ -116,7 +116,9 @@ func (c *Cache) Add(chunk *protocol.Chunk, payload *buffer.Buffer) {
 
 // GetOrLoad is Get that adds the result of load on a miss. Concurrent misses wait for the first one's load, and run
 // their own only if it fails, so one caller's cancellation never fails another.
-func (c *Cache) GetOrLoad(ctx context.Context, chunk *protocol.Chunk, load func() (*buffer.Buffer, error)) (*buffer.Buffer, error) {
+func (c *Cache) GetOrLoad(
+	ctx context.Context, chunk *protocol.Chunk, load func() (*buffer.Buffer, error),
+) (*buffer.Buffer, error) {
 	if c == nil {
 		return load()
 	}
@@ -149,5 +151,8 @@ func (c *Cache) GetStatistics() Statistics {
 	if c == nil {
 		return Statistics{}
 	}
-	return Statistics{HitCount: c.hitCount.Load(), MissCount: c.missCount.Load(), UsedBytes: c.entries.WeightedSize() + c.small.getUsedBytes()}
+	return Statistics{
+		HitCount: c.hitCount.Load(), MissCount: c.missCount.Load(),
+		UsedBytes: c.entries.WeightedSize() + c.small.getUsedBytes(),
+	}
 }

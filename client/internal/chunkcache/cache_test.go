@@ -57,7 +57,9 @@ func TestCancelledLoadDoesNotFailAWaiter(t *testing.T) {
 			})
 		}()
 		synctest.Wait()
-		payload, err := cache.GetOrLoad(t.Context(), newChunk(1), func() (*buffer.Buffer, error) { return newPayload(1), nil })
+		payload, err := cache.GetOrLoad(t.Context(), newChunk(1), func() (*buffer.Buffer, error) {
+			return newPayload(1), nil
+		})
 		require.NoError(t, err)
 		require.Equal(t, newPayload(1).Bytes(), payload.Bytes())
 	})
@@ -71,7 +73,9 @@ func TestEvictionNeverRecyclesABufferInUse(t *testing.T) {
 		readers.Go(func() error {
 			for step := range 2000 {
 				id := byte(step * (readerIndex + 1) % 31)
-				payload, err := cache.GetOrLoad(t.Context(), newChunk(id), func() (*buffer.Buffer, error) { return newPayload(id), nil })
+				payload, err := cache.GetOrLoad(t.Context(), newChunk(id), func() (*buffer.Buffer, error) {
+					return newPayload(id), nil
+				})
 				if err != nil {
 					return err
 				}

@@ -26,12 +26,14 @@ func (c smallCache) acceptsChunk(chunkKey key) bool {
 }
 
 func (k key) appendEncoded(destination []byte) []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(destination, uint64(k.transactionID)), uint64(k.size)<<32|uint64(k.checksum))
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(destination, uint64(k.transactionID)),
+		uint64(k.size)<<32|uint64(k.checksum))
 }
 
 func (c smallCache) getPayload(chunkKey key) *buffer.Buffer {
 	payload := buffer.Get(int(chunkKey.size))
-	if copied := c.chunks.Get(payload.Bytes()[:0], chunkKey.appendEncoded(make([]byte, 0, 16))); len(copied) != payload.Len() {
+	copied := c.chunks.Get(payload.Bytes()[:0], chunkKey.appendEncoded(make([]byte, 0, 16)))
+	if len(copied) != payload.Len() {
 		payload.Release()
 		return nil
 	}

@@ -16,7 +16,8 @@ func TestSmallChunksAreCopiedAndBounded(t *testing.T) {
 	defer cache.Clear()
 	describeChunk := func(index int) (*protocol.Chunk, []byte) {
 		content := bytes.Repeat([]byte{byte(index)}, 1+index*37%maxSmallChunkBytes)
-		return &protocol.Chunk{Size: uint32(len(content)), Replicas: []*protocol.Replica{{TransactionId: protocol.TransactionID(index)}}}, content
+		return &protocol.Chunk{Size: uint32(len(content)),
+			Replicas: []*protocol.Replica{{TransactionId: protocol.TransactionID(index)}}}, content
 	}
 	for index := range chunkCount {
 		chunk, content := describeChunk(index)

@@ -41,7 +41,8 @@ func (s *keepaliveSet) run(ctx context.Context, router *routing.Router) {
 		if ids := s.list(); len(ids) > 0 {
 			callContext, cancel := context.WithTimeout(ctx, protocol.KeepaliveInterval)
 			// A lost keepalive costs at most an abort, after which the write begins again.
-			_, _ = routing.CallLeader(callContext, router, protocol.MethodKeepalive, &protocol.KeepaliveRequest{TransactionIds: ids})
+			_, _ = routing.CallLeader(callContext, router, protocol.MethodKeepalive,
+				&protocol.KeepaliveRequest{TransactionIds: ids})
 			cancel()
 		}
 	})

@@ -106,7 +106,9 @@ func selectReplica(chunkChecksum uint32, offset, replicaCount int) int {
 	return int((uint64(chunkChecksum) + uint64(offset)) % uint64(replicaCount))
 }
 
-func (r *Reader) startRead(blocks BlockRange, replica *protocol.Replica, callback func(*protocol.ReadResponse, *buffer.Buffer, error)) rpc.Call {
+func (r *Reader) startRead(
+	blocks BlockRange, replica *protocol.Replica, callback func(*protocol.ReadResponse, *buffer.Buffer, error),
+) rpc.Call {
 	peer, clusterID, err := r.volumes.findPeer(replica.VolumeId)
 	if err != nil {
 		callback(nil, nil, err)
@@ -129,9 +131,11 @@ func verifyReply(blocks BlockRange, reply retry.Reply[*protocol.ReadResponse]) e
 		return reply.Err
 	}
 	if expected := blocks.End - blocks.Start; reply.Payload.Len() != expected {
-		return protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "read returned %d bytes, expected %d", reply.Payload.Len(), expected)
+		return protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "read returned %d bytes, expected %d",
+			reply.Payload.Len(), expected)
 	}
-	return protocol.VerifyBlocks(blocks.Chunk.Checksum, reply.Response.BlockChecksums, blocks.Start/protocol.BlockBytes, reply.Payload.Bytes())
+	return protocol.VerifyBlocks(blocks.Chunk.Checksum, reply.Response.BlockChecksums, blocks.Start/protocol.BlockBytes,
+		reply.Payload.Bytes())
 }
 
 func (r *Reader) reportDamage(blocks BlockRange, replica *protocol.Replica, cause error) {

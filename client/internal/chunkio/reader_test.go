@@ -31,15 +31,20 @@ func startFakeCluster(t *testing.T, replicas []storedReplica) (*Reader, chan *pr
 	logger, fabric, reports := slog.New(slog.DiscardHandler), rpctest.NewFabric(), make(chan *protocol.MarkDamaged, 100)
 	view := &protocol.View{Term: 1, LeaderAddress: fakeAddress, VolumesVersion: 1}
 	for index := range replicas {
-		view.Volumes = append(view.Volumes, &protocol.VolumeRoute{VolumeId: protocol.VolumeID(index), Address: fakeAddress})
+		view.Volumes = append(view.Volumes, &protocol.VolumeRoute{
+			VolumeId: protocol.VolumeID(index), Address: fakeAddress,
+		})
 	}
 	server := rpc.NewServer(logger)
-	protocol.MethodGetView.Handle(server, func(context.Context, *protocol.ViewRequest) (*protocol.View, error) { return view, nil })
-	protocol.MethodReportDamage.Handle(server, func(_ context.Context, report *protocol.MarkDamaged) (*protocol.Empty, error) {
-		reports <- report
-		return &protocol.Empty{}, nil
-	})
-	protocol.MethodRead.HandleWithPayload(server, func(_ context.Context, request *protocol.ReadRequest, _ *buffer.Buffer) (*protocol.ReadResponse, *buffer.Buffer, error) {
+	protocol.MethodGetView.Handle(server,
+		func(context.Context, *protocol.ViewRequest) (*protocol.View, error) { return view, nil })
+	protocol.MethodReportDamage.Handle(server,
+		func(_ context.Context, report *protocol.MarkDamaged) (*protocol.Empty, error) {
+			reports <- report
+			return &protocol.Empty{}, nil
+		})
+	protocol.MethodRead.HandleWithPayload(server, func(_ context.Context, request *protocol.ReadRequest,
+		_ *buffer.Buffer) (*protocol.ReadResponse, *buffer.Buffer, error) {
 		replica := replicas[request.VolumeId]
 		if replica.payload == nil {
 			return nil, nil, protocol.Errorf(protocol.Code_REPLICA_NOT_FOUND, "no such replica")
@@ -63,7 +68,8 @@ func startFakeCluster(t *testing.T, replicas []storedReplica) (*Reader, chan *pr
 
 func TestReadSkipsAndReportsDamagedReplicas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		content, foreign := bytes.Repeat([]byte("a"), 2*protocol.BlockBytes), bytes.Repeat([]byte("b"), 2*protocol.BlockBytes)
+		content, foreign := bytes.Repeat([]byte("a"), 2*protocol.BlockBytes),
+			bytes.Repeat([]byte("b"), 2*protocol.BlockBytes)
 		table := protocol.AppendBlockChecksums(nil, content)
 		replicas := []storedReplica{
 			{table, content},
@@ -73,7 +79,10 @@ func TestReadSkipsAndReportsDamagedReplicas(t *testing.T) {
 			{},
 		}
 		reader, reports := startFakeCluster(t, replicas)
-		chunk := &protocol.Chunk{Size: uint32(len(content)), Checksum: protocol.ComputeChunkChecksum(content), Owner: &protocol.Owner{UploadId: 7}}
+		chunk := &protocol.Chunk{
+			Size: uint32(len(content)), Checksum: protocol.ComputeChunkChecksum(content),
+			Owner: &protocol.Owner{UploadId: 7},
+		}
 		blocks := BlockRange{Bucket: "photos", Key: "key", Chunk: chunk, End: len(content)}
 		for damagedID := protocol.VolumeID(1); int(damagedID) < len(replicas); damagedID++ {
 			chunk.Replicas = []*protocol.Replica{{VolumeId: damagedID}}

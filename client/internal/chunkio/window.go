@@ -50,5 +50,6 @@ func (w *window) runWrite(ctx context.Context, size int, write func() error) err
 }
 
 func isOutage(code protocol.Code) bool {
-	return code == protocol.Code_UNAVAILABLE || code == protocol.Code_TOO_FEW_VOLUMES || code == protocol.Code_OUTCOME_UNKNOWN
+	return code == protocol.Code_UNAVAILABLE || code == protocol.Code_TOO_FEW_VOLUMES ||
+		code == protocol.Code_OUTCOME_UNKNOWN
 }

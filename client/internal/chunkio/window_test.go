@@ -47,7 +47,8 @@ func TestOutageFailsQueuedWritesWithoutEffectButNotLaterOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWindow()
 		codes, durations := runBurst(t, w, windowBytes, protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "no leader"))
-		require.Equal(t, [3]protocol.Code{protocol.Code_OUTCOME_UNKNOWN, protocol.Code_UNAVAILABLE, protocol.Code_UNAVAILABLE}, codes)
+		require.Equal(t, [3]protocol.Code{protocol.Code_OUTCOME_UNKNOWN, protocol.Code_UNAVAILABLE,
+			protocol.Code_UNAVAILABLE}, codes)
 		require.Equal(t, time.Second, durations[2])
 
 		codes, _ = runBurst(t, w, windowBytes, nil)

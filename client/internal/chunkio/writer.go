@@ -136,8 +136,11 @@ func (w *chunkWrite) hasExpired() bool {
 func (w *chunkWrite) begin(ctx context.Context) (*protocol.BeginResponse, error) {
 	for {
 		avoidedVolumeIDs := mergeVolumeIDs(w.writer.avoided.list(), w.failedVolumeIDs...)
-		request := &protocol.BeginRequest{Write: w.description, AvoidedVolumeIds: avoidedVolumeIDs, RetryCount: w.retryCount}
-		placement, err := routing.CallLeaderWithTimeout(ctx, w.writer.router, protocol.MethodBegin, request, baseRequestTimeout)
+		request := &protocol.BeginRequest{
+			Write: w.description, AvoidedVolumeIds: avoidedVolumeIDs, RetryCount: w.retryCount,
+		}
+		placement, err := routing.CallLeaderWithTimeout(ctx, w.writer.router, protocol.MethodBegin, request,
+			baseRequestTimeout)
 		if !w.shouldRepeatBegin(protocol.GetCode(err)) {
 			return placement, err
 		}
@@ -158,7 +161,8 @@ func (w *chunkWrite) shouldRepeatBegin(code protocol.Code) bool {
 	}
 }
 
-// isPastAdmission reports whether refusing the write would waste its upload's earlier chunks. It then waits instead.
+// isPastAdmission reports whether refusing the write would waste its upload's earlier chunks. It then waits
+// instead.
 func (w *chunkWrite) isPastAdmission() bool {
 	return w.description.Owner.ChunkIndex > 0
 }
@@ -168,17 +172,23 @@ func (w *chunkWrite) runTransaction(ctx context.Context, placement *protocol.Beg
 	defer w.writer.keepalives.remove(placement.TransactionId)
 	votes, err := w.stage(ctx, placement)
 	if err != nil {
-		routing.NotifyLeader(w.writer.router, protocol.MethodAbort, &protocol.Abort{TransactionId: placement.TransactionId})
+		routing.NotifyLeader(w.writer.router, protocol.MethodAbort, &protocol.Abort{
+			TransactionId: placement.TransactionId,
+		})
 		return nil, err
 	}
-	return w.commit(ctx, &protocol.Commit{TransactionId: placement.TransactionId, Votes: votes, Request: w.description.Request})
+	return w.commit(ctx, &protocol.Commit{
+		TransactionId: placement.TransactionId, Votes: votes, Request: w.description.Request,
+	})
 }
 
 func (w *chunkWrite) commit(ctx context.Context, request *protocol.Commit) (*protocol.Outcome, error) {
 	for {
-		outcome, err := routing.CallLeaderWithTimeout(ctx, w.writer.router, protocol.MethodCommit, request, baseRequestTimeout)
+		outcome, err := routing.CallLeaderWithTimeout(ctx, w.writer.router, protocol.MethodCommit, request,
+			baseRequestTimeout)
 		if outcome.GetCode() == protocol.Code_ABORTED || protocol.GetCode(err) == protocol.Code_ABORTED {
-			return nil, fmt.Errorf("%w: the leader aborted %s", errTransactionFailed, protocol.FormatTransactionID(request.TransactionId))
+			return nil, fmt.Errorf("%w: the leader aborted %s", errTransactionFailed,
+				protocol.FormatTransactionID(request.TransactionId))
 		}
 		if protocol.GetCode(err) == protocol.Code_OVERLOADED && !w.hasExpired() {
 			if err = w.backoff.Wait(ctx); err == nil {
@@ -193,8 +203,8 @@ func (w *chunkWrite) commit(ctx context.Context, request *protocol.Commit) (*pro
 // prepareRetry returns nil to begin another transaction after failure, or the reason to give up.
 func (w *chunkWrite) prepareRetry(ctx context.Context, failure error) error {
 	w.retryCount++
-	isFutile := w.retryCount >= minTransactionCount && time.Since(w.startTime) >= routing.UnavailableTimeout
-	if !errors.Is(failure, errTransactionFailed) || isFutile || w.hasExpired() {
+	isRetryLimitReached := w.retryCount >= minTransactionCount && time.Since(w.startTime) >= routing.UnavailableTimeout
+	if !errors.Is(failure, errTransactionFailed) || isRetryLimitReached || w.hasExpired() {
 		return failure
 	}
 	w.writer.retryCount.Add(1)

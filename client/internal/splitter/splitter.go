@@ -125,7 +125,8 @@ func (s *Splitter) checkBody(receivedBytes int64) error {
 	case s.hasLookahead && s.declaredBytes > 0 && receivedBytes == s.declaredBytes:
 		return fmt.Errorf("%w: it is longer than %d bytes", ErrSizeMismatch, s.declaredBytes)
 	case receivedBytes > protocol.MaxPartBytes:
-		return protocol.Errorf(protocol.Code_OBJECT_TOO_LARGE, "body exceeds the limit of %d bytes", protocol.MaxPartBytes)
+		return protocol.Errorf(protocol.Code_OBJECT_TOO_LARGE, "body exceeds the limit of %d bytes",
+			protocol.MaxPartBytes)
 	}
 	return nil
 }

@@ -43,14 +43,17 @@ func newRandomReader(size int) io.Reader {
 func TestChunksAndDigestsMatchTheBody(t *testing.T) {
 	source, err := io.ReadAll(newRandomReader(protocol.MaxChunkBytes + 1))
 	require.NoError(t, err)
-	boundaries := []int{1, memory.ExemptBytes, minChunkBytes, 100_000, segmentBytes, 400_000, minOverlappedBytes, protocol.MaxChunkBytes}
-	wrappers := []func(io.Reader) io.Reader{func(reader io.Reader) io.Reader { return reader }, iotest.HalfReader, iotest.DataErrReader}
+	boundaries := []int{1, memory.ExemptBytes, minChunkBytes, 100_000, segmentBytes, 400_000, minOverlappedBytes,
+		protocol.MaxChunkBytes}
+	wrappers := []func(io.Reader) io.Reader{func(reader io.Reader) io.Reader { return reader }, iotest.HalfReader,
+		iotest.DataErrReader}
 	rapid.Check(t, func(t *rapid.T) {
 		content := source[:rapid.SampledFrom(boundaries).Draw(t, "boundary")+rapid.IntRange(-1, 1).Draw(t, "delta")]
 		declaredBytes := rapid.SampledFrom([]int64{0, int64(len(content))}).Draw(t, "declaredBytes")
 		budget := memory.NewBudget(rapid.SampledFrom([]int64{1 << 20, 1 << 30}).Draw(t, "budgetBytes"))
 		var tee, chunks bytes.Buffer
-		splitter := NewAllocator(budget).NewSplitter(rapid.SampledFrom(wrappers).Draw(t, "wrapper")(bytes.NewReader(content)), declaredBytes, &tee)
+		splitter := NewAllocator(budget).NewSplitter(rapid.SampledFrom(wrappers).Draw(t,
+			"wrapper")(bytes.NewReader(content)), declaredBytes, &tee)
 		defer splitter.Close()
 
 		chunkCount, err := drainSplitter(t.Context(), splitter, &chunks)
@@ -73,10 +76,12 @@ func TestBadBodyHasNoLastChunk(t *testing.T) {
 		body     io.Reader
 		expected error
 	}{
-		"short":                {strings.NewReader("abc"), ErrSizeMismatch},
-		"long":                 {strings.NewReader("abcde"), ErrSizeMismatch},
-		"truncated":            {io.MultiReader(strings.NewReader("abcd"), iotest.ErrReader(io.ErrUnexpectedEOF)), io.ErrUnexpectedEOF},
-		"error with last byte": {iotest.DataErrReader(io.MultiReader(strings.NewReader("abcd"), iotest.ErrReader(errTrailer))), errTrailer},
+		"short": {strings.NewReader("abc"), ErrSizeMismatch},
+		"long":  {strings.NewReader("abcde"), ErrSizeMismatch},
+		"truncated": {io.MultiReader(strings.NewReader("abcd"), iotest.ErrReader(io.ErrUnexpectedEOF)),
+			io.ErrUnexpectedEOF},
+		"error with last byte": {iotest.DataErrReader(io.MultiReader(strings.NewReader("abcd"),
+			iotest.ErrReader(errTrailer))), errTrailer},
 	} {
 		splitter := NewAllocator(memory.NewBudget(1<<20)).NewSplitter(test.body, 4, nil)
 		_, err := splitter.ReadChunk(t.Context())
@@ -138,7 +143,8 @@ func TestSmallBudgetReceivesTheEndOfTheLargestBody(t *testing.T) {
 	const remainingBytes = 2 * streamChunkBytes
 	for _, budgetBytes := range []int64{1 << 20, 1_400_000, 4 << 20} {
 		synctest.Test(t, func(t *testing.T) {
-			splitter := NewAllocator(memory.NewBudget(budgetBytes)).NewSplitter(newRandomReader(remainingBytes), protocol.MaxPartBytes, nil)
+			splitter := NewAllocator(memory.NewBudget(budgetBytes)).NewSplitter(newRandomReader(remainingBytes),
+				protocol.MaxPartBytes, nil)
 			defer splitter.Close()
 			splitter.splitBytes = protocol.MaxPartBytes - remainingBytes
 			_, err := drainSplitter(t.Context(), splitter, io.Discard)

@@ -28,7 +28,9 @@ type attemptSet struct {
 }
 
 func newAttemptSet(targets []*Health, affinity uint64, storage []attempt) attemptSet {
-	return attemptSet{targets: targets, attempts: storage[:len(targets)], firstIndex: int(affinity % uint64(len(targets)))}
+	return attemptSet{
+		targets: targets, attempts: storage[:len(targets)], firstIndex: int(affinity % uint64(len(targets))),
+	}
 }
 
 // findUncalled returns the index of the best target that has not been called, or -1.
@@ -111,11 +113,11 @@ func (s attemptSet) areSilent(duration time.Duration) bool {
 	return true
 }
 
-// judgeTargets suspects the targets that were called before the one whose reply was accepted, and are still pending.
-func (s attemptSet) judgeTargets(acceptedIndex int, wasPrompt bool) {
+// updateHealths suspects the targets that were called before the one whose reply was accepted, and are still pending.
+func (s attemptSet) updateHealths(acceptedIndex int, wasWithinHedgeDelay bool) {
 	s.targets[acceptedIndex].RecordReply()
-	if wasPrompt {
-		s.targets[acceptedIndex].Trust()
+	if wasWithinHedgeDelay {
+		s.targets[acceptedIndex].ClearSuspicion()
 	}
 	for index, candidate := range s.attempts {
 		if candidate.isPending && candidate.startTime.Before(s.attempts[acceptedIndex].startTime) {

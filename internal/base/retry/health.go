@@ -54,8 +54,8 @@ func (h *Health) extendSuspicion(duration time.Duration) {
 	}
 }
 
-// Trust records that the node served a call promptly.
-func (h *Health) Trust() {
+// ClearSuspicion records that the node served a call promptly.
+func (h *Health) ClearSuspicion() {
 	if h.suspicionEnd.Load() != nil {
 		h.suspicionEnd.Store(nil)
 	}

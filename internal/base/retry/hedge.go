@@ -51,7 +51,8 @@ type HedgedCall[Response any] struct {
 	// TransferTime is added to the hedge delay, for a large reply.
 	TransferTime time.Duration
 	Timeout      time.Duration
-	// SilenceTimeout, if not 0, replaces Timeout while no target answers probes, which tells an outage from a slow transfer.
+	// SilenceTimeout, if not 0, replaces Timeout while no target answers probes, which tells an outage from a slow
+	// transfer.
 	SilenceTimeout time.Duration
 	// Start calls a target, with the contract of rpc.Method.Start.
 	Start func(targetIndex int, callback func(Response, *buffer.Buffer, error)) rpc.Call
@@ -75,7 +76,7 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 			latency := attempts.finish(reply.TargetIndex)
 			err := c.Verify(reply)
 			if err == nil {
-				attempts.judgeTargets(reply.TargetIndex, latency < delay)
+				attempts.updateHealths(reply.TargetIndex, latency < delay)
 				hedger.recordSuccess(latency)
 				return reply, nil
 			}

@@ -106,8 +106,9 @@ func TestBudgetBoundsHedgesWhenAllTargetsAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callCount = 1000
 		var hedger Hedger
-		runConcurrently(t, newFakeCall(&fakeNode{latency: time.Second}, &fakeNode{latency: time.Second}), &hedger, callCount)
-		require.LessOrEqual(t, hedger.CountHedges(), uint64(maxRetryBurst+callCount/successesPerRetry))
+		runConcurrently(t, newFakeCall(&fakeNode{latency: time.Second}, &fakeNode{latency: time.Second}), &hedger,
+			callCount)
+		require.LessOrEqual(t, hedger.CountHedges(), uint64(maxRetryBurst+callCount/tokensPerRetry))
 	})
 }
 
@@ -146,7 +147,8 @@ func TestLateReplyNeverAnswersAnotherCall(t *testing.T) {
 		var hedger Hedger
 		for range 20 {
 			runConcurrently(t, newFakeCall(&fakeNode{latency: time.Second}, &fakeNode{}), &hedger, 1)
-			require.Equal(t, 2*time.Second, runConcurrently(t, newFakeCall(&fakeNode{latency: 2 * time.Second}), &hedger, 1))
+			require.Equal(t, 2*time.Second,
+				runConcurrently(t, newFakeCall(&fakeNode{latency: 2 * time.Second}), &hedger, 1))
 		}
 	})
 }

@@ -38,7 +38,10 @@ func (p *WaiterPool) Get(targetCount int, interval time.Duration) *Waiter {
 		clear(waiter.attempts)
 		return waiter
 	}
-	return &Waiter{Replies: make(chan Reply[any], targetCount), ticker: time.NewTicker(interval), attempts: make([]attempt, targetCount)}
+	return &Waiter{
+		Replies: make(chan Reply[any], targetCount), ticker: time.NewTicker(interval),
+		attempts: make([]attempt, targetCount),
+	}
 }
 
 // Release stops waiter. It is reused only if the reply of every callback was accepted, because a late reply would
@@ -72,5 +75,7 @@ func WaitForReply[Response any](ctx context.Context, waiter *Waiter) (Reply[Resp
 // AcceptReply counts a reply that a callback of NewCallback[Response] has sent to waiter, and restores its type.
 func AcceptReply[Response any](waiter *Waiter, reply Reply[any]) Reply[Response] {
 	waiter.pendingCount--
-	return Reply[Response]{TargetIndex: reply.TargetIndex, Response: reply.Response.(Response), Payload: reply.Payload, Err: reply.Err}
+	return Reply[Response]{
+		TargetIndex: reply.TargetIndex, Response: reply.Response.(Response), Payload: reply.Payload, Err: reply.Err,
+	}
 }
