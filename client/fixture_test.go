@@ -155,7 +155,10 @@ func (f *fixture) findVolumes(key string) []*clustertest.Node {
 	view, err := routing.CallLeader(f.t.Context(), router, protocol.MethodGetView, &protocol.ViewRequest{})
 	require.NoError(f.t, err)
 	response, err := routing.CallAny(f.t.Context(), router, protocol.MethodLookup,
-		&protocol.LookupRequest{Bucket: bucket, Key: key})
+		&protocol.LookupRequest{
+			Bucket: bucket, Key: key,
+			SupportedVersion: protocol.SupportedClusterVersion,
+		})
 	require.NoError(f.t, err)
 	var volumes []*clustertest.Node
 	for _, replica := range response.Chunks[0].Replicas {

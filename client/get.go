@@ -62,7 +62,7 @@ func newLookupRequest(bucket, key string, options GetOptions) (*protocol.LookupR
 
 // lookUpObject makes a linearizable lookup (R8). The response omits the chunks that do not fit in one message.
 func (c *Client) lookUpObject(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-	request.MaxResponseBytes = c.maxLookupBytes
+	request.MaxResponseBytes, request.SupportedVersion = c.maxLookupBytes, protocol.SupportedClusterVersion
 	response, err := routing.CallWithAffinity(ctx, c.router, protocol.MethodLookup, request,
 		xxh3.HashString(request.Key))
 	return response, protocol.WithoutEffect(err)

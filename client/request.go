@@ -48,7 +48,10 @@ func (c *Client) newRequest(ctx context.Context, fields identity, payloadBytes i
 	if err != nil {
 		return nil, protocol.WithoutEffect(err)
 	}
-	request := &protocol.Request{DeadlineLogTime: logTime + chunkio.ComputeRequestTimeout(payloadBytes).Milliseconds()}
+	request := &protocol.Request{
+		DeadlineLogTime:  logTime + chunkio.ComputeRequestTimeout(payloadBytes).Milliseconds(),
+		SupportedVersion: protocol.SupportedClusterVersion,
+	}
 	if token := getIdempotencyToken(ctx); token != "" && fields != nil {
 		request.Id, request.HasIdempotencyToken = fields.deriveRequestID(token), true
 	} else {
@@ -90,6 +93,7 @@ func (c *Client) mutate(
 
 // query makes a linearizable read of the metadata.
 func (c *Client) query(ctx context.Context, query *protocol.Query) (*protocol.QueryResult, error) {
+	query.SupportedVersion = protocol.SupportedClusterVersion
 	result, err := routing.CallAny(ctx, c.router, protocol.MethodQuery, query)
 	return result, protocol.WithoutEffect(err)
 }

@@ -23,7 +23,10 @@ func (c *testCluster) abandonPut(leader rpc.Peer, logTime int64, key string, sta
 	copy(payload.Bytes(), newPhoto(key))
 	digest := md5.Sum(payload.Bytes())
 	write := &protocol.ChunkWrite{
-		Request:  &protocol.Request{Id: digest[:], DeadlineLogTime: logTime + time.Minute.Milliseconds()},
+		Request: &protocol.Request{
+			Id: digest[:], DeadlineLogTime: logTime + time.Minute.Milliseconds(),
+			SupportedVersion: protocol.SupportedClusterVersion,
+		},
 		Owner:    &protocol.Owner{Bucket: testBucket, Key: key},
 		Size:     photoBytes,
 		Checksum: protocol.ComputeChunkChecksum(payload.Bytes()),
@@ -110,9 +113,15 @@ func TestWritesAreRefusedUntilThreeVolumesAreLive(t *testing.T) {
 func TestVolumeOfAnotherClusterIsRefused(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
 		foreignID := c.getStatus().ClusterId + 1
-		_, heartbeatError := tryCallLeader(c, protocol.MethodHeartbeat, &protocol.Heartbeat{ClusterId: foreignID, VolumeId: 1})
+		_, heartbeatError := tryCallLeader(c, protocol.MethodHeartbeat, &protocol.Heartbeat{
+			ClusterId: foreignID, VolumeId: 1,
+			SupportedVersion: protocol.SupportedClusterVersion,
+		})
 		_, resolveError := tryCallLeader(c, protocol.MethodResolve, &protocol.ResolveRequest{ClusterId: foreignID, VolumeId: 1})
-		_, registerError := tryCallLeader(c, protocol.MethodRegister, &protocol.RegisterVolume{ClusterId: foreignID})
+		_, registerError := tryCallLeader(c, protocol.MethodRegister, &protocol.RegisterVolume{
+			ClusterId:        foreignID,
+			SupportedVersion: protocol.SupportedClusterVersion,
+		})
 		for _, err := range []error{heartbeatError, resolveError, registerError} {
 			require.Equal(t, protocol.Code_WRONG_CLUSTER, protocol.GetCode(err))
 		}

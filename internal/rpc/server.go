@@ -62,7 +62,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 }
 
 func (s *Server) serveConnection(ctx context.Context, connection net.Conn) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, peerAddressKey{}, connection.RemoteAddr().String()))
 	defer cancel()
 	writer := newFrameWriter(&s.activeCallCount)
 	context.AfterFunc(ctx, func() {

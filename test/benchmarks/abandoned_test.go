@@ -66,7 +66,10 @@ func (step abandonedStep) abandonPut(s *scenario, key string, content []byte) er
 	}
 	write := &protocol.ChunkWrite{
 		Owner: owner, Size: uint32(len(content)), Checksum: protocol.ComputeChunkChecksum(content), Digests: &protocol.Digests{Md5: make([]byte, 16)},
-		Request: &protocol.Request{Id: testcluster.GenerateContent(protocol.RequestIDBytes), DeadlineLogTime: logTime + time.Minute.Milliseconds()},
+		Request: &protocol.Request{
+			Id: testcluster.GenerateContent(protocol.RequestIDBytes), DeadlineLogTime: logTime + time.Minute.Milliseconds(),
+			SupportedVersion: protocol.SupportedClusterVersion,
+		},
 	}
 	placement, err := routing.CallLeader(ctx, router, protocol.MethodBegin, &protocol.BeginRequest{Write: write})
 	if err != nil {

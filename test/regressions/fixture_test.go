@@ -121,7 +121,7 @@ func (f *fixture) findVolumeNode(name string) *clustertest.Node {
 
 // listReplicas returns the replicas of the first chunk of key.
 func (f *fixture) listReplicas(key string) []*protocol.Replica {
-	request := &protocol.LookupRequest{Bucket: bucket, Key: key}
+	request := &protocol.LookupRequest{Bucket: bucket, Key: key, SupportedVersion: protocol.SupportedClusterVersion}
 	response, err := routing.CallAny(f.t.Context(), f.admin.Router, protocol.MethodLookup, request)
 	require.NoError(f.t, err)
 	return response.Chunks[0].Replicas

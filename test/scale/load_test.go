@@ -126,7 +126,8 @@ func (l *metadataLoad) stop() {
 func (g *group) newRequest() (*protocol.Request, error) {
 	logTime, err := g.admin.Router.GetLogTime(g.t.Context())
 	return &protocol.Request{
-		Id: testcluster.GenerateContent(protocol.RequestIDBytes), DeadlineLogTime: logTime + requestDeadlineMillis, HasIdempotencyToken: true,
+		SupportedVersion: protocol.SupportedClusterVersion,
+		Id:               testcluster.GenerateContent(protocol.RequestIDBytes), DeadlineLogTime: logTime + requestDeadlineMillis, HasIdempotencyToken: true,
 	}, err
 }
 
@@ -184,7 +185,10 @@ func (l *metadataLoad) selectPhoto() uint64 {
 func (l *metadataLoad) lookUpPhoto() error {
 	number := l.selectPhoto()
 	expected := l.group.library.describePhoto(number)
-	request := &protocol.LookupRequest{Bucket: bucketName, Key: expected.Write.Owner.Key}
+	request := &protocol.LookupRequest{
+		Bucket: bucketName, Key: expected.Write.Owner.Key,
+		SupportedVersion: protocol.SupportedClusterVersion,
+	}
 	actual, err := routing.CallWithAffinity(context.Background(), l.group.admin.Router, protocol.MethodLookup, request, number)
 	if err != nil {
 		return fmt.Errorf("look up photo %d: %w", number, err)

@@ -171,7 +171,10 @@ func (g *group) verifyRebuilt(node *testcluster.Node) {
 		lookups.Go(func() error {
 			expected := g.library.describePhoto(rand.Uint64N(g.photoCount))
 			actual, err := protocol.MethodLookup.Call(g.t.Context(), g.admin.RPC.GetPeer(node.Address),
-				&protocol.LookupRequest{Bucket: bucketName, Key: expected.Write.Owner.Key})
+				&protocol.LookupRequest{
+					Bucket: bucketName, Key: expected.Write.Owner.Key,
+					SupportedVersion: protocol.SupportedClusterVersion,
+				})
 			if err != nil {
 				return err
 			}

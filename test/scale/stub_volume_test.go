@@ -41,7 +41,8 @@ func (g *group) startStubVolume(index int) *stubVolume {
 	listener, err := g.network.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	v := &stubVolume{registration: &protocol.RegisterVolume{
-		DiskId: testcluster.GenerateContent(16), Address: listener.Addr().String(), Weight: 1,
+		SupportedVersion: protocol.SupportedClusterVersion,
+		DiskId:           testcluster.GenerateContent(16), Address: listener.Addr().String(), Weight: 1,
 		Name: fmt.Sprint("volume-", index+1), FailureDomain: fmt.Sprint("rack-", index%failureDomainCount+1),
 	}}
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
@@ -70,7 +71,10 @@ func (g *group) registerVolume(v *stubVolume) *protocol.RegisterResponse {
 
 func (v *stubVolume) newVote(id protocol.TransactionID, checksum uint32) *protocol.Vote {
 	_, sequence := protocol.SplitTransactionID(id)
-	return &protocol.Vote{VolumeId: v.id, Epoch: v.epoch.Load(), LogPosition: sequence, Checksum: checksum}
+	return &protocol.Vote{
+		VolumeId: v.id, Epoch: v.epoch.Load(), LogPosition: sequence, Checksum: checksum,
+		SupportedVersion: protocol.SupportedClusterVersion,
+	}
 }
 
 func (v *stubVolume) addHandlers(server *rpc.Server) {
@@ -99,7 +103,8 @@ func (v *stubVolume) sendHeartbeats(ctx context.Context, g *group, clusterID pro
 	defer client.Close()
 	for ; ctx.Err() == nil; time.Sleep(protocol.HeartbeatInterval) {
 		heartbeat := &protocol.Heartbeat{
-			ClusterId: clusterID, VolumeId: v.id, Epoch: v.epoch.Load(), IsWritable: v.isWritable.Load(),
+			SupportedVersion: protocol.SupportedClusterVersion,
+			ClusterId:        clusterID, VolumeId: v.id, Epoch: v.epoch.Load(), IsWritable: v.isWritable.Load(),
 			CapacityBytes: stubCapacityBytes, FreeBytes: stubCapacityBytes,
 		}
 		for _, address := range g.addresses {

@@ -16,7 +16,10 @@ import (
 const manyChunkCount = 3000
 
 func newRequest() *protocol.Request {
-	return &protocol.Request{Id: []byte(rand.Text())[:protocol.RequestIDBytes], DeadlineLogTime: time.Hour.Milliseconds()}
+	return &protocol.Request{
+		Id: []byte(rand.Text())[:protocol.RequestIDBytes], DeadlineLogTime: time.Hour.Milliseconds(),
+		SupportedVersion: protocol.SupportedClusterVersion,
+	}
 }
 
 func (f *fixture) applyMutation(mutation *protocol.Mutation) *protocol.Outcome {
