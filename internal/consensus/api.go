@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zalvora/zalstore/internal/consensus/readindex"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -27,7 +28,7 @@ var (
 	// ErrCommandTooLarge means that a command exceeds MaxCommandBytes.
 	ErrCommandTooLarge = errors.New("command is too large")
 	// ErrUnavailable is wrapped by the error of a read that this member cannot serve now. Another member may.
-	ErrUnavailable = errors.New("coordinator cannot serve linearizable reads")
+	ErrUnavailable = readindex.ErrUnavailable
 	// ErrChangeRefused is wrapped by the error of a change of members or leader that the group's state does not allow.
 	ErrChangeRefused = errors.New("change was refused")
 	// ErrInvalidCheckpoint is wrapped by an error of RestoreCheckpoint that left the old state usable.
@@ -58,12 +59,11 @@ type AppliedState struct {
 	Group []byte
 }
 
-// Scope identifies the part of the state that a read depends on or that a command can change. Different parts may
-// share a value, so it can be a hash.
-type Scope uint64
+// Scope identifies the part of the state that a read depends on or that a command can change.
+type Scope = readindex.Scope
 
 // WholeState is the scope that overlaps all others.
-const WholeState Scope = 0
+const WholeState = readindex.WholeState
 
 // StateMachine is the replicated state. An error stops the node, unless it comes from CreateCheckpoint or wraps
 // ErrInvalidCheckpoint.
@@ -147,8 +147,8 @@ type Member struct {
 
 	// Only the leader reports the remaining fields.
 
-	// MatchIndex is the last index that the member is known to hold.
-	MatchIndex uint64
+	// LagEntries is the number of applied entries that the member is not known to hold. It is 0 for the leader.
+	LagEntries uint64
 	// IsResponsive means that the member takes part in Raft and has recently answered.
 	IsResponsive bool
 	// SupportedVersion is the highest cluster version that the member supported when it last answered in this term.

@@ -50,7 +50,7 @@ func (p *appendPipeline) addMessage(message *raftpb.Message) {
 	p.next.totalBytes += getEntryBytes(message.Entries...) + len(message.Responses)*entryOverheadBytes
 }
 
-func (r *replica) startAppend() {
+func (r *raftLoop) startAppend() {
 	if r.appends.isBusy {
 		return
 	}
@@ -75,7 +75,7 @@ func (r *replica) startAppend() {
 	})
 }
 
-func (r *replica) completeAppend(batch appendBatch) {
+func (r *raftLoop) completeAppend(batch appendBatch) {
 	r.appends.worker = worker{}
 	r.tail.appendEntries(batch.entries)
 	for _, response := range batch.responses {

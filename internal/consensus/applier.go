@@ -11,12 +11,6 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// The group state has format 1 at cluster version 0, and format 2 above it.
-const (
-	groupStateFormat1 = 1
-	groupStateFormat2 = 2
-)
-
 // appliedGroup is a decoded AppliedState.
 type appliedGroup struct {
 	index, term uint64
@@ -58,10 +52,10 @@ type applier struct {
 	decodeError error
 }
 
-func (n *Node) newApplier() (*applier, error) {
+func (s *storage) newApplier() (*applier, error) {
 	result := &applier{
-		stateMachine: n.config.StateMachine, onLeadership: n.config.OnLeadership, prepareVersion: n.prepareClusterVersion,
-		getInitialVersion: func() protocol.ClusterVersion { return n.cluster.Load().InitialClusterVersion },
+		stateMachine: s.config.StateMachine, onLeadership: s.config.OnLeadership, prepareVersion: s.prepareClusterVersion,
+		getInitialVersion: func() protocol.ClusterVersion { return s.cluster.Load().InitialClusterVersion },
 	}
 	return result, result.loadState()
 }
@@ -83,28 +77,19 @@ func (a *applier) loadState() error {
 }
 
 func decodeAppliedState(stored AppliedState) (*appliedGroup, error) {
-	var group consensuspb.GroupState
-	if err := group.UnmarshalVT(stored.Group); err != nil {
-		return nil, fmt.Errorf("decode group state at index %d: %w", stored.Index, err)
-	}
-	if stored.Index > 0 && group.Version != groupStateFormat1 && group.Version != groupStateFormat2 {
-		return nil, fmt.Errorf("group state has format version %d, this release reads %d and %d",
-			group.Version, groupStateFormat1, groupStateFormat2)
+	group, err := consensuspb.DecodeGroupState(stored.Group, stored.Index)
+	if err != nil {
+		return nil, err
 	}
 	return &appliedGroup{
 		index: stored.Index, term: stored.Term, logTime: group.LogTime, version: group.ClusterVersion,
 		configuration: group.Configuration,
-	}, VersionLimits{}.checkSupported(group.ClusterVersion)
+	}, nil
 }
 
 func (g appliedGroup) encode() (AppliedState, error) {
-	state := &consensuspb.GroupState{
-		Version: groupStateFormat1, Configuration: g.configuration, LogTime: g.logTime, ClusterVersion: g.version,
-	}
-	if g.version > protocol.ClusterVersion0 {
-		state.Version = groupStateFormat2
-	}
-	group, err := state.MarshalVT()
+	state := &consensuspb.GroupState{Configuration: g.configuration, LogTime: g.logTime, ClusterVersion: g.version}
+	group, err := state.Encode()
 	return AppliedState{Index: g.index, Term: g.term, ClusterVersion: g.version, Group: group}, err
 }
 

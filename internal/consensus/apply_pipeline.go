@@ -11,7 +11,7 @@ const applyStageCount = 2
 
 // applyTask is either committed entries or the end of a term's leadership.
 type applyTask struct {
-	// leaderTerm is the term that the replica led when the entries committed, or 0.
+	// leaderTerm is the term that the Raft loop led when the entries committed, or 0.
 	leaderTerm uint64
 	entries    []*raftpb.Entry
 	responses  []*raftpb.Message
@@ -38,7 +38,7 @@ type applyPipeline struct {
 	lastProgress applyProgress
 }
 
-func (r *replica) enqueueCommittedEntries(message *raftpb.Message) {
+func (r *raftLoop) enqueueCommittedEntries(message *raftpb.Message) {
 	var leaderTerm uint64
 	var proposals []Proposal
 	if r.leader != nil {
@@ -52,11 +52,10 @@ func (r *replica) enqueueCommittedEntries(message *raftpb.Message) {
 	task.entries = append(task.entries, message.Entries...)
 	task.responses = append(task.responses, message.Responses...)
 	task.proposals = append(task.proposals, proposals...)
-	r.stop(r.unapplied.addEntries(message.Entries, r.node.config.StateMachine))
-	r.releaseReads()
+	r.stop(r.addUnappliedWrites(message.Entries))
 }
 
-func (r *replica) startApply() {
+func (r *raftLoop) startApply() {
 	p := &r.applies
 	if len(p.running) == applyStageCount || len(p.queue) == 0 {
 		return
@@ -119,15 +118,15 @@ func (t *applyTask) failProposals() {
 	fail(t.dropped, ErrNotLeader)
 }
 
-// abandonApplyTasks settles the queued tasks of a replica whose goroutines have ended.
-func (r *replica) abandonApplyTasks() {
+// abandonApplyTasks settles the queued tasks of a Raft loop whose goroutines have ended.
+func (r *raftLoop) abandonApplyTasks() {
 	for _, task := range r.applies.queue {
 		task.failProposals()
 	}
 	r.node.applier.announceLeadership(0)
 }
 
-func (r *replica) completeOldestApply() error {
+func (r *raftLoop) completeOldestApply() error {
 	task := r.applies.running[0]
 	if task.err != nil {
 		return task.err
@@ -146,12 +145,11 @@ func (r *replica) completeOldestApply() error {
 		r.step(response)
 	}
 	r.tail.trimEntries(r.appliedIndex, r.node.getTailBytes())
-	r.unapplied.removeApplied(r.appliedIndex)
-	r.releaseReads()
+	r.reads.SetAppliedIndex(r.appliedIndex)
 	return nil
 }
 
-func (r *replica) applyConfiguration(entry *raftpb.Entry) error {
+func (r *raftLoop) applyConfiguration(entry *raftpb.Entry) error {
 	change, configuration, err := decodeConfigurationEntry(entry)
 	if err != nil {
 		return err

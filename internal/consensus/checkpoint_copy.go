@@ -62,10 +62,10 @@ func (j *joiner) copyCheckpoint(ctx context.Context, source string) error {
 // startLeaseRenewal makes source retain the log after checkpoint until stop is called. Restoring a large checkpoint
 // takes longer than checkpointIdleTimeout, because every block is verified.
 func (j *joiner) startLeaseRenewal(ctx context.Context, source string, checkpoint *consensuspb.Checkpoint) (stop func()) {
-	// A read past the last file renews the lease, and then fails without a transfer.
-	request := &consensuspb.ReadCheckpointRequest{CheckpointId: checkpoint.Id, FileIndex: uint32(len(checkpoint.Files))}
+	request := &consensuspb.ReadCheckpointRequest{CheckpointId: checkpoint.Id, IsRenewal: true}
 	return async.StartPeriodic(ctx, leaseRenewalInterval, func(ctx context.Context) {
-		_, _ = consensuspb.MethodReadCheckpoint.Call(ctx, j.config.Client.GetPeer(source), request)
+		_, part, _ := consensuspb.MethodReadCheckpoint.CallWithPayload(ctx, j.config.Client.GetPeer(source), request, nil)
+		part.Release()
 	})
 }
 

@@ -63,55 +63,55 @@ func (l *checkpointLease) renew(checkpointID, copiedIndex uint64) *consensuspb.C
 	return l.checkpoint
 }
 
-func (n *Node) handleOpenCheckpoint(ctx context.Context, request *consensuspb.OpenCheckpointRequest) (*consensuspb.Checkpoint, error) {
-	if err := n.checkClusterID(request.ClusterId); err != nil {
+func (s *catchUpSource) handleOpenCheckpoint(ctx context.Context, request *consensuspb.OpenCheckpointRequest) (*consensuspb.Checkpoint, error) {
+	if err := s.checkClusterID(request.ClusterId); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, openCheckpointTimeout)
 	defer cancel()
 	var checkpoint *consensuspb.Checkpoint
-	err := n.storeLock.run(ctx, func() (err error) {
-		if request.IsBackup && n.checkpoints.isBusy() {
+	err := s.storeLock.run(ctx, func() (err error) {
+		if request.IsBackup && s.checkpoints.isBusy() {
 			return errors.New("another backup or a coordinator is copying a checkpoint")
 		}
-		checkpoint, _, _ = n.checkpoints.getCheckpoint()
-		if index := checkpoint.GetApplied().GetIndex(); request.IsBackup || index <= request.AppliedIndex || index+1 < n.log.GetState().FirstIndex {
-			if checkpoint, err = n.createCheckpoint(); err != nil {
-				return errors.Join(err, n.reportFailure(n.removeCheckpoint()))
+		checkpoint, _, _ = s.checkpoints.getCheckpoint()
+		if index := checkpoint.GetApplied().GetIndex(); request.IsBackup || index <= request.AppliedIndex || index+1 < s.log.GetState().FirstIndex {
+			if checkpoint, err = s.createCheckpoint(); err != nil {
+				return errors.Join(err, s.reportFailure(s.removeCheckpoint()))
 			}
 		}
-		n.checkpoints.setCheckpoint(checkpoint)
+		s.checkpoints.setCheckpoint(checkpoint)
 		return nil
 	})
 	return checkpoint, err
 }
 
 // removeCheckpoint requires storeLock.
-func (n *Node) removeCheckpoint() error {
-	n.checkpoints.setCheckpoint(nil)
-	return n.config.FS.RemoveAll(n.getPath(outgoingDirectoryName))
+func (s *catchUpSource) removeCheckpoint() error {
+	s.checkpoints.setCheckpoint(nil)
+	return s.config.FS.RemoveAll(s.getPath(outgoingDirectoryName))
 }
 
-func (n *Node) createCheckpoint() (*consensuspb.Checkpoint, error) {
-	if err := n.removeCheckpoint(); err != nil {
+func (s *catchUpSource) createCheckpoint() (*consensuspb.Checkpoint, error) {
+	if err := s.removeCheckpoint(); err != nil {
 		return nil, err
 	}
 	// A checkpoint omits what is not flushed (R15).
-	if err := n.reportFailure(n.config.StateMachine.Flush()); err != nil {
+	if err := s.reportFailure(s.config.StateMachine.Flush()); err != nil {
 		return nil, err
 	}
-	applied, err := n.config.StateMachine.CreateCheckpoint(n.getPath(outgoingDirectoryName))
+	applied, err := s.config.StateMachine.CreateCheckpoint(s.getPath(outgoingDirectoryName))
 	if err != nil {
 		return nil, fmt.Errorf("create checkpoint: %w", err)
 	}
-	names, err := n.config.FS.List(n.getPath(outgoingDirectoryName))
+	names, err := s.config.FS.List(s.getPath(outgoingDirectoryName))
 	if err != nil {
 		return nil, err
 	}
 	slices.Sort(names)
 	checkpoint := &consensuspb.Checkpoint{Id: consensuspb.GenerateID(), Applied: &consensuspb.Position{Term: applied.Term, Index: applied.Index}}
 	for _, name := range names {
-		info, err := n.config.FS.Stat(n.getPath(outgoingDirectoryName, name))
+		info, err := s.config.FS.Stat(s.getPath(outgoingDirectoryName, name))
 		if err != nil {
 			return nil, err
 		}
@@ -128,21 +128,24 @@ func getCheckpointBytes(checkpoint *consensuspb.Checkpoint) int64 {
 	return totalBytes
 }
 
-func (n *Node) handleReadCheckpoint(
+func (s *catchUpSource) handleReadCheckpoint(
 	_ context.Context, request *consensuspb.ReadCheckpointRequest, _ *buffer.Buffer,
 ) (*consensuspb.ReadCheckpointResponse, *buffer.Buffer, error) {
-	files := n.checkpoints.renew(request.CheckpointId, 0).GetFiles()
+	files := s.checkpoints.renew(request.CheckpointId, 0).GetFiles()
+	if request.IsRenewal {
+		return &consensuspb.ReadCheckpointResponse{}, nil, nil
+	}
 	if int(request.FileIndex) >= len(files) || request.Offset < 0 || request.Offset >= files[request.FileIndex].Size {
 		return nil, nil, fmt.Errorf("checkpoint %016x has expired or has no offset %d in file %d", request.CheckpointId, request.Offset, request.FileIndex)
 	}
 	description := files[request.FileIndex]
-	file, err := n.config.FS.Open(n.getPath(outgoingDirectoryName, description.Name))
+	file, err := s.config.FS.Open(s.getPath(outgoingDirectoryName, description.Name))
 	if err != nil {
 		return nil, nil, err
 	}
 	defer file.Close()
 	// A later checkpoint may have a different file of the same name.
-	if n.checkpoints.renew(request.CheckpointId, 0) == nil {
+	if s.checkpoints.renew(request.CheckpointId, 0) == nil {
 		return nil, nil, fmt.Errorf("checkpoint %016x has expired", request.CheckpointId)
 	}
 	payload := buffer.Get(int(min(checkpointPartBytes, description.Size-request.Offset)))

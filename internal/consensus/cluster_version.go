@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -40,9 +41,9 @@ func (l VersionLimits) checkSupported(version protocol.ClusterVersion) error {
 // RaiseClusterVersion logs version (R18) as the leader of term, and returns once it has been applied. Every member must
 // respond and support it. The call is idempotent, and refuses to lower the version.
 func (n *Node) RaiseClusterVersion(ctx context.Context, term uint64, version protocol.ClusterVersion) error {
-	return n.changeConfiguration(ctx, func(r *replica, next *consensuspb.Configuration) error {
+	return n.changeConfiguration(ctx, func(l *leaderState, next *consensuspb.Configuration) error {
 		switch {
-		case r.state.term != term:
+		case l.state.term != term:
 			return ErrNotLeader
 		case version < next.ClusterVersion:
 			return fmt.Errorf("%w: the cluster version is %d and cannot fall to %d",
@@ -51,11 +52,11 @@ func (n *Node) RaiseClusterVersion(ctx context.Context, term uint64, version pro
 			return nil
 		}
 		next.ClusterVersion = version
-		for _, address := range r.configurations.listMembers() {
-			if !r.isResponsive(address) {
+		for _, address := range l.configurations.listMembers() {
+			if !l.isResponsive(address) {
 				return fmt.Errorf("%w: coordinator %s does not respond", ErrChangeRefused, address)
 			}
-			if err := checkMemberVersion(address, r.getSupportedVersion(address), version); err != nil {
+			if err := checkMemberVersion(address, l.getSupportedVersion(address), version); err != nil {
 				return err
 			}
 		}
@@ -78,7 +79,7 @@ func (n *Node) checkNewMemberVersion(ctx context.Context, address string) error 
 	if version == protocol.ClusterVersion0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, quorum.QueryTimeout)
 	defer cancel()
 	peer := n.config.Client.GetPeer(address)
 	if report, err := consensuspb.MethodReport.Call(ctx, peer, &consensuspb.ReportRequest{}); err == nil {
@@ -88,17 +89,17 @@ func (n *Node) checkNewMemberVersion(ctx context.Context, address string) error 
 }
 
 // getSupportedVersion returns what the member at address last told the leader.
-func (r *replica) getSupportedVersion(address string) protocol.ClusterVersion {
-	if address == r.node.config.Address {
-		return r.node.config.Versions.getSupported()
+func (l *leaderState) getSupportedVersion(address string) protocol.ClusterVersion {
+	if address == l.node.config.Address {
+		return l.node.config.Versions.getSupported()
 	}
-	return r.leader.supportedVersions[getMemberID(address)]
+	return l.supportedVersions[getMemberID(address)]
 }
 
 // prepareClusterVersion precedes the use of a state of version.
-func (n *Node) prepareClusterVersion(version protocol.ClusterVersion) error {
-	if err := n.config.Versions.checkSupported(version); err != nil || n.config.PrepareClusterVersion == nil {
+func (s *storage) prepareClusterVersion(version protocol.ClusterVersion) error {
+	if err := s.config.Versions.checkSupported(version); err != nil || s.config.PrepareClusterVersion == nil {
 		return err
 	}
-	return n.config.PrepareClusterVersion(version)
+	return s.config.PrepareClusterVersion(version)
 }

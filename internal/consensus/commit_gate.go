@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/witness"
 )
 
 const (
@@ -43,10 +44,10 @@ type commitGate struct {
 }
 
 // newCommitGate lets earlier terms' indexes pass, because Raft never commits them by counting acknowledgments.
-func newCommitGate(termStartIndex uint64, wakeReplica func()) commitGate {
+func newCommitGate(termStartIndex uint64, wakeLoop func()) commitGate {
 	return commitGate{
 		durableIndexes: map[uint64]uint64{}, releasedIndexes: map[uint64]uint64{},
-		safeIndex: termStartIndex - 1, timer: time.AfterFunc(lateMemberDelay, wakeReplica),
+		safeIndex: termStartIndex - 1, timer: time.AfterFunc(lateMemberDelay, wakeLoop),
 	}
 }
 
@@ -75,7 +76,7 @@ func (g *commitGate) scheduleWrite(index uint64, delay time.Duration) {
 }
 
 // stepThroughGate passes message to Raft, with a follower's acknowledgment lowered to the safe index.
-func (r *replica) stepThroughGate(message *raftpb.Message) {
+func (r *raftLoop) stepThroughGate(message *raftpb.Message) {
 	if r.leader != nil && message.GetType() == raftpb.MsgAppResp && message.GetTerm() == r.state.term && !message.GetReject() {
 		gate, memberID := &r.leader.gate, message.GetFrom()
 		gate.durableIndexes[memberID] = max(gate.durableIndexes[memberID], message.GetIndex())
@@ -91,17 +92,17 @@ func (r *replica) stepThroughGate(message *raftpb.Message) {
 }
 
 // releaseAcknowledgments passes the acknowledgments up to safeIndex to Raft, and starts a witness write for the rest.
-func (r *replica) releaseAcknowledgments() {
-	gate := &r.leader.gate
-	unanimousIndex := gate.getUnanimousIndex(r.configurations)
+func (l *leaderState) releaseAcknowledgments() {
+	gate := &l.gate
+	unanimousIndex := gate.getUnanimousIndex(l.configurations)
 	gate.safeIndex = max(gate.safeIndex, unanimousIndex)
 	for memberID, durableIndex := range gate.durableIndexes {
 		if index := min(durableIndex, gate.safeIndex); index > gate.releasedIndexes[memberID] {
 			gate.releasedIndexes[memberID] = index
-			r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(memberID), Term: new(r.state.term), Index: new(index)})
+			l.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(memberID), Term: new(l.state.term), Index: new(index)})
 		}
 	}
-	majorityIndex := gate.getMajorityIndex(r.configurations)
+	majorityIndex := gate.getMajorityIndex(l.configurations)
 	if majorityIndex <= max(gate.safeIndex, gate.sentIndex) || gate.writeCount == maxWitnessWriteCount {
 		return
 	}
@@ -109,36 +110,35 @@ func (r *replica) releaseAcknowledgments() {
 	if gate.awaitedIndex <= gate.safeIndex && unanimousIndex >= gate.witnessedIndex {
 		gate.scheduleWrite(majorityIndex, lateMemberDelay)
 	} else if !time.Now().Before(gate.writeTime) {
-		r.node.metrics.witnessWrites.Inc()
-		r.recordIndex(majorityIndex)
+		l.node.metrics.witnessWrites.Inc()
+		l.recordIndex(majorityIndex)
 	}
 }
 
-func (r *replica) refreshWitnesses() {
-	gate := &r.leader.gate
+func (l *leaderState) refreshWitnesses() {
+	gate := &l.gate
 	gate.idleTicks++
-	if gate.idleTicks >= witnessRefreshTicks && gate.writeCount == 0 && r.isEstablishedLeader() && r.configurations.hasWitnesses() {
-		r.recordIndex(r.appends.hardState.Commit)
+	if gate.idleTicks >= witnessRefreshTicks && gate.writeCount == 0 && l.isEstablishedLeader() && l.configurations.hasWitnesses() {
+		l.recordIndex(l.appends.hardState.Commit)
 	}
 }
 
 // recordIndex writes an index of the leader's term to the witnesses. A majority must hold it: a position that could
 // still be lost would keep every starting member waiting for it.
-func (r *replica) recordIndex(index uint64) {
-	leader, active, term := r.leader, r.configurations, r.state.term
-	gate := &leader.gate
+func (l *leaderState) recordIndex(index uint64) {
+	gate, active, term := &l.gate, l.configurations, l.state.term
 	gate.writeCount++
 	gate.sentIndex, gate.idleTicks = index, 0
-	startTask(r, func() witnessOutcome {
-		return r.node.writeWitnesses(r.ctx, active, term, &consensuspb.Position{Term: term, Index: index})
-	}, func(outcome witnessOutcome) error {
+	startTask(l.raftLoop, func() witness.Outcome {
+		return l.node.witnesses.Write(l.ctx, active, term, &consensuspb.Position{Term: term, Index: index})
+	}, func(outcome witness.Outcome) error {
 		gate.writeCount--
-		r.raiseTerm(outcome.term)
+		l.raiseTerm(outcome.Term)
 		switch {
-		case r.node.isSuperseded.Load():
+		case l.node.witnesses.IsSuperseded():
 			return errSuperseded
-		case r.leader != leader || index <= gate.safeIndex:
-		case outcome.isAccepted(term):
+		case !l.isCurrent() || index <= gate.safeIndex:
+		case outcome.IsAccepted(term):
 			gate.safeIndex, gate.witnessedIndex = index, index
 		default:
 			gate.sentIndex = 0

@@ -16,29 +16,29 @@ const (
 )
 
 // runCompaction keeps the log within its size until ctx is done.
-func (n *Node) runCompaction(ctx context.Context) error {
+func (s *catchUpSource) runCompaction(ctx context.Context) error {
 	for async.Sleep(ctx, compactionInterval) {
-		if err := n.storeLock.run(ctx, n.compactLog); err != nil {
+		if err := s.storeLock.run(ctx, s.compactLog); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func (n *Node) compactLog() error {
-	stateMachine, retentionBytes := n.config.StateMachine, n.config.LogRetentionBytes
+func (s *catchUpSource) compactLog() error {
+	stateMachine, retentionBytes := s.config.StateMachine, s.config.LogRetentionBytes
 	flushedIndex := stateMachine.GetFlushedIndex()
-	if flushedIndex < n.applier.getState().index && n.log.GetBytesAfter(flushedIndex) > retentionBytes/flushesPerRetention {
+	if flushedIndex < s.applier.getState().index && s.log.GetBytesAfter(flushedIndex) > retentionBytes/flushesPerRetention {
 		if err := stateMachine.Flush(); err != nil {
 			return fmt.Errorf("flush the state machine: %w", err)
 		}
 	}
 	// The log is the state machine's write-ahead log, so only flushed entries may go (R15).
 	maxIndex := stateMachine.GetFlushedIndex()
-	if checkpoint, retainedIndex, isIdle := n.checkpoints.getCheckpoint(); checkpoint != nil {
+	if checkpoint, retainedIndex, isIdle := s.checkpoints.getCheckpoint(); checkpoint != nil {
 		// Once the retained log outgrows the checkpoint, a slow receiver is better served by a new checkpoint.
 		canRetainAfter := func(index uint64) bool {
-			return !isIdle && n.log.GetBytesAfter(index) <= retentionBytes+getCheckpointBytes(checkpoint)
+			return !isIdle && s.log.GetBytesAfter(index) <= retentionBytes+getCheckpointBytes(checkpoint)
 		}
 		switch {
 		case canRetainAfter(checkpoint.Applied.Index):
@@ -47,10 +47,10 @@ func (n *Node) compactLog() error {
 		case canRetainAfter(retainedIndex):
 			maxIndex = min(maxIndex, retainedIndex)
 		default:
-			if err := n.removeCheckpoint(); err != nil {
+			if err := s.removeCheckpoint(); err != nil {
 				return err
 			}
 		}
 	}
-	return n.log.Compact(maxIndex, max(retentionBytes, stateMachine.GetStateBytes()/stateBytesPerLogByte))
+	return s.log.Compact(maxIndex, max(retentionBytes, stateMachine.GetStateBytes()/stateBytesPerLogByte))
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
 )
 
 // getMemberID derives a Raft node ID from an address, so that a member with an empty disk knows its ID. The result
@@ -21,24 +22,6 @@ func getMemberIDs(addresses []string) []uint64 {
 		ids[i] = getMemberID(address)
 	}
 	return ids
-}
-
-func countFunc[T any](elements []T, predicate func(T) bool) int {
-	count := 0
-	for _, element := range elements {
-		if predicate(element) {
-			count++
-		}
-	}
-	return count
-}
-
-func holdsForMajority[T any](elements []T, predicate func(T) bool) bool {
-	return countFunc(elements, predicate) > len(elements)/2
-}
-
-func holdsForAll[T any](elements []T, predicate func(T) bool) bool {
-	return countFunc(elements, predicate) == len(elements)
 }
 
 // configurations holds the active configurations of a log: the applied one, then every later one, committed or not.
@@ -82,6 +65,16 @@ func (c configurations) listMembers() []string {
 	return addresses
 }
 
+func (c configurations) listWitnessAddresses() []string {
+	var addresses []string
+	for _, configuration := range c {
+		for _, logged := range configuration.Witnesses {
+			addresses = append(addresses, logged.Address)
+		}
+	}
+	return mergeAddresses(addresses)
+}
+
 func mergeAddresses(lists ...[]string) []string {
 	addresses := slices.Concat(lists...)
 	slices.Sort(addresses)
@@ -98,29 +91,29 @@ func (c configurations) hasWitnesses() bool {
 }
 
 func (c configurations) holdsForAllVoters(predicate func(address string) bool) bool {
-	return holdsForAll(c, func(configuration *consensuspb.Configuration) bool {
-		return holdsForAll(configuration.Voters, predicate)
+	return quorum.HoldsForAll(c, func(configuration *consensuspb.Configuration) bool {
+		return quorum.HoldsForAll(configuration.Voters, predicate)
 	})
 }
 
 func (c configurations) holdsForVoterMajorities(predicate func(address string) bool) bool {
-	return holdsForAll(c, func(configuration *consensuspb.Configuration) bool {
-		return holdsForMajority(configuration.Voters, predicate)
+	return quorum.HoldsForAll(c, func(configuration *consensuspb.Configuration) bool {
+		return quorum.HoldsForMajority(configuration.Voters, predicate)
 	})
 }
 
-func (n *Node) getAppliedConfiguration() *consensuspb.Configuration {
-	if configuration := n.applier.getState().configuration; configuration != nil {
+func (s *storage) getAppliedConfiguration() *consensuspb.Configuration {
+	if configuration := s.applier.getState().configuration; configuration != nil {
 		return configuration
 	}
-	cluster := n.cluster.Load()
+	cluster := s.cluster.Load()
 	return &consensuspb.Configuration{Voters: cluster.InitialMembers, ClusterVersion: cluster.InitialClusterVersion}
 }
 
-// loadConfigurations reads the active configurations from the log. No replica may be running.
-func (n *Node) loadConfigurations() (configurations, error) {
-	active := configurations{n.getAppliedConfiguration()}
-	err := n.scanLog(n.applier.getState().index+1, n.log.GetState().LastIndex, func(entries []*raftpb.Entry) (err error) {
+// loadConfigurations reads the active configurations from the log. No Raft loop may be running.
+func (s *storage) loadConfigurations() (configurations, error) {
+	active := configurations{s.getAppliedConfiguration()}
+	err := s.scanLog(s.applier.getState().index+1, s.log.GetState().LastIndex, func(entries []*raftpb.Entry) (err error) {
 		active, err = active.withEntries(entries)
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -63,7 +64,7 @@ func (t *electionTimer) isLeaderSilent() bool {
 	return t.silentTicks >= leaderSilenceTicks
 }
 
-func (r *replica) tickElection() {
+func (r *raftLoop) tickElection() {
 	timer := &r.election
 	timer.silentTicks++
 	timer.remainingTicks--
@@ -83,24 +84,24 @@ func (r *replica) tickElection() {
 	}
 }
 
-// raiseTerm makes the replica a follower in term, unless it has reached that term.
-func (r *replica) raiseTerm(term uint64) {
+// raiseTerm makes the Raft loop a follower in term, unless it has reached that term.
+func (r *raftLoop) raiseTerm(term uint64) {
 	// Any message with a higher term has this effect, and this one has no other.
 	r.step(&raftpb.Message{Type: raftpb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
 }
 
 // requestVotes sends a candidate's vote requests once its term is recorded, so that a voter which then loses its disk
 // finds the term in its floor (R17).
-func (r *replica) requestVotes() {
+func (r *raftLoop) requestVotes() {
 	requests, active := r.election.voteRequests, r.configurations
 	r.election.voteRequests = nil
 	if len(requests) == 0 {
 		return
 	}
 	term := requests[len(requests)-1].GetTerm()
-	startTask(r, func() witnessOutcome { return r.node.recordTerm(r.ctx, active, term) }, func(outcome witnessOutcome) error {
-		r.raiseTerm(outcome.term)
-		if outcome.isAccepted(term) {
+	startTask(r, func() witness.Outcome { return r.node.recordTerm(r.ctx, active, term) }, func(outcome witness.Outcome) error {
+		r.raiseTerm(outcome.Term)
+		if outcome.IsAccepted(term) {
 			for _, request := range requests {
 				r.sendMessage(request)
 			}
@@ -110,8 +111,8 @@ func (r *replica) requestVotes() {
 }
 
 // recordTerm stores term on the witnesses or on every voter, whichever succeeds first.
-func (n *Node) recordTerm(ctx context.Context, active configurations, term uint64) witnessOutcome {
-	accepted := witnessOutcome{hasMajority: true, term: term}
+func (n *Node) recordTerm(ctx context.Context, active configurations, term uint64) witness.Outcome {
+	accepted := witness.Outcome{HasMajority: true, Term: term}
 	if !active.hasWitnesses() {
 		return accepted
 	}
@@ -125,8 +126,8 @@ func (n *Node) recordTerm(ctx context.Context, active configurations, term uint6
 		}
 		isOnAllVoters <- ok
 	}()
-	outcome := n.writeWitnesses(ctx, active, term, nil)
-	if outcome.hasMajority || outcome.term > term {
+	outcome := n.witnesses.Write(ctx, active, term, nil)
+	if outcome.HasMajority || outcome.Term > term {
 		cancel()
 	}
 	if <-isOnAllVoters {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
 )
 
 // witnessStartDelay gives witnesses that restart together with the coordinators time to come up.
@@ -21,7 +22,7 @@ type floor struct {
 }
 
 func (f *floor) raise(term uint64, position *consensuspb.Position) {
-	f.term, f.position = max(f.term, term), getLaterPosition(f.position, position)
+	f.term, f.position = max(f.term, term), consensuspb.GetLaterPosition(f.position, position)
 }
 
 func (f *floor) addReports(received reports) {
@@ -36,7 +37,7 @@ func (f *floor) addReports(received reports) {
 // reachFloor computes the floor, extends the log to its position and returns its term.
 func (j *joiner) reachFloor(ctx context.Context, active configurations, firstReports reports) (uint64, error) {
 	// One round is not enough: an entry can move to a member that has replied from one that then loses its disk.
-	received, _ := j.requestReports(ctx, active.listMembers(), 0, queryTimeout, nil)
+	received, _ := j.requestReports(ctx, active.listMembers(), 0, quorum.QueryTimeout, nil)
 	j.removeForeignReports(received)
 	state := j.log.GetState()
 	floor := floor{term: state.Term, position: getLastPosition(state)}
@@ -52,14 +53,15 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 		}
 	}
 	if !hasAllVoters || floor.leaderTerm != floor.term {
-		outcome := j.readWitnesses(ctx, active, 0)
-		if j.isSuperseded.Load() {
+		outcome := j.witnesses.Read(ctx, active, 0)
+		if j.witnesses.IsSuperseded() {
 			return 0, errSuperseded
 		}
-		if !outcome.hasMajority && (!hasAllVoters || j.mustConsultWitnesses()) {
-			return 0, newRetryableError("most witnesses are unreachable, and so is a coordinator or the leader")
+		if !outcome.HasMajority && (!hasAllVoters || j.mustConsultWitnesses()) {
+			return 0, newRetryableError("most of the witnesses %q are unreachable, and so is a coordinator or the leader",
+				active.listWitnessAddresses())
 		}
-		floor.raise(outcome.term, outcome.position)
+		floor.raise(outcome.Term, outcome.Position)
 	}
 	if err := j.reachPosition(ctx, active, received, floor.position); err != nil {
 		return 0, err
@@ -80,13 +82,13 @@ func (j *joiner) mustConsultWitnesses() bool {
 
 func (j *joiner) checkWitnessesCanSubstitute(active configurations, rounds ...reports) error {
 	hasLog := func(address string) bool {
-		return address == j.config.Address || holdsForAll(rounds, func(received reports) bool { return received[address].GetLast().GetIndex() > 0 })
+		return address == j.config.Address || quorum.HoldsForAll(rounds, func(received reports) bool { return received[address].GetLast().GetIndex() > 0 })
 	}
 	missing := slices.DeleteFunc(active.listMembers(), hasLog)
 	if !active.holdsForVoterMajorities(hasLog) {
 		return newRetryableError("there is no majority while the coordinators %q are unreachable or empty", missing)
 	}
-	if !holdsForAll(active, func(configuration *consensuspb.Configuration) bool { return len(configuration.Witnesses) > 0 }) {
+	if !quorum.HoldsForAll(active, func(configuration *consensuspb.Configuration) bool { return len(configuration.Witnesses) > 0 }) {
 		return newRetryableError("the coordinators %q are unreachable or empty, and the cluster has no witnesses", missing)
 	}
 	return nil
@@ -95,16 +97,16 @@ func (j *joiner) checkWitnessesCanSubstitute(active configurations, rounds ...re
 // fenceTerms ends all terms below term, so that a leader which did not report cannot commit with an acknowledgment
 // that this node has forgotten. It then extends the log by whatever committed before the fence.
 func (j *joiner) fenceTerms(ctx context.Context, active configurations, term uint64) error {
-	outcome := j.readWitnesses(ctx, active, term)
-	if !outcome.hasMajority {
-		return newRetryableError("most witnesses did not record term %d", term)
+	outcome := j.witnesses.Read(ctx, active, term)
+	if !outcome.HasMajority {
+		return newRetryableError("most of the witnesses %q did not record term %d", active.listWitnessAddresses(), term)
 	}
 	// The members are fenced too, because the leader may have moved on to other witnesses.
 	received, ok := j.raiseMemberTerms(ctx, active.listMembers(), term, active.holdsForVoterMajorities)
 	if !ok {
-		return newRetryableError("most coordinators did not record term %d", term)
+		return newRetryableError("most of the coordinators %q did not record term %d", active.listMembers(), term)
 	}
-	floor := floor{position: outcome.position}
+	floor := floor{position: outcome.Position}
 	floor.addReports(received)
 	return j.reachPosition(ctx, active, received, floor.position)
 }
@@ -117,7 +119,7 @@ func (j *joiner) reachPosition(ctx context.Context, active configurations, recei
 	}
 	current, err := j.refreshConfigurations()
 	if err == nil && !current.isEqual(active) {
-		return newRetryableError("the configuration has changed")
+		return newRetryableError("the configuration has changed at index %d", current.getLatest().Index)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -51,8 +52,8 @@ func (j *joiner) formCluster(received reports) error {
 	hasRecordedID := func(address string) bool {
 		return address == j.config.Address || received[address].Cluster.ClusterId == j.getClusterID()
 	}
-	if j.getClusterID() == 0 || !holdsForAll(j.config.Peers, hasRecordedID) {
-		return newRetryableError("a new cluster is forming")
+	if j.getClusterID() == 0 || !quorum.HoldsForAll(j.config.Peers, hasRecordedID) {
+		return newRetryableError("the coordinators %q are forming a new cluster", j.config.Peers)
 	}
 	return nil
 }

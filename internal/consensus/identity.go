@@ -18,8 +18,8 @@ const (
 	identityVersion  = 1
 )
 
-func (n *Node) getClusterID() protocol.ClusterID {
-	return n.cluster.Load().ClusterId
+func (s *storage) getClusterID() protocol.ClusterID {
+	return s.cluster.Load().ClusterId
 }
 
 // ReadIdentity returns the identity in a node's directory.
@@ -36,44 +36,49 @@ func ReadIdentity(fs vfs.FS, directory string) (*consensuspb.Identity, error) {
 	return identity, nil
 }
 
-func (n *Node) loadIdentity() error {
-	identity, err := ReadIdentity(n.config.FS, n.config.Directory)
+func writeIdentity(fs vfs.FS, directory string, identity *consensuspb.Identity) error {
+	content, err := identity.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return disk.WriteStateFile(fs, fs.PathJoin(directory, identityFileName), identityVersion, content)
+}
+
+func (s *storage) loadIdentity() error {
+	identity, err := ReadIdentity(s.config.FS, s.config.Directory)
 	if errors.Is(err, os.ErrNotExist) {
-		n.cluster.Store(&consensuspb.Cluster{InitialMembers: n.config.Peers})
+		s.cluster.Store(&consensuspb.Cluster{InitialMembers: s.config.Peers})
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if identity.Address != n.config.Address {
-		return fmt.Errorf("%s belongs to the coordinator at %s, but this coordinator's address is %s", n.config.Directory, identity.Address, n.config.Address)
+	if identity.Address != s.config.Address {
+		return fmt.Errorf("%s belongs to the coordinator at %s, but this coordinator's address is %s", s.config.Directory, identity.Address, s.config.Address)
 	}
-	n.cluster.Store(identity.Cluster)
-	return n.config.Versions.checkSupported(identity.Cluster.GetInitialClusterVersion())
+	s.cluster.Store(identity.Cluster)
+	return s.config.Versions.checkSupported(identity.Cluster.GetInitialClusterVersion())
 }
 
 // adoptCluster durably makes the node a part of cluster.
-func (n *Node) adoptCluster(cluster *consensuspb.Cluster) error {
-	if cluster.ClusterId == n.getClusterID() {
+func (s *storage) adoptCluster(cluster *consensuspb.Cluster) error {
+	if cluster.ClusterId == s.getClusterID() {
 		return nil
 	}
-	if err := n.prepareClusterVersion(cluster.InitialClusterVersion); err != nil {
+	if err := s.prepareClusterVersion(cluster.InitialClusterVersion); err != nil {
 		return err
 	}
-	content, err := (&consensuspb.Identity{Cluster: cluster, Address: n.config.Address}).MarshalVT()
-	if err != nil {
+	identity := &consensuspb.Identity{Cluster: cluster, Address: s.config.Address}
+	if err := writeIdentity(s.config.FS, s.config.Directory, identity); err != nil {
 		return err
 	}
-	if err := disk.WriteStateFile(n.config.FS, n.getPath(identityFileName), identityVersion, content); err != nil {
-		return err
-	}
-	n.cluster.Store(cluster)
-	n.config.Logger.Info("recorded the cluster ID", "cluster_id", protocol.FormatClusterID(cluster.ClusterId))
+	s.cluster.Store(cluster)
+	s.config.Logger.Info("recorded the cluster ID", "cluster_id", protocol.FormatClusterID(cluster.ClusterId))
 	return nil
 }
 
-func (n *Node) checkClusterID(clusterID protocol.ClusterID) error {
-	if clusterID == 0 || clusterID != n.getClusterID() {
-		return fmt.Errorf("request is for cluster %016x, but this coordinator belongs to %016x", clusterID, n.getClusterID())
+func (s *storage) checkClusterID(clusterID protocol.ClusterID) error {
+	if clusterID == 0 || clusterID != s.getClusterID() {
+		return fmt.Errorf("request is for cluster %016x, but this coordinator belongs to %016x", clusterID, s.getClusterID())
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -75,7 +76,7 @@ func (n *Node) join(ctx context.Context) error {
 }
 
 func (j *joiner) attemptJoin(ctx context.Context) error {
-	if j.isSuperseded.Load() {
+	if j.witnesses.IsSuperseded() {
 		return errSuperseded
 	}
 	firstReports, err := j.findCluster(ctx)
@@ -113,7 +114,7 @@ func (j *joiner) refreshConfigurations() (configurations, error) {
 	if err != nil {
 		return nil, err
 	}
-	j.publishRoster(active, nil)
+	j.publishMembership(active, nil)
 	j.addresses = mergeAddresses(j.addresses, active.listMembers())
 	return active, nil
 }
@@ -136,7 +137,7 @@ func (j *joiner) findCluster(ctx context.Context) (reports, error) {
 		j.addresses = mergeAddresses(j.addresses, []string{*sender})
 	}
 	var received reports
-	received, j.reportError = j.requestReports(ctx, j.addresses, 0, queryTimeout, nil)
+	received, j.reportError = j.requestReports(ctx, j.addresses, 0, quorum.QueryTimeout, nil)
 	if err := j.resolveCluster(received); err != nil {
 		return nil, err
 	}

@@ -25,8 +25,9 @@ type proposedEntry struct {
 	proposals []Proposal
 }
 
-// leaderState belongs to one term.
+// leaderState is what a Raft loop has and does only while it leads one term.
 type leaderState struct {
+	*raftLoop
 	termStartIndex uint64
 	gate           commitGate
 	proposed       []proposedEntry
@@ -53,88 +54,94 @@ func (l *leaderState) takeProposals(index uint64) []Proposal {
 	return proposals
 }
 
-func (r *replica) beginLeadership() {
+func (r *raftLoop) beginLeadership() {
 	r.leader = &leaderState{
-		termStartIndex: r.state.lastIndex, gate: newCommitGate(r.state.lastIndex, r.node.wakeReplica),
+		raftLoop: r, termStartIndex: r.state.lastIndex, gate: newCommitGate(r.state.lastIndex, r.node.wakeup.Notify),
 		contactTicks: map[uint64]int{}, probeTriggers: map[uint64]*raftpb.Message{},
 		supportedVersions: map[uint64]protocol.ClusterVersion{},
 	}
 	r.node.proposals.reset(r.state.term)
+	r.publishMembership()
 }
 
-func (r *replica) endLeadership() {
+func (r *raftLoop) endLeadership() {
 	if r.leader == nil {
 		return
 	}
 	r.leader.gate.timer.Stop()
 	r.applies.queue = append(r.applies.queue, &applyTask{proposals: r.leader.takeProposals(math.MaxUint64), dropped: r.node.proposals.reset(0)})
 	r.leader = nil
-	r.publishRoster()
+	r.publishMembership()
 }
 
-// isEstablishedLeader reports whether the replica leads and has applied everything of earlier terms.
-func (r *replica) isEstablishedLeader() bool {
+// isEstablishedLeader reports whether the Raft loop leads and has applied everything of earlier terms.
+func (r *raftLoop) isEstablishedLeader() bool {
 	return r.leader != nil && r.appliedIndex >= r.leader.termStartIndex
 }
 
-func (r *replica) canPropose() bool {
-	return r.isEstablishedLeader() && !r.leader.isTransferring
+// isCurrent reports whether the Raft loop still leads the term of l, which a task that l started can outlast.
+func (l *leaderState) isCurrent() bool {
+	return l.leader == l
 }
 
-func (r *replica) isStalled() bool {
+func (l *leaderState) canPropose() bool {
+	return l.isCurrent() && l.isEstablishedLeader() && !l.isTransferring
+}
+
+func (r *raftLoop) isStalled() bool {
 	return r.appends.busyTicks >= appendStallTicks || r.applies.busyTicks >= applyStallTicks
 }
 
 // isResponsive reports whether the leader has recently heard from the member at address.
-func (r *replica) isResponsive(address string) bool {
-	contactTick, ok := r.leader.contactTicks[getMemberID(address)]
-	return address == r.node.config.Address || ok && r.leader.tickCount-contactTick < leaderSilenceTicks
+func (l *leaderState) isResponsive(address string) bool {
+	contactTick, ok := l.contactTicks[getMemberID(address)]
+	return address == l.node.config.Address || ok && l.tickCount-contactTick < leaderSilenceTicks
 }
 
 // isProbing reports whether the leader has yet to find where a member's log ends.
-func (r *replica) isProbing(memberID uint64) (isProbing bool) {
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+func (l *leaderState) isProbing(memberID uint64) (isProbing bool) {
+	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isProbing = isProbing || id == memberID && progress.State == tracker.StateProbe
 	})
 	return isProbing
 }
 
-func (r *replica) tickLeader() {
-	r.leader.tickCount++
-	for _, message := range r.leader.probeTriggers {
-		r.step(message)
+func (l *leaderState) tick() {
+	l.tickCount++
+	for _, message := range l.probeTriggers {
+		l.step(message)
 	}
-	clear(r.leader.probeTriggers)
-	r.continueTransfer()
-	r.publishRoster()
-	r.refreshWitnesses()
-	r.renewWitnessRegisters()
-	r.promoteLearner()
-	r.resignIfStalled()
+	clear(l.probeTriggers)
+	l.continueTransfer()
+	l.publishMembership()
+	l.refreshWitnesses()
+	l.renewWitnessRegisters()
+	l.promoteLearner()
+	l.resignIfStalled()
 }
 
 // resignIfStalled hands leadership over if the disk has stalled, unless the followers' disks are no faster.
-func (r *replica) resignIfStalled() {
-	gate := &r.leader.gate
-	isMajorityAhead := gate.getMajorityIndex(r.configurations) > gate.durableIndexes[r.id]
-	if !r.isStalled() || !isMajorityAhead && r.applies.busyTicks < applyStallTicks {
+func (l *leaderState) resignIfStalled() {
+	gate := &l.gate
+	isMajorityAhead := gate.getMajorityIndex(l.configurations) > gate.durableIndexes[l.id]
+	if !l.isStalled() || !isMajorityAhead && l.applies.busyTicks < applyStallTicks {
 		return
 	}
-	successor, ok := r.selectSuccessor()
+	successor, ok := l.selectSuccessor()
 	if !ok {
 		return
 	}
-	r.node.config.Logger.Warn("resigning because the disk has stalled", "successor", successor)
-	r.requestCampaign(getMemberID(successor))
-	r.raiseTerm(r.state.term + 1)
+	l.node.config.Logger.Warn("resigning because the disk has stalled", "successor", successor)
+	l.requestCampaign(getMemberID(successor))
+	l.raiseTerm(l.state.term + 1)
 }
 
 // callLeader runs action in the Raft loop and returns its error, or ErrNotLeader.
-func (n *Node) callLeader(ctx context.Context, action func(*replica) error) error {
+func (n *Node) callLeader(ctx context.Context, action func(*leaderState) error) error {
 	result := make(chan error, 1)
-	guarded := func(r *replica) {
+	guarded := func(r *raftLoop) {
 		if r.isEstablishedLeader() {
-			result <- action(r)
+			result <- action(r.leader)
 		} else {
 			result <- ErrNotLeader
 		}

@@ -15,7 +15,7 @@ import (
 // TransferLeadership hands leadership to the voter at address, or to the most suitable one if address is empty, and
 // returns once another member leads. Commands that were accepted but not yet logged fail with ErrNotLeader.
 func (n *Node) TransferLeadership(ctx context.Context, address string) error {
-	if err := n.callLeader(ctx, func(r *replica) error { return r.startTransfer(address) }); err != nil || address == n.config.Address {
+	if err := n.callLeader(ctx, func(l *leaderState) error { return l.startTransfer(address) }); err != nil || address == n.config.Address {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, protocol.LeadershipTransferTimeout)
@@ -36,47 +36,48 @@ func (n *Node) TransferLeadership(ctx context.Context, address string) error {
 	return nil
 }
 
-func (r *replica) startTransfer(address string) error {
+func (l *leaderState) startTransfer(address string) error {
 	switch {
-	case address == r.node.config.Address:
+	case address == l.node.config.Address:
 		return nil
 	case address == "":
 		var ok bool
-		if address, ok = r.selectSuccessor(); !ok {
-			return fmt.Errorf("%w: no other coordinator can take over", ErrChangeRefused)
+		if address, ok = l.selectSuccessor(); !ok {
+			return fmt.Errorf("%w: none of the other voters among %q responds, so none can take over",
+				ErrChangeRefused, l.configurations.getApplied().Voters)
 		}
-	case !slices.Contains(r.configurations.getApplied().Voters, address):
+	case !slices.Contains(l.configurations.getApplied().Voters, address):
 		return fmt.Errorf("%w: %s is not a voting coordinator", ErrChangeRefused, address)
-	case !r.isResponsive(address):
+	case !l.isResponsive(address):
 		return fmt.Errorf("%w: coordinator %s does not respond", ErrChangeRefused, address)
 	}
-	r.leader.isTransferring = true
-	r.raft.TransferLeader(getMemberID(address))
+	l.isTransferring = true
+	l.raft.TransferLeader(getMemberID(address))
 	return nil
 }
 
 // continueTransfer repeats the request to campaign. etcd/raft sends it only once, and a member ignores it while it has
 // a configuration change to apply.
-func (r *replica) continueTransfer() {
-	transferee := r.raft.BasicStatus().LeadTransferee
-	r.leader.isTransferring = r.leader.isTransferring && transferee != raft.None
-	if r.leader.isTransferring && r.leader.gate.releasedIndexes[transferee] == r.state.lastIndex {
-		r.requestCampaign(transferee)
+func (l *leaderState) continueTransfer() {
+	transferee := l.raft.BasicStatus().LeadTransferee
+	l.isTransferring = l.isTransferring && transferee != raft.None
+	if l.isTransferring && l.gate.releasedIndexes[transferee] == l.state.lastIndex {
+		l.requestCampaign(transferee)
 	}
 }
 
-func (r *replica) requestCampaign(memberID uint64) {
-	r.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.id), To: &memberID, Term: new(r.state.term)})
+func (l *leaderState) requestCampaign(memberID uint64) {
+	l.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(l.id), To: &memberID, Term: new(l.state.term)})
 }
 
 // selectSuccessor returns the responsive voter with the longest log, or of those the one that was heard from last.
-func (r *replica) selectSuccessor() (address string, ok bool) {
-	candidates := removeAddress(r.configurations.getApplied().Voters, r.node.config.Address)
-	candidates = slices.DeleteFunc(candidates, func(address string) bool { return !r.isResponsive(address) })
+func (l *leaderState) selectSuccessor() (address string, ok bool) {
+	candidates := removeAddress(l.configurations.getApplied().Voters, l.node.config.Address)
+	candidates = slices.DeleteFunc(candidates, func(address string) bool { return !l.isResponsive(address) })
 	if len(candidates) == 0 {
 		return "", false
 	}
-	indexes, ticks := r.leader.gate.durableIndexes, r.leader.contactTicks
+	indexes, ticks := l.gate.durableIndexes, l.contactTicks
 	return slices.MaxFunc(candidates, func(first, second string) int {
 		firstID, secondID := getMemberID(first), getMemberID(second)
 		return cmp.Or(cmp.Compare(indexes[firstID], indexes[secondID]), cmp.Compare(ticks[firstID], ticks[secondID]))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -99,7 +100,7 @@ func (j *joiner) copyFromAnyMember(ctx context.Context, received reports) (err e
 // copyThrough copies until the log has reached target, which its sources may still be syncing.
 func (j *joiner) copyThrough(ctx context.Context, received reports, target *consensuspb.Position) error {
 	isReached := func() bool { return !getLastPosition(j.log.GetState()).IsBehind(target) }
-	deadline := time.Now().Add(syncTimeout)
+	deadline := time.Now().Add(quorum.SyncTimeout)
 	return pollUntil(ctx, func() (bool, error) {
 		for _, source := range j.listSources(received) {
 			if isReached() {

@@ -11,6 +11,12 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
 )
 
+type idleMachine struct {
+	StateMachine
+}
+
+func (idleMachine) Prefetch(Entry) {}
+
 // A source can restart on an old disk after the report that made it one.
 func TestSourceThatFellBehindOverwritesNoEntry(t *testing.T) {
 	log, err := raftlog.Open(vfs.NewMem(), "/log", 1<<20)
@@ -25,7 +31,7 @@ func TestSourceThatFellBehindOverwritesNoEntry(t *testing.T) {
 	fetched <- newBatch(2)
 	close(fetched)
 
-	j := &joiner{Node: &Node{log: log, logLock: newLock(), applier: &applier{stateMachine: byteScopeMachine{}}}}
+	j := &joiner{Node: &Node{storage: &storage{log: log, logLock: newLock(), applier: &applier{stateMachine: idleMachine{}}}}}
 	require.ErrorIs(t, j.storeBatches(t.Context(), fetched, make(chan struct{}, 2)), errSourceBehind)
 	require.True(t, log.HasEntry(1, 3))
 }

@@ -24,9 +24,9 @@ func (j *joiner) replayLog(ctx context.Context) error {
 }
 
 // scanLog reads the entries from firstIndex to lastIndex from disk, in batches.
-func (n *Node) scanLog(firstIndex, lastIndex uint64, visit func([]*raftpb.Entry) error) error {
+func (s *storage) scanLog(firstIndex, lastIndex uint64, visit func([]*raftpb.Entry) error) error {
 	for firstIndex <= lastIndex {
-		slice, err := n.log.ReadEntries(firstIndex, copyBatchBytes)
+		slice, err := s.log.ReadEntries(firstIndex, copyBatchBytes)
 		if err != nil {
 			return err
 		}

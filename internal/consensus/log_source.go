@@ -10,32 +10,45 @@ import (
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-func (n *Node) handleFetchEntries(
+// catchUpSource serves the log and checkpoints to joining members and to backups, and compacts the log behind them.
+type catchUpSource struct {
+	*storage
+	checkpoints checkpointLease
+}
+
+func (s *catchUpSource) serve(server *rpc.Server) {
+	consensuspb.MethodFetchEntries.HandleWithPayload(server, s.handleFetchEntries)
+	consensuspb.MethodOpenCheckpoint.Handle(server, s.handleOpenCheckpoint)
+	consensuspb.MethodReadCheckpoint.HandleWithPayload(server, s.handleReadCheckpoint)
+}
+
+func (s *catchUpSource) handleFetchEntries(
 	_ context.Context, request *consensuspb.FetchEntriesRequest, _ *buffer.Buffer,
 ) (*consensuspb.FetchEntriesResponse, *buffer.Buffer, error) {
-	if err := n.checkClusterID(request.ClusterId); err != nil {
+	if err := s.checkClusterID(request.ClusterId); err != nil {
 		return nil, nil, err
 	}
 	previous := request.Previous
-	copiedCheckpoint := n.checkpoints.renew(request.CheckpointId, previous.GetIndex())
+	copiedCheckpoint := s.checkpoints.renew(request.CheckpointId, previous.GetIndex())
 	// The stored commit index trails the applied index. The latter says nothing about a log that lacks the applied
 	// entry, so that is checked before the log is read.
 	var appliedIndex uint64
-	if applied := n.applier.getState(); n.log.HasEntry(applied.index, applied.term) {
+	if applied := s.applier.getState(); s.log.HasEntry(applied.index, applied.term) {
 		appliedIndex = applied.index
 	}
-	slice, err := n.log.ReadEntries(previous.GetIndex()+1, copyBatchBytes)
+	slice, err := s.log.ReadEntries(previous.GetIndex()+1, copyBatchBytes)
 	entries := limitEntries(slice.Entries, copyBatchBytes)
 	response := &consensuspb.FetchEntriesResponse{Last: getLastPosition(slice.State), CommitIndex: max(slice.State.Commit, appliedIndex)}
 	switch {
 	case errors.Is(err, raftlog.ErrCorrupt):
 		// A starting member waits for these entries as long as this one reports them.
-		if !n.canReplaceDamagedEntries(previous.GetIndex(), copiedCheckpoint) {
-			return nil, nil, n.reportFailure(err)
+		if !s.canReplaceDamagedEntries(previous.GetIndex(), copiedCheckpoint) {
+			return nil, nil, s.reportFailure(err)
 		}
-		n.config.Logger.Error("offering a checkpoint in place of damaged log entries", "error", err)
+		s.config.Logger.Error("offering a checkpoint in place of damaged log entries", "error", err)
 		fallthrough
 	case errors.Is(err, raftlog.ErrCompacted):
 		response.IsCompacted = true
@@ -55,7 +68,7 @@ func (n *Node) handleFetchEntries(
 
 // canReplaceDamagedEntries reports whether a checkpoint can take a receiver at previousIndex past the damage in the
 // log. It cannot if the damaged entries are unapplied, or if the receiver has discarded copiedCheckpoint as invalid.
-func (n *Node) canReplaceDamagedEntries(previousIndex uint64, copiedCheckpoint *consensuspb.Checkpoint) bool {
-	_, err := n.log.ReadEntries(max(previousIndex, n.applier.getState().index)+1, copyBatchBytes)
+func (s *catchUpSource) canReplaceDamagedEntries(previousIndex uint64, copiedCheckpoint *consensuspb.Checkpoint) bool {
+	_, err := s.log.ReadEntries(max(previousIndex, s.applier.getState().index)+1, copyBatchBytes)
 	return !errors.Is(err, raftlog.ErrCorrupt) && previousIndex >= copiedCheckpoint.GetApplied().GetIndex()
 }

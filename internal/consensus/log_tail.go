@@ -43,21 +43,21 @@ func limitEntries(entries []*raftpb.Entry, maxBytes int) []*raftpb.Entry {
 	return slices.Clip(entries)
 }
 
-func (n *Node) getTailBytes() int {
-	return int(n.config.LogRetentionBytes / tailsPerRetention)
+func (s *storage) getTailBytes() int {
+	return int(s.config.LogRetentionBytes / tailsPerRetention)
 }
 
-func (n *Node) loadTail() (*logTail, error) {
-	state, appliedIndex, configuration := n.log.GetState(), n.applier.getState().index, n.getAppliedConfiguration()
+func (s *storage) loadTail() (*logTail, error) {
+	state, appliedIndex, configuration := s.log.GetState(), s.applier.getState().index, s.getAppliedConfiguration()
 	// The commit index is written only with other records, so the state machine may be ahead of it.
 	state.Commit = max(state.Commit, appliedIndex)
 	tail := &logTail{
 		initialHardState: state.HardState,
 		initialConfState: &raftpb.ConfState{Voters: getMemberIDs(configuration.Voters), Learners: getMemberIDs(configuration.Learners)},
-		baseIndex:        min(appliedIndex, n.log.FindTailIndex(n.getTailBytes())-1),
+		baseIndex:        min(appliedIndex, s.log.FindTailIndex(s.getTailBytes())-1),
 	}
-	tail.baseTerm, _ = n.log.GetTerm(tail.baseIndex)
-	return tail, n.scanLog(tail.baseIndex+1, state.LastIndex, func(entries []*raftpb.Entry) error {
+	tail.baseTerm, _ = s.log.GetTerm(tail.baseIndex)
+	return tail, s.scanLog(tail.baseIndex+1, state.LastIndex, func(entries []*raftpb.Entry) error {
 		tail.appendEntries(entries)
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
 )
 
 // maxMemberCount leaves room to add two members to five before any is removed.
@@ -26,7 +27,7 @@ func (n *Node) AddMember(ctx context.Context, address string) error {
 	if err := n.checkNewMemberVersion(ctx, address); err != nil {
 		return err
 	}
-	err := n.changeConfiguration(ctx, func(_ *replica, next *consensuspb.Configuration) error {
+	err := n.changeConfiguration(ctx, func(_ *leaderState, next *consensuspb.Configuration) error {
 		if !isMember(next) {
 			next.Learners = mergeAddresses(next.Learners, []string{address})
 		}
@@ -36,8 +37,8 @@ func (n *Node) AddMember(ctx context.Context, address string) error {
 		return err
 	}
 	return pollUntil(ctx, func() (isVoter bool, err error) {
-		err = n.callLeader(ctx, func(r *replica) error {
-			applied := r.configurations.getApplied()
+		err = n.callLeader(ctx, func(l *leaderState) error {
+			applied := l.configurations.getApplied()
 			if !isMember(applied) {
 				return fmt.Errorf("%w: coordinator %s was removed before it had caught up", ErrChangeRefused, address)
 			}
@@ -58,7 +59,7 @@ func (n *Node) RemoveMember(ctx context.Context, address string) error {
 		}
 		return ErrNotLeader
 	}
-	return n.changeConfiguration(ctx, func(_ *replica, next *consensuspb.Configuration) error {
+	return n.changeConfiguration(ctx, func(_ *leaderState, next *consensuspb.Configuration) error {
 		next.Voters, next.Learners = removeAddress(next.Voters, address), removeAddress(next.Learners, address)
 		return nil
 	})
@@ -66,31 +67,31 @@ func (n *Node) RemoveMember(ctx context.Context, address string) error {
 
 // changeConfiguration logs the result of edit, which may change at most one member, after any change that is in
 // progress, and returns once it has been applied.
-func (n *Node) changeConfiguration(ctx context.Context, edit func(*replica, *consensuspb.Configuration) error) error {
+func (n *Node) changeConfiguration(ctx context.Context, edit func(*leaderState, *consensuspb.Configuration) error) error {
 	var proposer *leaderState
 	err := pollUntil(ctx, func() (isDone bool, err error) {
-		err = n.callLeader(ctx, func(r *replica) error {
-			if proposer != nil && proposer != r.leader {
+		err = n.callLeader(ctx, func(l *leaderState) error {
+			if proposer != nil && proposer != l {
 				return ErrNotLeader
 			}
-			if !r.canChangeConfiguration() {
+			if !l.canChangeConfiguration() {
 				return nil
 			}
 			if isDone = proposer != nil; isDone {
 				return nil
 			}
-			next := r.configurations.getApplied().CloneVT()
-			if err := edit(r, next); err != nil {
+			next := l.configurations.getApplied().CloneVT()
+			if err := edit(l, next); err != nil {
 				return err
 			}
-			if isDone = next.EqualVT(r.configurations.getApplied()); isDone {
+			if isDone = next.EqualVT(l.configurations.getApplied()); isDone {
 				return nil
 			}
-			if err := r.checkConfiguration(next); err != nil {
+			if err := l.checkConfiguration(next); err != nil {
 				return err
 			}
-			proposer = r.leader
-			return r.proposeConfiguration(next)
+			proposer = l
+			return l.proposeConfiguration(next)
 		})
 		return isDone, err
 	})
@@ -100,23 +101,23 @@ func (n *Node) changeConfiguration(ctx context.Context, edit func(*replica, *con
 	return err
 }
 
-func (r *replica) canChangeConfiguration() bool {
-	return r.canPropose() && len(r.configurations) == 1
+func (l *leaderState) canChangeConfiguration() bool {
+	return l.canPropose() && len(l.configurations) == 1
 }
 
-func (r *replica) checkConfiguration(next *consensuspb.Configuration) error {
+func (l *leaderState) checkConfiguration(next *consensuspb.Configuration) error {
 	if len(next.Voters)+len(next.Learners) > maxMemberCount {
 		return fmt.Errorf("%w: a cluster has at most %d coordinators", ErrChangeRefused, maxMemberCount)
 	}
-	if !holdsForMajority(next.Voters, r.isResponsive) {
-		return fmt.Errorf("%w: only %d of the coordinators %q respond, which is no majority", ErrChangeRefused, countFunc(next.Voters, r.isResponsive), next.Voters)
+	if !quorum.HoldsForMajority(next.Voters, l.isResponsive) {
+		return fmt.Errorf("%w: only %d of the coordinators %q respond, which is no majority", ErrChangeRefused, quorum.Count(next.Voters, l.isResponsive), next.Voters)
 	}
 	return nil
 }
 
 // proposeConfiguration logs next, which differs from the applied configuration by at most one member.
-func (r *replica) proposeConfiguration(next *consensuspb.Configuration) (err error) {
-	current := r.configurations.getApplied()
+func (l *leaderState) proposeConfiguration(next *consensuspb.Configuration) (err error) {
+	current := l.configurations.getApplied()
 	change := &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum()}
 	for _, address := range (configurations{current, next}).listMembers() {
 		if changeType := getChangeType(next, address); changeType != getChangeType(current, address) {
@@ -126,7 +127,7 @@ func (r *replica) proposeConfiguration(next *consensuspb.Configuration) (err err
 	if change.Context, err = encodeConfiguration(next); err != nil {
 		return err
 	}
-	return r.raft.ProposeConfChange(change)
+	return l.raft.ProposeConfChange(change)
 }
 
 // getChangeType returns the change that gives a member the role that address has in configuration.
@@ -141,17 +142,17 @@ func getChangeType(configuration *consensuspb.Configuration, address string) raf
 	}
 }
 
-func (r *replica) promoteLearner() {
-	applied := r.configurations.getApplied()
+func (l *leaderState) promoteLearner() {
+	applied := l.configurations.getApplied()
 	for _, address := range applied.Learners {
-		durableIndex := r.leader.gate.durableIndexes[getMemberID(address)]
-		if !r.canChangeConfiguration() || durableIndex < max(r.tickCommitIndex, applied.Index) || !r.isResponsive(address) ||
-			r.getSupportedVersion(address) < applied.ClusterVersion {
+		durableIndex := l.gate.durableIndexes[getMemberID(address)]
+		if !l.canChangeConfiguration() || durableIndex < max(l.tickCommitIndex, applied.Index) || !l.isResponsive(address) ||
+			l.getSupportedVersion(address) < applied.ClusterVersion {
 			continue
 		}
 		next := applied.CloneVT()
 		next.Voters, next.Learners = mergeAddresses(next.Voters, []string{address}), removeAddress(next.Learners, address)
-		r.stop(r.proposeConfiguration(next))
+		l.stop(l.proposeConfiguration(next))
 		return
 	}
 }

@@ -6,138 +6,92 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
-	"github.com/zalvora/zalstore/internal/consensus/raftlog"
+	"github.com/zalvora/zalstore/internal/consensus/readindex"
+	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const (
-	logDirectoryName = "log"
-
-	defaultLogRetentionBytes = 512 << 20
-	// These sizes are fractions of Config.LogRetentionBytes: a segment, the entries that stay in memory, and the
-	// entries that a restart replays.
-	segmentsPerRetention = 32
-	tailsPerRetention    = 16
-	flushesPerRetention  = 8
-
-	maxQueuedMessages = 4096
-)
+const maxQueuedMessages = 4096
 
 // Node is one member of a Raft group. It alternates between joining, in which it catches up outside Raft (R16), and
-// running a replica.
+// running a Raft loop.
 type Node struct {
-	config      Config
-	log         *raftlog.Log
-	applier     *applier
-	metrics     *metrics
-	proposals   proposalQueue
-	reads       readQueue
-	checkpoints checkpointLease
+	*storage
+	metrics   *metrics
+	proposals proposalQueue
+	reads     *readindex.Service
+	witnesses *witness.Client
+	source    *catchUpSource
 
-	cluster    atomic.Pointer[consensuspb.Cluster]
-	roster     atomic.Pointer[roster]
+	membership atomic.Pointer[membership]
 	lastSender atomic.Pointer[string]
-	// isSuperseded is set once the witnesses have shown that a restored cluster replaces this one.
-	isSuperseded atomic.Bool
-	// raftState and memberState are nil while no replica is running.
-	raftState   atomic.Pointer[raftState]
-	memberState atomic.Pointer[consensuspb.MemberState]
+	// raftState is nil while no Raft loop is running.
+	raftState atomic.Pointer[raftState]
 
-	// logLock is held for a write to log. A replica holds it for as long as it runs.
-	logLock lock
-	// storeLock is held for Flush, CreateCheckpoint, RestoreCheckpoint and log compaction.
-	storeLock lock
-
-	// The running replica receives from inbox, readIndexReplies, wakeup and actions.
-	inbox            chan incomingMessage
-	readIndexReplies chan *consensuspb.ReadIndexReply
-	wakeup           async.Signal
-	actions          chan func(*replica)
-	// failures carries a handler's disk error to Run.
-	failures chan error
+	// The running Raft loop receives from inbox, wakeup and actions.
+	inbox   chan incomingMessage
+	wakeup  async.Signal
+	actions chan func(*raftLoop)
 }
 
 // Open recovers the node's state from config.Directory and registers its methods with config.Server.
-func Open(config Config) (*Node, error) {
-	config, err := normalizeConfig(config)
+func Open(config Config) (node *Node, err error) {
+	if config.Peers, err = NormalizePeers(config.Address, config.Peers); err != nil {
+		return nil, err
+	}
+	stored, err := openStorage(config.withDefaults())
 	if err != nil {
 		return nil, err
 	}
-	node := &Node{
-		config: config, logLock: newLock(), storeLock: newLock(),
-		inbox:            make(chan incomingMessage, maxQueuedMessages),
-		readIndexReplies: make(chan *consensuspb.ReadIndexReply, maxPendingRounds*maxMemberCount),
-		wakeup:           async.NewSignal(),
-		actions:          make(chan func(*replica)), failures: make(chan error, 1),
+	node = &Node{
+		storage: stored, source: &catchUpSource{storage: stored},
+		witnesses: witness.NewClient(config.Client, stored.getClusterID),
+		inbox:     make(chan incomingMessage, maxQueuedMessages), wakeup: async.NewSignal(), actions: make(chan func(*raftLoop)),
 	}
-	if err := node.recoverState(); err != nil {
+	if err := node.source.removeCheckpoint(); err != nil {
 		return nil, err
 	}
-	node.reads.setRefusal(errJoining)
-	node.publishRoster(configurations{node.getAppliedConfiguration()}, nil)
+	node.publishMembership(configurations{node.getAppliedConfiguration()}, nil)
 	node.metrics = newMetrics(node)
+	node.reads = readindex.NewService(readindex.Config{
+		Address: config.Address, Client: config.Client, GetClusterID: stored.getClusterID, MaxMemberCount: maxMemberCount,
+		RoundSeconds: node.metrics.readRoundSeconds, WaitSeconds: node.metrics.readWaitSeconds,
+	})
+	node.reads.Serve(config.Server)
+	node.source.serve(config.Server)
 	consensuspb.MethodRaft.HandleInline(config.Server, node.handleRaftMessage)
-	consensuspb.MethodReadIndex.HandleInline(config.Server, node.handleReadIndex)
-	consensuspb.MethodReadIndexReply.HandleInline(config.Server, node.handleReadIndexReply)
 	consensuspb.MethodReport.Handle(config.Server, node.handleReport)
-	consensuspb.MethodFetchEntries.HandleWithPayload(config.Server, node.handleFetchEntries)
-	consensuspb.MethodOpenCheckpoint.Handle(config.Server, node.handleOpenCheckpoint)
-	consensuspb.MethodReadCheckpoint.HandleWithPayload(config.Server, node.handleReadCheckpoint)
 	return node, nil
 }
 
-func normalizeConfig(config Config) (Config, error) {
-	peers := slices.Compact(slices.Sorted(slices.Values(config.Peers)))
+// NormalizePeers validates the Address and Peers of a Config, and returns the peers in order.
+func NormalizePeers(address string, peers []string) ([]string, error) {
+	sorted := mergeAddresses(peers)
 	switch {
-	case config.Address == "" || len(peers) == 0 || peers[0] == "":
-		return Config{}, fmt.Errorf("coordinator address %q and peers %q must not be empty", config.Address, config.Peers)
-	case len(peers) != len(config.Peers):
-		return Config{}, fmt.Errorf("peers %q contain a duplicate address", config.Peers)
+	case address == "" || len(sorted) == 0 || sorted[0] == "":
+		return nil, fmt.Errorf("coordinator address %q and peers %q must not be empty", address, peers)
+	case len(sorted) != len(peers):
+		return nil, fmt.Errorf("peers %q contain a duplicate address", peers)
 	}
-	config.Peers = peers
-	config.LogRetentionBytes = cmp.Or(config.LogRetentionBytes, defaultLogRetentionBytes)
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if config.OnLeadership == nil {
-		config.OnLeadership = func(uint64, bool) {}
-	}
-	if config.GetVolumeClusterID == nil {
-		config.GetVolumeClusterID = func() protocol.ClusterID { return 0 }
-	}
-	return config, nil
+	return sorted, nil
 }
 
-func (n *Node) recoverState() (err error) {
-	if err := n.loadIdentity(); err != nil {
-		return err
+func (c Config) withDefaults() Config {
+	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, defaultLogRetentionBytes)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.OnLeadership == nil {
+		c.OnLeadership = func(uint64, bool) {}
 	}
-	if n.applier, err = n.newApplier(); err != nil {
-		return err
+	if c.GetVolumeClusterID == nil {
+		c.GetVolumeClusterID = func() protocol.ClusterID { return 0 }
 	}
-	n.log, err = raftlog.Open(n.config.FS, n.getPath(logDirectoryName), n.config.LogRetentionBytes/segmentsPerRetention)
-	if errors.Is(err, raftlog.ErrCorrupt) {
-		return fmt.Errorf("%w; if the other coordinators are healthy, restart this one on an empty data directory", err)
-	} else if err != nil {
-		return err
-	}
-	state, applied := n.log.GetState(), n.applier.getState()
-	if n.getClusterID() == 0 && (state.Term > 0 || applied.index > 0) {
-		return fmt.Errorf("%s is missing from a data directory that holds data", n.getPath(identityFileName))
-	}
-	if applied.index+1 < state.FirstIndex {
-		return fmt.Errorf("the log in %s starts at index %d, but the state ends at index %d", n.config.Directory, state.FirstIndex, applied.index)
-	}
-	return n.removeCheckpoint()
-}
-
-func (n *Node) getPath(elements ...string) string {
-	return n.config.FS.PathJoin(append([]string{n.config.Directory}, elements...)...)
+	return c
 }
 
 // Run operates the node until ctx is done, and then returns nil. It returns an error if the disk or the state machine
@@ -145,7 +99,7 @@ func (n *Node) getPath(elements ...string) string {
 func (n *Node) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.joinAndReplicate(groupContext) })
-	group.Go(func() error { return n.runCompaction(groupContext) })
+	group.Go(func() error { return n.source.runCompaction(groupContext) })
 	group.Go(func() error {
 		select {
 		case err := <-n.failures:
@@ -169,22 +123,10 @@ func (n *Node) joinAndReplicate(ctx context.Context) error {
 		if err := n.join(ctx); err != nil {
 			return err
 		}
-		err := n.logLock.run(ctx, func() error { return n.runReplica(ctx) })
+		err := n.logLock.run(ctx, func() error { return n.runRaftLoop(ctx) })
 		if !isRetryable(err) {
 			return err
 		}
 		n.config.Logger.Info("left the Raft group", "reason", err)
 	}
-}
-
-// reportFailure makes Run return err, and returns err.
-func (n *Node) reportFailure(err error) error {
-	if err != nil {
-		async.TrySend(n.failures, err)
-	}
-	return err
-}
-
-func (n *Node) wakeReplica() {
-	n.wakeup.Notify()
 }

@@ -39,7 +39,7 @@ func (n *Node) Propose(term uint64, command []byte, proposal Proposal) error {
 	}
 	wasEmpty, err := n.proposals.addCommand(term, command, proposal)
 	if wasEmpty {
-		n.wakeReplica()
+		n.wakeup.Notify()
 	}
 	return err
 }
@@ -83,14 +83,14 @@ func (q *proposalQueue) reset(term uint64) (dropped []Proposal) {
 
 // proposeCommands turns the queue into entries whenever the log is idle. Commands that arrive during a sync could not
 // be written sooner, so they share an entry without a timer.
-func (r *replica) proposeCommands() {
-	if !r.canPropose() || r.appends.isBusy || r.appends.next.needsWrite || r.hasBacklog() {
+func (l *leaderState) proposeCommands() {
+	if !l.canPropose() || l.appends.isBusy || l.appends.next.needsWrite || l.hasBacklog() {
 		return
 	}
-	for i, batch := range r.node.proposals.takeBatches(r.state.term) {
-		version, logTime := r.configurations.getLatest().ClusterVersion, r.node.applier.clock.Load().getLogTime()
+	for i, batch := range l.node.proposals.takeBatches(l.state.term) {
+		version, logTime := l.configurations.getLatest().ClusterVersion, l.node.applier.clock.Load().getLogTime()
 		data := finishEntry(batch.data, version, logTime, time.Now().UnixMilli())
-		r.leader.proposed = append(r.leader.proposed, proposedEntry{index: r.state.lastIndex + uint64(i) + 1, proposals: batch.proposals})
-		r.stop(r.raft.Propose(data))
+		l.proposed = append(l.proposed, proposedEntry{index: l.state.lastIndex + uint64(i) + 1, proposals: batch.proposals})
+		l.stop(l.raft.Propose(data))
 	}
 }

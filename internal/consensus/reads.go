@@ -2,38 +2,14 @@ package consensus
 
 import (
 	"context"
-	"fmt"
-	"sync"
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zalvora/zalstore/internal/base/faulthook"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/readindex"
 )
-
-const maxQueuedReads = 1 << 18
-
-var (
-	errJoining     = fmt.Errorf("%w: it is starting, stopping or catching up", ErrUnavailable)
-	errNoLeader    = fmt.Errorf("%w: it has no leader", ErrUnavailable)
-	errLagging     = fmt.Errorf("%w: it lags behind the leader", ErrUnavailable)
-	errReadTimeout = fmt.Errorf("%w: the read index was not confirmed and applied in time", ErrUnavailable)
-)
-
-type read struct {
-	scope    Scope
-	callback func(error)
-}
-
-func failReads(reads []read, err error) {
-	for _, failed := range reads {
-		failed.callback(err)
-	}
-}
-
-// readQueue holds the reads that wait for the next round.
-type readQueue struct {
-	mutex   sync.Mutex
-	reads   []read
-	refusal error
-}
 
 // StartRead calls callback with nil once scope reflects everything that was committed before the call (R8), or within
 // a bounded time with an error that wraps ErrUnavailable or ErrOverloaded. callback runs within StartRead or in the
@@ -43,11 +19,13 @@ func (n *Node) StartRead(scope Scope, callback func(error)) {
 		callback(nil)
 		return
 	}
-	wasEmpty, err := n.reads.addRead(read{scope, callback})
-	if err != nil {
+	switch wasEmpty, err := n.reads.AddRead(scope, callback); {
+	case wasEmpty:
+		n.wakeup.Notify()
+	case errors.Is(err, readindex.ErrQueueFull):
+		callback(ErrOverloaded)
+	case err != nil:
 		callback(err)
-	} else if wasEmpty {
-		n.wakeReplica()
 	}
 }
 
@@ -63,29 +41,49 @@ func (n *Node) WaitForRead(ctx context.Context) error {
 	}
 }
 
-func (q *readQueue) addRead(added read) (wasEmpty bool, err error) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.refusal != nil {
-		return false, q.refusal
+// publishMemberState must precede every message and every Apply that depends on the term or the commit index.
+func (r *raftLoop) publishMemberState() {
+	state := &consensuspb.MemberState{MemberId: r.id, Term: r.state.term}
+	if r.leader != nil && r.commitIndex >= r.leader.termStartIndex {
+		state.CommitIndex, state.VoterIds = r.commitIndex, getMemberIDs(r.configurations.getApplied().Voters)
 	}
-	if len(q.reads) >= maxQueuedReads {
-		return false, ErrOverloaded
-	}
-	q.reads = append(q.reads, added)
-	return len(q.reads) == 1, nil
+	r.node.reads.PublishState(state)
 }
 
-func (q *readQueue) takeReads() []read {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	reads := q.reads
-	q.reads = make([]read, 0, len(reads))
-	return reads
+func (r *raftLoop) advanceReads() {
+	if r.election.isLeaderSilent() {
+		r.reads.RefuseWithoutLeader()
+	} else if r.reads.StartRound() && (r.leader == nil || r.isEstablishedLeader()) {
+		r.sendReadRound()
+	}
 }
 
-func (q *readQueue) setRefusal(err error) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.refusal = err
+func (r *raftLoop) sendReadRound() {
+	ownAddress, leaderAddress := r.node.config.Address, r.state.leaderAddress
+	// A follower of 3 voters forms a majority with the leader, so it does not ask the third.
+	needsOnlyLeader := r.configurations.holdsForVoterMajorities(func(address string) bool {
+		return address == ownAddress || address == leaderAddress
+	})
+	r.reads.SendRound(r.node.membership.Load().activeAddresses, func(address string) bool {
+		return address == leaderAddress || !needsOnlyLeader
+	})
+}
+
+// addUnappliedWrites tells the reads what the committed entries that follow those of its last call can change.
+func (r *raftLoop) addUnappliedWrites(logEntries []*raftpb.Entry) error {
+	for _, logEntry := range logEntries {
+		entry := Entry{Index: logEntry.GetIndex()}
+		if logEntry.GetType() == raftpb.EntryNormal {
+			if err := decodeCommands(&entry, logEntry.Data); err != nil {
+				return err
+			}
+		}
+		for _, command := range entry.Commands {
+			if scope, isWrite := r.node.config.StateMachine.GetWriteScope(command); isWrite {
+				r.reads.AddWrite(entry.Index, scope)
+			}
+		}
+	}
+	r.reads.SetCommittedIndex(logEntries[len(logEntries)-1].GetIndex())
+	return nil
 }

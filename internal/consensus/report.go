@@ -7,6 +7,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -23,7 +24,7 @@ func (n *Node) handleReport(ctx context.Context, request *consensuspb.ReportRequ
 		}
 	}
 	report := &consensuspb.Report{
-		Cluster: cluster, VolumeClusterId: n.config.GetVolumeClusterID(), Members: n.roster.Load().activeAddresses,
+		Cluster: cluster, VolumeClusterId: n.config.GetVolumeClusterID(), Members: n.membership.Load().activeAddresses,
 		SupportedVersion: n.config.Versions.getSupported(),
 	}
 	if state := n.raftState.Load(); state != nil {
@@ -48,19 +49,19 @@ func withMinTerm(state raftlog.HardState, term uint64) raftlog.HardState {
 	return state
 }
 
-// RaiseTerm returns once the node's durable term is at least term, whether or not a replica is running.
+// RaiseTerm returns once the node's durable term is at least term, whether or not a Raft loop is running.
 func (n *Node) RaiseTerm(ctx context.Context, term uint64) error {
 	if n.log.GetState().Term >= term {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	ctx, cancel := context.WithTimeout(ctx, quorum.SyncTimeout)
 	defer cancel()
 	isDurable := make(chan struct{})
 	select {
 	case n.logLock <- struct{}{}:
 		defer n.logLock.release()
 		return n.reportFailure(n.log.Append(withMinTerm(n.log.GetState().HardState, term), nil))
-	case n.actions <- func(r *replica) {
+	case n.actions <- func(r *raftLoop) {
 		r.raiseTerm(term)
 		r.appends.next.waiters = append(r.appends.next.waiters, isDurable)
 	}:
@@ -81,7 +82,7 @@ func (n *Node) requestReports(
 	start := func(address string, callback func(*consensuspb.Report, *buffer.Buffer, error)) rpc.Call {
 		return consensuspb.MethodReport.Start(n.config.Client.GetPeer(address), request, nil, callback)
 	}
-	return gatherResponses(ctx, timeout, removeAddress(addresses, n.config.Address), start, isEnough)
+	return quorum.Gather(ctx, timeout, removeAddress(addresses, n.config.Address), start, isEnough)
 }
 
 // removeForeignReports deletes the reports of other clusters' members. It keeps those of empty members.
@@ -99,6 +100,6 @@ func (n *Node) raiseMemberTerms(ctx context.Context, addresses []string, term ui
 		n.removeForeignReports(received)
 		return hasQuorum(func(address string) bool { return address == n.config.Address || received[address].GetTerm() >= term })
 	}
-	received, _ := n.requestReports(ctx, addresses, term, syncTimeout, isEnough)
+	received, _ := n.requestReports(ctx, addresses, term, quorum.SyncTimeout, isEnough)
 	return received, isEnough(received) && n.RaiseTerm(ctx, term) == nil
 }

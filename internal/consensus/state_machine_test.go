@@ -26,14 +26,14 @@ type history struct {
 	leaders  map[uint64]string
 }
 
-func (h *history) checkCommand(position int, command string) error {
+func (h *history) checkCommand(index int, command string) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if position == len(h.commands) {
+	if index == len(h.commands) {
 		h.commands = append(h.commands, command)
 	}
-	if expected := h.commands[position]; command != expected {
-		return fmt.Errorf("command %d is %q, but another member applied %q", position, command, expected)
+	if expected := h.commands[index]; command != expected {
+		return fmt.Errorf("command %d is %q, but another member applied %q", index, command, expected)
 	}
 	return nil
 }
@@ -62,7 +62,7 @@ type listState struct {
 	VersionIndexes []uint64
 }
 
-// listMachine appends each command, without its padding of spaces, to a list and returns its position. Like the real
+// listMachine appends each command, without its padding of spaces, to a list and returns its index. Like the real
 // state machine, it loses what was not flushed.
 type listMachine struct {
 	fs      vfs.FS
@@ -132,11 +132,11 @@ func (m *listMachine) applyEntries(entries []consensus.Entry, applied consensus.
 		}
 		for _, padded := range entry.Commands {
 			command, _, _ := strings.Cut(string(padded), " ")
-			command, position := strings.Clone(command), len(m.state.Commands)
-			if err := m.history.checkCommand(position, command); err != nil {
+			command, index := strings.Clone(command), len(m.state.Commands)
+			if err := m.history.checkCommand(index, command); err != nil {
 				return nil, err
 			}
-			results, m.state.Commands = append(results, position), append(m.state.Commands, command)
+			results, m.state.Commands = append(results, index), append(m.state.Commands, command)
 		}
 	}
 	m.state.Applied = applied

@@ -4,7 +4,7 @@ import (
 	"slices"
 )
 
-// raftState is what a running replica publishes before it sends the messages that depend on it.
+// raftState is what a running Raft loop publishes before it sends the messages that depend on it.
 type raftState struct {
 	term uint64
 	// lastIndex and lastTerm include unsynced entries.
@@ -13,17 +13,17 @@ type raftState struct {
 	isLeader            bool
 }
 
-// roster is the published view of the active configurations.
-type roster struct {
+// membership is the published view of the active configurations.
+type membership struct {
 	members   []Member
 	witnesses []Witness
 	// activeAddresses also holds the members of configurations that have not been applied.
 	activeAddresses []string
 }
 
-// publishRoster has addProgress, unless it is nil, fill in the fields that only the leader reports.
-func (n *Node) publishRoster(active configurations, addProgress func(*Member)) {
-	published, applied := &roster{activeAddresses: active.listMembers()}, active.getApplied()
+// publishMembership has addProgress, unless it is nil, fill in the fields that only the leader reports.
+func (n *Node) publishMembership(active configurations, addProgress func(*Member)) {
+	published, applied := &membership{activeAddresses: active.listMembers()}, active.getApplied()
 	for _, address := range active[:1].listMembers() {
 		member := Member{Address: address, IsLearner: slices.Contains(applied.Learners, address)}
 		if addProgress != nil {
@@ -34,15 +34,15 @@ func (n *Node) publishRoster(active configurations, addProgress func(*Member)) {
 	for _, witness := range applied.Witnesses {
 		published.witnesses = append(published.witnesses, Witness{VolumeID: witness.VolumeId, Address: witness.Address})
 	}
-	n.roster.Store(published)
+	n.membership.Store(published)
 }
 
 // GetStatus returns the node's state without locking or allocating.
 func (n *Node) GetStatus() Status {
-	applied, roster := n.applier.getState(), n.roster.Load()
+	applied, membership := n.applier.getState(), n.membership.Load()
 	status := Status{
 		ClusterID: n.getClusterID(), Term: applied.term, LogTime: applied.logTime, AppliedIndex: applied.index,
-		Members: roster.members, Witnesses: roster.witnesses,
+		Members: membership.members, Witnesses: membership.witnesses,
 		ClusterVersion: max(applied.version, n.cluster.Load().InitialClusterVersion),
 	}
 	if state := n.raftState.Load(); state != nil {

@@ -35,7 +35,7 @@ func (n *Node) handleRaftMessage(_ context.Context, request *consensuspb.RaftMes
 	async.TrySend(n.inbox, incomingMessage{sender: request.Sender, supportedVersion: request.SupportedVersion, message: message})
 }
 
-func (r *replica) receiveMessage(incoming incomingMessage) {
+func (r *raftLoop) receiveMessage(incoming incomingMessage) {
 	message := incoming.message
 	if message.GetTo() != r.id {
 		return
@@ -47,7 +47,7 @@ func (r *replica) receiveMessage(incoming incomingMessage) {
 	if r.leader != nil {
 		r.leader.contactTicks[message.GetFrom()] = r.leader.tickCount
 		r.leader.supportedVersions[message.GetFrom()] = incoming.supportedVersion
-		if kind == raftpb.MsgHeartbeatResp && message.GetTerm() == r.state.term && r.isProbing(message.GetFrom()) {
+		if kind == raftpb.MsgHeartbeatResp && message.GetTerm() == r.state.term && r.leader.isProbing(message.GetFrom()) {
 			r.leader.probeTriggers[message.GetFrom()] = message
 			return
 		}
@@ -60,7 +60,7 @@ func (r *replica) receiveMessage(incoming incomingMessage) {
 			return
 		}
 	}
-	// An idle replica takes entries despite its backlog, because committing the backlog may need them.
+	// An idle Raft loop takes entries despite its backlog, because committing the backlog may need them.
 	if kind == raftpb.MsgApp && r.hasBacklog() && (r.appends.isBusy || r.applies.isBusy) {
 		return
 	}
@@ -68,7 +68,7 @@ func (r *replica) receiveMessage(incoming incomingMessage) {
 }
 
 // checkLogIsReachable returns a retryable error if a leader's message shows that Raft cannot extend the local log.
-func (r *replica) checkLogIsReachable(message *raftpb.Message) error {
+func (r *raftLoop) checkLogIsReachable(message *raftpb.Message) error {
 	if index := message.GetSnapshot().GetMetadata().GetIndex(); index > r.appends.hardState.Commit {
 		return newRetryableError("the leader no longer holds index %d in memory", index)
 	}
@@ -80,7 +80,7 @@ func (r *replica) checkLogIsReachable(message *raftpb.Message) error {
 }
 
 // routeMessage sends a message of etcd/raft, or holds it if it requests a vote.
-func (r *replica) routeMessage(message *raftpb.Message) {
+func (r *raftLoop) routeMessage(message *raftpb.Message) {
 	switch kind := message.GetType(); {
 	case kind == raftpb.MsgVote:
 		r.election.voteRequests = append(r.election.voteRequests, message)
@@ -96,7 +96,7 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 	r.sendMessage(message)
 }
 
-func (r *replica) sendMessage(message *raftpb.Message) {
+func (r *raftLoop) sendMessage(message *raftpb.Message) {
 	encoded, err := proto.MarshalOptions{}.MarshalAppend(r.encodingBuffer[:0], message)
 	if err != nil {
 		r.stop(err)

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/consensus/restore"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -26,10 +26,10 @@ type Plan struct {
 	InDoubtCount  int  `json:"in_doubt_count"`
 	IsFenced      bool `json:"fenced"`
 
-	predecessor consensus.PredecessorStatus
+	predecessor restore.PredecessorStatus
 }
 
-func newPlan(config Config, source *origin, clusterID protocol.ClusterID, predecessor consensus.PredecessorStatus) *Plan {
+func newPlan(config Config, source *origin, clusterID protocol.ClusterID, predecessor restore.PredecessorStatus) *Plan {
 	return &Plan{
 		ClusterID: protocol.FormatClusterID(clusterID), OldClusterID: protocol.FormatClusterID(source.cluster.ClusterId), Coordinators: config.Coordinators,
 		BackupTime: source.backupTime, AppliedIndex: source.store.GetAppliedState().Index, LastKnownIndex: predecessor.LastIndex,

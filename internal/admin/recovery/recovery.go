@@ -13,7 +13,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/base/manifest"
-	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/consensus/restore"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -80,7 +80,7 @@ func createCluster(ctx context.Context, config Config, load func(stagingDirector
 
 // stageSuccessor has the plan confirmed, completes the staging directory and fences the old cluster.
 func stageSuccessor(ctx context.Context, config Config, stagingDirectory string, source *origin) (*Plan, error) {
-	succession, err := consensus.NewSuccession(consensus.Config{
+	successor, err := restore.NewSuccessor(restore.Config{
 		FS: config.FS, Directory: config.FS.PathJoin(stagingDirectory, coordinator.ConsensusDirectoryName),
 		Address: config.Address, Peers: config.Coordinators, Client: config.Client,
 	}, source.cluster, source.store.GetAppliedState())
@@ -88,7 +88,7 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 		return nil, err
 	}
 	config.OnProgress("contacting the old coordinators and witnesses")
-	predecessor := succession.ProbePredecessor(ctx)
+	predecessor := successor.ProbePredecessor(ctx)
 	if predecessor.HasMajority {
 		return nil, fmt.Errorf("cluster %016x has not lost its majority: the coordinators %q are running", source.cluster.ClusterId, predecessor.RunningMembers)
 	}
@@ -96,16 +96,19 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 		return nil, fmt.Errorf("most witnesses of cluster %016x are unreachable, so its coordinators cannot be fenced; "+
 			"start the volumes and check the cluster secret, or pass --skip-fence", source.cluster.ClusterId)
 	}
-	plan := newPlan(config, source, succession.ClusterID, predecessor)
+	plan := newPlan(config, source, successor.ClusterID, predecessor)
 	if err := config.ConfirmPlan(plan); err != nil {
 		return nil, err
 	}
 
-	entry, state, err := succession.GetFirstEntry()
+	entry, state, err := successor.GetFirstEntry()
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(source.store.BeginSuccessor(entry, state), succession.Found(entry)); err != nil || config.SkipsFence {
+	if err := disk.RaiseDirectoryVersion(config.FS, config.DataDirectory, uint32(entry.ClusterVersion)); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(source.store.BeginSuccessor(entry, state), successor.CreateFirstMember(entry)); err != nil || config.SkipsFence {
 		return plan, err
 	}
 	// Any volume may have become a witness since the metadata was current.
@@ -115,5 +118,5 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 			addresses = append(addresses, volume.Address)
 		}
 	}
-	return plan, succession.Fence(ctx, addresses)
+	return plan, successor.Fence(ctx, addresses)
 }

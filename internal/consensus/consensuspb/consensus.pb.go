@@ -973,10 +973,12 @@ func (x *Checkpoint) GetFiles() []*CheckpointFile {
 }
 
 type ReadCheckpointRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CheckpointId  uint64                 `protobuf:"fixed64,1,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
-	FileIndex     uint32                 `protobuf:"varint,2,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
-	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CheckpointId uint64                 `protobuf:"fixed64,1,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	FileIndex    uint32                 `protobuf:"varint,2,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
+	Offset       int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Only renews the lease of the checkpoint, as every read does. A source at cluster version 0 may also send the bytes.
+	IsRenewal     bool `protobuf:"varint,4,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1032,13 @@ func (x *ReadCheckpointRequest) GetOffset() int64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *ReadCheckpointRequest) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
 }
 
 // ReadCheckpointResponse is sent with the bytes as the payload.
@@ -1197,7 +1206,7 @@ type ReadIndexRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Sender    string                 `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
-	// nonce identifies one start of the sender's replica, and sequence one of its rounds.
+	// nonce identifies one start of the sender's Raft loop, and sequence one of its rounds.
 	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1467,12 +1476,14 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x129\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\aapplied\x12;\n" +
-	"\x05files\x18\x03 \x03(\v2%.zalstore.consensus.v1.CheckpointFileR\x05files\"s\n" +
+	"\x05files\x18\x03 \x03(\v2%.zalstore.consensus.v1.CheckpointFileR\x05files\"\x92\x01\n" +
 	"\x15ReadCheckpointRequest\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\x06R\fcheckpointId\x12\x1d\n" +
 	"\n" +
 	"file_index\x18\x02 \x01(\rR\tfileIndex\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x03R\x06offset\"4\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\x04 \x01(\bR\tisRenewal\"4\n" +
 	"\x16ReadCheckpointResponse\x12\x1a\n" +
 	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\"5\n" +
 	"\x14EnrollWitnessRequest\x12\x1d\n" +

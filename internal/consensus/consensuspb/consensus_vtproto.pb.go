@@ -349,6 +349,7 @@ func (m *ReadCheckpointRequest) CloneVT() *ReadCheckpointRequest {
 	r.CheckpointId = m.CheckpointId
 	r.FileIndex = m.FileIndex
 	r.Offset = m.Offset
+	r.IsRenewal = m.IsRenewal
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -926,6 +927,9 @@ func (this *ReadCheckpointRequest) EqualVT(that *ReadCheckpointRequest) bool {
 		return false
 	}
 	if this.Offset != that.Offset {
+		return false
+	}
+	if this.IsRenewal != that.IsRenewal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1962,6 +1966,16 @@ func (m *ReadCheckpointRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRenewal {
+		i--
+		if m.IsRenewal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Offset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
 		i--
@@ -2627,6 +2641,9 @@ func (m *ReadCheckpointRequest) SizeVT() (n int) {
 	}
 	if m.Offset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
+	}
+	if m.IsRenewal {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4704,6 +4721,26 @@ func (m *ReadCheckpointRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

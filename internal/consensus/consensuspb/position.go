@@ -19,3 +19,11 @@ func (p *Position) IsBehind(other *Position) bool {
 func (p *Position) Describe() string {
 	return fmt.Sprintf("index %d of term %d", p.GetIndex(), p.GetTerm())
 }
+
+// GetLaterPosition returns the higher of two positions.
+func GetLaterPosition(first, second *Position) *Position {
+	if first.IsBehind(second) {
+		return second
+	}
+	return first
+}

@@ -1,5 +1,5 @@
-// Package witness serves the register of R17: a term and a log position that let a coordinator with an old or empty
-// disk start while another coordinator is down.
+// Package witness serves and calls the register of R17: a term and a log position that let a coordinator with an old or
+// empty disk start while another coordinator is down.
 package witness
 
 import (

@@ -22,14 +22,11 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 		AcceptsPuts:   volumes.WritableCount >= protocol.ReplicaCount,
 	}
 	for _, member := range group.Members {
-		if member.Address == group.LeaderAddress {
-			member.MatchIndex = group.AppliedIndex // MatchIndex is up to one Raft tick older.
-		}
 		status.Coordinators = append(status.Coordinators, &protocol.CoordinatorStatus{
 			Address:    member.Address,
 			IsLeader:   member.Address == group.LeaderAddress,
 			IsLearner:  member.IsLearner,
-			LagEntries: group.AppliedIndex - min(member.MatchIndex, group.AppliedIndex),
+			LagEntries: member.LagEntries,
 		})
 	}
 	for _, volume := range volumes.Volumes {

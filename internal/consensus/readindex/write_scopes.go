@@ -1,36 +1,20 @@
-package consensus
+package readindex
 
-import (
-	"maps"
+import "maps"
 
-	"go.etcd.io/raft/v3/raftpb"
-)
+// Scope identifies the part of the state that a read depends on or that a command can change. Different parts may
+// share a value, so it can be a hash.
+type Scope uint64
+
+// WholeState is the scope that overlaps all others.
+const WholeState Scope = 0
 
 // unappliedWrites tells which scopes the entries that are committed but not yet applied can change.
 type unappliedWrites struct {
-	// lastIndex is the last committed entry that the replica has received.
+	// lastIndex is the last committed entry that the member has received.
 	lastIndex uint64
 	// indexes holds the last such entry of each scope.
 	indexes map[Scope]uint64
-}
-
-// addEntries takes the committed entries that follow lastIndex.
-func (w *unappliedWrites) addEntries(logEntries []*raftpb.Entry, stateMachine StateMachine) error {
-	for _, logEntry := range logEntries {
-		entry := Entry{Index: logEntry.GetIndex()}
-		if logEntry.GetType() == raftpb.EntryNormal {
-			if err := decodeCommands(&entry, logEntry.Data); err != nil {
-				return err
-			}
-		}
-		for _, command := range entry.Commands {
-			if scope, isWrite := stateMachine.GetWriteScope(command); isWrite {
-				w.indexes[scope] = entry.Index
-			}
-		}
-		w.lastIndex = entry.Index
-	}
-	return nil
 }
 
 func (w *unappliedWrites) removeApplied(appliedIndex uint64) {

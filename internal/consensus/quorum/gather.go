@@ -1,4 +1,4 @@
-package consensus
+package quorum
 
 import (
 	"context"
@@ -9,10 +9,17 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// gatherResponses starts one call per target and returns the successful responses once all calls have completed,
+const (
+	// QueryTimeout is how long a query waits for the replies beyond a majority.
+	QueryTimeout = 500 * time.Millisecond
+	// SyncTimeout bounds a call that includes a sync.
+	SyncTimeout = 2 * time.Second
+)
+
+// Gather starts one call per target and returns the successful responses once all calls have completed,
 // timeout has passed, ctx is done, or isEnough, which may be nil, accepts them. The error joins those of the
 // failed calls, and leaves the responses valid.
-func gatherResponses[Target comparable, Response any](
+func Gather[Target comparable, Response any](
 	ctx context.Context, timeout time.Duration, targets []Target,
 	start func(Target, func(Response, *buffer.Buffer, error)) rpc.Call,
 	isEnough func(map[Target]Response) bool,
@@ -26,7 +33,9 @@ func gatherResponses[Target comparable, Response any](
 	defer cancel()
 	results := make(chan result, len(targets))
 	for _, target := range targets {
-		call := start(target, func(response Response, _ *buffer.Buffer, err error) { results <- result{target, response, err} })
+		call := start(target, func(response Response, _ *buffer.Buffer, err error) {
+			results <- result{target, response, err}
+		})
 		defer call.Cancel()
 	}
 	responses := make(map[Target]Response, len(targets))

@@ -1,12 +1,18 @@
-package consensus
+package readindex
 
 import (
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 )
+
+func newTestRounds(appliedIndex uint64) *Rounds {
+	durations := prometheus.NewHistogram(prometheus.HistogramOpts{})
+	return NewService(Config{RoundSeconds: durations, WaitSeconds: durations}).NewRounds(appliedIndex)
+}
 
 func TestReadIndexNeedsAMajorityOfVotersInTheLeadersTerm(t *testing.T) {
 	type states = []*consensuspb.MemberState
@@ -29,20 +35,19 @@ func TestReadIndexNeedsAMajorityOfVotersInTheLeadersTerm(t *testing.T) {
 }
 
 func TestReplyConfirmsOnlyReadsThatPrecededItsRequest(t *testing.T) {
-	node := &Node{}
-	node.metrics = newMetrics(node)
-	r := &replica{node: node, appliedIndex: 100, reads: readRounds{nonce: 2}}
+	r := newTestRounds(100)
+	r.nonce = 2
 	var confirmed []string
 	for _, name := range []string{"first", "second", "third"} {
-		r.reads.addRound([]read{{callback: func(err error) {
+		r.addRound([]read{{callback: func(err error) {
 			require.NoError(t, err)
 			confirmed = append(confirmed, name)
 		}}})
 	}
 	soleVoter := &consensuspb.MemberState{MemberId: 1, Term: 7, CommitIndex: 100, VoterIds: []uint64{1}}
 
-	r.receiveMemberState(&consensuspb.ReadIndexReply{Nonce: 1, Sequence: 2, State: soleVoter})
+	r.ReceiveReply(&consensuspb.ReadIndexReply{Nonce: 1, Sequence: 2, State: soleVoter})
 	require.Empty(t, confirmed, "the reply answers a request from before a restart")
-	r.receiveMemberState(&consensuspb.ReadIndexReply{Nonce: 2, Sequence: 2, State: soleVoter})
+	r.ReceiveReply(&consensuspb.ReadIndexReply{Nonce: 2, Sequence: 2, State: soleVoter})
 	require.Equal(t, []string{"first", "second"}, confirmed)
 }

@@ -1,30 +1,18 @@
-package consensus
+package readindex
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 )
-
-// byteScopeMachine gives each command the scope of its first byte.
-type byteScopeMachine struct {
-	StateMachine
-}
-
-func (byteScopeMachine) GetWriteScope(command []byte) (Scope, bool) {
-	return Scope(command[0]), true
-}
-
-func (byteScopeMachine) Prefetch(Entry) {}
 
 func TestUnappliedWritesBlockTheReadsThatTheyCanChange(t *testing.T) {
 	const writtenScope, otherScope Scope = 1, 2
-	writes := unappliedWrites{indexes: map[Scope]uint64{}}
+	rounds := newTestRounds(0)
+	writes := &rounds.unapplied
 	commitEntry := func(index uint64, scope Scope) {
-		data := appendCommand(nil, []byte{byte(scope)})
-		data = finishEntry(data, 0, 0, 0)
-		require.NoError(t, writes.addEntries([]*raftpb.Entry{{Index: &index, Data: data}}, byteScopeMachine{}))
+		rounds.AddWrite(index, scope)
+		rounds.SetCommittedIndex(index)
 	}
 
 	commitEntry(1, writtenScope)

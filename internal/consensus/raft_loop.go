@@ -3,13 +3,13 @@ package consensus
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/zalvora/zalstore/internal/consensus/readindex"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -33,9 +33,9 @@ const (
 	maxBacklogBytes = 32 << 20
 )
 
-// replica is a node's participation in Raft, from a join until it stops or must catch up again. One goroutine, the
-// Raft loop, owns all its state and never waits for the disk or the network.
-type replica struct {
+// raftLoop is a node's participation in Raft, from a join until it stops or must catch up again. One goroutine owns
+// all its state and never waits for the disk or the network.
+type raftLoop struct {
 	node *Node
 	id   uint64
 	raft *raft.RawNode
@@ -51,12 +51,11 @@ type replica struct {
 	// tickCommitIndex is the commit index at the previous tick. Whatever has reached it counts as caught up.
 	tickCommitIndex uint64
 
-	appends   appendPipeline
-	applies   applyPipeline
-	reads     readRounds
-	unapplied unappliedWrites
-	election  electionTimer
-	// leader is nil unless the replica is the leader.
+	appends  appendPipeline
+	applies  applyPipeline
+	reads    *readindex.Rounds
+	election electionTimer
+	// leader is nil unless the Raft loop is the leader.
 	leader *leaderState
 
 	ctx         context.Context
@@ -65,18 +64,18 @@ type replica struct {
 	stopError   error
 }
 
-// runReplica returns a retryable error if the node must join again. The caller holds logLock.
-func (n *Node) runReplica(ctx context.Context) error {
+// runRaftLoop returns a retryable error if the node must join again. The caller holds logLock.
+func (n *Node) runRaftLoop(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &replica{
+	r := &raftLoop{
 		node: n, id: getMemberID(n.config.Address), addresses: map[uint64]string{},
-		reads: readRounds{nonce: rand.Uint64()}, ctx: ctx, completions: make(chan func() error),
+		ctx: ctx, completions: make(chan func() error),
 	}
 	if err := n.storeLock.run(ctx, r.loadState); err != nil {
 		return err
 	}
-	// Messages that arrived for an earlier replica would only send this one back to joining.
+	// Messages that arrived for an earlier Raft loop would only send this one back to joining.
 	for range len(n.inbox) {
 		<-n.inbox
 	}
@@ -87,8 +86,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	err := r.runLoop()
 
 	n.raftState.Store(nil)
-	n.memberState.Store(nil)
-	r.refuseReads(errJoining)
+	r.reads.Stop()
 	r.endLeadership()
 	cancel()
 	r.tasks.Wait()
@@ -96,7 +94,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	return err
 }
 
-func (r *replica) loadState() (err error) {
+func (r *raftLoop) loadState() (err error) {
 	if r.tail, err = r.node.loadTail(); err != nil {
 		return err
 	}
@@ -108,7 +106,7 @@ func (r *replica) loadState() (err error) {
 	logState := r.node.log.GetState()
 	r.state = raftState{term: logState.Term, lastIndex: logState.LastIndex, lastTerm: logState.LastTerm}
 	r.appliedIndex = r.node.applier.getState().index
-	r.unapplied = unappliedWrites{lastIndex: r.appliedIndex, indexes: map[Scope]uint64{}}
+	r.reads = r.node.reads.NewRounds(r.appliedIndex)
 	r.appends.hardState = r.tail.initialHardState
 	r.election = newElectionTimer()
 	r.raft, err = raft.NewRawNode(&raft.Config{
@@ -121,7 +119,7 @@ func (r *replica) loadState() (err error) {
 	return err
 }
 
-func (r *replica) runLoop() error {
+func (r *raftLoop) runLoop() error {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for r.stopError == nil {
@@ -132,8 +130,8 @@ func (r *replica) runLoop() error {
 			r.handleTick()
 		case incoming := <-r.node.inbox:
 			r.receiveMessage(incoming)
-		case reply := <-r.node.readIndexReplies:
-			r.receiveMemberState(reply)
+		case reply := <-r.node.reads.GetReplies():
+			r.reads.ReceiveReply(reply)
 		case complete := <-r.completions:
 			r.stop(complete())
 		case action := <-r.node.actions:
@@ -149,12 +147,12 @@ func (r *replica) runLoop() error {
 }
 
 // stop ends the Raft loop unless err is nil.
-func (r *replica) stop(err error) {
+func (r *raftLoop) stop(err error) {
 	r.stopError = cmp.Or(r.stopError, err)
 }
 
 // startTask runs work on another goroutine, and then complete, with the result, in the Raft loop.
-func startTask[Result any](r *replica, work func() Result, complete func(Result) error) {
+func startTask[Result any](r *raftLoop, work func() Result, complete func(Result) error) {
 	r.tasks.Go(func() {
 		result := work()
 		select {
@@ -165,25 +163,25 @@ func startTask[Result any](r *replica, work func() Result, complete func(Result)
 }
 
 // step ignores the error of RawNode.Step, which only says that a message was dropped.
-func (r *replica) step(message *raftpb.Message) {
+func (r *raftLoop) step(message *raftpb.Message) {
 	_ = r.raft.Step(message)
 }
 
-func (r *replica) handleTick() {
+func (r *raftLoop) handleTick() {
 	r.appends.tick()
 	r.applies.tick()
 	if r.leader != nil {
-		r.tickLeader()
+		r.leader.tick()
 	} else {
 		r.tickElection()
 	}
-	r.tickReads()
+	r.reads.Tick(r.leader != nil, r.tickCommitIndex)
 	r.raft.Tick()
 	r.tickCommitIndex = r.appends.hardState.Commit
 }
 
 // advance does all the work that needs no further event.
-func (r *replica) advance() {
+func (r *raftLoop) advance() {
 	for r.stopError == nil {
 		// r.state and r.leader are current only while there is no Ready.
 		if r.raft.HasReady() {
@@ -191,10 +189,10 @@ func (r *replica) advance() {
 			continue
 		}
 		if r.leader != nil {
-			r.releaseAcknowledgments()
-			r.proposeCommands()
+			r.leader.releaseAcknowledgments()
+			r.leader.proposeCommands()
 		}
-		r.startReadRound()
+		r.advanceReads()
 		r.startApply()
 		r.startAppend()
 		if !r.raft.HasReady() {
@@ -203,7 +201,7 @@ func (r *replica) advance() {
 	}
 }
 
-func (r *replica) handleReady(ready raft.Ready) {
+func (r *raftLoop) handleReady(ready raft.Ready) {
 	active, err := r.configurations.withEntries(ready.Entries)
 	if err != nil {
 		r.stop(err)
@@ -227,7 +225,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 	r.requestVotes()
 }
 
-func (r *replica) updateState(ready raft.Ready) {
+func (r *raftLoop) updateState(ready raft.Ready) {
 	previous := r.state
 	if ready.HardState != nil {
 		r.state.term, r.commitIndex = ready.GetTerm(), ready.GetCommit()
@@ -248,7 +246,7 @@ func (r *replica) updateState(ready raft.Ready) {
 	}
 }
 
-func (r *replica) handleLeaderChange(isNewTerm bool) {
+func (r *raftLoop) handleLeaderChange(isNewTerm bool) {
 	r.endLeadership()
 	if r.state.isLeader {
 		r.beginLeadership()
@@ -256,13 +254,13 @@ func (r *replica) handleLeaderChange(isNewTerm bool) {
 	if r.leaderID != raft.None {
 		r.node.config.Logger.Info("leader changed", "leader", r.state.leaderAddress, "term", r.state.term)
 		r.election.observeLeader(r.leaderID)
-		r.reads.isRoundSent = false
+		r.reads.RepeatRound()
 	} else if isNewTerm {
 		r.election.observeElection()
 	}
 }
 
-func (r *replica) setConfigurations(active configurations) {
+func (r *raftLoop) setConfigurations(active configurations) {
 	if active.isEqual(r.configurations) {
 		return
 	}
@@ -270,21 +268,23 @@ func (r *replica) setConfigurations(active configurations) {
 	for _, address := range active.listMembers() {
 		r.addresses[getMemberID(address)] = address
 	}
-	r.publishRoster()
+	r.publishMembership()
 }
 
-func (r *replica) publishRoster() {
+func (r *raftLoop) publishMembership() {
 	if r.leader == nil {
-		r.node.publishRoster(r.configurations, nil)
+		r.node.publishMembership(r.configurations, nil)
 		return
 	}
-	r.node.publishRoster(r.configurations, func(member *Member) {
-		member.MatchIndex = r.leader.gate.durableIndexes[getMemberID(member.Address)]
-		member.IsResponsive, member.SupportedVersion = r.isResponsive(member.Address), r.getSupportedVersion(member.Address)
+	r.node.publishMembership(r.configurations, func(member *Member) {
+		if id := getMemberID(member.Address); id != r.id {
+			member.LagEntries = r.appliedIndex - min(r.leader.gate.durableIndexes[id], r.appliedIndex)
+		}
+		member.IsResponsive, member.SupportedVersion = r.leader.isResponsive(member.Address), r.leader.getSupportedVersion(member.Address)
 	})
 }
 
-// hasBacklog reports whether the replica holds so many unwritten or unapplied entries that it must take no more.
-func (r *replica) hasBacklog() bool {
+// hasBacklog reports whether the Raft loop holds so many unwritten or unapplied entries that it must take no more.
+func (r *raftLoop) hasBacklog() bool {
 	return r.tail.totalBytes+r.appends.next.totalBytes > r.node.getTailBytes()+maxBacklogBytes
 }

@@ -1,0 +1,75 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/raftlog"
+)
+
+const (
+	logDirectoryName = "log"
+
+	defaultLogRetentionBytes = 512 << 20
+	// These sizes are fractions of Config.LogRetentionBytes: a segment, the entries that stay in memory, and the
+	// entries that a restart replays.
+	segmentsPerRetention = 32
+	tailsPerRetention    = 16
+	flushesPerRetention  = 8
+)
+
+// storage is what a member keeps on disk: its identity, its log and its state machine. It does not use the network.
+type storage struct {
+	config  Config
+	cluster atomic.Pointer[consensuspb.Cluster]
+	log     *raftlog.Log
+	applier *applier
+
+	// logLock is held for a write to log. A Raft loop holds it for as long as it runs.
+	logLock lock
+	// storeLock is held for Flush, CreateCheckpoint, RestoreCheckpoint and log compaction.
+	storeLock lock
+	// failures carries a handler's disk error to Run.
+	failures chan error
+}
+
+// openStorage recovers the content of config.Directory.
+func openStorage(config Config) (s *storage, err error) {
+	s = &storage{config: config, logLock: newLock(), storeLock: newLock(), failures: make(chan error, 1)}
+	if err := s.loadIdentity(); err != nil {
+		return nil, err
+	}
+	if s.applier, err = s.newApplier(); err != nil {
+		return nil, err
+	}
+	s.log, err = raftlog.Open(config.FS, s.getPath(logDirectoryName), config.LogRetentionBytes/segmentsPerRetention)
+	if errors.Is(err, raftlog.ErrCorrupt) {
+		return nil, fmt.Errorf("%w; if the other coordinators are healthy, restart this one on an empty data directory", err)
+	} else if err != nil {
+		return nil, err
+	}
+	state, applied := s.log.GetState(), s.applier.getState()
+	if s.getClusterID() == 0 && (state.Term > 0 || applied.index > 0) {
+		return nil, fmt.Errorf("%s is missing from a data directory that holds data", s.getPath(identityFileName))
+	}
+	if applied.index+1 < state.FirstIndex {
+		return nil, fmt.Errorf("the log in %s starts at index %d, but the state ends at index %d",
+			config.Directory, state.FirstIndex, applied.index)
+	}
+	return s, nil
+}
+
+func (s *storage) getPath(elements ...string) string {
+	return s.config.FS.PathJoin(append([]string{s.config.Directory}, elements...)...)
+}
+
+// reportFailure makes Run return err, and returns err.
+func (s *storage) reportFailure(err error) error {
+	if err != nil {
+		async.TrySend(s.failures, err)
+	}
+	return err
+}

@@ -1,0 +1,123 @@
+package witness
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+type (
+	callback = func(*consensuspb.WitnessRegister, *buffer.Buffer, error)
+	replies  = map[*consensuspb.Witness]*consensuspb.WitnessRegister
+)
+
+// Outcome summarizes the replies of the witnesses.
+type Outcome struct {
+	// HasMajority means that a majority of each configuration's witnesses replied with the logged register.
+	HasMajority bool
+	ReplyCount  int
+	// Term and Position are the highest ones in any such reply.
+	Term     uint64
+	Position *consensuspb.Position
+}
+
+// IsAccepted reports whether the witnesses have recorded a write of term.
+func (o Outcome) IsAccepted(term uint64) bool {
+	return o.HasMajority && o.Term == term
+}
+
+func summarizeReplies(active []*consensuspb.Configuration, received replies) Outcome {
+	hasRegister := func(witness *consensuspb.Witness) bool {
+		return received[witness].GetRegisterId() == witness.RegisterId
+	}
+	outcome := Outcome{ReplyCount: len(received)}
+	outcome.HasMajority = quorum.HoldsForAll(active, func(configuration *consensuspb.Configuration) bool {
+		return len(configuration.Witnesses) == 0 || quorum.HoldsForMajority(configuration.Witnesses, hasRegister)
+	})
+	for witness, register := range received {
+		if hasRegister(witness) {
+			outcome.Term = max(outcome.Term, register.Term)
+			outcome.Position = consensuspb.GetLaterPosition(outcome.Position, register.Position)
+		}
+	}
+	return outcome
+}
+
+// Client calls the witnesses of one cluster. Its methods take the active configurations of a log, the applied one first.
+type Client struct {
+	rpc          *rpc.Client
+	getClusterID func() protocol.ClusterID
+	isSuperseded atomic.Bool
+}
+
+// NewClient returns a client for the cluster that getClusterID names at the time of each call.
+func NewClient(client *rpc.Client, getClusterID func() protocol.ClusterID) *Client {
+	return &Client{rpc: client, getClusterID: getClusterID}
+}
+
+// IsSuperseded reports whether any call has found most witnesses enrolled in another cluster, which replaces this one.
+func (c *Client) IsSuperseded() bool {
+	return c.isSuperseded.Load()
+}
+
+// Write sends term and position to all witnesses and waits for a majority.
+func (c *Client) Write(
+	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.Position,
+) Outcome {
+	return c.update(ctx, active, term, position, quorum.SyncTimeout, func(received replies) bool {
+		return summarizeReplies(active, received).HasMajority
+	})
+}
+
+// Read raises the witnesses' term to minTerm and reads them. It waits briefly for more than a majority, because any
+// witness that has a record makes up for another whose disk is old.
+func (c *Client) Read(ctx context.Context, active []*consensuspb.Configuration, minTerm uint64) Outcome {
+	outcome := c.update(ctx, active, minTerm, nil, quorum.QueryTimeout, nil)
+	if !outcome.HasMajority && minTerm > 0 {
+		return c.Write(ctx, active, minTerm, nil)
+	}
+	return outcome
+}
+
+// Probe reads the witnesses, and waits for every one of them as long as a write would.
+func (c *Client) Probe(ctx context.Context, active []*consensuspb.Configuration) Outcome {
+	return c.update(ctx, active, 0, nil, quorum.SyncTimeout, nil)
+}
+
+func (c *Client) update(
+	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.Position,
+	timeout time.Duration, isEnough func(replies) bool,
+) Outcome {
+	var witnesses []*consensuspb.Witness
+	for _, configuration := range active {
+		witnesses = append(witnesses, configuration.Witnesses...)
+	}
+	start := func(witness *consensuspb.Witness, onReply callback) rpc.Call {
+		request := &consensuspb.WitnessRegister{RegisterId: witness.RegisterId, Term: term, Position: position}
+		return consensuspb.MethodUpdateWitness.Start(c.rpc.GetPeer(witness.Address), request, nil, onReply)
+	}
+	received, _ := quorum.Gather(ctx, timeout, witnesses, start, isEnough)
+	if quorum.HoldsForMajority(active[0].Witnesses, func(witness *consensuspb.Witness) bool {
+		clusterID := received[witness].GetClusterId()
+		return clusterID != 0 && clusterID != c.getClusterID()
+	}) {
+		c.isSuperseded.Store(true)
+	}
+	return summarizeReplies(active, received)
+}
+
+// Enroll returns those registers of the volumes at addresses that now belong to the client's cluster, by address.
+func (c *Client) Enroll(ctx context.Context, addresses []string) map[string]*consensuspb.WitnessRegister {
+	request := &consensuspb.EnrollWitnessRequest{ClusterId: c.getClusterID()}
+	start := func(address string, onReply callback) rpc.Call {
+		return consensuspb.MethodEnrollWitness.Start(c.rpc.GetPeer(address), request, nil, onReply)
+	}
+	registers, _ := quorum.Gather(ctx, quorum.SyncTimeout, addresses, start, nil)
+	return registers
+}
