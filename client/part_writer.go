@@ -13,10 +13,7 @@ import (
 const (
 	maxPipelinedChunks = 4
 	// Beyond pipelineUtilization of the upload budget, a body is not read while its chunks are being written.
-	pipelineUtilization  = 0.25
-	leaseRenewalInterval = protocol.LeaseDuration / 6
-	// At maxLeaseAge, the rest of a lease still covers a request's timeout and the error of the estimated log time.
-	maxLeaseAge = protocol.LeaseDuration / 2
+	pipelineUtilization = 0.25
 	// cleanupTimeout bounds the delay of a failed write's error. The lease frees what the cleanup does not.
 	cleanupTimeout = 250 * time.Millisecond
 )
@@ -49,11 +46,12 @@ func (w *partWriter) write(ctx context.Context, first *splitter.Chunk) error {
 	}
 
 	ctx, fail := context.WithCancelCause(ctx)
-	var renewer sync.WaitGroup
-	// The lease outlasts several failed renewals, and its expiry fails the part's next command.
-	renewer.Go(func() { async.RunPeriodically(ctx, leaseRenewalInterval, func() { _ = w.renewLease(ctx) }) })
-	defer renewer.Wait()
 	defer fail(nil)
+	// The lease outlasts several failed renewals, and its expiry fails the part's next command.
+	stopRenewal := async.StartPeriodic(ctx, protocol.LeaseRenewalInterval, func(ctx context.Context) {
+		_ = w.renewLease(ctx)
+	})
+	defer stopRenewal()
 	w.writeChunks(ctx, first, fail)
 	return protocol.WithoutEffect(context.Cause(ctx))
 }
@@ -113,7 +111,7 @@ func (w *partWriter) mutateUnderLease(
 	if mutation.Request, err = w.client.newRequest(ctx, fields, 0); err != nil {
 		return nil, err
 	}
-	if mutation.Request.DeadlineLogTime-w.lastRenewal.DeadlineLogTime > maxLeaseAge.Milliseconds() {
+	if mutation.Request.DeadlineLogTime-w.lastRenewal.DeadlineLogTime > protocol.MaxLeaseAge.Milliseconds() {
 		if err := w.renewLease(ctx); err != nil {
 			return nil, err
 		}

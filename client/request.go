@@ -82,7 +82,7 @@ func (c *Client) mutate(
 			return outcome, getOutcomeError(outcome)
 		}
 		if protocol.GetCode(err) != protocol.Code_TOO_FEW_VOLUMES ||
-			time.Since(startTime) >= routing.UnavailableTimeout {
+			time.Since(startTime) >= protocol.UnavailableTimeout {
 			return nil, err
 		}
 		if err := backoff.Wait(ctx); err != nil {

@@ -12,11 +12,10 @@ import (
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/routing"
 )
 
 // minSilenceTimeout is the time that volumes get to answer a read which starts near or after
-// routing.UnavailableTimeout.
+// protocol.UnavailableTimeout.
 const minSilenceTimeout = time.Second
 
 // errVersionReclaimed makes Get start over, or ends a download that has already returned bytes.
@@ -90,7 +89,7 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 	blocks.Start, blocks.End = selection.alignToBlocks()
 	var backoff retry.Backoff
 	for startTime := time.Now(); ; {
-		silenceTimeout := max(routing.UnavailableTimeout-time.Since(startTime), minSilenceTimeout)
+		silenceTimeout := max(protocol.UnavailableTimeout-time.Since(startTime), minSilenceTimeout)
 		payload, readError := s.client.reader.Read(ctx, blocks, silenceTimeout)
 		if readError == nil || ctx.Err() != nil || protocol.GetCode(readError) == protocol.Code_OVERLOADED {
 			return payload, readError
@@ -103,7 +102,7 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 			return nil, err
 		}
 		needsOtherReplicas := errors.Is(readError, chunkio.ErrAllReplicasDamaged) ||
-			time.Since(startTime) >= routing.UnavailableTimeout
+			time.Since(startTime) >= protocol.UnavailableTimeout
 		if needsOtherReplicas && hasSameReplicas(current[0], blocks.Chunk) {
 			return nil, newErrorf(ErrUnreadable, "chunk at offset %d of key %q is unreadable: %v",
 				selection.chunkOffset, s.key, readError)

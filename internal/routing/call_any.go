@@ -14,7 +14,7 @@ import (
 
 // CallAny calls a read-only method on any coordinator, and on others if that one fails or is slow. It returns
 // Code_OVERLOADED at once if a coordinator is overloaded and no other answers, and Code_UNAVAILABLE after
-// UnavailableTimeout.
+// protocol.UnavailableTimeout.
 func CallAny[Request, Response rpc.Message](
 	ctx context.Context, router *Router, method rpc.Method[Request, Response], request Request,
 ) (Response, error) {
@@ -28,8 +28,9 @@ func CallWithAffinity[Request, Response rpc.Message](
 ) (Response, error) {
 	var backoff retry.Backoff
 	var zero Response
-	deadline := time.Now().Add(UnavailableTimeout)
-	for timeout := UnavailableTimeout; ctx.Err() == nil; timeout = time.Until(deadline).Round(time.Millisecond) {
+	deadline := time.Now().Add(protocol.UnavailableTimeout)
+	timeout := protocol.UnavailableTimeout
+	for ; ctx.Err() == nil; timeout = time.Until(deadline).Round(time.Millisecond) {
 		members, isOverloaded := router.members.Load(), false
 		call := retry.HedgedCall[Response]{
 			Targets: members.healths, Affinity: members.selectReader(affinity, router.leader.Load().address),

@@ -16,16 +16,12 @@ import (
 // delayedCallTimeout is how long a call waits for its reply before the router polls for a newer leader.
 const delayedCallTimeout = 50 * time.Millisecond
 
-// leaderSilenceTimeout extends a call past the last time that a leader was heard. A leader keeps answering for up to 2
-// s after it has lost its majority, and the call must still be refused within 5 s.
-const leaderSilenceTimeout = 2500 * time.Millisecond
-
 const noTimeout time.Duration = math.MaxInt64
 
 var errLeaderReplaced = errors.New("leader was replaced before it replied")
 
 // CallLeader calls method on the leader, and again as soon as any coordinator names a newer one. It gives up after
-// UnavailableTimeout without a usable leader; only ctx bounds a call that is pending at a live leader.
+// protocol.UnavailableTimeout without a usable leader; only ctx bounds a call that is pending at a live leader.
 //
 // When it gives up, the error has Code_OUTCOME_UNKNOWN if any attempt may have been executed, else Code_UNAVAILABLE.
 // Code_OVERLOADED and Code_TOO_FEW_VOLUMES also mean that no attempt was executed.
@@ -166,9 +162,9 @@ func waitWithPolls(
 
 // getRemainingTime returns the time until the call gives up, unless a leader is heard before then.
 func (c *leaderCall) getRemainingTime() time.Duration {
-	remainingTime := UnavailableTimeout - time.Since(c.startTime)
+	remainingTime := protocol.UnavailableTimeout - time.Since(c.startTime)
 	if sample := c.router.clock.Load(); sample != nil {
-		remainingTime = max(remainingTime, leaderSilenceTimeout-time.Since(sample.localTime))
+		remainingTime = max(remainingTime, protocol.PendingCallTimeout-time.Since(sample.localTime))
 	}
 	return min(remainingTime, c.timeout-time.Since(c.startTime))
 }
@@ -196,7 +192,7 @@ func (c *leaderCall) prepareRetry(ctx context.Context, leader *leaderState, fail
 		return ErrClosed
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
-	case c.getRemainingTime() <= 0 || time.Since(c.firstFailureTime) >= UnavailableTimeout:
+	case c.getRemainingTime() <= 0 || time.Since(c.firstFailureTime) >= protocol.UnavailableTimeout:
 		return failure
 	case isReply && code != protocol.Code_NOT_LEADER:
 		c.router.RequestViews()

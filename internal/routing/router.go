@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// UnavailableTimeout is how long a call is retried. It covers several elections and still lets a cluster without
-	// a majority refuse a request within 5 s.
-	UnavailableTimeout = 3500 * time.Millisecond
 	// pollInterval is the least time between two view requests to one coordinator.
 	pollInterval      = 20 * time.Millisecond
 	suspicionDuration = 250 * time.Millisecond

@@ -127,7 +127,7 @@ func TestAbandonedCallReportsWhetherItMayHaveExecuted(t *testing.T) {
 			startTime := time.Now()
 			_, err := group.mutate(t.Context())
 			require.Equal(t, expected, protocol.GetCode(err))
-			require.Equal(t, UnavailableTimeout, time.Since(startTime))
+			require.Equal(t, protocol.UnavailableTimeout, time.Since(startTime))
 		})
 	}
 }

@@ -153,8 +153,8 @@ func (r *Router) newNoLeaderError() error {
 	defer r.mutex.Unlock()
 	failures := r.listPollErrors()
 	if len(failures) == 0 {
-		return fmt.Errorf("no leader answered within %v", UnavailableTimeout)
+		return fmt.Errorf("no leader answered within %v", protocol.UnavailableTimeout)
 	}
 	return fmt.Errorf("no leader answered within %v, and %d of %d coordinators are unreachable: %w",
-		UnavailableTimeout, len(failures), len(r.coordinators), failures[0])
+		protocol.UnavailableTimeout, len(failures), len(r.coordinators), failures[0])
 }

@@ -35,9 +35,9 @@ func (s *keepaliveSet) list() []protocol.TransactionID {
 	return slices.Collect(maps.Keys(s.transactionIDs))
 }
 
-// run sends one keepalive per interval for the whole set, until ctx is done.
-func (s *keepaliveSet) run(ctx context.Context, router *routing.Router) {
-	async.RunPeriodically(ctx, protocol.KeepaliveInterval, func() {
+// start sends one keepalive per interval for the whole set, until stop is called.
+func (s *keepaliveSet) start(router *routing.Router) (stop func()) {
+	return async.StartPeriodic(context.Background(), protocol.KeepaliveInterval, func(ctx context.Context) {
 		if ids := s.list(); len(ids) > 0 {
 			callContext, cancel := context.WithTimeout(ctx, protocol.KeepaliveInterval)
 			// A lost keepalive costs at most an abort, after which the write begins again.

@@ -18,11 +18,8 @@ import (
 
 const (
 	readSuspicionDuration = 250 * time.Millisecond
-	readTimeout           = 10 * time.Second
 	// expectedBytesPerSecond is the rate below which a transfer may count as slow.
 	expectedBytesPerSecond = 100 << 20
-	// minBytesPerSecond is the rate below which a transfer times out.
-	minBytesPerSecond = 64 << 10
 	// Damage beyond this rate is reported by a later read or by the scrubber.
 	maxReportsPerSecond = 100
 )
@@ -76,7 +73,7 @@ func (r *Reader) Read(ctx context.Context, blocks BlockRange, silenceTimeout tim
 		Targets:        healths,
 		Affinity:       uint64(selectReplica(blocks.Chunk.Checksum, blocks.Start, len(replicas))),
 		TransferTime:   computeTransferTime(size, expectedBytesPerSecond),
-		Timeout:        readTimeout + computeTransferTime(size, minBytesPerSecond),
+		Timeout:        protocol.BaseReadTimeout + computeTransferTime(size, protocol.MinTransferBytesPerSecond),
 		SilenceTimeout: silenceTimeout,
 		Start: func(index int, callback func(*protocol.ReadResponse, *buffer.Buffer, error)) rpc.Call {
 			return r.startRead(blocks, replicas[index], callback)

@@ -86,12 +86,12 @@ func TestReadSkipsAndReportsDamagedReplicas(t *testing.T) {
 		blocks := BlockRange{Bucket: "photos", Key: "key", Chunk: chunk, End: len(content)}
 		for damagedID := protocol.VolumeID(1); int(damagedID) < len(replicas); damagedID++ {
 			chunk.Replicas = []*protocol.Replica{{VolumeId: damagedID}}
-			_, err := reader.Read(t.Context(), blocks, routing.UnavailableTimeout)
+			_, err := reader.Read(t.Context(), blocks, protocol.UnavailableTimeout)
 			require.ErrorIs(t, err, ErrAllReplicasDamaged)
 
 			chunk.Replicas = append(chunk.Replicas, &protocol.Replica{VolumeId: 0})
 			for range chunk.Replicas {
-				payload, err := reader.Read(t.Context(), blocks, routing.UnavailableTimeout)
+				payload, err := reader.Read(t.Context(), blocks, protocol.UnavailableTimeout)
 				require.NoError(t, err)
 				require.True(t, bytes.Equal(content, payload.Bytes()))
 				slices.Reverse(chunk.Replicas)

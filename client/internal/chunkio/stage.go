@@ -15,9 +15,8 @@ import (
 
 const (
 	stageCheckInterval = 40 * time.Millisecond
-	// A volume is slow once it has taken slowVoteFactor times as long as the last vote, plus slowVoteMargin.
+	// A volume is slow once it has taken slowVoteFactor times as long as the last vote, plus protocol.SlowVoteMargin.
 	slowVoteFactor = 2
-	slowVoteMargin = 100 * time.Millisecond
 )
 
 // staging is the first phase of one transaction.
@@ -118,7 +117,7 @@ func (s *staging) checkProgress() error {
 		}
 	}
 	// Without a vote there is nothing to compare with: the cause may be overload or this client's own link.
-	isSlow := len(s.votes) > 0 && time.Since(s.startTime) >= slowVoteFactor*s.lastVoteLatency+slowVoteMargin
+	isSlow := len(s.votes) > 0 && time.Since(s.startTime) >= slowVoteFactor*s.lastVoteLatency+protocol.SlowVoteMargin
 	if isSlow && s.hasAlternatives() && (areAllPaused || writer.retryBudget.TryRetry()) {
 		// A volume never receives the replicas that it misses while it is avoided (journal/write-avoidance.md).
 		return s.abandonVolumes(s.newTimeoutError(), (*retry.Health).SuspectGradually, s.pendingVolumeIDs...)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 
 const (
 	writeSuspicionDuration = time.Second
-	baseRequestTimeout     = 15 * time.Second
 	// The first immediateRetryCount transactions after a failed one start without backoff.
 	immediateRetryCount = 2
 	// A write is not abandoned for lack of time before minTransactionCount transactions, each of which may be slow.
@@ -26,7 +24,7 @@ const (
 
 // ComputeRequestTimeout returns the time after which a mutation that carries size bytes can no longer apply (R5).
 func ComputeRequestTimeout(size int) time.Duration {
-	return baseRequestTimeout + computeTransferTime(size, minBytesPerSecond)
+	return protocol.BaseRequestTimeout + computeTransferTime(size, protocol.MinTransferBytesPerSecond)
 }
 
 // Writer runs the client's side of two-phase commit. It is safe for concurrent use.
@@ -40,27 +38,23 @@ type Writer struct {
 	retryBudget retry.Budget
 	retryCount  atomic.Uint64
 
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	stopKeepalives func()
 }
 
 // NewWriter returns a writer, which the caller must close.
 func NewWriter(rpcClient *rpc.Client, router *routing.Router) *Writer {
-	ctx, cancel := context.WithCancel(context.Background())
 	volumes := &volumeSet{rpcClient: rpcClient, router: router, suspicionDuration: writeSuspicionDuration}
 	writer := &Writer{
 		router: router, volumes: volumes, avoided: newAvoidanceList(volumes), window: newWindow(),
 		keepalives: keepaliveSet{transactionIDs: map[protocol.TransactionID]struct{}{}},
-		cancel:     cancel,
 	}
-	writer.goroutines.Go(func() { writer.keepalives.run(ctx, router) })
+	writer.stopKeepalives = writer.keepalives.start(router)
 	return writer
 }
 
 // Close stops the keepalives.
 func (w *Writer) Close() {
-	w.cancel()
-	w.goroutines.Wait()
+	w.stopKeepalives()
 }
 
 // CountRetries returns the number of transactions that were begun after a failed one.
@@ -140,7 +134,7 @@ func (w *chunkWrite) begin(ctx context.Context) (*protocol.BeginResponse, error)
 			Write: w.description, AvoidedVolumeIds: avoidedVolumeIDs, RetryCount: w.retryCount,
 		}
 		placement, err := routing.CallLeaderWithTimeout(ctx, w.writer.router, protocol.MethodBegin, request,
-			baseRequestTimeout)
+			protocol.BaseRequestTimeout)
 		if !w.shouldRepeatBegin(protocol.GetCode(err)) {
 			return placement, err
 		}
@@ -153,7 +147,7 @@ func (w *chunkWrite) begin(ctx context.Context) (*protocol.BeginResponse, error)
 func (w *chunkWrite) shouldRepeatBegin(code protocol.Code) bool {
 	switch code {
 	case protocol.Code_TOO_FEW_VOLUMES:
-		return time.Since(w.startTime) < routing.UnavailableTimeout
+		return time.Since(w.startTime) < protocol.UnavailableTimeout
 	case protocol.Code_OVERLOADED:
 		return (w.isPastAdmission() || w.retryCount > 0) && !w.hasExpired()
 	default:
@@ -185,7 +179,7 @@ func (w *chunkWrite) runTransaction(ctx context.Context, placement *protocol.Beg
 func (w *chunkWrite) commit(ctx context.Context, request *protocol.Commit) (*protocol.Outcome, error) {
 	for {
 		outcome, err := routing.CallLeaderWithTimeout(ctx, w.writer.router, protocol.MethodCommit, request,
-			baseRequestTimeout)
+			protocol.BaseRequestTimeout)
 		if outcome.GetCode() == protocol.Code_ABORTED || protocol.GetCode(err) == protocol.Code_ABORTED {
 			return nil, fmt.Errorf("%w: the leader aborted %s", errTransactionFailed,
 				protocol.FormatTransactionID(request.TransactionId))
@@ -203,7 +197,7 @@ func (w *chunkWrite) commit(ctx context.Context, request *protocol.Commit) (*pro
 // prepareRetry returns nil to begin another transaction after failure, or the reason to give up.
 func (w *chunkWrite) prepareRetry(ctx context.Context, failure error) error {
 	w.retryCount++
-	isRetryLimitReached := w.retryCount >= minTransactionCount && time.Since(w.startTime) >= routing.UnavailableTimeout
+	isRetryLimitReached := w.retryCount >= minTransactionCount && time.Since(w.startTime) >= protocol.UnavailableTimeout
 	if !errors.Is(failure, errTransactionFailed) || isRetryLimitReached || w.hasExpired() {
 		return failure
 	}
