@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: Replicas on {{ $labels.instance }} have failed verification.
           action: Repair replaces them. If it recurs, drain the volume and replace its disk.
+      - alert: ZalstoreClusterVersionNotRaised
+        expr: max(zalstore_cluster_version) < min(zalstore_cluster_version_supported)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The coordinators are upgraded, but the cluster still follows the rules of the previous version.
+          action: When a rollback is no longer needed, run 'zalstore cluster-version raise'.
       - alert: ZalstoreNodeDown
         expr: up{job="zalstore"} == 0 or zalstore_node_ready == 0
         for: 3m

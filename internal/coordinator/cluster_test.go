@@ -37,15 +37,17 @@ type testCluster struct {
 }
 
 func runWithCluster(t *testing.T, volumeCount int, test func(*testing.T, *testCluster)) {
+	runWithConfig(t, clustertest.Config{VolumeCount: volumeCount}, test)
+}
+
+func runWithConfig(t *testing.T, config clustertest.Config, test func(*testing.T, *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := clustertest.StartForTest(t, clustertest.Config{
-			VolumeCount: volumeCount,
-			Logger:      slog.New(slog.NewTextHandler(t.Output(), nil)),
-			ConfigureCoordinator: func(config *coordinator.Config) {
-				config.DeletionGrace, config.VolumeLostTimeout = deletionGrace, volumeLostTimeout
-			},
-		})
+		config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+		config.ConfigureCoordinator = func(config *coordinator.Config) {
+			config.DeletionGrace, config.VolumeLostTimeout = deletionGrace, volumeLostTimeout
+		}
+		cluster := clustertest.StartForTest(t, config)
 		c := &testCluster{Cluster: cluster, t: t, admin: cluster.NewOperator()}
 		defer c.admin.Close()
 		var err error
@@ -129,7 +131,8 @@ func callLeader[Request, Response rpc.Message](c *testCluster, method rpc.Method
 
 func (c *testCluster) listReplicas(key string) []*protocol.Replica {
 	c.t.Helper()
-	return callLeader(c, protocol.MethodLookup, &protocol.LookupRequest{Bucket: testBucket, Key: key}).Chunks[0].Replicas
+	request := &protocol.LookupRequest{Bucket: testBucket, Key: key, SupportedVersion: protocol.SupportedClusterVersion}
+	return callLeader(c, protocol.MethodLookup, request).Chunks[0].Replicas
 }
 
 // waitUntilRepaired waits until the leader reports full replication, and then checks that report against the volumes.

@@ -46,6 +46,7 @@ type coordinator struct {
 	durations     *prometheus.HistogramVec
 	// lookups has its own workers, so that a long listing never delays a get.
 	lookups, queries *readPool
+	oldCallers       oldCallerTable
 
 	// leadership is nil unless this coordinator leads.
 	leadership atomic.Pointer[leadership]

@@ -32,14 +32,16 @@ func (c *coordinator) registerLeaderMethods() {
 	handleAdmin(c, protocol.MethodAddCoordinator, (*admin.Service).AddCoordinator)
 	handleAdmin(c, protocol.MethodRemoveCoordinator, (*admin.Service).RemoveCoordinator)
 	handleAdmin(c, protocol.MethodTransferLeadership, (*admin.Service).TransferLeadership)
+	handleAdmin(c, protocol.MethodRaiseClusterVersion, (*admin.Service).RaiseClusterVersion)
 }
 
 // handleOnLeader serves method on the connection's goroutine, so handler must not block.
 func handleOnLeader[Request, Response rpc.Message](
 	c *coordinator, method rpc.Method[Request, Response], handler func(*leadership, Request, rpc.Reply[Response]),
 ) {
-	method.HandleInline(c.server, func(_ context.Context, request Request, payload *buffer.Buffer, reply rpc.Reply[Response]) {
+	method.HandleInline(c.server, func(ctx context.Context, request Request, payload *buffer.Buffer, reply rpc.Reply[Response]) {
 		payload.Release()
+		c.oldCallers.recordRequest(ctx, request)
 		if leader := c.leadership.Load(); leader != nil {
 			handler(leader, request, reply)
 		} else {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,11 +18,12 @@ func (c *coordinator) registerMemberMethods() {
 	handleFromMemory(c.server, protocol.MethodGetView, c.getView)
 	handleFromMemory(c.server, protocol.MethodHeartbeat, c.recordHeartbeat)
 	handleFromMemory(c.server, protocol.MethodGetActivity, c.getActivity)
-	handleRead(c.server, protocol.MethodLookup, c.lookups, c.durations.WithLabelValues(operationLookup), c.store.Lookup)
-	handleRead(c.server, protocol.MethodQuery, c.queries, c.durations.WithLabelValues(operationQuery), c.store.Query)
-	handleRead(c.server, protocol.MethodListInventory, c.queries, c.durations.WithLabelValues(operationQuery), c.store.ListInventory)
-	handleRead(c.server, protocol.MethodGetInventory, c.queries, c.durations.WithLabelValues(operationQuery), c.store.GetInventory)
-	handleRead(c.server, protocol.MethodResolve, c.queries, c.durations.WithLabelValues(operationResolve), c.resolveReplicas)
+	handleFromMemory(c.server, protocol.MethodGetVersionReport, c.oldCallers.getVersionReport)
+	handleRead(c, protocol.MethodLookup, c.lookups, c.durations.WithLabelValues(operationLookup), c.store.Lookup)
+	handleRead(c, protocol.MethodQuery, c.queries, c.durations.WithLabelValues(operationQuery), c.store.Query)
+	handleRead(c, protocol.MethodListInventory, c.queries, c.durations.WithLabelValues(operationQuery), c.store.ListInventory)
+	handleRead(c, protocol.MethodGetInventory, c.queries, c.durations.WithLabelValues(operationQuery), c.store.GetInventory)
+	handleRead(c, protocol.MethodResolve, c.queries, c.durations.WithLabelValues(operationResolve), c.resolveReplicas)
 }
 
 // handleFromMemory serves method on the connection's goroutine.
@@ -37,11 +39,12 @@ func handleFromMemory[Request, Response rpc.Message](
 
 // handleRead serves method as a linearizable read.
 func handleRead[Request, Response rpc.Message](
-	server *rpc.Server, method rpc.Method[Request, Response], pool *readPool, duration prometheus.Observer,
+	c *coordinator, method rpc.Method[Request, Response], pool *readPool, duration prometheus.Observer,
 	read func(Request) (Response, error),
 ) {
-	method.HandleInline(server, func(_ context.Context, request Request, payload *buffer.Buffer, reply rpc.Reply[Response]) {
+	method.HandleInline(c.server, func(ctx context.Context, request Request, payload *buffer.Buffer, reply rpc.Reply[Response]) {
 		payload.Release()
+		c.oldCallers.recordRequest(ctx, request)
 		arrivalTime := time.Now()
 		pool.start(metadata.GetReadScope(request), func(err error) {
 			if err != nil {
@@ -49,7 +52,8 @@ func handleRead[Request, Response rpc.Message](
 				return
 			}
 			response, err := read(request)
-			sendReply(reply, response, err)
+			// The version is read last, so that it is at least that of every row in the response (R18).
+			sendReply(reply, response, cmp.Or(c.checkCallerVersion(request), err))
 			duration.Observe(time.Since(arrivalTime).Seconds())
 		})
 	})
@@ -74,7 +78,10 @@ func (c *coordinator) getView(_ context.Context, request *protocol.ViewRequest) 
 // getGroupView returns a view without volumes.
 func (c *coordinator) getGroupView() *protocol.View {
 	status := c.node.GetStatus()
-	view := &protocol.View{ClusterId: status.ClusterID, Term: status.Term, LeaderAddress: status.LeaderAddress, LogTime: status.LogTime}
+	view := &protocol.View{
+		ClusterId: status.ClusterID, Term: status.Term, LeaderAddress: status.LeaderAddress, LogTime: status.LogTime,
+		ClusterVersion: status.ClusterVersion,
+	}
 	// Clients take the log time from a view that names its sender, and a leader's clock starts only with its tasks.
 	if !status.IsLeader && status.LeaderAddress == c.config.AdvertiseAddress {
 		view.LeaderAddress = ""
@@ -87,11 +94,15 @@ func (c *coordinator) getGroupView() *protocol.View {
 
 func (c *coordinator) recordHeartbeat(ctx context.Context, heartbeat *protocol.Heartbeat) (*protocol.HeartbeatResponse, error) {
 	response := &protocol.HeartbeatResponse{View: c.getGroupView()}
-	if heartbeat.ClusterId == 0 {
-		return response, nil
+	if heartbeat.ClusterId != 0 {
+		c.volumeClusterID.Store(uint64(heartbeat.ClusterId))
 	}
-	c.volumeClusterID.Store(uint64(heartbeat.ClusterId))
-	if response.View.ClusterId == 0 {
+	// A volume that is too old counts as down, so nothing is placed on it and its replicas are repaired (R18).
+	err := protocol.CheckSupportedVersion("volume", heartbeat.SupportedVersion, response.View.ClusterVersion)
+	if err != nil {
+		return nil, err
+	}
+	if heartbeat.ClusterId == 0 || response.View.ClusterId == 0 {
 		return response, nil
 	}
 	if err := checkClusterID(heartbeat.ClusterId, response.View.ClusterId); err != nil {

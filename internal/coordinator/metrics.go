@@ -34,6 +34,10 @@ func (c *coordinator) registerMetrics() {
 	addCounter := func(name, help string, getValue func() uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
+	addGauge("zalstore_cluster_version", "The cluster version that this coordinator has applied.",
+		func() uint64 { return uint64(c.node.GetStatus().ClusterVersion) })
+	addGauge("zalstore_cluster_version_supported", "The highest cluster version that this coordinator supports.",
+		func() uint64 { return uint64(protocol.SupportedClusterVersion) })
 	addGauge("zalstore_txns_in_doubt", "Prepared transactions without a decision.",
 		func() uint64 { return uint64(c.store.CountInDoubt()) })
 	addGauge("zalstore_txns_inherited", "In-doubt transactions that a leader of an earlier term prepared.", c.countInheritedTransactions)

@@ -36,6 +36,7 @@ var HealthChecks = []HealthCheck{
 	{SeverityProblem, describeUnderReplication, "ZalstoreChunksUnderReplicated", "A volume fails"},
 
 	{SeverityWarning, describeTooFewDomains, "", "Install"},
+	{SeverityWarning, describePendingRaise, "ZalstoreClusterVersionNotRaised", "Restart or upgrade"},
 }
 
 func (r *Report) assessHealth() {

@@ -8,7 +8,8 @@ import (
 
 // Report is the status of a cluster. Its JSON form is the output of 'zalstore status --json'.
 type Report struct {
-	ClusterID string `json:"cluster_id"`
+	ClusterID      string                  `json:"cluster_id"`
+	ClusterVersion protocol.ClusterVersion `json:"cluster_version"`
 	// IsHealthy means that Problems is empty, so any one node may be stopped.
 	IsHealthy bool     `json:"healthy"`
 	Problems  []string `json:"problems"`
@@ -110,7 +111,7 @@ func (c *Client) GetReport(ctx context.Context) (*Report, error) {
 func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) *Report {
 	repair := status.Repair
 	report := &Report{
-		clusterID: status.ClusterId,
+		clusterID: status.ClusterId, ClusterVersion: status.ClusterVersion,
 		ClusterID: protocol.FormatClusterID(status.ClusterId), AcceptsPuts: status.AcceptsPuts, Leader: status.LeaderAddress,
 		Term: status.Term, AppliedIndex: status.AppliedIndex, InDoubtCount: status.InDoubtCount, Volumes: []VolumeReport{},
 		Repair: RepairReport{

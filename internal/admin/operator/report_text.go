@@ -13,7 +13,8 @@ const maxListedVolumes = 24
 
 // WriteText writes the report with tab-separated columns.
 func (r *Report) WriteText(table io.Writer) {
-	fmt.Fprintf(table, "Cluster\t%s, term %d, applied index %d\n", r.ClusterID, r.Term, r.AppliedIndex)
+	fmt.Fprintf(table, "Cluster\t%s, version %d, term %d, applied index %d\n",
+		r.ClusterID, r.ClusterVersion, r.Term, r.AppliedIndex)
 	if r.IsHealthy {
 		fmt.Fprintln(table, "Health\thealthy")
 	}

@@ -13,13 +13,14 @@ import (
 func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.ClusterStatus, error) {
 	group, volumes := s.Node.GetStatus(), s.Liveness.GetSnapshot()
 	status := &protocol.ClusterStatus{
-		ClusterId:     group.ClusterID,
-		Term:          group.Term,
-		LeaderAddress: group.LeaderAddress,
-		AppliedIndex:  group.AppliedIndex,
-		InDoubtCount:  uint64(s.Store.CountInDoubt()),
-		Repair:        s.Repair.GetStatus(),
-		AcceptsPuts:   volumes.WritableCount >= protocol.ReplicaCount,
+		ClusterId:      group.ClusterID,
+		ClusterVersion: group.ClusterVersion,
+		Term:           group.Term,
+		LeaderAddress:  group.LeaderAddress,
+		AppliedIndex:   group.AppliedIndex,
+		InDoubtCount:   uint64(s.Store.CountInDoubt()),
+		Repair:         s.Repair.GetStatus(),
+		AcceptsPuts:    volumes.WritableCount >= protocol.ReplicaCount,
 	}
 	for _, member := range group.Members {
 		status.Coordinators = append(status.Coordinators, &protocol.CoordinatorStatus{
@@ -41,15 +42,16 @@ func (s *Service) getVolumeStatus(volume *liveness.Volume, witnesses []consensus
 		heartbeat = s.Liveness.GetHeartbeat(volume.VolumeId)
 	}
 	return &protocol.VolumeStatus{
-		Volume:        volume.Volume,
-		IsLive:        volume.IsLive,
-		IsWritable:    volume.IsWritable,
-		IsWitness:     slices.ContainsFunc(witnesses, func(witness consensus.Witness) bool { return witness.VolumeID == volume.VolumeId }),
-		CapacityBytes: heartbeat.GetCapacityBytes(),
-		FreeBytes:     heartbeat.GetFreeBytes(),
-		LiveBytes:     heartbeat.GetLiveBytes(),
-		IsRetaining:   heartbeat.GetIsRetaining(),
-		StagedBytes:   heartbeat.GetStagedBytes(),
-		ReplicaCount:  s.Store.GetReplicaCount(volume.VolumeId),
+		Volume:           volume.Volume,
+		IsLive:           volume.IsLive,
+		IsWritable:       volume.IsWritable,
+		IsWitness:        slices.ContainsFunc(witnesses, func(witness consensus.Witness) bool { return witness.VolumeID == volume.VolumeId }),
+		CapacityBytes:    heartbeat.GetCapacityBytes(),
+		FreeBytes:        heartbeat.GetFreeBytes(),
+		LiveBytes:        heartbeat.GetLiveBytes(),
+		IsRetaining:      heartbeat.GetIsRetaining(),
+		SupportedVersion: heartbeat.GetSupportedVersion(),
+		StagedBytes:      heartbeat.GetStagedBytes(),
+		ReplicaCount:     s.Store.GetReplicaCount(volume.VolumeId),
 	}
 }

@@ -7,6 +7,8 @@ tests:
     input_series:
       - {series: 'up{job="zalstore"}', values: 1+0x150}
       - {series: zalstore_node_ready, values: 1+0x150}
+      - {series: zalstore_cluster_version, values: 0+0x20 1+0x130}
+      - {series: zalstore_cluster_version_supported, values: 1+0x150}
       - {series: zalstore_raft_is_leader, values: 1+0x150}
       - {series: zalstore_raft_term, values: 2+0x150}
       - {series: 'zalstore_raft_applied_index{instance="a"}', values: 1000+9000x150}
@@ -33,6 +35,8 @@ tests:
     interval: 30s
     input_series:
       - {series: zalstore_node_ready, values: 0+0x150}
+      - {series: zalstore_cluster_version, values: 0+0x150}
+      - {series: zalstore_cluster_version_supported, values: 1+0x150}
       - {series: zalstore_raft_is_leader, values: 1+0x100 0+0x50}
       - {series: zalstore_raft_term, values: 2+1x150}
       - {series: 'zalstore_raft_applied_index{instance="a"}', values: 0+9000x150}
@@ -59,6 +63,7 @@ tests:
           - {labels: '{alertname="ZalstoreChunksUnderReplicated"}', value: 1}
           - {labels: '{alertname="ZalstoreRepairStalled"}', value: 1}
           - {labels: '{alertname="ZalstoreReplicasDamaged"}', value: 1}
+          - {labels: '{alertname="ZalstoreClusterVersionNotRaised"}', value: 1}
           - {labels: '{alertname="ZalstoreNodeDown"}', value: 1}
           - {labels: '{alertname="ZalstoreNoLeader"}', value: 1}
           - {labels: '{alertname="ZalstoreFrequentElections"}', value: 1}

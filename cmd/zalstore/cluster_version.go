@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/admin/operator"
+)
+
+func newClusterVersionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cluster-version",
+		Short: "Show or raise the version of the cluster's formats and rules",
+		Long: `Show the version of the cluster's formats and rules, and what stands in the way of
+raising it. An upgraded cluster keeps its version, and can be rolled back, until
+'zalstore cluster-version raise'.`,
+		Args: cobra.NoArgs,
+	}
+	cluster, output := addClusterFlags(command), addJSONFlag(command)
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+		report, err := admin.GetVersionReport(ctx)
+		if err != nil {
+			return err
+		}
+		return output.printResult(report, func(text io.Writer) {
+			fmt.Fprintf(text, "The cluster has version %d, and this program supports version %d.\n",
+				report.ClusterVersion, report.SupportedVersion)
+			fmt.Fprint(text, formatIndentedLines(slices.Concat(report.ListObstacles(), report.ListExclusions())))
+		})
+	})
+	command.AddCommand(newClusterVersionRaiseCommand(cluster, output))
+	return command
+}
+
+func newClusterVersionRaiseCommand(cluster *clusterFlags, output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "raise",
+		Short: "Finish an upgrade, after which it cannot be rolled back",
+		Long: `Raise the cluster's version to the highest one that this program supports. Every
+coordinator and every live volume must support it. Afterwards the cluster refuses
+older volumes, gateways and Go clients, and an older release cannot open its data.`,
+		Args: cobra.NoArgs,
+	}
+	confirmation := addYesFlag(command, output)
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
+		report, err := admin.GetVersionReport(ctx)
+		if err != nil {
+			return err
+		}
+		if report.ClusterVersion >= report.SupportedVersion {
+			return output.printLine(report, "The cluster already has version %d", report.ClusterVersion)
+		}
+		if obstacles := report.ListObstacles(); len(obstacles) > 0 {
+			return fmt.Errorf("version %d needs every coordinator and every live volume to support it:\n  %s",
+				report.SupportedVersion, strings.Join(obstacles, "\n  "))
+		}
+		if err := confirmation.confirmPreview(ctx, report, formatRaisePreview(report)); err != nil {
+			return err
+		}
+		if err := admin.RaiseClusterVersion(ctx, report.SupportedVersion); err != nil {
+			return err
+		}
+		report.ClusterVersion = report.SupportedVersion
+		return output.printLine(report, "Raised the cluster's version to %d", report.ClusterVersion)
+	})
+	return command
+}
+
+func formatRaisePreview(report *operator.VersionReport) string {
+	preview := fmt.Sprintf("This raises the cluster's version from %d to %d, which cannot be undone.\n"+
+		"Older volumes, gateways and Go clients are then refused until they are upgraded.\n",
+		report.ClusterVersion, report.SupportedVersion)
+	if exclusions := report.ListExclusions(); len(exclusions) > 0 {
+		return preview + strings.TrimSuffix(formatIndentedLines(exclusions), "\n")
+	}
+	return preview + "No old gateway or Go client is connected, and no volume is absent."
+}
+
+func formatIndentedLines(lines []string) string {
+	var text strings.Builder
+	for _, line := range lines {
+		fmt.Fprintf(&text, "  %s\n", quoteIfUnprintable(line))
+	}
+	return text.String()
+}
