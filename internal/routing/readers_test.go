@@ -29,7 +29,7 @@ func TestReadsSpreadEvenlyOverTrustedMembers(t *testing.T) {
 		for index := range test.expectedShares {
 			health := retry.NewHealth(time.Hour, nil)
 			if index >= len(test.expectedShares)-test.suspectedCount {
-				health.Suspect()
+				health.MarkSuspected()
 			}
 			members.addresses, members.healths = append(members.addresses, fmt.Sprint(index)),
 				append(members.healths, health)

@@ -42,7 +42,8 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 	defer w.writer.waiters.Release(waiter)
 	for index, route := range placement.Volumes {
 		phase.pendingVolumeIDs[index] = route.VolumeId
-		calls = append(calls, protocol.MethodStage.Start(w.writer.volumes.rpcClient.GetPeer(route.Address), &protocol.StageRequest{
+		peer := w.writer.volumes.rpcClient.GetPeer(route.Address)
+		calls = append(calls, protocol.MethodStage.Start(peer, &protocol.StageRequest{
 			ClusterId: placement.ClusterId, VolumeId: route.VolumeId, TransactionId: placement.TransactionId,
 			Owner: w.description.Owner, Checksum: w.description.Checksum, IsReadSoon: w.isReadSoon(index, volumeCount),
 		}, w.payload, retry.NewCallback[*protocol.Vote](waiter, index)))
@@ -85,14 +86,15 @@ func (s *staging) recordReply(reply retry.Reply[*protocol.Vote]) error {
 	if code == protocol.Code_OK {
 		s.write.writer.volumes.getHealth(volumeID).RecordReply()
 		s.votes, s.lastVoteLatency = append(s.votes, reply.Response), time.Since(s.startTime)
-		s.pendingVolumeIDs = slices.DeleteFunc(s.pendingVolumeIDs, func(id protocol.VolumeID) bool { return id == volumeID })
+		s.pendingVolumeIDs = slices.DeleteFunc(s.pendingVolumeIDs,
+			func(id protocol.VolumeID) bool { return id == volumeID })
 		return nil
 	}
 	s.wasRefused = isRefusedBeforeWriting(reply.Err)
-	if code == protocol.Code_OVERLOADED && !s.write.isPastAdmission() && !s.canAffordRetry(volumeID) {
+	if code == protocol.Code_OVERLOADED && !s.write.followsAdmittedChunk() && !s.tryAcquireRetry(volumeID) {
 		return reply.Err
 	}
-	return s.abandonVolumes(reply.Err, (*retry.Health).Suspect, volumeID)
+	return s.avoidVolumes(reply.Err, (*retry.Health).MarkSuspected, volumeID)
 }
 
 // isRefusedBeforeWriting is false for a volume that is stopping or registering. It may have written the replica, and
@@ -113,24 +115,25 @@ func (s *staging) checkProgress() error {
 		if !writer.volumes.getHealth(volumeID).IsUnresponsive() {
 			areAllPaused = false
 		} else if !writer.router.GetVolumes().Routes[volumeID].GetIsLive() {
-			return s.abandonVolumes(fmt.Errorf("volume %d is down", volumeID), (*retry.Health).Suspect, volumeID)
+			return s.avoidVolumes(fmt.Errorf("volume %d is down", volumeID), (*retry.Health).MarkSuspected, volumeID)
 		}
 	}
 	// Without a vote there is nothing to compare with: the cause may be overload or this client's own link.
 	isSlow := len(s.votes) > 0 && time.Since(s.startTime) >= slowVoteFactor*s.lastVoteLatency+protocol.SlowVoteMargin
 	if isSlow && s.hasAlternatives() && (areAllPaused || writer.retryBudget.TryRetry()) {
 		// A volume never receives the replicas that it misses while it is avoided (journal/write-avoidance.md).
-		return s.abandonVolumes(s.newTimeoutError(), (*retry.Health).SuspectGradually, s.pendingVolumeIDs...)
+		return s.avoidVolumes(s.newTimeoutError(), (*retry.Health).MarkSlow, s.pendingVolumeIDs...)
 	}
 	return nil
 }
 
 func (s *staging) newTimeoutError() error {
-	return fmt.Errorf("volumes %v did not vote within %v", s.pendingVolumeIDs, time.Since(s.startTime).Round(time.Millisecond))
+	return fmt.Errorf("volumes %v did not vote within %v", s.pendingVolumeIDs,
+		time.Since(s.startTime).Round(time.Millisecond))
 }
 
-// canAffordRetry exempts a paused volume from the retry budget: its full send queue is no sign of overload.
-func (s *staging) canAffordRetry(volumeID protocol.VolumeID) bool {
+// tryAcquireRetry exempts a paused volume from the retry budget: its full send queue is no sign of overload.
+func (s *staging) tryAcquireRetry(volumeID protocol.VolumeID) bool {
 	writer := s.write.writer
 	return writer.volumes.getHealth(volumeID).IsUnresponsive() || writer.retryBudget.TryRetry()
 }
@@ -145,7 +148,9 @@ func (s *staging) hasAlternatives() bool {
 	writer, neededCount := s.write.writer, len(s.pendingVolumeIDs)
 	avoidedVolumeIDs := writer.avoided.list()
 	for volumeID, route := range writer.router.GetVolumes().Routes {
-		isPlaced := slices.ContainsFunc(s.placement.Volumes, func(placed *protocol.VolumeRoute) bool { return placed.VolumeId == volumeID })
+		isPlaced := slices.ContainsFunc(s.placement.Volumes, func(placed *protocol.VolumeRoute) bool {
+			return placed.VolumeId == volumeID
+		})
 		if route.IsLive && !isPlaced && !slices.Contains(avoidedVolumeIDs, volumeID) {
 			if neededCount--; neededCount == 0 {
 				return true
@@ -155,8 +160,8 @@ func (s *staging) hasAlternatives() bool {
 	return false
 }
 
-// abandonVolumes makes later transactions avoid volumeIDs, and returns the error that ends this one.
-func (s *staging) abandonVolumes(cause error, suspect func(*retry.Health), volumeIDs ...protocol.VolumeID) error {
+// avoidVolumes makes later transactions avoid volumeIDs, and returns the error that ends this one.
+func (s *staging) avoidVolumes(cause error, suspect func(*retry.Health), volumeIDs ...protocol.VolumeID) error {
 	for _, volumeID := range volumeIDs {
 		s.write.writer.avoided.add(volumeID, suspect)
 	}

@@ -149,15 +149,15 @@ func (w *chunkWrite) shouldRepeatBegin(code protocol.Code) bool {
 	case protocol.Code_TOO_FEW_VOLUMES:
 		return time.Since(w.startTime) < protocol.UnavailableTimeout
 	case protocol.Code_OVERLOADED:
-		return (w.isPastAdmission() || w.retryCount > 0) && !w.hasExpired()
+		return (w.followsAdmittedChunk() || w.retryCount > 0) && !w.hasExpired()
 	default:
 		return false
 	}
 }
 
-// isPastAdmission reports whether refusing the write would waste its upload's earlier chunks. It then waits
+// followsAdmittedChunk reports whether refusing the write would waste its upload's earlier chunks. It then waits
 // instead.
-func (w *chunkWrite) isPastAdmission() bool {
+func (w *chunkWrite) followsAdmittedChunk() bool {
 	return w.description.Owner.ChunkIndex > 0
 }
 

@@ -79,7 +79,7 @@ func (s attemptSet) finish(index int) time.Duration {
 func (s attemptSet) recordFailure(index int, failure error, isPermanent bool) {
 	s.attempts[index].failure, s.attempts[index].isRepeatable = failure, !isPermanent
 	if !isPermanent {
-		s.targets[index].Suspect()
+		s.targets[index].MarkSuspected()
 	}
 }
 
@@ -121,7 +121,7 @@ func (s attemptSet) updateHealths(acceptedIndex int, wasWithinHedgeDelay bool) {
 	}
 	for index, candidate := range s.attempts {
 		if candidate.isPending && candidate.startTime.Before(s.attempts[acceptedIndex].startTime) {
-			s.targets[index].Suspect()
+			s.targets[index].MarkSuspected()
 		}
 	}
 }

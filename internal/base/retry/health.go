@@ -18,7 +18,7 @@ type Health struct {
 	suspicionDuration time.Duration
 	// suspicionEnd is nil while the node is trusted.
 	suspicionEnd atomic.Pointer[time.Time]
-	// slownessStart is nil unless SuspectGradually has been called since the last reply.
+	// slownessStart is nil unless MarkSlow has been called since the last reply.
 	slownessStart atomic.Pointer[time.Time]
 	// probeStart is nil unless a probe is outstanding.
 	probeStart atomic.Pointer[time.Time]
@@ -31,14 +31,14 @@ func NewHealth(suspicionDuration time.Duration, probe Probe) *Health {
 	return &Health{probe: probe, suspicionDuration: suspicionDuration}
 }
 
-// Suspect records that the node failed, or was slow compared with another.
-func (h *Health) Suspect() {
+// MarkSuspected records that the node failed, or was slow compared with another.
+func (h *Health) MarkSuspected() {
 	h.extendSuspicion(h.suspicionDuration)
 }
 
-// SuspectGradually is Suspect for twice the time since its first call after the last RecordReply, if that is shorter.
+// MarkSlow is MarkSuspected for twice the time since its first call after the last RecordReply, if that is shorter.
 // One slow call then costs the node only the round trip of a probe.
-func (h *Health) SuspectGradually() {
+func (h *Health) MarkSlow() {
 	start := h.slownessStart.Load()
 	if start == nil {
 		start = new(time.Now())
@@ -105,7 +105,7 @@ func (h *Health) startProbe() {
 	h.probe(func(err error) {
 		defer h.probeStart.Store(nil)
 		if err != nil {
-			h.Suspect()
+			h.MarkSuspected()
 			return
 		}
 		h.lastProbeSuccess.Store(new(time.Now()))

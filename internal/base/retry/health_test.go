@@ -24,7 +24,7 @@ func TestGradualSuspicionGrowsUntilReply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		health := NewHealth(time.Second, func(done func(error)) { done(nil) })
 		requireSuspicion := func(expected time.Duration) {
-			health.SuspectGradually()
+			health.MarkSlow()
 			startTime := time.Now()
 			for health.IsSuspected() {
 				time.Sleep(time.Millisecond)
@@ -38,7 +38,7 @@ func TestGradualSuspicionGrowsUntilReply(t *testing.T) {
 		health.RecordReply()
 		requireSuspicion(0)
 
-		health.Suspect()
+		health.MarkSuspected()
 		requireSuspicion(time.Second)
 	})
 }
