@@ -123,10 +123,13 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		StateMachine:       c.store,
 		OnLeadership:       c.changeLeadership,
 		GetVolumeClusterID: func() protocol.ClusterID { return protocol.ClusterID(c.volumeClusterID.Load()) },
-		Versions:           c.config.Versions,
-		LogRetentionBytes:  c.config.LogRetentionBytes,
-		Logger:             c.config.Logger,
-		Registerer:         c.config.Registerer,
+		PrepareClusterVersion: func(version protocol.ClusterVersion) error {
+			return disk.RaiseDirectoryVersion(c.config.FS, c.config.DataDirectory, uint32(version))
+		},
+		Versions:          c.config.Versions,
+		LogRetentionBytes: c.config.LogRetentionBytes,
+		Logger:            c.config.Logger,
+		Registerer:        c.config.Registerer,
 	})
 	return err
 }
