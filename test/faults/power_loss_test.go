@@ -1,11 +1,17 @@
 package faults_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/test/faults/inject"
+	"github.com/zalvora/zalstore/test/history"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
@@ -21,15 +27,38 @@ func (s *scenario) cutPowerRepeatedly() {
 	for range 4 {
 		heal := s.startDiskFault(inject.SlowSync, s.Volumes...)
 		s.waitForOperations(s.stores, s.recorder.GetTime(), workersPerStore, selectSuccesses(isPayloadPut))
-		s.logStep("killing all nodes")
-		testcluster.KillNodes(s.GetNodes()...)
-		heal()
-		startNodes(s.GetNodes()...)
-		s.waitForReport("puts are accepted", func(report *operator.Report) bool { return report.AcceptsPuts })
+		s.cutPower(heal)
 	}
+	s.cutPower(s.putDuringStalledSync())
 	for _, volume := range s.Volumes {
 		if volume.WaitUntilReady(); wasAudited(volume) {
 			s.violations = append(s.violations, fmt.Errorf("%w: %s", errNotDurable, volume.Name))
 		}
 	}
+}
+
+func (s *scenario) cutPower(healDisks func()) {
+	s.logStep("killing all nodes")
+	testcluster.KillNodes(s.GetNodes()...)
+	healDisks()
+	startNodes(s.GetNodes()...)
+	s.waitForReport("puts are accepted", func(report *operator.Report) bool { return report.AcceptsPuts })
+}
+
+// putDuringStalledSync returns after a put whose replica on the first volume is written and not synced. Unlike a slow
+// sync, this leaves an early vote enough time to commit on a machine of any speed.
+func (s *scenario) putDuringStalledSync() (heal func()) {
+	const putTimeout = 10 * time.Second
+	fault := s.getHost(s.Volumes[0]).GetDiskFault(inject.StalledKeySync)
+	require.NoError(s.t, fault.Start())
+	testcluster.WaitUntil(s.t, func() error {
+		ctx, cancel := context.WithTimeout(s.t.Context(), putTimeout)
+		defer cancel()
+		put := s.recorder.Put(ctx, s.directStore, history.Write{Key: inject.StalledKey}, history.Content{Size: 1000})
+		if !fault.HasTriggered() {
+			return errors.New("no sync has stalled after " + put.String())
+		}
+		return nil
+	})
+	return func() { require.NoError(s.t, fault.Stop()) }
 }

@@ -18,10 +18,15 @@ const (
 	// SlowSync delays each sync by slowSyncDuration, so that a kill is likely to find unsynced writes.
 	SlowSync    DiskFault = "slow-sync"
 	StalledSync DiskFault = "stalled-sync"
-	FailedSync  DiskFault = "failed-sync"
+	// StalledKeySync stalls only the sync of a segment to which a replica of StalledKey has been written.
+	StalledKeySync DiskFault = "stalled-key-sync"
+	FailedSync     DiskFault = "failed-sync"
 	// FullDisk fails every creation of a file and every write, except to a volume's segments.
 	FullDisk DiskFault = "full-disk"
 )
+
+// StalledKey is the object key that triggers StalledKeySync.
+const StalledKey = "key-whose-sync-stalls"
 
 const slowSyncDuration = 100 * time.Millisecond
 

@@ -1,12 +1,14 @@
 package inject
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 )
@@ -16,6 +18,8 @@ import (
 type volatileFile struct {
 	disk.SparseFile
 	host Host
+	// hasStalledKey is true from a write that contains StalledKey until the next sync.
+	hasStalledKey atomic.Bool
 
 	mutex sync.Mutex
 	// dirtyPages is indexed by byte offset.
@@ -25,7 +29,11 @@ type volatileFile struct {
 func (f *volatileFile) WritePages(offset int64, buffers ...[]byte) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for page := range slices.Chunk(slices.Concat(buffers...), disk.PageBytes) {
+	content := slices.Concat(buffers...)
+	if bytes.Contains(content, []byte(StalledKey)) {
+		f.hasStalledKey.Store(true)
+	}
+	for page := range slices.Chunk(content, disk.PageBytes) {
 		f.dirtyPages[offset] = page
 		offset += disk.PageBytes
 	}
@@ -45,6 +53,9 @@ func (f *volatileFile) ReadAt(destination []byte, offset int64) (int, error) {
 }
 
 func (f *volatileFile) Sync() error {
+	if f.hasStalledKey.Swap(false) {
+		f.host.GetDiskFault(StalledKeySync).waitUntilStopped(nil)
+	}
 	if err := f.host.injectSyncFaults(); err != nil {
 		f.dropPages(0, math.MaxInt64)
 		return err
