@@ -10,7 +10,9 @@ plus the state in which the cluster ends.
 | network namespaces, iptables, device mapper | need root |
 | a TCP proxy per pair of nodes | nodes learn one advertised address for each peer, so a proxy cannot tell who dials |
 | a second `main` package | repeats the wiring, and can drift from the real binary |
-| a build overlay with 3 substitutions | chosen; the same mechanism plants bugs |
+| a build overlay with 3 substitutions | chosen first, and it also planted the bugs; it replaced source text, so any move or rewording of those lines broke the suite |
+| hooks that a variable enables at run time | a release binary could be told to skip a sync |
+| hooks behind the build tag `faulthooks` | chosen; without the tag they are constant false, and a test searches the binary for their strings |
 
 A fault is a marker file that a node tests at each packet or sync. With a control socket or a polled file, a partition
 would begin at a slightly different time in each process, and "no put called after this moment succeeds" could not be
@@ -34,6 +36,14 @@ outcomes. Reading all keys and checking 95,560 operations now takes 18 s. A time
 On 2 busy cores, a 5 MiB write every 1.5 s displaced the other requests: one scenario needed 94 s for 2,491 operations,
 and the suite would have exceeded the timeout of `go test`. Large writes are now also limited to one per 300 operations,
 and such a machine runs one mixture instead of three.
+
+## The early vote on a loaded machine
+
+With 3 copies of the suite on 2 cores, the planted vote before the sync went undetected in 4 of 6 runs. A power loss exposes
+it only if an unsynced vote has already committed. The slow sync leaves 100 ms for that, and a commit took longer. A longer
+delay would only move the limit. A fifth power loss now follows a put whose sync is stalled until the kill, selected by the
+key in its footer, so the commit has as much time as it needs. Under the same load the bug was detected in 9 of 9 runs, and
+the correct binary passed 9 of 9.
 
 ## Separate machines
 
