@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -21,7 +22,7 @@ func (f *fixture) startMutation(mutation *protocol.Mutation) (finish func() ([]a
 }
 
 func TestApplySeesTheObjectsOfItsUnfinishedPredecessor(t *testing.T) {
-	f := newFixture(t, defaultLimits)
+	f := newFixture(t, state.DefaultLimits)
 	finishPut, finishDelete := f.startMutation(newPutEmpty("key")), f.startMutation(newDelete("key"))
 	require.False(t, f.hasObject("key"))
 	f.mustSucceed(f.mustFinish(finishPut))
@@ -32,7 +33,7 @@ func TestApplySeesTheObjectsOfItsUnfinishedPredecessor(t *testing.T) {
 
 func TestApplyWaitsForItsPredecessorBeforeItScans(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, defaultLimits)
+		f := newFixture(t, state.DefaultLimits)
 		finishPut, started := f.startMutation(newPutEmpty("key")), make(chan func() ([]any, error))
 		deletion := &protocol.Mutation_DeleteBucket{DeleteBucket: &protocol.DeleteBucket{Bucket: testBucket}}
 		go func() { started <- f.startMutation(&protocol.Mutation{Operation: deletion}) }()
@@ -43,7 +44,7 @@ func TestApplyWaitsForItsPredecessorBeforeItScans(t *testing.T) {
 }
 
 func TestStartedApplyHasNoEffectAfterAFailure(t *testing.T) {
-	f, failure := newFixture(t, defaultLimits), errors.New("injected failure")
+	f, failure := newFixture(t, state.DefaultLimits), errors.New("injected failure")
 	finish := f.startMutation(newPutEmpty("key"))
 	_ = f.failure.set(failure)
 	_, err := finish()

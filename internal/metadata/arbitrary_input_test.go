@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"pgregory.net/rapid"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -17,22 +18,28 @@ import (
 func TestArbitraryInputIsAnswered(t *testing.T) {
 	rapid.Check(t, func(rapidT *rapid.T) {
 		g := messageGenerator{rand.New(rand.NewPCG(rapid.Uint64().Draw(rapidT, "seed"), 0))}
-		f := newFixtureWithEveryTable(t)
+		f := newFixtureWithEveryTable(t, protocol.ClusterVersion(g.IntN(int(protocol.SupportedClusterVersion)+1)))
 		defer func() { require.NoError(t, f.Close()) }()
 		for range 100 {
 			mutation := fillMessage(g, &protocol.Mutation{})
 			mutation.Request = nil
 			entries := f.appendEntry(fillMessage(g, &protocol.Command{}), f.newMutationCommand(mutation))
-			encoded := entries[0].Commands[1]
-			entries[0].Commands = append(entries[0].Commands, encoded[:g.IntN(len(encoded))])
-			results := f.applyEntries(entries)
-			require.Equal(rapidT, protocol.Code_INVALID_ARGUMENT, results[2].(*protocol.Outcome).Code)
+			if f.version > protocol.ClusterVersion0 {
+				f.applyEntries(entries)
+			} else {
+				encoded := entries[0].Commands[1]
+				entries[0].Commands = append(entries[0].Commands, encoded[:g.IntN(len(encoded))])
+				require.Equal(rapidT, protocol.Code_INVALID_ARGUMENT,
+					f.applyEntries(entries)[2].(*protocol.Outcome).Code)
+			}
 
 			_, queryErr := f.Query(fillMessage(g, &protocol.Query{}))
 			_, lookupErr := f.Lookup(fillMessage(g, &protocol.LookupRequest{}))
 			_, resolveErr := f.Resolve(1, fillMessage(g, &protocol.ResolveRequest{}).Replicas)
 			for _, err := range []error{queryErr, lookupErr, resolveErr} {
-				require.NotContains(rapidT, []protocol.Code{protocol.Code_UNAVAILABLE, protocol.Code_OUTCOME_UNKNOWN}, protocol.GetCode(err), err)
+				require.NotContains(rapidT, []protocol.Code{
+					protocol.Code_UNAVAILABLE, protocol.Code_OUTCOME_UNKNOWN,
+				}, protocol.GetCode(err), err)
 			}
 		}
 		expected := f.getDigest()
@@ -66,7 +73,9 @@ func fillMessage[M proto.Message](g messageGenerator, result M) M {
 	return result
 }
 
-func (g messageGenerator) generateValue(field protoreflect.FieldDescriptor, zero protoreflect.Value) protoreflect.Value {
+func (g messageGenerator) generateValue(
+	field protoreflect.FieldDescriptor, zero protoreflect.Value,
+) protoreflect.Value {
 	switch field.Kind() {
 	case protoreflect.BoolKind:
 		return chooseValue(g, false, true)
@@ -75,7 +84,7 @@ func (g messageGenerator) generateValue(field protoreflect.FieldDescriptor, zero
 	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
 		return chooseValue[uint32](g, 1, 2, 3, 7, math.MaxUint32)
 	case protoreflect.Uint64Kind:
-		return chooseValue(g, 2, makePartID(1, 3), 1, 10, math.MaxUint64)
+		return chooseValue(g, 2, schema.MakePartID(1, 3), 1, 10, math.MaxUint64)
 	case protoreflect.Fixed64Kind:
 		return chooseValue(g, uint64(protocol.NewTransactionID(1, g.Uint64N(20))), math.MaxUint64)
 	case protoreflect.Int64Kind:

@@ -1,25 +1,26 @@
 package metadata
 
 import (
-	"slices"
-
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 )
 
 // batch collects the writes of one Apply, and reads the database as if they had been committed. Like read errors,
 // write errors are deferred to commit. Keys and values are copied.
 type batch struct {
 	reader
-	writes  *pebble.Batch
-	scratch []byte
+	writes   *pebble.Batch
+	rowCache *rowCache
 	// ended is closed by commit, even if it fails.
 	ended chan struct{}
 }
 
 // newBatch returns a batch whose first read waits for the commit of previous, which may be nil.
-func newBatch(db *pebble.DB, previous *batch) *batch {
-	writes := db.NewIndexedBatch()
-	b := &batch{reader: reader{source: writes}, writes: writes, ended: make(chan struct{})}
+func newBatch(d *database, previous *batch) *batch {
+	writes := d.pebble.NewIndexedBatch()
+	b := &batch{reader: reader{source: writes}, writes: writes, rowCache: d.rowCache, ended: make(chan struct{})}
 	if previous != nil {
 		b.source = delayedSource{Reader: writes, ready: previous.ended}
 	}
@@ -40,36 +41,31 @@ func (s delayedSource) NewIter(options *pebble.IterOptions) (*pebble.Iterator, e
 // finishWrite makes the next read reset the iterator, which otherwise does not see later writes.
 func (b *batch) finishWrite(err error) {
 	b.isUnbounded = false
-	b.recordError(err)
+	b.RecordError(err)
 }
 
-func (b *batch) set(key, value []byte) {
+// GetObjectRow implements state.Batch. The row cache holds what all but the previous batch have written.
+func (b *batch) GetObjectRow(name state.ObjectName) []byte {
+	probe, value := b.rowCache.probe(schema.AppendObjectKey(make(schema.Key, 0, schema.StackBufferBytes), name.Bucket,
+		name.Key), nil)
+	if probe.isHit {
+		return value
+	}
+	return b.Get(schema.MakeObjectKey(name.Bucket, name.Key))
+}
+
+func (b *batch) Set(key, value []byte) {
 	b.finishWrite(b.writes.Set(key, value, nil))
 }
 
-// setRecord returns the encoded size of value.
-func (b *batch) setRecord(key []byte, value record) int {
-	b.scratch = b.appendRecord(b.scratch[:0], value)
-	b.set(key, b.scratch)
-	return len(b.scratch)
-}
-
-func (b *batch) appendRecord(buffer []byte, value record) []byte {
-	start, size := len(buffer), value.SizeVT()
-	buffer = slices.Grow(buffer, size)[:start+size]
-	_, err := value.MarshalToSizedBufferVT(buffer[start:])
-	b.recordError(err)
-	return buffer
-}
-
-// delete does not use SingleDelete, because Pebble panics on a read error while a compaction elides one.
-func (b *batch) delete(key []byte) {
+// Delete does not use SingleDelete, because Pebble panics on a read error while a compaction elides one.
+func (b *batch) Delete(key []byte) {
 	b.finishWrite(b.writes.Delete(key, nil))
 }
 
-// deletePrefix is for rare events: every range tombstone slows all iterators until its memtable is flushed.
-func (b *batch) deletePrefix(prefix []byte) {
-	b.finishWrite(b.writes.DeleteRange(prefix, makePrefixEnd(prefix), nil))
+// DeletePrefix is for rare events: every range tombstone slows all iterators until its memtable is flushed.
+func (b *batch) DeletePrefix(prefix []byte) {
+	b.finishWrite(b.writes.DeleteRange(prefix, schema.MakePrefixEnd(prefix), nil))
 }
 
 // commit makes the writes visible atomically and returns their size, unless an operation has failed or storeError, the
@@ -77,7 +73,7 @@ func (b *batch) deletePrefix(prefix []byte) {
 func (b *batch) commit(storeError error) (byteCount int, err error) {
 	defer close(b.ended)
 	defer b.writes.Close()
-	b.recordError(storeError)
+	b.RecordError(storeError)
 	if err := b.close(); err != nil {
 		return 0, err
 	}

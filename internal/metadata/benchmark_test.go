@@ -10,10 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-var loadedKeyCount = flag.Int("keys", 1_000_000, "number of keys that benchmarks load before they measure")
+var (
+	loadedKeyCount   = flag.Int("keys", 1_000_000, "number of keys that benchmarks load before they measure")
+	benchmarkVersion = flag.Uint("cluster-version", uint(protocol.SupportedClusterVersion), "version of benchmarks")
+)
 
 func newLoadedWorkload(b *testing.B) *workload {
 	w := newWorkload(b)
@@ -40,7 +44,8 @@ func BenchmarkApply(b *testing.B) {
 			})
 			after := w.getPebbleMetrics()
 			b.ReportMetric(float64(after.Filter.Misses-before.Filter.Misses)/float64(b.N), "filter-positives/op")
-			b.ReportMetric(float64(after.Total().TableBytesCompacted-before.Total().TableBytesCompacted)/float64(b.N), "compacted-B/op")
+			b.ReportMetric(float64(after.Total().TableBytesCompacted-before.Total().TableBytesCompacted)/float64(b.N),
+				"compacted-B/op")
 		})
 	}
 	run("batch=8", traffic{putsPerEntry: 8})
@@ -82,7 +87,8 @@ func benchmarkLookup(b *testing.B, w *workload, keyCount int) {
 	measureCPU(b, func() {
 		for index, key := range keys {
 			request.Key = key
-			if response, err := w.Lookup(request); err != nil || protocol.TransactionID(response.Object.Version) != protocol.NewTransactionID(1, numbers[index]+1) {
+			if response, err := w.Lookup(request); err != nil ||
+				protocol.TransactionID(response.Object.Version) != protocol.NewTransactionID(1, numbers[index]+1) {
 				b.Fatal(response, err)
 			}
 		}
@@ -97,7 +103,8 @@ func BenchmarkWholeStore(b *testing.B) {
 		for b.Loop() {
 			w.reopen()
 		}
-		objectBytes, err := w.current.Load().pebble.EstimateDiskUsage(newKey(tableObject), makePrefixEnd(newKey(tableObject)))
+		objectBytes, err := w.current.Load().pebble.EstimateDiskUsage(schema.NewKey(schema.TableObject),
+			schema.MakePrefixEnd(schema.NewKey(schema.TableObject)))
 		require.NoError(b, err)
 		b.ReportMetric(float64(objectBytes)/float64(*loadedKeyCount), "object-B/key")
 		b.ReportMetric(float64(w.getPebbleMetrics().Total().TablesSize)/float64(*loadedKeyCount), "total-B/key")
@@ -107,10 +114,11 @@ func BenchmarkWholeStore(b *testing.B) {
 			for b.Loop() {
 				var chunkCount atomic.Uint64
 				isSelected := func(id protocol.VolumeID) bool { return id == 1 }
-				require.NoError(b, w.ScanChunks(b.Context(), parallelism, isSelected, func(*protocol.Owner, *protocol.Chunk) error {
-					chunkCount.Add(1)
-					return nil
-				}))
+				require.NoError(b,
+					w.ScanChunks(b.Context(), parallelism, isSelected, func(*protocol.Owner, *protocol.Chunk) error {
+						chunkCount.Add(1)
+						return nil
+					}))
 				require.Equal(b, w.GetReplicaCount(1), chunkCount.Load())
 			}
 			b.ReportMetric(float64(b.N**loadedKeyCount)/b.Elapsed().Seconds(), "rows/s")
@@ -136,7 +144,9 @@ func BenchmarkListPage(b *testing.B) {
 			w.reopen()
 			for b.Loop() {
 				startAfter := fmt.Sprintf("users/%08d", rand.IntN(34_000_000))
-				result, err := w.Query(wrapListObjects(&protocol.ListObjects{Bucket: testBucket, StartAfter: startAfter}))
+				result, err := w.Query(wrapListObjects(&protocol.ListObjects{
+					Bucket: testBucket, StartAfter: startAfter,
+				}))
 				if err != nil || len(result.Objects) != protocol.MaxListEntries {
 					b.Fatal(len(result.GetObjects()), err)
 				}

@@ -69,7 +69,9 @@ func (w *workload) getLogTime() int64 {
 }
 
 func (w *workload) newRequest() *protocol.Request {
-	return &protocol.Request{Id: w.makeRandomBytes(), DeadlineLogTime: w.getLogTime() + testDeadlineMillis, HasIdempotencyToken: true}
+	return &protocol.Request{
+		Id: w.makeRandomBytes(), DeadlineLogTime: w.getLogTime() + testDeadlineMillis, HasIdempotencyToken: true,
+	}
 }
 
 func (w *workload) newMutationCommand(mutation *protocol.Mutation) *protocol.Command {
@@ -83,21 +85,29 @@ func (w *workload) newPut(key string) (prepareCommand, commitCommand *protocol.C
 		Request: w.newRequest(), Owner: &protocol.Owner{Bucket: testBucket, Key: key},
 		Size: 1 + w.random.Uint32N(800_000), Checksum: w.random.Uint32(),
 		Headers: []*protocol.Header{{Name: "content-type", Value: "image/jpeg"}},
-		Digests: &protocol.Digests{Md5: w.makeRandomBytes(), ChecksumAlgorithm: "CRC32", Checksum: w.makeRandomBytes()[:4]},
+		Digests: &protocol.Digests{
+			Md5: w.makeRandomBytes(), ChecksumAlgorithm: "CRC32", Checksum: w.makeRandomBytes()[:4],
+		},
 	}
 	prepare := &protocol.Prepare{TransactionId: protocol.NewTransactionID(1, w.putCount), Write: write}
 	commit := &protocol.Commit{TransactionId: prepare.TransactionId, Request: write.Request}
 	for domain := range protocol.VolumeID(protocol.ReplicaCount) {
-		id := 1 + domain + protocol.ReplicaCount*protocol.VolumeID(w.random.Uint32N(benchmarkVolumeCount/protocol.ReplicaCount))
+		id := 1 + domain + protocol.ReplicaCount*protocol.VolumeID(
+			w.random.Uint32N(benchmarkVolumeCount/protocol.ReplicaCount))
 		prepare.VolumeIds = append(prepare.VolumeIds, id)
-		commit.Votes = append(commit.Votes, &protocol.Vote{VolumeId: id, Epoch: 1, LogPosition: w.putCount << 12, Checksum: write.Checksum})
+		commit.Votes = append(commit.Votes, &protocol.Vote{
+			VolumeId: id, Epoch: 1, LogPosition: w.putCount << 12, Checksum: write.Checksum,
+		})
 	}
 	return wrapPrepare(prepare), wrapCommit(commit)
 }
 
 func (w *workload) newEntry(commands []*protocol.Command) consensus.Entry {
 	w.index++
-	entry := consensus.Entry{Index: w.index, Term: 1, LogTime: w.getLogTime(), UnixMillis: 1_800_000_000_000 + w.getLogTime()}
+	entry := consensus.Entry{
+		Index: w.index, Term: 1, LogTime: w.getLogTime(), UnixMillis: 1_800_000_000_000 + w.getLogTime(),
+	}
+	entry.ClusterVersion = protocol.ClusterVersion(*benchmarkVersion)
 	for _, command := range commands {
 		encoded, err := command.MarshalVT()
 		if err != nil {
@@ -128,7 +138,8 @@ func (w *workload) generateEntries(putCount int, traffic traffic, consume func(c
 			commands, commits = append(commands, commits[0]), commits[1:]
 		}
 		if traffic.hasDeletes && step%4 == 0 && w.putCount > inDoubtCount {
-			commands = append(commands, w.newMutationCommand(newDelete(makePhotoKey(w.random.Uint64N(w.putCount-inDoubtCount)))))
+			commands = append(commands,
+				w.newMutationCommand(newDelete(makePhotoKey(w.random.Uint64N(w.putCount-inDoubtCount)))))
 		}
 		if step%traffic.putsPerEntry == 0 {
 			consume(w.newEntry(commands))
@@ -143,23 +154,32 @@ func (w *workload) generateCopyEntries(copyCount, copiesPerEntry int) (entries [
 	const lostCount = benchmarkVolumeCount / 20
 	isLost := func(id protocol.VolumeID) bool { return id <= lostCount }
 	var commands, commits []*protocol.Command
-	require.NoError(w.b, w.ScanChunks(w.b.Context(), 1, isLost, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
-		if copyCount--; copyCount < 0 {
+	require.NoError(w.b,
+		w.ScanChunks(w.b.Context(), 1, isLost, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
+			if copyCount--; copyCount < 0 {
+				return nil
+			}
+			w.putCount++
+			lost := chunk.Replicas[slices.IndexFunc(chunk.Replicas, func(replica *protocol.Replica) bool {
+				return isLost(replica.VolumeId)
+			})]
+			id, destinationID := protocol.NewTransactionID(1,
+				w.putCount), lost.VolumeId+protocol.VolumeID(lostCount*(1+w.random.Uint32N(19)))
+			commands = append(commands, wrapPrepare(&protocol.Prepare{
+				TransactionId: id, Write: &protocol.ChunkWrite{
+					Owner: owner, Size: chunk.Size, Checksum: chunk.Checksum,
+				},
+				VolumeIds: []protocol.VolumeID{destinationID}, Replaces: lost,
+			}))
+			vote := &protocol.Vote{
+				VolumeId: destinationID, Epoch: 1, LogPosition: w.putCount << 12, Checksum: chunk.Checksum,
+			}
+			if commits = append(commits, wrapCommit(&protocol.Commit{TransactionId: id,
+				Votes: []*protocol.Vote{vote}})); len(commits) > inDoubtCount {
+				commands, commits = append(commands, commits[0]), commits[1:]
+			}
 			return nil
-		}
-		w.putCount++
-		lost := chunk.Replicas[slices.IndexFunc(chunk.Replicas, func(replica *protocol.Replica) bool { return isLost(replica.VolumeId) })]
-		id, destinationID := protocol.NewTransactionID(1, w.putCount), lost.VolumeId+protocol.VolumeID(lostCount*(1+w.random.Uint32N(19)))
-		commands = append(commands, wrapPrepare(&protocol.Prepare{
-			TransactionId: id, Write: &protocol.ChunkWrite{Owner: owner, Size: chunk.Size, Checksum: chunk.Checksum},
-			VolumeIds: []protocol.VolumeID{destinationID}, Replaces: lost,
 		}))
-		vote := &protocol.Vote{VolumeId: destinationID, Epoch: 1, LogPosition: w.putCount << 12, Checksum: chunk.Checksum}
-		if commits = append(commits, wrapCommit(&protocol.Commit{TransactionId: id, Votes: []*protocol.Vote{vote}})); len(commits) > inDoubtCount {
-			commands, commits = append(commands, commits[0]), commits[1:]
-		}
-		return nil
-	}))
 	require.LessOrEqual(w.b, copyCount, 0, "the store has too few keys")
 	for group := range slices.Chunk(append(commands, commits...), 2*copiesPerEntry) {
 		entries = append(entries, w.newEntry(group))
@@ -181,7 +201,9 @@ func (w *workload) loadEntries(generate func(consume func(consensus.Entry))) {
 
 func (w *workload) applyEntry(entry consensus.Entry) {
 	var group [200]byte
-	results, err := w.StartApply([]consensus.Entry{entry}, consensus.AppliedState{Index: entry.Index, Term: entry.Term, Group: group[:]})()
+	results, err := w.StartApply([]consensus.Entry{entry}, consensus.AppliedState{
+		Index: entry.Index, Term: entry.Term, Group: group[:],
+	})()
 	if err != nil {
 		w.b.Fatal(err)
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 )
 
 // The store's directory holds numbered Pebble directories, of which the highest is current. One rename therefore
@@ -72,7 +74,9 @@ func (s *Store) CreateCheckpoint(directory string) (consensus.AppliedState, erro
 		if err := cmp.Or(d.pebble.Checkpoint(directory), s.failure.get()); err != nil {
 			return err
 		}
-		if err := inspectDirectory(&s.options, directory, func(r *reader) { applied = toAppliedState(r.getState()) }); err != nil {
+		if err := inspectDirectory(&s.options, directory, func(r *reader) {
+			applied = toAppliedState(schema.GetState(r))
+		}); err != nil {
 			return err
 		}
 		// Opening the copy has added Pebble's lock file.
@@ -92,8 +96,8 @@ func (s *Store) CreateCheckpoint(directory string) (consensus.AppliedState, erro
 func (s *Store) RestoreCheckpoint(directory string) error {
 	err := inspectDirectory(&s.options, directory, func(r *reader) {
 		// Pebble takes a damaged manifest for a torn one, and can then open an empty database.
-		if loadMachine(r, nil, s.options.limits).state.AppliedIndex == 0 {
-			r.recordError(errors.New("it has no applied state"))
+		if state.Load(r, s.options.limits).DescribeState().State.AppliedIndex == 0 {
+			r.RecordError(errors.New("it has no applied state"))
 		}
 	})
 	if err == nil {
@@ -105,7 +109,7 @@ func (s *Store) RestoreCheckpoint(directory string) error {
 	if err := s.installCheckpoint(directory); err != nil {
 		return s.failure.set(fmt.Errorf("install checkpoint %s: %w", directory, err))
 	}
-	s.options.OnEffects(&Effects{IsRestored: true, VolumesChanged: true})
+	s.options.OnEffects(&state.Effects{IsRestored: true, VolumesChanged: true})
 	return nil
 }
 

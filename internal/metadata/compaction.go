@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 )
 
 const (
@@ -21,7 +22,7 @@ var compactionPacer = async.Pacer{PauseRatio: 4}
 
 // keyRange is the interval [start, end).
 type keyRange struct {
-	start, end rowKey
+	start, end schema.Key
 }
 
 // compactIfSparse requests a compaction of the part of bounds that r has just scanned, if the scan met many deleted

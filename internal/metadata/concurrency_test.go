@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -19,19 +21,21 @@ func TestSlowReaderDoesNotCacheReplacedRow(t *testing.T) {
 	f := newFixture(t, testLimits)
 	f.putObject("a")
 	f.restart()
-	d, key := f.current.Load(), makeObjectKey(testBucket, "a")
+	d, key := f.current.Load(), schema.MakeObjectKey(testBucket, "a")
 	probe, _ := d.rowCache.probe(key, nil)
 	r := reader{source: d.pebble}
-	r.get(key)
+	r.Get(key)
 
 	version := f.putObject("a").TransactionId
 	d.rowCache.load(&r, probe, key)
 	require.NoError(t, r.close())
-	require.Equal(t, uint64(version), f.lookUpInCache(&protocol.LookupRequest{Bucket: testBucket, Key: "a"}).Object.Version)
+	require.Equal(t, uint64(version), f.lookUpInCache(&protocol.LookupRequest{
+		Bucket: testBucket, Key: "a",
+	}).Object.Version)
 }
 
 func TestLookupsSeeEveryFinishedApply(t *testing.T) {
-	f := newFixture(t, defaultLimits)
+	f := newFixture(t, state.DefaultLimits)
 	f.cacheBytes = 2 << 10 // Three slots for four keys, so that readers keep filling them.
 	f.restart()
 	keys := makeKeys("", 4)
@@ -67,7 +71,7 @@ func TestLookupsSeeEveryFinishedApply(t *testing.T) {
 }
 
 func TestResolveDuringCommitIsNeverDead(t *testing.T) {
-	f := newFixture(t, defaultLimits)
+	f := newFixture(t, state.DefaultLimits)
 	var current atomic.Pointer[protocol.OwnedReplica]
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -85,7 +89,9 @@ func TestResolveDuringCommitIsNeverDead(t *testing.T) {
 	})
 	for _, key := range makeKeys("", 2000) {
 		owner := &protocol.Owner{Bucket: testBucket, Key: key}
-		current.Store(&protocol.OwnedReplica{TransactionId: protocol.NewTransactionID(f.term, f.sequence+1), Owner: owner})
+		current.Store(&protocol.OwnedReplica{
+			TransactionId: protocol.NewTransactionID(f.term, f.sequence+1), Owner: owner,
+		})
 		f.putObject(key)
 	}
 	cancel()
@@ -93,7 +99,7 @@ func TestResolveDuringCommitIsNeverDead(t *testing.T) {
 }
 
 func TestParallelScanVisitsEachChunkOnce(t *testing.T) {
-	f := newFixture(t, defaultLimits)
+	f := newFixture(t, state.DefaultLimits)
 	expected := map[string]int{}
 	for index, keyCount := range []int{scanPageRows + 10, 100, 100} {
 		var commands []*protocol.Command
@@ -118,6 +124,8 @@ func TestParallelScanVisitsEachChunkOnce(t *testing.T) {
 	}))
 	require.Equal(t, expected, actual)
 
-	err := f.ScanChunks(t.Context(), 4, isSelected, func(*protocol.Owner, *protocol.Chunk) error { return context.DeadlineExceeded })
+	err := f.ScanChunks(t.Context(), 4, isSelected, func(*protocol.Owner, *protocol.Chunk) error {
+		return context.DeadlineExceeded
+	})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

@@ -1,6 +1,9 @@
 package metadata
 
-import "github.com/zalvora/zalstore/internal/protocol"
+import (
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
 
 // DamagedReplica is a missing or corrupt replica that its owner row still names.
 type DamagedReplica struct {
@@ -9,44 +12,12 @@ type DamagedReplica struct {
 	Owner *protocol.Owner
 }
 
-func (m *machine) markDamaged(report *protocol.MarkDamaged) *protocol.Outcome {
-	if err := validateRange("replica count", len(report.Replicas), 0, MaxReplicasPerCommand); err != nil {
-		return toRefusal(err)
-	}
-	if findByVolumeID(m.volumes, report.VolumeId) == nil {
-		return newVolumeNotFound(report.VolumeId)
-	}
-	for _, replica := range report.Replicas {
-		if replica.Owner != nil {
-			m.markReplicaDamaged(replicaName{report.VolumeId, replica.TransactionId}, replica.Owner)
-		}
-	}
-	return &protocol.Outcome{}
-}
-
-func (m *machine) markReplicaDamaged(name replicaName, owner *protocol.Owner) {
-	key := makeReplicaKey(tableDamaged, name)
-	if chunk, hasChunk := m.getChunk(owner); hasChunk && chunk.hasReplica(name) && m.batch.get(key) == nil {
-		m.batch.set(key, makeOwnerKey(owner))
-		m.changeCounters(name.volumeID).damagedCount++
-	}
-}
-
-// clearDamage removes the mark, if any, of a replica that leaves its owner row.
-func (m *machine) clearDamage(name replicaName, counters *volumeCounters) {
-	if counters.damagedCount == 0 {
-		return
-	}
-	if key := makeReplicaKey(tableDamaged, name); m.batch.get(key) != nil {
-		m.batch.delete(key)
-		counters.damagedCount--
-	}
-}
-
 // IsDamaged reports whether ListDamaged includes replica.
 func (s *Store) IsDamaged(replica *protocol.Replica) (bool, error) {
 	return readStore(s, func(_ *database, r *reader) (bool, error) {
-		return r.get(makeReplicaKey(tableDamaged, replicaName{replica.VolumeId, replica.TransactionId})) != nil, nil
+		return r.Get(schema.MakeReplicaKey(schema.TableDamaged, schema.ReplicaName{
+			VolumeID: replica.VolumeId, TransactionID: replica.TransactionId,
+		})) != nil, nil
 	})
 }
 
@@ -56,11 +27,12 @@ func (s *Store) ListDamaged(startAfter *protocol.Replica, limit int) ([]DamagedR
 	return readStore(s, func(d *database, r *reader) ([]DamagedReplica, error) {
 		var page []DamagedReplica
 		for _, volume := range s.ListVolumes() {
-			after := replicaName{volumeID: volume.VolumeId}
-			if after.volumeID == startAfter.GetVolumeId() {
-				after.transactionID = startAfter.TransactionId
+			after := schema.ReplicaName{VolumeID: volume.VolumeId}
+			if after.VolumeID == startAfter.GetVolumeId() {
+				after.TransactionID = startAfter.TransactionId
 			}
-			if after.volumeID >= startAfter.GetVolumeId() && len(page) < limit && s.getCounters(after.volumeID).damagedCount > 0 {
+			if after.VolumeID >= startAfter.GetVolumeId() && len(page) < limit &&
+				s.getCounters(after.VolumeID).DamagedCount > 0 {
 				page = d.appendDamaged(r, page, after, limit)
 			}
 		}
@@ -73,14 +45,18 @@ func (s *Store) ListDamaged(startAfter *protocol.Replica, limit int) ([]DamagedR
 }
 
 // appendDamaged appends the damaged replicas that follow after on its volume, until page has limit entries.
-func (d *database) appendDamaged(r *reader, page []DamagedReplica, after replicaName, limit int) []DamagedReplica {
+func (d *database) appendDamaged(
+	r *reader, page []DamagedReplica, after schema.ReplicaName, limit int,
+) []DamagedReplica {
 	bounds := keyRange{
-		start: makeReplicaKey(tableDamaged, after).addByte(0),
-		end:   makePrefixEnd(newKey(tableDamaged).addUint32(uint32(after.volumeID))),
+		start: schema.MakeReplicaKey(schema.TableDamaged, after).AddByte(0),
+		end:   schema.MakePrefixEnd(schema.NewKey(schema.TableDamaged).AddUint32(uint32(after.VolumeID))),
 	}
-	for key, ownerKey := range r.scanRange(bounds.start, bounds.end) {
-		replica := &protocol.Replica{VolumeId: after.volumeID, TransactionId: protocol.TransactionID(parseLastUint64(key))}
-		if page = append(page, DamagedReplica{replica, parseOwnerKey(ownerKey)}); len(page) == limit {
+	for key, ownerKey := range r.ScanRange(bounds.start, bounds.end) {
+		replica := &protocol.Replica{
+			VolumeId: after.VolumeID, TransactionId: protocol.TransactionID(schema.ParseLastUint64(key)),
+		}
+		if page = append(page, DamagedReplica{replica, schema.ParseOwnerKey(ownerKey)}); len(page) == limit {
 			break
 		}
 	}

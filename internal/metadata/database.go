@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 )
 
 const (
@@ -30,11 +31,15 @@ const (
 type database struct {
 	pebble   *pebble.DB
 	failure  *failureLatch
-	machine  *machine
 	summary  *summary
 	rowCache *rowCache
 
-	flushedIndex atomic.Uint64
+	// machine and lastBatch belong to the caller of StartApply.
+	machine   *state.Machine
+	lastBatch *batch
+
+	clusterVersion atomic.Uint32
+	flushedIndex   atomic.Uint64
 	// flushEnded wakes trackFlushes, and flushedIndexRose wakes throttleWrites.
 	flushEnded, flushedIndexRose async.Signal
 	throttle                     writeThrottle
@@ -123,12 +128,13 @@ func openDatabase(options *Options, directory string, failure *failureLatch) (*d
 		return nil, errors.Join(err, d.pebble.Close())
 	}
 	r := reader{source: d.pebble}
-	d.machine = loadMachine(&r, d.rowCache, options.limits)
+	d.machine = state.Load(&r, options.limits)
 	if err := r.close(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load metadata from %s: %w", directory, err), d.pebble.Close())
 	}
-	d.summary = newSummary(d.machine)
-	d.flushedIndex.Store(d.machine.state.AppliedIndex)
+	d.summary = newSummary(d.machine.DescribeState())
+	d.clusterVersion.Store(uint32(d.summary.state.ClusterVersion))
+	d.flushedIndex.Store(d.summary.state.AppliedIndex)
 	d.startWorkers()
 	return d, nil
 }

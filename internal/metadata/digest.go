@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 )
 
 // Digest identifies the state at an applied index. Coordinators of one cluster have equal hashes at equal indexes.
@@ -24,22 +25,22 @@ func (r *reader) computeDigest() Digest {
 	hasher := xxh3.New()
 	var row []byte
 	addRow := func(key, value []byte) {
-		row = appendBytes(appendBytes(row[:0], key), value)
+		row = schema.AppendBytes(schema.AppendBytes(row[:0], key), value)
 		_, _ = hasher.Write(row)
 	}
-	for key, value := range r.scanRange(nil, nil) {
-		if key[0] != tableDelta {
+	for key, value := range r.ScanRange(nil, nil) {
+		if key[0] != schema.TableDelta {
 			addRow(key, value)
 		}
 	}
-	replayed := r.replayDeltaLog()
-	snapshot := &metadatapb.Delta{Prepared: replayed.listInDoubt()}
-	for _, id := range slices.Sorted(maps.Keys(replayed.counters)) {
-		counters := replayed.counters[id]
-		snapshot.VolumeCounters = counters.appendTo(snapshot.VolumeCounters, id)
+	replayed := schema.ReplayDeltaLog(r)
+	snapshot := &metadatapb.Delta{Prepared: replayed.ListInDoubt()}
+	for _, id := range slices.Sorted(maps.Keys(replayed.Counters)) {
+		counters := replayed.Counters[id]
+		snapshot.VolumeCounters = counters.AppendTo(snapshot.VolumeCounters, id)
 	}
 	encoded, err := snapshot.MarshalVT()
-	r.recordError(err)
-	addRow(newKey(tableDelta), encoded)
-	return Digest{AppliedIndex: r.getState().AppliedIndex, Hash: hasher.Sum64()}
+	r.RecordError(err)
+	addRow(schema.NewKey(schema.TableDelta), encoded)
+	return Digest{AppliedIndex: schema.GetState(r).AppliedIndex, Hash: hasher.Sum64()}
 }

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -48,137 +48,142 @@ func Dump(fs vfs.FS, directory string, output io.Writer) error {
 func DumpCheckpoint(fs vfs.FS, directory string, output io.Writer) error {
 	encoder := json.NewEncoder(output)
 	return inspectDirectory(newInspectionOptions(fs, directory), directory, func(r *reader) {
-		r.describeRows(func(row dumpedRow) { r.recordError(encoder.Encode(row)) })
+		r.describeRows(func(row dumpedRow) { r.RecordError(encoder.Encode(row)) })
 	})
 }
 
 // describeRows shows the sum of the delta log in place of its rows.
 func (r *reader) describeRows(emit func(dumpedRow)) {
-	r.getState() // Refuses an unknown format.
-	for key, value := range r.scanRange(nil, nil) {
-		if key[0] != tableDelta {
+	schema.GetState(r) // Refuses an unknown format.
+	for key, value := range r.ScanRange(nil, nil) {
+		if key[0] != schema.TableDelta {
 			emit(r.describeRow(key, value))
 		}
 	}
-	replayed := r.replayDeltaLog()
-	for _, id := range slices.Sorted(maps.Keys(replayed.counters)) {
-		emit(dumpedRow{"volume_counters", dumpedFields{"volume_id": id}, describeCounters(replayed.counters[id])})
+	replayed := schema.ReplayDeltaLog(r)
+	for _, id := range slices.Sorted(maps.Keys(replayed.Counters)) {
+		emit(dumpedRow{"volume_counters", dumpedFields{"volume_id": id}, describeCounters(replayed.Counters[id])})
 	}
-	for _, prepare := range replayed.listInDoubt() {
+	for _, prepare := range replayed.ListInDoubt() {
 		emit(dumpedRow{"in_doubt", nil, dumpedMessage{prepare}})
 	}
 }
 
 func (r *reader) describeRow(key, value []byte) dumpedRow {
 	decode := func(result interface {
-		record
+		schema.Record
 		proto.Message
 	}) dumpedMessage {
-		r.checkRow(key, result.UnmarshalVT(value))
+		schema.CheckRow(r, key, result.UnmarshalVT(value))
 		return dumpedMessage{result}
 	}
 	switch key[0] {
-	case tableState:
+	case schema.TableState:
 		return dumpedRow{"state", nil, decode(&metadatapb.State{})}
-	case tableObjectCount:
-		count, _ := binary.Uvarint(value)
+	case schema.TableObjectCount:
+		count := schema.DecodeObjectCount(r, key, value)
 		return dumpedRow{"object_count", dumpedFields{"bucket": string(key[1:])}, count}
-	case tableAccessKey:
+	case schema.TableAccessKey:
 		accessKey := &protocol.AccessKey{}
 		message := decode(accessKey)
 		accessKey.Secret = ""
 		return dumpedRow{"access_key", nil, message}
-	case tableBucket:
+	case schema.TableBucket:
 		return dumpedRow{"bucket", nil, decode(&metadatapb.Bucket{})}
-	case tableChunk:
-		chunk, _ := r.decodeChunk(key, value)
-		return dumpedRow{"chunk", describeOwner(key), dumpedMessage{chunk.toMessage()}}
-	case tableDamaged:
+	case schema.TableChunk:
+		chunk, _ := schema.DecodeChunk(r, key, value)
+		return dumpedRow{"chunk", describeOwner(key), dumpedMessage{chunk.ToMessage()}}
+	case schema.TableDamaged:
 		return dumpedRow{"damaged", describeReplica(key), describeOwner(value)}
-	case tableGeneration:
+	case schema.TableGeneration:
 		return dumpedRow{"generation", nil, decode(&metadatapb.Generation{})}
-	case tableUploadListing:
-		fields := dumpedFields{"bucket_id": parseFirstUint64(key), "key": parseUploadListingKey(key), "upload_id": parseLastUint64(key)}
+	case schema.TableUploadListing:
+		fields := dumpedFields{"bucket_id": schema.ParseFirstUint64(key), "key": schema.ParseUploadListingKey(key),
+			"upload_id": schema.ParseLastUint64(key)}
 		return dumpedRow{"upload_listing", fields, nil}
-	case tableObject:
+	case schema.TableObject:
 		return dumpedRow{"object", describeOwner(key), r.describeObject(key, value)}
-	case tablePart:
-		return dumpedRow{"part", dumpedFields{"upload_id": parseFirstUint64(key)}, decode(&metadatapb.Part{})}
-	case tableDeletionQueue:
+	case schema.TablePart:
+		return dumpedRow{"part", dumpedFields{"upload_id": schema.ParseFirstUint64(key)}, decode(&metadatapb.Part{})}
+	case schema.TableDeletionQueue:
 		return r.describeQueueRow(key, value)
-	case tableOutcome:
+	case schema.TableOutcome:
 		return r.describeOutcomeRow(key, value)
-	case tableTask:
-		return dumpedRow{"task", dumpedFields{"log_time": parseTaskLogTime(key)}, decode(&metadatapb.Task{})}
-	case tableUpload:
+	case schema.TableTask:
+		return dumpedRow{"task", dumpedFields{"log_time": schema.ParseTaskLogTime(key)}, decode(&metadatapb.Task{})}
+	case schema.TableUpload:
 		return dumpedRow{"upload", nil, decode(&metadatapb.Upload{})}
-	case tableVolume:
+	case schema.TableVolume:
 		return dumpedRow{"volume", nil, decode(&protocol.Volume{})}
-	case tableQueuedReplica:
+	case schema.TableQueuedReplica:
 		return dumpedRow{"queued_replica", describeReplica(key), nil}
 	default:
-		r.checkRow(key, fmt.Errorf("table %q is unknown", key[0]))
+		schema.CheckRow(r, key, fmt.Errorf("table %q is unknown", key[0]))
 		return dumpedRow{}
 	}
 }
 
 func describeOwner(ownerKey []byte) dumpedFields {
-	return dumpedFields{"owner": dumpedMessage{parseOwnerKey(ownerKey)}}
+	return dumpedFields{"owner": dumpedMessage{schema.ParseOwnerKey(ownerKey)}}
 }
 
 func describeReplica(key []byte) dumpedFields {
-	replica := &protocol.Replica{VolumeId: protocol.VolumeID(parseFirstUint32(key)), TransactionId: protocol.TransactionID(parseLastUint64(key))}
+	replica := &protocol.Replica{VolumeId: protocol.VolumeID(schema.ParseFirstUint32(key)),
+		TransactionId: protocol.TransactionID(schema.ParseLastUint64(key))}
 	return dumpedFields{"replica": dumpedMessage{replica}}
 }
 
-func describeCounters(counters volumeCounters) dumpedFields {
+func describeCounters(counters schema.VolumeCounters) dumpedFields {
 	return dumpedFields{
-		"required_epoch":        counters.requiredPosition.epoch,
-		"required_log_position": counters.requiredPosition.logPosition,
-		"replica_count":         counters.replicaCount,
-		"damaged_count":         counters.damagedCount,
-		"queued_deletion_count": counters.countQueuedDeletions(),
+		"required_epoch":        counters.RequiredPosition.Epoch,
+		"required_log_position": counters.RequiredPosition.LogPosition,
+		"replica_count":         counters.ReplicaCount,
+		"damaged_count":         counters.DamagedCount,
+		"queued_deletion_count": counters.CountQueuedDeletions(),
 	}
 }
 
 func (r *reader) describeObject(key, value []byte) dumpedFields {
-	row := r.decodeObject(key, value)
-	object := row.toMessage()
+	row := schema.DecodeObject(r, key, value)
+	object := row.ToMessage()
 	var err error
-	object.Headers, err = row.decodeHeaders()
-	r.checkRow(key, err)
+	object.Headers, err = row.DecodeHeaders()
+	schema.CheckRow(r, key, err)
 	fields := dumpedFields{"object": dumpedMessage{object}}
-	switch row.kind {
-	case objectInline:
-		fields["chunk"] = dumpedMessage{row.chunk.toMessage()}
-	case objectUploaded:
-		fields["upload_id"] = row.uploadID
+	switch row.Kind {
+	case schema.ObjectSingleChunk:
+		fields["chunk"] = dumpedMessage{row.Chunk.ToMessage()}
+	case schema.ObjectUploaded:
+		fields["upload_id"] = row.UploadID
 	}
 	return fields
 }
 
 func (r *reader) describeQueueRow(key, value []byte) dumpedRow {
-	id, queuedLogTime := r.decodeQueueEntry(key, value)
-	replica := &protocol.Replica{VolumeId: protocol.VolumeID(parseFirstUint32(key)), TransactionId: id}
+	id, queuedLogTime := schema.DecodeQueueEntry(r, key, value)
+	replica := &protocol.Replica{VolumeId: protocol.VolumeID(schema.ParseFirstUint32(key)), TransactionId: id}
 	return dumpedRow{
 		"deletion_queue",
-		dumpedFields{"has_grace": queueKind(key[1+4]) == queueAfterGrace, "position": parseLastUint64(key)},
+		dumpedFields{
+			"has_grace": schema.QueueKind(key[1+4]) == schema.QueueAfterGrace, "position": schema.ParseLastUint64(key),
+		},
 		dumpedFields{"replica": dumpedMessage{replica}, "queued_log_time": queuedLogTime},
 	}
 }
 
 func (r *reader) describeOutcomeRow(key, value []byte) dumpedRow {
-	generationID, section, position := parseFirstUint32(key), key[1+4], parseLastUint32(key)
+	generationID, section, position := schema.ParseFirstUint32(key), key[1+4], schema.ParseLastUint32(key)
 	switch pageKey := (dumpedFields{"generation_id": generationID, "page_index": position}); section {
-	case sectionFilter:
+	case schema.SectionFilter:
 		return dumpedRow{"outcome_filter", pageKey, nil}
-	case sectionIndex:
+	case schema.SectionIndex:
 		return dumpedRow{"outcome_index", pageKey, nil}
 	}
-	requestID, outcome, expiryLogTime := r.decodeOutcome(key, value)
+	requestID, outcome, expiryLogTime := schema.DecodeOutcome(r, key, value)
 	return dumpedRow{
 		"outcome",
 		dumpedFields{"generation_id": generationID, "position": position},
-		dumpedFields{"request_id": hex.EncodeToString(requestID), "outcome": dumpedMessage{outcome}, "expiry_log_time": expiryLogTime},
+		dumpedFields{"request_id": hex.EncodeToString(requestID), "outcome": dumpedMessage{outcome},
+			"expiry_log_time": expiryLogTime},
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
@@ -87,7 +88,9 @@ func TestCrashDuringRestoreLeavesOldOrNewState(t *testing.T) {
 	require.NoError(t, f.Flush())
 	before := f.getDigest()
 
-	for _, image := range f.collectCrashImages(func() { require.NoError(t, f.RestoreCheckpoint(checkpointDirectory)) }) {
+	for _, image := range f.collectCrashImages(func() {
+		require.NoError(t, f.RestoreCheckpoint(checkpointDirectory))
+	}) {
 		f.reopenOn(image)
 		require.Contains(t, []Digest{before, leader.getDigest()}, f.getDigest())
 		names, err := f.fs.List(testDirectory)
@@ -122,11 +125,13 @@ func TestCorruptCheckpointLeavesOldStateInUse(t *testing.T) {
 }
 
 func TestCorruptTableIsNeverNotFound(t *testing.T) {
-	f := newFixture(t, limits{outcomesPerGeneration: 1000, rowsPerCommand: 1})
+	f := newFixture(t, state.Limits{OutcomesPerGeneration: 1000, RowsPerCommand: 1})
 	var replicas []*protocol.OwnedReplica
 	for _, key := range makeKeys("photo-", 600) {
 		prepare := f.putObject(key)
-		replicas = append(replicas, &protocol.OwnedReplica{TransactionId: prepare.TransactionId, Owner: prepare.Write.Owner})
+		replicas = append(replicas, &protocol.OwnedReplica{
+			TransactionId: prepare.TransactionId, Owner: prepare.Write.Owner,
+		})
 	}
 	require.NoError(t, f.current.Load().pebble.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	require.NoError(t, f.Close())
@@ -162,16 +167,17 @@ func checkReadsAreRightOrFail(t *testing.T, store *Store, replicas []*protocol.O
 	result, err := store.Query(wrapListObjects(&protocol.ListObjects{Bucket: testBucket}))
 	check(err, len(result.GetObjects()) == len(replicas))
 	chunkCount := 0
-	err = store.ScanChunks(t.Context(), 1, func(protocol.VolumeID) bool { return true }, func(*protocol.Owner, *protocol.Chunk) error {
-		chunkCount++
-		return nil
-	})
+	err = store.ScanChunks(t.Context(), 1, func(protocol.VolumeID) bool { return true },
+		func(*protocol.Owner, *protocol.Chunk) error {
+			chunkCount++
+			return nil
+		})
 	check(err, chunkCount == len(replicas))
 	return errorCount
 }
 
 func TestReadErrorFailsApply(t *testing.T) {
-	f := newFixture(t, defaultLimits)
+	f := newFixture(t, state.DefaultLimits)
 	keys := makeKeys("photo-", 2000)
 	f.mutateAll(keys, newPutEmpty)
 	f.restart()
@@ -267,7 +273,7 @@ func TestOpenReturnsTheErrorOfAFullDisk(t *testing.T) {
 
 func TestStalledDiskBlocksApply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, defaultLimits)
+		f := newFixture(t, state.DefaultLimits)
 		resume := f.fs.Stall()
 		const entryCount = 200
 		var writer sync.WaitGroup

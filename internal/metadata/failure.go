@@ -75,7 +75,8 @@ type retryPacer struct {
 // delayRetry sleeps only in operations that Pebble runs without its mutex. Every flush reads the disk usage, even one
 // that creates no table.
 func (p *retryPacer) delayRetry(operation errorfs.Op) {
-	isTableRead := (operation.Kind == errorfs.OpOpen || operation.Kind == errorfs.OpFileReadAt) && strings.HasSuffix(operation.Path, ".sst")
+	isTableRead := (operation.Kind == errorfs.OpOpen || operation.Kind == errorfs.OpFileReadAt) &&
+		strings.HasSuffix(operation.Path, ".sst")
 	if (isTableRead || operation.Kind == errorfs.OpGetDiskUsage) && p.isDelayDue.Swap(false) {
 		time.Sleep(backgroundRetryDelay)
 	}

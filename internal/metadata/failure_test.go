@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
@@ -31,7 +33,7 @@ func (f *fixture) requireIdleAfterFailure() {
 
 // newClosedFixture returns a closed store with one table.
 func newClosedFixture(t *testing.T) *fixture {
-	f := newFixture(t, defaultLimits)
+	f := newFixture(t, state.DefaultLimits)
 	require.NoError(t, f.Flush())
 	require.NoError(t, f.Close())
 	return f
@@ -52,7 +54,7 @@ func TestCompactionOfUnreadableTableDoesNotSpin(t *testing.T) {
 		db := f.openPebble()
 		synctest.Wait() // Lets Pebble load the table's statistics.
 		f.failOperations(disktest.Read, path)
-		require.NoError(t, db.Set(newKey(tableState), nil, pebble.NoSync))
+		require.NoError(t, db.Set(schema.NewKey(schema.TableState), nil, pebble.NoSync))
 		require.NoError(t, db.Flush()) // An overlapping table starts a compaction.
 		f.requireIdleAfterFailure()
 	})
@@ -60,7 +62,7 @@ func TestCompactionOfUnreadableTableDoesNotSpin(t *testing.T) {
 
 func TestFailedFlushWithoutOutputDoesNotSpin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newEmptyFixture(t, defaultLimits)
+		f := newEmptyFixture(t, state.DefaultLimits)
 		f.failOperations(disktest.Write, "MANIFEST")
 		require.Error(t, f.current.Load().flushMemtables())
 		f.requireIdleAfterFailure()

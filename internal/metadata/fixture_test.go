@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
@@ -27,7 +28,7 @@ const (
 )
 
 // testLimits make short tests seal generations and leave sweeps unfinished.
-var testLimits = limits{outcomesPerGeneration: 4, rowsPerCommand: 4}
+var testLimits = state.Limits{OutcomesPerGeneration: 4, RowsPerCommand: 4}
 
 // testingT is the part of testing.T that rapid.T has too.
 type testingT interface {
@@ -40,34 +41,44 @@ type fixture struct {
 	*Store
 	t          testingT
 	fs         *disktest.FS
-	limits     limits
+	limits     state.Limits
 	cacheBytes int64
 
 	log            []consensus.Entry
 	term, sequence uint64
-	logTime        int64
-	requestCount   int
+	// version is the cluster version of the next entry.
+	version      protocol.ClusterVersion
+	logTime      int64
+	requestCount int
 	// effects belongs to the last Apply or RestoreCheckpoint.
-	effects *Effects
+	effects *state.Effects
 }
 
-func newEmptyFixture(t testingT, limits limits) *fixture {
+func newEmptyFixture(t testingT, limits state.Limits) *fixture {
 	f := &fixture{t: t, fs: disktest.New(), limits: limits, cacheBytes: 1 << 20, term: 1}
+	f.version = protocol.SupportedClusterVersion
 	f.open()
 	t.Cleanup(func() { _ = f.Close() })
 	return f
 }
 
 // newFixture returns a store with testBucket and testVolumeCount volumes.
-func newFixture(t testingT, limits limits) *fixture {
+func newFixture(t testingT, limits state.Limits) *fixture {
+	return newFixtureAtVersion(t, limits, protocol.SupportedClusterVersion)
+}
+
+func newFixtureAtVersion(t testingT, limits state.Limits, version protocol.ClusterVersion) *fixture {
 	f := newEmptyFixture(t, limits)
+	f.version = version
 	f.applyEntries(f.appendEntry(f.newSetupCommands(testVolumeCount)...))
 	return f
 }
 
 func (f *fixture) newSetupCommands(volumeCount int) []*protocol.Command {
 	creation := &protocol.CreateBucket{Bucket: testBucket}
-	commands := []*protocol.Command{f.newMutationCommand(&protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{CreateBucket: creation}})}
+	commands := []*protocol.Command{
+		f.newMutationCommand(&protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{CreateBucket: creation}}),
+	}
 	for index := range volumeCount {
 		commands = append(commands, newRegistration(index+1))
 	}
@@ -77,7 +88,7 @@ func (f *fixture) newSetupCommands(volumeCount int) []*protocol.Command {
 func (f *fixture) getOptions() Options {
 	return Options{
 		FS: f.fs, Directory: testDirectory, CacheBytes: f.cacheBytes, limits: f.limits,
-		OnEffects: func(effects *Effects) { f.effects = effects },
+		OnEffects: func(effects *state.Effects) { f.effects = effects },
 	}
 }
 
@@ -106,7 +117,9 @@ func (f *fixture) tryApplyEntries(entries []consensus.Entry) ([]any, error) {
 
 func (f *fixture) startEntries(entries []consensus.Entry) (finish func() ([]any, error)) {
 	last := entries[len(entries)-1]
-	return f.StartApply(entries, consensus.AppliedState{Index: last.Index, Term: last.Term, Group: fmt.Append(nil, last.LogTime)})
+	return f.StartApply(entries, consensus.AppliedState{
+		Index: last.Index, Term: last.Term, ClusterVersion: last.ClusterVersion, Group: fmt.Append(nil, last.LogTime),
+	})
 }
 
 func (f *fixture) applyEntries(entries []consensus.Entry) []any {
@@ -133,6 +146,7 @@ func (f *fixture) applyOverlapped(entries []consensus.Entry, batchSize int) (res
 
 func (f *fixture) appendEntry(commands ...*protocol.Command) []consensus.Entry {
 	entry := consensus.Entry{Index: uint64(len(f.log) + 1), Term: f.term, LogTime: f.logTime, UnixMillis: f.logTime}
+	entry.ClusterVersion = f.version
 	for _, command := range commands {
 		encoded, err := command.MarshalVT()
 		require.NoError(f.t, err)
@@ -161,9 +175,17 @@ func makeRequestID(name string) []byte {
 	return id[:]
 }
 
+// getSenderVersion returns the supported version of the requests and votes that the fixture creates.
+func (f *fixture) getSenderVersion() protocol.ClusterVersion {
+	return f.version
+}
+
 func (f *fixture) newRequest() *protocol.Request {
 	f.requestCount++
-	return &protocol.Request{Id: makeRequestID(fmt.Sprint(f.requestCount)), DeadlineLogTime: f.logTime + testDeadlineMillis}
+	return &protocol.Request{
+		Id: makeRequestID(fmt.Sprint(f.requestCount)), DeadlineLogTime: f.logTime + testDeadlineMillis,
+		SupportedVersion: f.getSenderVersion(),
+	}
 }
 
 // newMutationCommand gives mutation a new request unless it has one.
@@ -197,7 +219,7 @@ func (f *fixture) newCommit(prepare *protocol.Prepare) *protocol.Commit {
 	for _, id := range prepare.VolumeIds {
 		commit.Votes = append(commit.Votes, &protocol.Vote{
 			VolumeId: id, Epoch: f.GetVolume(id).GetEpoch(), Checksum: prepare.Write.Checksum,
-			LogPosition: uint64(prepare.TransactionId & protocol.MaxSequence),
+			LogPosition: uint64(prepare.TransactionId & protocol.MaxSequence), SupportedVersion: f.getSenderVersion(),
 		})
 	}
 	return commit
@@ -272,25 +294,35 @@ func newExpire() *protocol.Command {
 }
 
 func newDeletionsDone(id protocol.VolumeID, cursor []byte) *protocol.Command {
-	return &protocol.Command{Operation: &protocol.Command_DeletionsDone{DeletionsDone: &protocol.DeletionsDone{VolumeId: id, Cursor: cursor}}}
+	return &protocol.Command{Operation: &protocol.Command_DeletionsDone{
+		DeletionsDone: &protocol.DeletionsDone{VolumeId: id, Cursor: cursor},
+	}}
 }
 
 func newRegistration(number int) *protocol.Command {
-	registration := &protocol.RegisterVolume{DiskId: fmt.Appendf(nil, "d%d", number), Address: fmt.Sprintf("v%d", number)}
+	registration := &protocol.RegisterVolume{
+		DiskId: fmt.Appendf(nil, "d%d", number), Address: fmt.Sprintf("v%d", number),
+	}
 	return &protocol.Command{Operation: &protocol.Command_RegisterVolume{RegisterVolume: registration}}
 }
 
 func newPutEmpty(key string) *protocol.Mutation {
-	return &protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{PutEmptyObject: &protocol.PutEmptyObject{Bucket: testBucket, Key: key}}}
+	return &protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{
+		PutEmptyObject: &protocol.PutEmptyObject{Bucket: testBucket, Key: key},
+	}}
 }
 
 func newDelete(key string) *protocol.Mutation {
-	return &protocol.Mutation{Operation: &protocol.Mutation_DeleteObject{DeleteObject: &protocol.DeleteObject{Bucket: testBucket, Key: key}}}
+	return &protocol.Mutation{
+		Operation: &protocol.Mutation_DeleteObject{DeleteObject: &protocol.DeleteObject{Bucket: testBucket, Key: key}},
+	}
 }
 
 func newCreateUpload(key string, isMultipart bool) *protocol.Mutation {
 	upload := &protocol.Upload{Bucket: testBucket, Key: key, IsMultipart: isMultipart}
-	return &protocol.Mutation{Operation: &protocol.Mutation_CreateUpload{CreateUpload: &protocol.CreateUpload{Upload: upload}}}
+	return &protocol.Mutation{
+		Operation: &protocol.Mutation_CreateUpload{CreateUpload: &protocol.CreateUpload{Upload: upload}},
+	}
 }
 
 func wrapListObjects(query *protocol.ListObjects) *protocol.Query {

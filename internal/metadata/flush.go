@@ -3,6 +3,8 @@ package metadata
 import (
 	"context"
 	"sync/atomic"
+
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 )
 
 // maxUnflushedMemtables bounds the writes that wait for a flush, in units of the memtable size. It must be at least 2,
@@ -60,11 +62,11 @@ func (d *database) trackFlushes(ctx context.Context) {
 		case <-d.flushEnded:
 		}
 		r := reader{source: d.pebble, skipsMemtables: true}
-		state := r.getState()
+		index := schema.GetState(&r).AppliedIndex
 		if err := r.close(); err != nil {
 			_ = d.failure.set(err)
 		}
-		d.raiseFlushedIndex(state.AppliedIndex)
+		d.raiseFlushedIndex(index)
 	}
 }
 

@@ -9,17 +9,20 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // newFixtureWithEveryTable returns a store that has rows in every table.
-func newFixtureWithEveryTable(t *testing.T) *fixture {
-	s := &script{fixture: newFixture(t, limits{outcomesPerGeneration: 7, rowsPerCommand: 4}), t: t, commits: map[string]*protocol.Commit{}}
+func newFixtureWithEveryTable(t *testing.T, version protocol.ClusterVersion) *fixture {
+	s := newScript(t, state.Limits{OutcomesPerGeneration: 7, RowsPerCommand: 4}, version)
 	for _, step := range []string{
 		`put key=a`,
 		`put key=a volumes=4 replaces=1/1.1`,
 		`command mark_damaged{volume_id:2 replicas{transaction_id:1.1 owner{bucket:"photos" key:"a"}}}`,
-		`mutate put_empty_object{bucket:"photos" key:"b" digests{checksum_algorithm:"CRC32" checksum:"1234" checksum_is_composite:true}
+		`mutate put_empty_object{bucket:"photos" key:"b"
+			digests{checksum_algorithm:"CRC32" checksum:"1234" checksum_is_composite:true}
 			headers{name:"content-type" value:"image/jpeg"} headers{name:"x-amz-meta-a" value:""}}`,
 		`mutate create_upload{upload{bucket:"photos" key:"c" is_multipart:true}}`,
 		`mutate begin_part{upload{bucket:"photos" key:"c" upload_id:2} number:1}`,
@@ -33,9 +36,9 @@ func newFixtureWithEveryTable(t *testing.T) *fixture {
 	return s.fixture
 }
 
-// TestFormatIsStable fails on any change to the bytes of a row. Such a change needs a new formatVersion.
+// TestFormatIsStable fails on any change to the bytes of a row. Such a change needs a new format version.
 func TestFormatIsStable(t *testing.T) {
-	f := newFixtureWithEveryTable(t)
+	f := newFixtureWithEveryTable(t, protocol.ClusterVersion0)
 	f.restart()
 	require.True(t, f.GetRepairSettings().IsRebalancing)
 	require.NoError(t, f.Close())
@@ -46,7 +49,7 @@ func TestFormatIsStable(t *testing.T) {
 			return output.String()
 		}
 		require.NoError(t, inspectDirectory(&f.options, f.options.getDatabasePath(1), func(r *reader) {
-			for key, value := range r.scanRange(nil, nil) {
+			for key, value := range r.ScanRange(nil, nil) {
 				fmt.Fprintf(&output, "%c%x=%x\n", key[0], key[1:], value)
 			}
 		}))
@@ -57,25 +60,31 @@ func TestFormatIsStable(t *testing.T) {
 func TestUnknownVersionsAreRefused(t *testing.T) {
 	f := newFixture(t, testLimits)
 	d := f.current.Load()
-	require.NoError(t, d.pebble.Set(makeObjectKey(testBucket, "a"), []byte{2<<objectKindBits | byte(objectEmpty)}, pebble.NoSync))
+	require.NoError(t, d.pebble.Set(schema.MakeObjectKey(testBucket, "a"), []byte{
+		2<<2 | byte(schema.ObjectEmpty),
+	}, pebble.NoSync))
 	_, err := f.Lookup(&protocol.LookupRequest{Bucket: testBucket, Key: "a"})
 	require.ErrorContains(t, err, "object row has version 2, expected 1")
 
 	d.stopWorkers() // One of them would see the new version after the flush, and fail the store.
 	d.users.Wait()
-	d.machine.state.FormatVersion++
-	f.applyEntries(f.appendEntry())
+	row := f.getStateRow().CloneVT()
+	row.FormatVersion++
+	encoded, err := row.MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, d.pebble.Set(schema.NewKey(schema.TableState), encoded, pebble.NoSync))
 	require.NoError(t, f.Flush())
 	require.NoError(t, f.Close())
 	_, err = Open(f.getOptions())
-	require.ErrorContains(t, err, "metadata has format version 4, but this program supports only version 3")
+	require.ErrorContains(t, err, "metadata has format version 5, but this program supports only versions [3 4]")
 }
 
 func TestTruncatedObjectRowIsAnError(t *testing.T) {
-	object := objectRow{kind: objectInline, chunk: newChunkRow(newFixture(t, testLimits).newPrepare("a")), md5: []byte("md5")}
-	encoded := object.appendTo(nil)
-	require.NoError(t, new(objectRow).decode(encoded))
+	object := schema.ObjectRow{Kind: schema.ObjectSingleChunk,
+		Chunk: schema.NewChunkRow(newFixture(t, testLimits).newPrepare("a")), MD5: []byte("md5")}
+	encoded := object.AppendTo(nil)
+	require.NoError(t, new(schema.ObjectRow).Decode(encoded))
 	for length := range encoded {
-		require.Error(t, new(objectRow).decode(encoded[:length]), "length %d", length)
+		require.Error(t, new(schema.ObjectRow).Decode(encoded[:length]), "length %d", length)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -30,10 +31,12 @@ func drawRecent[T any](t *rapid.T, elements []T) T {
 
 func (h *history) listActions() map[string]func(*rapid.T) {
 	return map[string]func(*rapid.T){
-		"":            h.checkState,
-		"put":         func(t *rapid.T) { h.commit(h.prepareObject(t)) },
-		"prepare":     func(t *rapid.T) { h.prepareObject(t) },
-		"chunk":       func(t *rapid.T) { h.prepareChunk(t, drawRecent(t, h.parts), rapid.Uint32Max(2).Draw(t, "index")) },
+		"":        h.checkState,
+		"put":     func(t *rapid.T) { h.commit(h.prepareObject(t)) },
+		"prepare": func(t *rapid.T) { h.prepareObject(t) },
+		"chunk": func(t *rapid.T) {
+			h.prepareChunk(t, drawRecent(t, h.parts), rapid.Uint32Max(2).Draw(t, "index"))
+		},
 		"commit":      func(t *rapid.T) { h.commit(drawRecent(t, h.model.inDoubt)) },
 		"commitAgain": func(t *rapid.T) { h.commit(drawRecent(t, h.transactions)) },
 		"retry":       h.retryRequest,
@@ -92,17 +95,21 @@ func (h *history) copyReplica(t *rapid.T) {
 	}
 	source := drawRecent(t, chunks)
 	replaced := drawRecent(t, source.replicas)
-	report := &protocol.MarkDamaged{VolumeId: replaced.volumeID, Replicas: []*protocol.OwnedReplica{{TransactionId: replaced.transactionID, Owner: source.owner}}}
+	report := &protocol.MarkDamaged{VolumeId: replaced.VolumeID, Replicas: []*protocol.OwnedReplica{
+		{TransactionId: replaced.TransactionID, Owner: source.owner},
+	}}
 	h.mustSucceed(h.run(&protocol.Command{Operation: &protocol.Command_MarkDamaged{MarkDamaged: report}}))
 	h.replicas[replaced].isDamaged = true
 
 	prepare := h.newPrepare("")
 	prepare.Write = &protocol.ChunkWrite{Owner: source.owner, Size: source.size, Checksum: prepare.Write.Checksum}
 	if rapid.Bool().Draw(t, "omits the key of an upload") {
-		prepare.Write.Owner = parseOwnerKey(makeOwnerKey(source.owner))
+		prepare.Write.Owner = schema.ParseOwnerKey(schema.MakeOwnerKey(source.owner))
 	}
-	prepare.VolumeIds = []protocol.VolumeID{testVolumeCount - protocol.VolumeID(rapid.Uint32Max(testVolumeCount-1).Draw(t, "destination"))}
-	prepare.Replaces = &protocol.Replica{VolumeId: replaced.volumeID, TransactionId: replaced.transactionID}
+	prepare.VolumeIds = []protocol.VolumeID{
+		testVolumeCount - protocol.VolumeID(rapid.Uint32Max(testVolumeCount-1).Draw(t, "destination")),
+	}
+	prepare.Replaces = &protocol.Replica{VolumeId: replaced.VolumeID, TransactionId: replaced.TransactionID}
 	if transaction := h.prepare(&modelTransaction{prepare: prepare, source: source}); rapid.Bool().Draw(t, "commits") {
 		h.commit(transaction)
 	}
@@ -132,10 +139,12 @@ func (h *history) commit(t *modelTransaction) {
 
 // checkCopy allows either result for an unreachable chunk, whose row may not have been swept yet.
 func (h *history) checkCopy(t *modelTransaction, wasInDoubt, isCommitted bool) {
-	replaced, added := replicaName{t.prepare.Replaces.VolumeId, t.prepare.Replaces.TransactionId}, newModelChunk(t.prepare).replicas[0]
+	replaced, added := schema.ReplicaName{
+		VolumeID: t.prepare.Replaces.VolumeId, TransactionID: t.prepare.Replaces.TransactionId,
+	}, newModelChunk(t.prepare).replicas[0]
 	index := slices.Index(t.source.replicas, replaced)
-	isValid := wasInDoubt && index >= 0 && !slices.ContainsFunc(t.source.replicas, func(other replicaName) bool {
-		return other != replaced && other.volumeID == added.volumeID
+	isValid := wasInDoubt && index >= 0 && !slices.ContainsFunc(t.source.replicas, func(other schema.ReplicaName) bool {
+		return other != replaced && other.VolumeID == added.VolumeID
 	})
 	if !isValid || h.model.isOwned(t.source, h.parts) {
 		require.Equal(h.t, isValid, isCommitted)
@@ -170,7 +179,9 @@ func (h *history) uploadPart(t *rapid.T, upload *modelUpload) {
 		part.number = rapid.Uint32Range(1, 3).Draw(t, "number")
 	}
 	begin := &protocol.BeginPart{Upload: upload.reference, Number: part.number}
-	part.id = h.expectCode(h.model.renewPart(part), &protocol.Mutation{Operation: &protocol.Mutation_BeginPart{BeginPart: begin}}).PartId
+	part.id = h.expectCode(h.model.renewPart(part), &protocol.Mutation{
+		Operation: &protocol.Mutation_BeginPart{BeginPart: begin},
+	}).PartId
 	if part.id == 0 {
 		return
 	}
@@ -188,7 +199,9 @@ func (h *history) uploadPart(t *rapid.T, upload *modelUpload) {
 
 func (h *history) finishPart(part *modelPart) {
 	finish := &protocol.FinishPart{Upload: part.upload.reference, PartId: part.id, Size: sumSizes(part.listChunks())}
-	h.expectCode(h.model.finishPart(part), &protocol.Mutation{Operation: &protocol.Mutation_FinishPart{FinishPart: finish}})
+	h.expectCode(h.model.finishPart(part), &protocol.Mutation{
+		Operation: &protocol.Mutation_FinishPart{FinishPart: finish},
+	})
 }
 
 // completeUpload lists one recent attempt, which may be invalid, and most of its upload's other finished parts.
@@ -197,7 +210,9 @@ func (h *history) completeUpload(t *rapid.T) {
 	byNumber := maps.Clone(attempt.upload.finished)
 	delete(byNumber, rapid.Uint32Max(3).Draw(t, "omittedNumber"))
 	byNumber[attempt.number] = attempt
-	completion := &protocol.CompleteUpload{Upload: attempt.upload.reference, Condition: &protocol.Condition{IfAbsent: drawRarely(t, "ifAbsent")}}
+	completion := &protocol.CompleteUpload{
+		Upload: attempt.upload.reference, Condition: &protocol.Condition{IfAbsent: drawRarely(t, "ifAbsent")},
+	}
 	var parts []*modelPart
 	for _, number := range slices.Sorted(maps.Keys(byNumber)) {
 		parts, completion.PartIds = append(parts, byNumber[number]), append(completion.PartIds, byNumber[number].id)
@@ -216,22 +231,30 @@ func (h *history) interrupt(t *rapid.T) {
 	case "part":
 		part := drawRecent(t, h.parts)
 		abort := &protocol.AbortPart{Upload: part.upload.reference, PartId: part.id}
-		h.expectCode(h.model.setIfOpen(part.upload, &part.isEnded), &protocol.Mutation{Operation: &protocol.Mutation_AbortPart{AbortPart: abort}})
+		h.expectCode(h.model.setIfOpen(part.upload, &part.isEnded), &protocol.Mutation{
+			Operation: &protocol.Mutation_AbortPart{AbortPart: abort},
+		})
 	case "upload":
 		upload := drawRecent(t, h.uploads)
 		abort := &protocol.AbortUpload{Upload: upload.reference}
-		h.expectCode(h.model.setIfOpen(upload, &upload.isClosed), &protocol.Mutation{Operation: &protocol.Mutation_AbortUpload{AbortUpload: abort}})
+		h.expectCode(h.model.setIfOpen(upload, &upload.isClosed), &protocol.Mutation{
+			Operation: &protocol.Mutation_AbortUpload{AbortUpload: abort},
+		})
 	case "term":
 		h.term, h.sequence = h.term+1, 0
 	}
 }
 
 func (h *history) advanceTime(t *rapid.T) {
-	h.advanceBy(rapid.SampledFrom([]time.Duration{time.Second, 30 * time.Second, historyGrace, 24 * time.Hour}).Draw(t, "duration"))
+	h.advanceBy(rapid.SampledFrom([]time.Duration{
+		time.Second, 30 * time.Second, historyGrace, 24 * time.Hour,
+	}).Draw(t, "duration"))
 	if len(h.parts) > 0 && rapid.Bool().Draw(t, "renews") {
 		part := drawRecent(t, h.parts)
 		renewal := &protocol.RenewLease{Upload: part.upload.reference, PartId: part.id}
-		h.expectCode(h.model.renewPart(part), &protocol.Mutation{Operation: &protocol.Mutation_RenewLease{RenewLease: renewal}})
+		h.expectCode(h.model.renewPart(part), &protocol.Mutation{
+			Operation: &protocol.Mutation_RenewLease{RenewLease: renewal},
+		})
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -28,7 +29,9 @@ func TestRandomHistories(t *testing.T) {
 			require.True(t, replica.isRemoved, "replica %v leaked", name)
 		}
 		for table := range h.countRows() {
-			require.Contains(t, []string{"state", "bucket", "object_count", "volume", "volume_counters", "outcome"}, table)
+			require.Contains(t, []string{
+				"state", "bucket", "object_count", "volume", "volume_counters", "outcome",
+			}, table)
 		}
 	})
 }
@@ -45,9 +48,11 @@ func TestReplayGivesEqualState(t *testing.T) {
 		for faultCount := 0; follower.GetAppliedState().Index < uint64(len(h.log)); {
 			entries := h.log[follower.GetAppliedState().Index:]
 			entries = entries[:min(len(entries), rapid.SampledFrom([]int{16, 64, 5, 2}).Draw(t, "batchSize"))]
-			for index, result := range follower.applyOverlapped(entries, rapid.IntRange(1, len(entries)).Draw(t, "applySize")) {
+			for index, result := range follower.applyOverlapped(entries,
+				rapid.IntRange(1, len(entries)).Draw(t, "applySize")) {
 				expected := h.outcomes[entries[index].Index]
-				require.True(t, expected.EqualVT(result.(*protocol.Outcome)), "outcome is %v, expected %v", result, expected)
+				require.True(t, expected.EqualVT(result.(*protocol.Outcome)), "outcome is %v, expected %v", result,
+					expected)
 			}
 			h.checkDigest(follower)
 			if faultCount < 4 && rapid.Bool().Draw(t, "hasFault") {
@@ -90,7 +95,7 @@ type history struct {
 	uploads      []*modelUpload
 	parts        []*modelPart
 	requestCodes map[string]protocol.Code
-	replicas     map[replicaName]*stagedReplica
+	replicas     map[schema.ReplicaName]*stagedReplica
 	// outcomes and digests are by log index.
 	outcomes map[uint64]*protocol.Outcome
 	digests  map[uint64]Digest
@@ -108,7 +113,7 @@ func newHistory(t *rapid.T) *history {
 		fixture:      newEmptyFixture(t, testLimits),
 		model:        model{objects: map[string][]*modelChunk{}, sources: map[string]*modelUpload{}},
 		requestCodes: map[string]protocol.Code{},
-		replicas:     map[replicaName]*stagedReplica{},
+		replicas:     map[schema.ReplicaName]*stagedReplica{},
 		outcomes:     map[uint64]*protocol.Outcome{},
 	}
 	h.digests = map[uint64]Digest{0: h.getDigest()}
@@ -137,7 +142,7 @@ func (h *history) run(command *protocol.Command) *protocol.Outcome {
 	return outcome
 }
 
-func (h *history) removeReplica(name replicaName) {
+func (h *history) removeReplica(name schema.ReplicaName) {
 	replica := h.replicas[name]
 	require.False(h.t, replica.isRemoved, "replica %v is removed twice", name)
 	require.GreaterOrEqual(h.t, h.logTime, replica.neededUntil, "replica %v is removed within its grace period", name)
@@ -148,7 +153,7 @@ func (h *history) deliverDeletions(volumeID protocol.VolumeID, limit int) {
 	due, err := h.ListDueDeletions(volumeID, h.logTime, historyGrace, limit)
 	require.NoError(h.t, err)
 	for _, id := range due.TransactionIDs {
-		h.removeReplica(replicaName{volumeID, id})
+		h.removeReplica(schema.ReplicaName{VolumeID: volumeID, TransactionID: id})
 	}
 	if len(due.TransactionIDs) > 0 {
 		h.mustSucceed(h.run(newDeletionsDone(volumeID, due.Cursor)))
@@ -169,7 +174,7 @@ func (h *history) reclaimEverything() {
 	}
 	h.advanceBy(historyGrace)
 	for id := range protocol.VolumeID(testVolumeCount) {
-		h.deliverDeletions(id+1, MaxReplicasPerCommand)
+		h.deliverDeletions(id+1, schema.MaxReplicasPerCommand)
 	}
 }
 
@@ -185,14 +190,18 @@ func (h *history) checkState(t *rapid.T) {
 	}
 	for _, key := range historyKeys {
 		h.checkLookup(key, 0, 0)
-		boundaries := rapid.SampledFrom([]uint64{1, 2, protocol.MinPartBytes, protocol.MinPartBytes + 1, 3 * protocol.MinPartBytes})
+		boundaries := rapid.SampledFrom([]uint64{
+			1, 2, protocol.MinPartBytes, protocol.MinPartBytes + 1, 3 * protocol.MinPartBytes,
+		})
 		h.checkLookup(key, boundaries.Draw(t, "offset"), boundaries.Draw(t, "length"))
 	}
 	h.checkReplicas()
 }
 
 func (h *history) checkLookup(key string, offset, length uint64) {
-	response, err := h.Lookup(&protocol.LookupRequest{Bucket: testBucket, Key: key, Offset: int64(offset), Length: length})
+	response, err := h.Lookup(&protocol.LookupRequest{
+		Bucket: testBucket, Key: key, Offset: int64(offset), Length: length,
+	})
 	chunks := h.model.objects[key]
 	if chunks == nil {
 		require.Equal(h.t, protocol.Code_KEY_NOT_FOUND, protocol.GetCode(err))
@@ -200,7 +209,7 @@ func (h *history) checkLookup(key string, offset, length uint64) {
 	}
 	require.NoError(h.t, err)
 	require.Equal(h.t, sumSizes(chunks), response.Object.Size)
-	var expected, actual []replicaName
+	var expected, actual []schema.ReplicaName
 	for index, chunk := range chunks {
 		start := sumSizes(chunks[:index])
 		if start+uint64(chunk.size) > offset && (length == 0 || start < offset+length) {
@@ -219,9 +228,9 @@ func (h *history) checkLookup(key string, offset, length uint64) {
 	}
 }
 
-func listReplicaNames(chunk *protocol.Chunk) (names []replicaName) {
+func listReplicaNames(chunk *protocol.Chunk) (names []schema.ReplicaName) {
 	for _, replica := range chunk.Replicas {
-		names = append(names, replicaName{replica.VolumeId, replica.TransactionId})
+		names = append(names, schema.ReplicaName{VolumeID: replica.VolumeId, TransactionID: replica.TransactionId})
 	}
 	return names
 }
@@ -229,18 +238,22 @@ func listReplicaNames(chunk *protocol.Chunk) (names []replicaName) {
 // checkReplicas checks that a replica is pending exactly while it is in doubt, dead exactly once it was removed, and
 // neither while a row names it.
 func (h *history) checkReplicas() {
-	isNamed, countByVolume := map[replicaName]bool{}, [testVolumeCount + 1]uint64{}
+	isNamed, countByVolume := map[schema.ReplicaName]bool{}, [testVolumeCount + 1]uint64{}
 	for name, replica := range h.replicas {
 		if chunk, err := h.GetChunk(replica.owner); err == nil && slices.Contains(listReplicaNames(chunk), name) {
 			isNamed[name] = true
-			countByVolume[name.volumeID]++
+			countByVolume[name.VolumeID]++
 		}
 	}
 	var damagedCount uint64
 	for name, replica := range h.replicas {
-		resolutions, err := h.Resolve(name.volumeID, []*protocol.OwnedReplica{{TransactionId: name.transactionID, Owner: replica.owner}})
+		resolutions, err := h.Resolve(name.VolumeID, []*protocol.OwnedReplica{
+			{TransactionId: name.TransactionID, Owner: replica.owner},
+		})
 		require.NoError(h.t, err)
-		isInDoubt := slices.ContainsFunc(h.model.inDoubt, func(t *modelTransaction) bool { return t.prepare.TransactionId == name.transactionID })
+		isInDoubt := slices.ContainsFunc(h.model.inDoubt, func(t *modelTransaction) bool {
+			return t.prepare.TransactionId == name.TransactionID
+		})
 		require.False(h.t, isNamed[name] && (isInDoubt || replica.isRemoved), "replica %v", name)
 		require.Equal(h.t, isInDoubt, resolutions[0] == protocol.Resolution_RESOLUTION_PENDING, "replica %v", name)
 		require.Equal(h.t, replica.isRemoved, resolutions[0] == protocol.Resolution_RESOLUTION_DEAD, "replica %v", name)
@@ -257,12 +270,13 @@ func (h *history) checkReplicas() {
 
 // checkScan checks that repair would find every chunk that a client can reach.
 func (h *history) checkScan() {
-	isScanned := map[replicaName]bool{}
+	isScanned := map[schema.ReplicaName]bool{}
 	selectAll := func(protocol.VolumeID) bool { return true }
-	require.NoError(h.t, h.ScanChunks(context.Background(), 1, selectAll, func(_ *protocol.Owner, chunk *protocol.Chunk) error {
-		isScanned[listReplicaNames(chunk)[0]] = true
-		return nil
-	}))
+	require.NoError(h.t,
+		h.ScanChunks(context.Background(), 1, selectAll, func(_ *protocol.Owner, chunk *protocol.Chunk) error {
+			isScanned[listReplicaNames(chunk)[0]] = true
+			return nil
+		}))
 	var chunks []*modelChunk
 	for _, key := range historyKeys {
 		chunks = append(chunks, h.model.objects[key]...)

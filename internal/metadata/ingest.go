@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -37,7 +38,7 @@ func (s *Store) IngestObjects(bucketName string, runs []ObjectRun) error {
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	for index, run := range runs {
 		paths[index] = s.options.FS.PathJoin(s.options.Directory, fmt.Sprintf("ingest-%d.sst", index))
-		replicaCounts[index] = make([]uint64, len(d.machine.volumes))
+		replicaCounts[index] = make([]uint64, len(s.ListVolumes()))
 		writers.Go(func() error {
 			return writeObjectTable(s.options.FS, paths[index], writerOptions, run, replicaCounts[index])
 		})
@@ -58,7 +59,9 @@ func (s *Store) IngestObjects(bucketName string, runs []ObjectRun) error {
 }
 
 // writeObjectTable adds the replicas of run to replicaCounts, which is indexed by volume ID minus 1.
-func writeObjectTable(fs vfs.FS, path string, options sstable.WriterOptions, run ObjectRun, replicaCounts []uint64) (err error) {
+func writeObjectTable(
+	fs vfs.FS, path string, options sstable.WriterOptions, run ObjectRun, replicaCounts []uint64,
+) (err error) {
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -67,9 +70,11 @@ func writeObjectTable(fs vfs.FS, path string, options sstable.WriterOptions, run
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	var key, value []byte
 	for prepare, modifiedUnixMillis := range run {
-		write, object := prepare.Write, objectRow{kind: objectInline, chunk: newChunkRow(prepare)}
-		object.setAttributes(modifiedUnixMillis, write.Digests, write.Headers)
-		key, value = appendObjectKey(key[:0], write.Owner.Bucket, write.Owner.Key), object.appendTo(value[:0])
+		write, object := prepare.Write, schema.ObjectRow{
+			Kind: schema.ObjectSingleChunk, Chunk: schema.NewChunkRow(prepare),
+		}
+		object.SetAttributes(modifiedUnixMillis, write.Digests, write.Headers)
+		key, value = schema.AppendObjectKey(key[:0], write.Owner.Bucket, write.Owner.Key), object.AppendTo(value[:0])
 		if err := writer.Set(key, value); err != nil {
 			return err
 		}
@@ -81,18 +86,11 @@ func writeObjectTable(fs vfs.FS, path string, options sstable.WriterOptions, run
 }
 
 func (d *database) addIngestedCounts(bucketName string, replicaCountsByRun [][]uint64) error {
-	m := d.machine
-	m.beginBatch(d.pebble, 0)
-	var totalCount uint64
+	d.beginBatch(0)
 	for _, replicaCounts := range replicaCountsByRun {
-		for index, count := range replicaCounts {
-			m.changeCounters(protocol.VolumeID(index + 1)).replicaCount += count
-			totalCount += count
-		}
+		d.machine.AddIngestedCounts(bucketName, replicaCounts)
 	}
-	b := m.buckets[bucketName]
-	m.setObjectCount(b, b.objectCount+totalCount/protocol.ReplicaCount)
-	if err := d.commitBatch(m.endBatch(toAppliedState(m.state))); err != nil {
+	if err := d.commitBatch(d.endBatch(d.summary.getAppliedState())); err != nil {
 		return err
 	}
 	return d.flushMemtables()

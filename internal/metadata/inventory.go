@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -33,7 +34,7 @@ func (p *inventoryPage) addEntry(entry *protocol.InventoryEntry) bool {
 func (s *Store) ListInventory(request *protocol.ListInventoryRequest) (*protocol.Inventory, error) {
 	return readStore(s, func(_ *database, r *reader) (*protocol.Inventory, error) {
 		page := new(inventoryPage)
-		b := r.getBucket(request.Bucket)
+		b := schema.GetBucket(r, request.Bucket)
 		if b == nil {
 			return &page.Inventory, nil
 		}
@@ -64,13 +65,13 @@ func (r *reader) getInventoryEntry(owner *protocol.Owner, maxEntryBytes uint32) 
 	if owner.UploadId != 0 {
 		return r.getPartEntry(owner)
 	}
-	key := makeObjectKey(owner.Bucket, owner.Key)
-	object := r.decodeObject(key, r.get(key))
-	if object.kind == objectAbsent || !isKeyComponent(owner.Bucket) {
+	key := schema.MakeObjectKey(owner.Bucket, owner.Key)
+	object := schema.DecodeObject(r, key, r.Get(key))
+	if object.Kind == schema.ObjectAbsent || !schema.IsKeyComponent(owner.Bucket) {
 		return &protocol.InventoryEntry{Owner: owner}
 	}
-	headers, err := object.decodeHeaders()
-	r.checkRow(key, err)
+	headers, err := object.DecodeHeaders()
+	schema.CheckRow(r, key, err)
 	entry := r.newObjectEntry(owner, &object, maxEntryBytes)
 	entry.Object.Headers = headers
 	return entry
@@ -78,12 +79,12 @@ func (r *reader) getInventoryEntry(owner *protocol.Owner, maxEntryBytes uint32) 
 
 func (r *reader) listOpenParts(page *inventoryPage, request *protocol.ListInventoryRequest, bucketID uint64) {
 	after := request.StartAfter
-	start := makeUploadListingKey(bucketID, after.GetKey(), after.GetUploadId())
-	for key := range r.scanWithReads(makeUploadListingPrefix(bucketID, request.Prefix), start) {
-		name, uploadID := parseUploadListingKey(key), parseLastUint64(key)
+	start := schema.MakeUploadListingKey(bucketID, after.GetKey(), after.GetUploadId())
+	for key := range r.scanWithReads(schema.MakeUploadListingPrefix(bucketID, request.Prefix), start) {
+		name, uploadID := schema.ParseUploadListingKey(key), schema.ParseLastUint64(key)
 		// Part 0 has no chunks. Its entry bounds the uploads that one page reads.
 		partIDs := []uint64{0}
-		for part := range r.scanParts(uploadID, 1, protocol.MaxPartCount) {
+		for part := range schema.ScanParts(r, uploadID, 1, protocol.MaxPartCount) {
 			if part.IsFinished {
 				partIDs = append(partIDs, part.Description.PartId)
 			}
@@ -92,7 +93,8 @@ func (r *reader) listOpenParts(page *inventoryPage, request *protocol.ListInvent
 			if uploadID == after.GetUploadId() && partID <= after.GetPartId() {
 				continue
 			}
-			if !page.addEntry(r.getPartEntry(&protocol.Owner{Bucket: request.Bucket, Key: name, UploadId: uploadID, PartId: partID})) {
+			if !page.addEntry(r.getPartEntry(&protocol.Owner{Bucket: request.Bucket, Key: name, UploadId: uploadID,
+				PartId: partID})) {
 				return
 			}
 		}
@@ -100,13 +102,13 @@ func (r *reader) listOpenParts(page *inventoryPage, request *protocol.ListInvent
 }
 
 func (r *reader) listObjectEntries(page *inventoryPage, request *protocol.ListInventoryRequest) {
-	var start rowKey
+	var start schema.Key
 	if after := request.StartAfter; after != nil && after.UploadId == 0 {
-		start = makeObjectKey(request.Bucket, after.Key).addByte(0)
+		start = schema.MakeObjectKey(request.Bucket, after.Key).AddByte(0)
 	}
-	for key, value := range r.scanWithReads(makeObjectKey(request.Bucket, request.Prefix), start) {
-		object := r.decodeObject(key, value)
-		if !page.addEntry(r.newObjectEntry(parseOwnerKey(key), &object, request.MaxEntryBytes)) {
+	for key, value := range r.scanWithReads(schema.MakeObjectKey(request.Bucket, request.Prefix), start) {
+		object := schema.DecodeObject(r, key, value)
+		if !page.addEntry(r.newObjectEntry(schema.ParseOwnerKey(key), &object, request.MaxEntryBytes)) {
 			return
 		}
 	}
@@ -116,33 +118,35 @@ func (r *reader) listObjectEntries(page *inventoryPage, request *protocol.ListIn
 // body may read through r.
 func (r *reader) scanWithReads(prefix, start []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		start, end := slices.MaxFunc([][]byte{prefix, start}, bytes.Compare), makePrefixEnd(prefix)
+		start, end := slices.MaxFunc([][]byte{prefix, start}, bytes.Compare), schema.MakePrefixEnd(prefix)
 		if r.err != nil || bytes.Compare(start, end) >= 0 {
 			return
 		}
 		var clone reader
 		clone.iterator, clone.err = r.iterator.Clone(pebble.CloneOptions{})
-		clone.scanRange(start, end)(yield)
-		r.recordError(clone.close())
+		clone.ScanRange(start, end)(yield)
+		r.RecordError(clone.close())
 	}
 }
 
 func (r *reader) getPartEntry(owner *protocol.Owner) *protocol.InventoryEntry {
-	entry := &protocol.InventoryEntry{Owner: owner, PartNumber: getPartNumber(owner.PartId)}
-	for key, value := range r.scanPrefix(makeChunkPrefix(owner.UploadId, owner.PartId)) {
-		chunk, _ := r.decodeChunk(key, value)
-		entry.Chunks = append(entry.Chunks, chunk.toOwnedMessage(key))
+	entry := &protocol.InventoryEntry{Owner: owner, PartNumber: schema.GetPartNumber(owner.PartId)}
+	for key, value := range schema.ScanPrefix(r, schema.MakeChunkPrefix(owner.UploadId, owner.PartId)) {
+		chunk, _ := schema.DecodeChunk(r, key, value)
+		entry.Chunks = append(entry.Chunks, chunk.ToOwnedMessage(key))
 	}
 	return entry
 }
 
-func (r *reader) newObjectEntry(owner *protocol.Owner, object *objectRow, maxEntryBytes uint32) *protocol.InventoryEntry {
-	entry := &protocol.InventoryEntry{Owner: owner, Object: object.toMessage()}
-	if object.kind == objectInline {
-		entry.Chunks = []*protocol.Chunk{object.chunk.toMessage()}
-	} else if object.kind == objectUploaded && object.size > 0 {
-		if upload := r.getCompletedUpload(object.uploadID); upload != nil {
-			whole := &protocol.LookupResponse{RangeLength: object.size}
+func (r *reader) newObjectEntry(
+	owner *protocol.Owner, object *schema.ObjectRow, maxEntryBytes uint32,
+) *protocol.InventoryEntry {
+	entry := &protocol.InventoryEntry{Owner: owner, Object: object.ToMessage()}
+	if object.Kind == schema.ObjectSingleChunk {
+		entry.Chunks = []*protocol.Chunk{object.Chunk.ToMessage()}
+	} else if object.Kind == schema.ObjectUploaded && object.Size > 0 {
+		if upload := schema.GetCompletedUpload(r, object.UploadID); upload != nil {
+			whole := &protocol.LookupResponse{RangeLength: object.Size}
 			r.addUploadChunks(whole, upload, cmp.Or(int(maxEntryBytes), math.MaxInt))
 			entry.Chunks = whole.Chunks
 		}

@@ -26,9 +26,13 @@ func (f *fixture) mustQuery(query *protocol.Query) *protocol.QueryResult {
 
 func (f *fixture) listItemsAsClient(prefix string) (items []inventoryItem) {
 	keys := &protocol.ListObjects{Bucket: testBucket, Prefix: prefix}
-	for _, upload := range f.mustQuery(&protocol.Query{Operation: &protocol.Query_ListUploads{ListUploads: &protocol.ListUploads{Range: keys}}}).GetUploads() {
-		parts := &protocol.ListParts{Upload: &protocol.UploadReference{Bucket: testBucket, Key: upload.Key, UploadId: upload.UploadId}}
-		for _, part := range f.mustQuery(&protocol.Query{Operation: &protocol.Query_ListParts{ListParts: parts}}).Parts {
+	listing := &protocol.Query_ListUploads{ListUploads: &protocol.ListUploads{Range: keys}}
+	for _, upload := range f.mustQuery(&protocol.Query{Operation: listing}).GetUploads() {
+		parts := &protocol.ListParts{
+			Upload: &protocol.UploadReference{Bucket: testBucket, Key: upload.Key, UploadId: upload.UploadId},
+		}
+		for _, part := range f.mustQuery(
+			&protocol.Query{Operation: &protocol.Query_ListParts{ListParts: parts}}).Parts {
 			if part.Size > 0 {
 				items = append(items, inventoryItem{upload.Key, upload.UploadId, part.PartId, part.Size})
 			}
@@ -46,7 +50,9 @@ func TestInventoryMatchesListingsAndResumesAfterAnyEntry(t *testing.T) {
 		actions := h.listActions()
 		delete(actions, "")
 		t.Repeat(actions)
-		request := &protocol.ListInventoryRequest{Bucket: testBucket, Prefix: rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "prefix")}
+		request := &protocol.ListInventoryRequest{
+			Bucket: testBucket, Prefix: rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "prefix"),
+		}
 		whole, err := h.ListInventory(request)
 		require.NoError(t, err)
 
@@ -62,7 +68,8 @@ func TestInventoryMatchesListingsAndResumesAfterAnyEntry(t *testing.T) {
 			request.StartAfter = entry.Owner
 			rest, err := h.ListInventory(request)
 			require.NoError(t, err)
-			require.True(t, slices.EqualFunc(whole.Entries[index+1:], rest.Entries, (*protocol.InventoryEntry).EqualVT), "after %v", entry.Owner)
+			require.True(t, slices.EqualFunc(whole.Entries[index+1:], rest.Entries,
+				(*protocol.InventoryEntry).EqualVT), "after %v", entry.Owner)
 		}
 		require.Equal(t, h.listItemsAsClient(request.Prefix), actual)
 	})

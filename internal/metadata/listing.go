@@ -5,6 +5,7 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -16,9 +17,9 @@ const maxTablePageBytes = rpc.MaxMessageBytes / 2
 type listing struct {
 	query *protocol.ListObjects
 	// afterKey is the row key, which need not exist, after which the page starts.
-	afterKey rowKey
+	afterKey schema.Key
 	// makePrefix returns the prefix of exactly the rows whose names start with namePrefix.
-	makePrefix func(namePrefix string) rowKey
+	makePrefix func(namePrefix string) schema.Key
 	parseName  func(key []byte) string
 	// addRow receives the rows of the page that belong to no common prefix. It must not read.
 	addRow func(name string, key, value []byte)
@@ -28,9 +29,9 @@ type listing struct {
 // many rows it stands for.
 func (d *database) listPage(r *reader, result *protocol.QueryResult, l *listing) {
 	prefix := l.makePrefix(l.query.Prefix)
-	bounds := keyRange{prefix, makePrefixEnd(prefix)}
+	bounds := keyRange{prefix, schema.MakePrefixEnd(prefix)}
 	if bytes.Compare(l.afterKey, prefix) >= 0 {
-		bounds.start = l.afterKey.addByte(0)
+		bounds.start = l.afterKey.AddByte(0)
 	}
 	if bytes.Compare(bounds.start, bounds.end) >= 0 || !r.setBounds(bounds.start, bounds.end) {
 		return
@@ -55,7 +56,7 @@ func (d *database) listPage(r *reader, result *protocol.QueryResult, l *listing)
 		if isListed {
 			result.CommonPrefixes = append(result.CommonPrefixes, commonPrefix)
 		}
-		value = r.getValue(r.iterator.SeekGE(makePrefixEnd(l.makePrefix(commonPrefix))))
+		value = r.getValue(r.iterator.SeekGE(schema.MakePrefixEnd(l.makePrefix(commonPrefix))))
 	}
 }
 
@@ -70,12 +71,16 @@ func findCommonPrefix(name string, query *protocol.ListObjects) string {
 
 // scanTablePage yields the rows that page selects from a table keyed by name, or all rows if page is nil. It sets
 // IsTruncated in result.
-func (r *reader) scanTablePage(table byte, page *protocol.Page, result *protocol.QueryResult) iter.Seq2[[]byte, []byte] {
+func (r *reader) scanTablePage(
+	table byte, page *protocol.Page, result *protocol.QueryResult,
+) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		pageBytes := 0
-		for key, value := range r.scanRange(newKey(table).addString(page.GetStartAfter()).addByte(0), makePrefixEnd(newKey(table))) {
+		for key, value := range r.ScanRange(schema.NewKey(table).AddString(page.GetStartAfter()).AddByte(0),
+			schema.MakePrefixEnd(schema.NewKey(table))) {
 			pageBytes += len(value)
-			if result.IsTruncated = page != nil && pageBytes > maxTablePageBytes; result.IsTruncated || !yield(key, value) {
+			if result.IsTruncated = page != nil && pageBytes > maxTablePageBytes; result.IsTruncated ||
+				!yield(key, value) {
 				return
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -27,7 +28,9 @@ func compareListEntries(a, b listEntry) int {
 
 func newNameGenerator(minLength, maxLength int, extraSymbols ...string) *rapid.Generator[string] {
 	symbols := rapid.SampledFrom(append([]string{"a", "/", "\x00", "0", "é", "\U0010ffff"}, extraSymbols...))
-	return rapid.Map(rapid.SliceOfN(symbols, minLength, maxLength), func(parts []string) string { return strings.Join(parts, "") })
+	return rapid.Map(rapid.SliceOfN(symbols, minLength, maxLength), func(parts []string) string {
+		return strings.Join(parts, "")
+	})
 }
 
 func computeListing(rows []listEntry, query *protocol.ListObjects) []listEntry {
@@ -46,7 +49,9 @@ func computeListing(rows []listEntry, query *protocol.ListObjects) []listEntry {
 }
 
 // readAllPages starts each page after the last entry of the previous one.
-func (f *fixture) readAllPages(query *protocol.ListObjects, wrap func(*protocol.ListObjects, uint64) *protocol.Query) (entries []listEntry) {
+func (f *fixture) readAllPages(
+	query *protocol.ListObjects, wrap func(*protocol.ListObjects, uint64) *protocol.Query,
+) (entries []listEntry) {
 	query = query.CloneVT()
 	for last := (listEntry{}); ; query.StartAfter = last.name {
 		result, err := f.Query(wrap(query, last.uploadID))
@@ -77,7 +82,9 @@ func TestPagesEqualSortedModel(t *testing.T) {
 		f := newFixture(t, testLimits)
 		// Buckets with adjacent names must not show through.
 		for _, name := range []string{"photo", testBucket + "-a"} {
-			f.mutate(&protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{CreateBucket: &protocol.CreateBucket{Bucket: name}}})
+			f.mutate(&protocol.Mutation{
+				Operation: &protocol.Mutation_CreateBucket{CreateBucket: &protocol.CreateBucket{Bucket: name}},
+			})
 			put := newPutEmpty("s\x00a")
 			put.GetPutEmptyObject().Bucket = name
 			f.mustSucceed(f.mutate(put))
@@ -86,7 +93,9 @@ func TestPagesEqualSortedModel(t *testing.T) {
 		for _, key := range rapid.SliceOfN(newNameGenerator(1, 4), 10, 40).Draw(t, "keys") {
 			f.mustSucceed(f.mutate(newPutEmpty(key)))
 			uploadID := f.mustSucceed(f.mutate(newCreateUpload(key, true))).UploadId
-			objects, uploads = append(objects, listEntry{name: key}), append(uploads, listEntry{name: key, uploadID: uploadID})
+			objects, uploads = append(objects, listEntry{name: key}), append(uploads, listEntry{
+				name: key, uploadID: uploadID,
+			})
 		}
 		if rapid.Bool().Draw(t, "flushes") {
 			require.NoError(t, f.Flush())
@@ -99,18 +108,23 @@ func TestPagesEqualSortedModel(t *testing.T) {
 				StartAfter: newNameGenerator(0, 3, "\xff").Draw(t, "startAfter"),
 				Limit:      rapid.Uint32Range(1, 5).Draw(t, "limit"),
 			}
-			require.Equal(t, computeListing(objects, query), f.readAllPages(query, func(page *protocol.ListObjects, _ uint64) *protocol.Query {
-				return wrapListObjects(page)
-			}))
-			require.Equal(t, computeListing(uploads, query), f.readAllPages(query, func(page *protocol.ListObjects, uploadID uint64) *protocol.Query {
-				return &protocol.Query{Operation: &protocol.Query_ListUploads{ListUploads: &protocol.ListUploads{Range: page, StartAfterUploadId: uploadID}}}
-			}))
+			require.Equal(t, computeListing(objects, query),
+				f.readAllPages(query, func(page *protocol.ListObjects, _ uint64) *protocol.Query {
+					return wrapListObjects(page)
+				}))
+			require.Equal(t, computeListing(uploads, query),
+				f.readAllPages(query, func(page *protocol.ListObjects, uploadID uint64) *protocol.Query {
+					return &protocol.Query{Operation: &protocol.Query_ListUploads{
+						ListUploads: &protocol.ListUploads{Range: page, StartAfterUploadId: uploadID},
+					}}
+				}))
 		}
 	})
 }
 
 func TestSimilarKeysAreDistinct(t *testing.T) {
-	keys := []string{"a", "a/", "a/b", "a//b", "/a", "../a", "a+b", "a b", "a%20b", "\u00e9", "e\u0301", strings.Repeat("k", protocol.MaxKeyBytes)}
+	keys := []string{"a", "a/", "a/b", "a//b", "/a", "../a", "a+b", "a b", "a%20b", "\u00e9", "e\u0301",
+		strings.Repeat("k", protocol.MaxKeyBytes)}
 	f := newFixture(t, testLimits)
 	versions := map[string]uint64{}
 	for _, key := range keys {
@@ -137,14 +151,14 @@ func (f *fixture) countListSteps(query *protocol.ListObjects) int {
 }
 
 func TestListSeeksOverCommonPrefixes(t *testing.T) {
-	f := newFixture(t, defaultLimits)
+	f := newFixture(t, state.DefaultLimits)
 	f.mutateAll(append(makeKeys("a/", 1000), makeKeys("b/", 1000)...), newPutEmpty)
 	require.Less(t, f.countListSteps(&protocol.ListObjects{Bucket: testBucket, Delimiter: "/"}), 10)
 }
 
 func TestListRemovesTombstonesThatItWalks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, defaultLimits)
+		f := newFixture(t, state.DefaultLimits)
 		f.cacheBytes = DefaultCacheBytes // A large memtable keeps the tombstones.
 		f.restart()
 		keys := makeKeys("deleted/", 4*maxSkippedEntries)

@@ -10,14 +10,16 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // lookUpInCache returns nil unless the row cache alone gives a successful answer.
 func (s *Store) lookUpInCache(request *protocol.LookupRequest) *protocol.LookupResponse {
-	key := appendObjectKey(make(rowKey, 0, stackBufferBytes), request.Bucket, request.Key)
-	_, value := s.current.Load().rowCache.probe(key, make([]byte, 0, stackBufferBytes))
-	if value == nil || !isKeyComponent(request.Bucket) {
+	key := schema.AppendObjectKey(make(schema.Key, 0, schema.StackBufferBytes), request.Bucket, request.Key)
+	_, value := s.current.Load().rowCache.probe(key, make([]byte, 0, schema.StackBufferBytes))
+	if value == nil || !schema.IsKeyComponent(request.Bucket) {
 		return nil
 	}
 	response := answerFromRow(value, request)
@@ -29,11 +31,11 @@ func (s *Store) lookUpInCache(request *protocol.LookupRequest) *protocol.LookupR
 
 // answerFromRow returns nil unless the object row value alone gives a successful answer.
 func answerFromRow(value []byte, request *protocol.LookupRequest) *protocol.LookupResponse {
-	var object objectRow
-	if object.decode(value) != nil || object.kind == objectAbsent || needsUploadRows(&object, request) {
+	var object schema.ObjectRow
+	if object.Decode(value) != nil || object.Kind == schema.ObjectAbsent || needsUploadRows(&object, request) {
 		return nil
 	}
-	response, _ := newLookupResponse(&object, request, []uint64{object.size})
+	response, _ := newLookupResponse(&object, request, []uint64{object.Size})
 	return response
 }
 
@@ -42,33 +44,33 @@ func (s *Store) Lookup(request *protocol.LookupRequest) (*protocol.LookupRespons
 	if response := s.lookUpInCache(request); response != nil {
 		return response, nil
 	}
-	if !isKeyComponent(request.Bucket) {
-		return nil, toError(newBucketNotFound(request.Bucket))
+	if !schema.IsKeyComponent(request.Bucket) {
+		return nil, toError(state.NewBucketNotFound(request.Bucket))
 	}
 	s.metrics.uncachedLookups.Inc()
 	return readStore(s, func(d *database, r *reader) (*protocol.LookupResponse, error) {
-		key := makeObjectKey(request.Bucket, request.Key)
+		key := schema.MakeObjectKey(request.Bucket, request.Key)
 		if response := d.lookUpInTables(key, request); response != nil {
 			return response, nil
 		}
 		// Even a cached row is read again here, so that it belongs to the same applied index as the other rows.
 		probe, _ := d.rowCache.probe(key, nil)
-		object := r.decodeObject(key, bytes.Clone(d.rowCache.load(r, probe, key)))
+		object := schema.DecodeObject(r, key, bytes.Clone(d.rowCache.load(r, probe, key)))
 		switch {
 		case needsUploadRows(&object, request):
 			return r.lookUpUploadedObject(&object, request)
-		case object.kind != objectAbsent:
-			return newLookupResponse(&object, request, []uint64{object.size})
-		case r.get(makeBucketKey(request.Bucket)) == nil:
-			return nil, toError(newBucketNotFound(request.Bucket))
+		case object.Kind != schema.ObjectAbsent:
+			return newLookupResponse(&object, request, []uint64{object.Size})
+		case r.Get(schema.MakeBucketKey(request.Bucket)) == nil:
+			return nil, toError(state.NewBucketNotFound(request.Bucket))
 		default:
-			return nil, toError(newKeyNotFound(request.Bucket, request.Key))
+			return nil, toError(state.NewKeyNotFound(request.Bucket, request.Key))
 		}
 	})
 }
 
 // lookUpInTables is the fast path for an uncached object that was not written recently. It returns nil for any other.
-func (d *database) lookUpInTables(key rowKey, request *protocol.LookupRequest) *protocol.LookupResponse {
+func (d *database) lookUpInTables(key schema.Key, request *protocol.LookupRequest) *protocol.LookupResponse {
 	probe, _ := d.rowCache.probe(key, nil)
 	if probe.isHit || !probe.isFlushed(d.flushedIndex.Load()) {
 		return nil
@@ -81,25 +83,28 @@ func (d *database) lookUpInTables(key rowKey, request *protocol.LookupRequest) *
 	return response
 }
 
-func needsUploadRows(object *objectRow, request *protocol.LookupRequest) bool {
-	return object.kind == objectUploaded && (!request.OmitChunks || request.PartNumber != 0 || request.IncludeParts)
+func needsUploadRows(object *schema.ObjectRow, request *protocol.LookupRequest) bool {
+	return object.Kind == schema.ObjectUploaded &&
+		(!request.OmitChunks || request.PartNumber != 0 || request.IncludeParts)
 }
 
 // newLookupResponse returns the whole answer, except for the chunks of an upload.
-func newLookupResponse(object *objectRow, request *protocol.LookupRequest, partSizes []uint64) (*protocol.LookupResponse, error) {
-	headers, err := object.decodeHeaders()
+func newLookupResponse(
+	object *schema.ObjectRow, request *protocol.LookupRequest, partSizes []uint64,
+) (*protocol.LookupResponse, error) {
+	headers, err := object.DecodeHeaders()
 	if err != nil {
 		return nil, protocol.Errorf(protocol.Code_INTERNAL, "headers of key %q: %v", request.Key, err)
 	}
-	response := &protocol.LookupResponse{Object: object.toMessage()}
+	response := &protocol.LookupResponse{Object: object.ToMessage()}
 	response.Object.Headers = headers
 	if request.PartNumber != 0 {
 		response.RangeOffset, response.RangeLength = selectPart(partSizes, request.PartNumber)
 	} else {
-		response.RangeOffset, response.RangeLength = clampRange(object.size, request.Offset, request.Length)
+		response.RangeOffset, response.RangeLength = clampRange(object.Size, request.Offset, request.Length)
 	}
-	if object.kind == objectInline && !request.OmitChunks && response.RangeLength > 0 {
-		response.Chunks = []*protocol.Chunk{object.chunk.toMessage()}
+	if object.Kind == schema.ObjectSingleChunk && !request.OmitChunks && response.RangeLength > 0 {
+		response.Chunks = []*protocol.Chunk{object.Chunk.ToMessage()}
 	}
 	return response, nil
 }
@@ -126,14 +131,16 @@ func clampRange(size uint64, requestedOffset int64, requestedLength uint64) (off
 	return offset, min(size-offset, requestedLength)
 }
 
-func (r *reader) lookUpUploadedObject(object *objectRow, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-	upload := r.getCompletedUpload(object.uploadID)
+func (r *reader) lookUpUploadedObject(
+	object *schema.ObjectRow, request *protocol.LookupRequest,
+) (*protocol.LookupResponse, error) {
+	upload := schema.GetCompletedUpload(r, object.UploadID)
 	if upload == nil {
 		return nil, r.err
 	}
 	response, err := newLookupResponse(object, request, upload.PartSizes)
-	if err == nil && request.IncludeParts && object.partCount > 0 {
-		for part := range r.scanParts(object.uploadID, 1, protocol.MaxPartCount) {
+	if err == nil && request.IncludeParts && object.PartCount > 0 {
+		for part := range schema.ScanParts(r, object.UploadID, 1, protocol.MaxPartCount) {
 			response.Parts = append(response.Parts, part.Description)
 		}
 	}
@@ -148,13 +155,15 @@ func (r *reader) lookUpUploadedObject(object *objectRow, request *protocol.Looku
 func (r *reader) addUploadChunks(response *protocol.LookupResponse, upload *metadatapb.Upload, maxResponseBytes int) {
 	const tagBytes = 1
 	responseBytes := 0
-	for offset, chunk := range r.scanUploadChunks(upload, response.RangeOffset, response.RangeOffset+response.RangeLength) {
+	for offset, chunk := range r.scanUploadChunks(upload, response.RangeOffset,
+		response.RangeOffset+response.RangeLength) {
 		isFirst := len(response.Chunks) == 0
 		if isFirst {
 			response.FirstChunkOffset = offset
 			responseBytes = response.SizeVT()
 		}
-		if responseBytes += tagBytes + protowire.SizeBytes(chunk.SizeVT()); responseBytes > maxResponseBytes && !isFirst {
+		if responseBytes += tagBytes + protowire.SizeBytes(chunk.SizeVT()); responseBytes > maxResponseBytes &&
+			!isFirst {
 			return
 		}
 		response.Chunks = append(response.Chunks, chunk)
@@ -162,7 +171,9 @@ func (r *reader) addUploadChunks(response *protocol.LookupResponse, upload *meta
 }
 
 // scanUploadChunks yields the chunks that overlap the bytes from rangeStart to rangeEnd, with their object offsets.
-func (r *reader) scanUploadChunks(upload *metadatapb.Upload, rangeStart, rangeEnd uint64) iter.Seq2[uint64, *protocol.Chunk] {
+func (r *reader) scanUploadChunks(
+	upload *metadatapb.Upload, rangeStart, rangeEnd uint64,
+) iter.Seq2[uint64, *protocol.Chunk] {
 	return func(yield func(uint64, *protocol.Chunk) bool) {
 		uploadID := upload.Description.UploadId
 		var offset uint64
@@ -172,10 +183,10 @@ func (r *reader) scanUploadChunks(upload *metadatapb.Upload, rangeStart, rangeEn
 				offset = partEnd
 				continue
 			}
-			for key, value := range r.scanPrefix(makeChunkPrefix(uploadID, partID)) {
-				chunk, _ := r.decodeChunk(key, value)
-				chunkEnd := offset + uint64(chunk.size)
-				if chunkEnd > rangeStart && !yield(offset, chunk.toOwnedMessage(key)) || chunkEnd >= rangeEnd {
+			for key, value := range schema.ScanPrefix(r, schema.MakeChunkPrefix(uploadID, partID)) {
+				chunk, _ := schema.DecodeChunk(r, key, value)
+				chunkEnd := offset + uint64(chunk.Size)
+				if chunkEnd > rangeStart && !yield(offset, chunk.ToOwnedMessage(key)) || chunkEnd >= rangeEnd {
 					return
 				}
 				offset = chunkEnd
@@ -184,6 +195,6 @@ func (r *reader) scanUploadChunks(upload *metadatapb.Upload, rangeStart, rangeEn
 				break
 			}
 		}
-		r.recordError(fmt.Errorf("upload %d has no chunk at offset %d", uploadID, offset))
+		r.RecordError(fmt.Errorf("upload %d has no chunk at offset %d", uploadID, offset))
 	}
 }

@@ -37,14 +37,18 @@ func TestLookupClampsRange(t *testing.T) {
 
 // putChunkedObject stores key as an upload with one part of chunkCount chunks.
 func (f *fixture) putChunkedObject(key string, chunkCount uint32) {
-	upload := &protocol.UploadReference{Bucket: testBucket, Key: key, UploadId: f.mustSucceed(f.mutate(newCreateUpload(key, true))).UploadId}
+	upload := &protocol.UploadReference{
+		Bucket: testBucket, Key: key, UploadId: f.mustSucceed(f.mutate(newCreateUpload(key, true))).UploadId,
+	}
 	finish := &protocol.FinishPart{Upload: upload}
 	finish.PartId = f.mustSucceed(f.mutate(&protocol.Mutation{Operation: &protocol.Mutation_BeginPart{
 		BeginPart: &protocol.BeginPart{Upload: upload, Number: 1},
 	}})).PartId
 	for index := range chunkCount {
 		prepare := f.newPrepare(key)
-		prepare.Write.Owner = &protocol.Owner{Bucket: testBucket, Key: key, UploadId: upload.UploadId, PartId: finish.PartId, ChunkIndex: index}
+		prepare.Write.Owner = &protocol.Owner{
+			Bucket: testBucket, Key: key, UploadId: upload.UploadId, PartId: finish.PartId, ChunkIndex: index,
+		}
 		f.mustSucceed(f.apply(wrapPrepare(prepare)))
 		f.mustSucceed(f.apply(wrapCommit(f.newCommit(prepare))))
 		finish.Size += uint64(prepare.Write.Size)
@@ -60,7 +64,8 @@ func TestLookupReturnsAsManyChunksAsFit(t *testing.T) {
 	f.putChunkedObject("video", 5) // 50 bytes
 	lookUp := func(maxResponseBytes int) *protocol.LookupResponse {
 		response, err := f.Lookup(&protocol.LookupRequest{
-			Bucket: testBucket, Key: "video", Offset: 15, IncludeParts: true, MaxResponseBytes: uint32(maxResponseBytes),
+			Bucket: testBucket, Key: "video", Offset: 15, IncludeParts: true, MaxResponseBytes: uint32(
+				maxResponseBytes),
 		})
 		require.NoError(t, err)
 		return response

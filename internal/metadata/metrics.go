@@ -24,7 +24,8 @@ func newMetrics(s *Store) *metrics {
 	addGauge("queued_deletions", "Replicas that wait in deletion queues.", s.CountQueuedDeletions)
 	addGauge("disk_bytes", "Size of the metadata on disk.",
 		func() uint64 { return s.getPebbleMetrics().DiskSpaceUsage() })
-	addGauge("live_bytes", "Size of the current table files, without those that compactions are writing or have replaced.",
+	addGauge("live_bytes",
+		"Size of the current table files, without those that compactions are writing or have replaced.",
 		func() uint64 { return uint64(s.GetStateBytes()) })
 	addGauge("compaction_debt_bytes", "Estimated bytes that compactions have yet to rewrite.",
 		func() uint64 { return s.getPebbleMetrics().Compact.EstimatedDebt })
@@ -32,14 +33,18 @@ func newMetrics(s *Store) *metrics {
 		func() uint64 { return uint64(s.getPebbleMetrics().ReadAmp()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: metricPrefix + "apply_congestion_ratio",
-		Help: "Share of recent time spent on batches of commands that took 5 ms or more. Above a third, repair and scans slow down.",
+		Help: "Share of recent time spent on batches of commands that took 5 ms or more. " +
+			"Above a third, repair and scans slow down.",
 	}, s.GetCongestion)
 	factory.NewCounterFunc(
-		prometheus.CounterOpts{Name: metricPrefix + "write_stalls_total", Help: "Times that applying commands waited for a flush."},
+		prometheus.CounterOpts{
+			Name: metricPrefix + "write_stalls_total", Help: "Times that applying commands waited for a flush.",
+		},
 		func() float64 { return float64(s.current.Load().throttle.stallCount.Load()) })
 	return &metrics{
-		commands:        addCounter("commands_total", "Commands applied."),
-		applySeconds:    addCounter("apply_seconds_total", "Time spent in the slower of the two stages that apply commands."),
+		commands: addCounter("commands_total", "Commands applied."),
+		applySeconds: addCounter("apply_seconds_total",
+			"Time spent in the slower of the two stages that apply commands."),
 		cachedLookups:   addCounter("cached_lookups_total", "Lookups that the row cache answered."),
 		uncachedLookups: addCounter("uncached_lookups_total", "Lookups that read the LSM tree."),
 	}

@@ -1,8 +1,10 @@
 package metadata
 
 import (
+	"math"
 	"slices"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -19,7 +21,7 @@ type model struct {
 type modelChunk struct {
 	size     uint32
 	owner    *protocol.Owner
-	replicas []replicaName
+	replicas []schema.ReplicaName
 }
 
 type modelTransaction struct {
@@ -50,7 +52,7 @@ type modelPart struct {
 func newModelChunk(prepare *protocol.Prepare) *modelChunk {
 	chunk := &modelChunk{size: prepare.Write.Size, owner: prepare.Write.Owner}
 	for _, id := range prepare.VolumeIds {
-		chunk.replicas = append(chunk.replicas, replicaName{id, prepare.TransactionId})
+		chunk.replicas = append(chunk.replicas, schema.ReplicaName{VolumeID: id, TransactionID: prepare.TransactionId})
 	}
 	return chunk
 }
@@ -71,13 +73,16 @@ func (p *modelPart) isFinished() bool {
 }
 
 // setObject deletes the key if chunks is nil.
-func (m *model) setObject(key string, chunks []*modelChunk, ifAbsent bool, writerID protocol.TransactionID) protocol.Code {
+func (m *model) setObject(
+	key string, chunks []*modelChunk, ifAbsent bool, writerID protocol.TransactionID,
+) protocol.Code {
 	if ifAbsent && m.objects[key] != nil {
 		return protocol.Code_PRECONDITION_FAILED
 	}
 	m.objects[key], m.sources[key] = chunks, nil
 	m.inDoubt = slices.DeleteFunc(m.inDoubt, func(t *modelTransaction) bool {
-		return t.part == nil && t.source == nil && t.prepare.Write.Owner.Key == key && t.prepare.TransactionId < writerID
+		return t.part == nil && t.source == nil && t.prepare.Write.Owner.Key == key &&
+			t.prepare.TransactionId < writerID
 	})
 	return protocol.Code_OK
 }
@@ -94,7 +99,8 @@ func (m *model) endTransaction(t *modelTransaction) bool {
 func (m *model) commitWrite(t *modelTransaction) protocol.Code {
 	write, chunk := t.prepare.Write, newModelChunk(t.prepare)
 	if t.part == nil {
-		return m.setObject(write.Owner.Key, []*modelChunk{chunk}, write.Condition.GetIfAbsent(), t.prepare.TransactionId)
+		return m.setObject(write.Owner.Key, []*modelChunk{chunk}, write.Condition.GetIfAbsent(),
+			t.prepare.TransactionId)
 	}
 	if code := m.checkPart(t.part); code != protocol.Code_OK {
 		return code
@@ -159,7 +165,8 @@ func (m *model) setIfOpen(upload *modelUpload, flag *bool) protocol.Code {
 
 // completeUpload takes parts in ascending number.
 func (m *model) completeUpload(upload *modelUpload, parts []*modelPart, ifAbsent bool) protocol.Code {
-	if slices.Equal(parts, upload.completion) && (m.sources[upload.reference.Key] == upload || m.logTime < upload.expiry) {
+	if slices.Equal(parts, upload.completion) &&
+		(m.sources[upload.reference.Key] == upload || m.logTime < upload.expiry) {
 		return protocol.Code_OK
 	}
 	if !m.isOpen(upload) {
@@ -189,3 +196,6 @@ func (m *model) isOwned(chunk *modelChunk, parts []*modelPart) bool {
 		return m.checkPart(part) == protocol.Code_OK && slices.Contains(part.chunks[:], chunk)
 	})
 }
+
+// afterAllTransactions stands for a write without a transaction, which aborts every transaction on its key.
+const afterAllTransactions protocol.TransactionID = math.MaxUint64

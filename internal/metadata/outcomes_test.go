@@ -5,12 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // The generations are large enough for an index of two pages, and for request IDs with equal tags in one run of slots.
 func TestEveryRetryFindsItsOwnOutcome(t *testing.T) {
-	f := newFixture(t, limits{outcomesPerGeneration: 8000, rowsPerCommand: 4})
+	f := newFixture(t, state.Limits{OutcomesPerGeneration: 8000, RowsPerCommand: 4})
 	commands := make([]*protocol.Command, 15_000)
 	for index := range commands {
 		commands[index] = f.newMutationCommand(newCreateUpload("a", false))
@@ -18,7 +19,8 @@ func TestEveryRetryFindsItsOwnOutcome(t *testing.T) {
 	expected := f.applyEntries(f.appendEntry(commands...))
 	for range 2 {
 		for index, actual := range f.applyEntries(f.appendEntry(commands...)) {
-			require.Equal(t, f.mustSucceed(expected[index].(*protocol.Outcome)).UploadId, actual.(*protocol.Outcome).UploadId)
+			require.Equal(t, f.mustSucceed(expected[index].(*protocol.Outcome)).UploadId,
+				actual.(*protocol.Outcome).UploadId)
 		}
 		f.restart()
 	}

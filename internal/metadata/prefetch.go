@@ -7,7 +7,8 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/consensus"
-	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 )
 
 const (
@@ -22,58 +23,42 @@ const (
 // entries. It does nothing if the workers or Apply are too far behind.
 func (s *Store) Prefetch(entry consensus.Entry) {
 	d := s.current.Load()
-	getCommands := sync.OnceValue(func() []protocol.Command { return d.decodeCommands(entry.Commands) })
+	getCommands := sync.OnceValue(func() []state.Command { return d.decodeCommands(entry) })
 	if d.upcoming.tryAdd(entry.Index, upcomingEntry{entry.Term, len(entry.Commands), getCommands}) {
 		async.TrySend(d.prefetchQueue, func() { getCommands() })
 	}
 }
 
 // takeCommands returns the decoded commands of each entry, and their total number.
-func (d *database) takeCommands(entries []consensus.Entry) (commands [][]protocol.Command, commandCount int) {
-	commands = make([][]protocol.Command, len(entries))
+func (d *database) takeCommands(entries []consensus.Entry) (commands [][]state.Command, commandCount int) {
+	commands = make([][]state.Command, len(entries))
 	for index, entry := range entries {
 		// An announced entry of another term has been overwritten.
 		if upcoming, ok := d.upcoming.take(entry.Index); ok && upcoming.term == entry.Term {
 			commands[index] = upcoming.getCommands()
 		} else {
-			commands[index] = d.decodeCommands(entry.Commands)
+			commands[index] = d.decodeCommands(entry)
 		}
 		commandCount += len(entry.Commands)
 	}
 	return commands, commandCount
 }
 
-// decodeCommands also starts to load the commands' rows. A malformed command has no operation.
-func (d *database) decodeCommands(encoded [][]byte) []protocol.Command {
-	commands, keys := make([]protocol.Command, len(encoded)), make([]rowKey, 0, len(encoded))
+// decodeCommands also starts to load the possibly cold rows that the commands, or their commits, will read.
+func (d *database) decodeCommands(entry consensus.Entry) []state.Command {
+	commands, keys := state.DecodeCommands(entry.Commands, entry.ClusterVersion), make([]schema.Key, 0,
+		len(entry.Commands))
 	for index := range commands {
-		command := &commands[index]
-		if command.UnmarshalVT(encoded[index]) != nil {
-			command.Operation = nil
-		}
-		if key := getPrefetchKey(command); key != nil {
-			keys = append(keys, key)
+		if write := commands[index].DescribeWrite(); write.Owner != nil {
+			keys = append(keys, schema.MakeOwnerKey(write.Owner))
+		} else if write.Kind == state.WritesObject {
+			keys = append(keys, schema.MakeObjectKey(write.Name.Bucket, write.Name.Key))
 		}
 	}
 	for group := range slices.Chunk(keys, prefetchGroupSize) {
 		async.TrySend(d.prefetchQueue, func() { d.loadRows(group) })
 	}
 	return commands
-}
-
-// getPrefetchKey returns the key of the possibly cold row that command or its commit will read, or nil.
-func getPrefetchKey(command *protocol.Command) rowKey {
-	if owner := command.GetPrepare().GetWrite().GetOwner(); owner != nil {
-		return makeOwnerKey(owner)
-	}
-	switch operation := command.GetMutation().GetOperation().(type) {
-	case *protocol.Mutation_DeleteObject:
-		return makeObjectKey(operation.DeleteObject.Bucket, operation.DeleteObject.Key)
-	case *protocol.Mutation_PutEmptyObject:
-		return makeObjectKey(operation.PutEmptyObject.Bucket, operation.PutEmptyObject.Key)
-	default:
-		return nil
-	}
 }
 
 func (d *database) runPrefetches(ctx context.Context) {
@@ -88,7 +73,7 @@ func (d *database) runPrefetches(ctx context.Context) {
 }
 
 // loadRows brings object rows into the row cache, and other rows into the block cache.
-func (d *database) loadRows(keys []rowKey) {
+func (d *database) loadRows(keys []schema.Key) {
 	var probes [prefetchGroupSize]cacheProbe
 	for index, key := range keys {
 		probes[index], _ = d.rowCache.probe(key, nil)
@@ -97,8 +82,8 @@ func (d *database) loadRows(keys []rowKey) {
 	complete, flushed := reader{source: d.pebble}, reader{source: d.pebble, skipsMemtables: true}
 	for index, key := range keys {
 		switch probe := probes[index]; {
-		case key[0] != tableObject:
-			complete.get(key)
+		case key[0] != schema.TableObject:
+			complete.Get(key)
 		case probe.isHit:
 		case probe.isFlushed(flushedIndex):
 			d.rowCache.load(&flushed, probe, key)

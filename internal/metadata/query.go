@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -39,16 +41,17 @@ func getPageSize(limit uint32) int {
 }
 
 func (r *reader) queryBucket(name string) (*protocol.QueryResult, error) {
-	b := r.getBucket(name)
+	b := schema.GetBucket(r, name)
 	if b == nil {
-		return nil, toError(newBucketNotFound(name))
+		return nil, toError(state.NewBucketNotFound(name))
 	}
 	return &protocol.QueryResult{Buckets: []*protocol.Bucket{b.Description}}, nil
 }
 
 func (r *reader) queryBuckets(query *protocol.ListBuckets) *protocol.QueryResult {
 	result := &protocol.QueryResult{}
-	for b := range decodeRecords[metadatapb.Bucket](r, r.scanTablePage(tableBucket, query.GetPage(), result)) {
+	for b := range schema.DecodeRecords[metadatapb.Bucket](r,
+		r.scanTablePage(schema.TableBucket, query.GetPage(), result)) {
 		if query.GetOmitCors() {
 			b.Description.CorsConfiguration = nil
 		}
@@ -59,24 +62,25 @@ func (r *reader) queryBuckets(query *protocol.ListBuckets) *protocol.QueryResult
 
 func (r *reader) queryAccessKeys(query *protocol.ListAccessKeys) *protocol.QueryResult {
 	result := &protocol.QueryResult{}
-	result.AccessKeys = slices.Collect(decodeRecords[protocol.AccessKey](r, r.scanTablePage(tableAccessKey, query.GetPage(), result)))
+	result.AccessKeys = slices.Collect(schema.DecodeRecords[protocol.AccessKey](r,
+		r.scanTablePage(schema.TableAccessKey, query.GetPage(), result)))
 	return result
 }
 
 func (d *database) queryObjects(r *reader, query *protocol.ListObjects) (*protocol.QueryResult, error) {
-	if r.get(makeBucketKey(query.GetBucket())) == nil {
-		return nil, toError(newBucketNotFound(query.GetBucket()))
+	if r.Get(schema.MakeBucketKey(query.GetBucket())) == nil {
+		return nil, toError(state.NewBucketNotFound(query.GetBucket()))
 	}
 	result := &protocol.QueryResult{}
-	nameOffset := len(makeObjectKey(query.Bucket, ""))
+	nameOffset := len(schema.MakeObjectKey(query.Bucket, ""))
 	d.listPage(r, result, &listing{
 		query:      query,
-		afterKey:   makeObjectKey(query.Bucket, query.StartAfter),
-		makePrefix: func(namePrefix string) rowKey { return makeObjectKey(query.Bucket, namePrefix) },
+		afterKey:   schema.MakeObjectKey(query.Bucket, query.StartAfter),
+		makePrefix: func(namePrefix string) schema.Key { return schema.MakeObjectKey(query.Bucket, namePrefix) },
 		parseName:  func(key []byte) string { return string(key[nameOffset:]) },
 		addRow: func(name string, key, value []byte) {
-			row := r.decodeObject(key, value)
-			object := row.toMessage()
+			row := schema.DecodeObject(r, key, value)
+			object := row.ToMessage()
 			object.Key = name
 			result.Objects = append(result.Objects, object)
 		},
@@ -85,22 +89,23 @@ func (d *database) queryObjects(r *reader, query *protocol.ListObjects) (*protoc
 }
 
 func (d *database) queryUploads(r *reader, query *protocol.ListUploads) (*protocol.QueryResult, error) {
-	b := r.getBucket(query.GetRange().GetBucket())
+	b := schema.GetBucket(r, query.GetRange().GetBucket())
 	if b == nil {
-		return nil, toError(newBucketNotFound(query.GetRange().GetBucket()))
+		return nil, toError(state.NewBucketNotFound(query.GetRange().GetBucket()))
 	}
 	result := &protocol.QueryResult{}
 	var uploadIDs []uint64
 	d.listPage(r, result, &listing{
-		query:      query.Range,
-		afterKey:   makeUploadListingKey(b.Id, query.Range.StartAfter, cmp.Or(query.StartAfterUploadId, math.MaxUint64)),
-		makePrefix: func(namePrefix string) rowKey { return makeUploadListingPrefix(b.Id, namePrefix) },
-		parseName:  parseUploadListingKey,
-		addRow:     func(_ string, key, _ []byte) { uploadIDs = append(uploadIDs, parseLastUint64(key)) },
+		query: query.Range,
+		afterKey: schema.MakeUploadListingKey(b.Id, query.Range.StartAfter,
+			cmp.Or(query.StartAfterUploadId, math.MaxUint64)),
+		makePrefix: func(namePrefix string) schema.Key { return schema.MakeUploadListingPrefix(b.Id, namePrefix) },
+		parseName:  schema.ParseUploadListingKey,
+		addRow:     func(_ string, key, _ []byte) { uploadIDs = append(uploadIDs, schema.ParseLastUint64(key)) },
 	})
 	for _, id := range uploadIDs {
 		// With headers and conditions, a full page might not fit in one message.
-		if upload := r.getUpload(id); upload != nil {
+		if upload := schema.GetUpload(r, id); upload != nil {
 			upload.Description.Headers, upload.Description.Condition = nil, nil
 			result.Uploads = append(result.Uploads, upload.Description)
 		}
@@ -109,18 +114,18 @@ func (d *database) queryUploads(r *reader, query *protocol.ListUploads) (*protoc
 }
 
 func (r *reader) queryParts(query *protocol.ListParts) (*protocol.QueryResult, error) {
-	upload, refusal := r.findUpload(query.GetUpload())
+	upload, refusal := state.FindUpload(r, query.GetUpload())
 	if refusal != nil {
 		return nil, toError(refusal)
 	}
 	if upload.Phase != metadatapb.UploadPhase_OPEN && !query.IncludeCompleted {
-		return nil, toError(newUploadNotFound(query.Upload.UploadId))
+		return nil, toError(state.NewUploadNotFound(query.Upload.UploadId))
 	}
 	result := &protocol.QueryResult{Uploads: []*protocol.Upload{upload.Description}}
 	if query.StartAfterNumber >= protocol.MaxPartCount {
 		return result, nil
 	}
-	for part := range r.scanParts(query.Upload.UploadId, query.StartAfterNumber+1, protocol.MaxPartCount) {
+	for part := range schema.ScanParts(r, query.Upload.UploadId, query.StartAfterNumber+1, protocol.MaxPartCount) {
 		if !part.IsFinished {
 			continue
 		}
@@ -130,4 +135,9 @@ func (r *reader) queryParts(query *protocol.ListParts) (*protocol.QueryResult, e
 		result.Parts = append(result.Parts, part.Description)
 	}
 	return result, nil
+}
+
+// toError converts a refusal to the form in which reads report it.
+func toError(refusal *protocol.Outcome) error {
+	return protocol.Errorf(refusal.Code, "%s", refusal.Message)
 }

@@ -16,13 +16,17 @@ func TestAuditedReplicaIsDeadUnlessMarkedQueuedOrUndecided(t *testing.T) {
 	require.NoError(t, err)
 	volumeID := chunk.Replicas[0].VolumeId
 	resolve := func(volumeID protocol.VolumeID, id protocol.TransactionID) protocol.Resolution {
-		resolutions, err := f.Resolve(volumeID, []*protocol.OwnedReplica{{TransactionId: id, IsAuditedWithoutOwner: true}})
+		resolutions, err := f.Resolve(volumeID, []*protocol.OwnedReplica{
+			{TransactionId: id, IsAuditedWithoutOwner: true},
+		})
 		require.NoError(t, err)
 		return resolutions[0]
 	}
 	require.Equal(t, protocol.Resolution_RESOLUTION_DEAD, resolve(volumeID, id))
 
-	mark := &protocol.MarkDamaged{VolumeId: volumeID, Replicas: []*protocol.OwnedReplica{{TransactionId: id, Owner: owner}}}
+	mark := &protocol.MarkDamaged{
+		VolumeId: volumeID, Replicas: []*protocol.OwnedReplica{{TransactionId: id, Owner: owner}},
+	}
 	f.applyEntries(f.appendEntry(&protocol.Command{Operation: &protocol.Command_MarkDamaged{MarkDamaged: mark}}))
 	require.Equal(t, protocol.Resolution_RESOLUTION_PENDING, resolve(volumeID, id))
 	require.Equal(t, protocol.Resolution_RESOLUTION_PENDING, resolve(volumeID, id+1))

@@ -15,8 +15,8 @@ const (
 	cacheShardBytes   = 1 << 20
 )
 
-// rowCache is a direct-mapped cache of object rows, and of the fact that a key has none. It holds no pointer per row, so
-// its size does not affect the cost of a garbage collection.
+// rowCache is a direct-mapped cache of object rows, and of the fact that a key has none. It holds no pointer per row,
+// so its size does not affect the cost of a garbage collection.
 //
 // Two rules keep it coherent. After committing a batch, Apply stores every row that it wrote, and raises the
 // writtenIndex of its slot. A reader probes the slot before it opens its iterator, and fills it only if writtenIndex is
@@ -112,7 +112,7 @@ func (c *rowCache) store(key, value []byte, appliedIndex uint64) {
 // load reads the row of key and caches it. r must not have read anything before probe was taken. The value is valid
 // until r's next read.
 func (c *rowCache) load(r *reader, probe cacheProbe, key []byte) []byte {
-	value := r.get(key)
+	value := r.Get(key)
 	probe.shard.mutex.Lock()
 	defer probe.shard.mutex.Unlock()
 	if r.err == nil && probe.slot.writtenIndex == probe.writtenIndex {
@@ -137,6 +137,7 @@ func (l cacheLocation) setRow(key, value []byte) {
 	}
 	row := shard.ring[shard.nextPosition%ringBytes:]
 	copy(row[copy(row, key):], value)
-	slot.position, slot.keyTag, slot.keyBytes, slot.valueBytes = shard.nextPosition, l.keyTag, uint16(len(key)), uint16(len(value))
+	slot.position, slot.keyTag, slot.keyBytes, slot.valueBytes = shard.nextPosition, l.keyTag, uint16(
+		len(key)), uint16(len(value))
 	shard.nextPosition += rowBytes
 }

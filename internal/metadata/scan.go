@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -69,8 +70,8 @@ func (d *database) splitOwnerTables(rangeCount int) ([]keyRange, error) {
 	}
 	files := slices.Concat(levels...)
 	var ranges []keyRange
-	for _, table := range []byte{tableChunk, tableObject} {
-		starts := [][]byte{newKey(table)}
+	for _, table := range []byte{schema.TableChunk, schema.TableObject} {
+		starts := [][]byte{schema.NewKey(table)}
 		for _, file := range files {
 			if key := file.Smallest.UserKey; key[0] == table {
 				starts = append(starts, bytes.Clone(key))
@@ -80,7 +81,7 @@ func (d *database) splitOwnerTables(rangeCount int) ([]keyRange, error) {
 		starts = slices.CompactFunc(starts, bytes.Equal)
 		stride := len(starts)/rangeCount + 1
 		for index := 0; index < len(starts); index += stride {
-			end := makePrefixEnd(newKey(table))
+			end := schema.MakePrefixEnd(schema.NewKey(table))
 			if index+stride < len(starts) {
 				end = starts[index+stride]
 			}
@@ -119,16 +120,19 @@ func (s *Store) scanChunksInRange(
 }
 
 // readChunkPage returns the selected chunks among the first scanPageRows rows of bounds, and the key of the next row.
-func (r *reader) readChunkPage(bounds keyRange, isVolumeSelected func(protocol.VolumeID) bool) (page []ownedChunk, nextKey rowKey) {
-	isSelected := func(replica replicaName) bool { return isVolumeSelected(replica.volumeID) }
+func (r *reader) readChunkPage(
+	bounds keyRange, isVolumeSelected func(protocol.VolumeID) bool,
+) (page []ownedChunk, nextKey schema.Key) {
+	isSelected := func(replica schema.ReplicaName) bool { return isVolumeSelected(replica.VolumeID) }
 	rowCount := 0
-	for key, value := range r.scanRange(bounds.start, bounds.end) {
+	for key, value := range r.ScanRange(bounds.start, bounds.end) {
 		if rowCount++; rowCount > scanPageRows {
 			nextKey = bytes.Clone(key)
 			break
 		}
-		if chunk, hasChunk := r.decodeChunk(key, value); hasChunk && slices.ContainsFunc(chunk.replicas[:], isSelected) {
-			page = append(page, ownedChunk{parseOwnerKey(key), chunk.toMessage()})
+		if chunk, hasChunk := schema.DecodeChunk(r, key, value); hasChunk &&
+			slices.ContainsFunc(chunk.Replicas[:], isSelected) {
+			page = append(page, ownedChunk{schema.ParseOwnerKey(key), chunk.ToMessage()})
 		}
 	}
 	names := uploadNameCache{reader: r}
@@ -145,13 +149,13 @@ type uploadNameCache struct {
 	upload   *protocol.Upload
 }
 
-// fillOwner completes a result of parseOwnerKey with bucket and key. They stay empty if the upload was removed.
+// fillOwner completes a result of ParseOwnerKey with bucket and key. They stay empty if the upload was removed.
 func (c *uploadNameCache) fillOwner(owner *protocol.Owner) {
 	if owner.UploadId == 0 {
 		return
 	}
 	if owner.UploadId != c.uploadID {
-		c.uploadID, c.upload = owner.UploadId, c.reader.getUpload(owner.UploadId).GetDescription()
+		c.uploadID, c.upload = owner.UploadId, schema.GetUpload(c.reader, owner.UploadId).GetDescription()
 	}
 	owner.Bucket, owner.Key = c.upload.GetBucket(), c.upload.GetKey()
 }

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -77,8 +78,8 @@ func getTransactionScope(encodedPrepare []byte) consensus.Scope {
 }
 
 func getMutationScope(mutation *protocol.Mutation) (scope consensus.Scope, isWrite bool) {
-	if name, writesObject := GetWrittenName(mutation); writesObject {
-		return getKeyScope(name.key), true
+	if name, writesObject := state.GetWrittenName(mutation); writesObject {
+		return getKeyScope(name.Key), true
 	}
 	switch mutation.Operation.(type) {
 	case *protocol.Mutation_CreateUpload, *protocol.Mutation_BeginPart, *protocol.Mutation_RenewLease,

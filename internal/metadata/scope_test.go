@@ -43,7 +43,9 @@ func TestCommitHasTheScopeOfItsPrepare(t *testing.T) {
 		require.False(t, isWrite)
 	}
 	getCommitScope := func(id protocol.TransactionID) consensus.Scope {
-		scope, isWrite := f.getWriteScope(&protocol.Command{Operation: &protocol.Command_Commit{Commit: &protocol.Commit{TransactionId: id}}})
+		scope, isWrite := f.getWriteScope(&protocol.Command{
+			Operation: &protocol.Command_Commit{Commit: &protocol.Commit{TransactionId: id}},
+		})
 		require.True(t, isWrite)
 		return scope
 	}

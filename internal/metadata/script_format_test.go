@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -26,7 +28,7 @@ func expandIDs(text string) string {
 		high, _ := strconv.ParseUint(groups[1], 10, 32)
 		low, _ := strconv.ParseUint(groups[3], 10, 32)
 		if groups[2] == "#" {
-			return fmt.Sprint(makePartID(uint32(high), low))
+			return fmt.Sprint(schema.MakePartID(uint32(high), low))
 		}
 		return fmt.Sprint(protocol.NewTransactionID(high, low))
 	})
@@ -50,7 +52,7 @@ func formatMessage(message proto.Message) string {
 		groups := idFieldPattern.FindStringSubmatch(match)
 		id, _ := strconv.ParseUint(groups[2], 10, 64)
 		if groups[1] == "part_id" {
-			return fmt.Sprintf("part_id:%d#%d", getPartNumber(id), uint32(id))
+			return fmt.Sprintf("part_id:%d#%d", schema.GetPartNumber(id), uint32(id))
 		}
 		return groups[1] + ":" + protocol.FormatTransactionID(protocol.TransactionID(id))
 	})
@@ -70,7 +72,7 @@ func formatOutcome(outcome *protocol.Outcome) string {
 	return strings.TrimSpace("OK " + formatMessage(outcome))
 }
 
-func formatDecisions(effects *Effects) (text string) {
+func formatDecisions(effects *state.Effects) (text string) {
 	for _, decision := range effects.Decided {
 		action := "discard"
 		if decision.IsCommitted {

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -17,24 +19,36 @@ import (
 // addresses v1 to v4), in term 1 at log time 0. Each input line of a "run" directive is one step; see runStep.
 // Transaction IDs are written term.sequence, and part IDs number#sequence.
 //
-// Each file runs a second time with a restart after every step, and must give the same output.
+// Each file runs a second time with a restart after every step, and must give the same output. It runs at
+// every cluster version, unless it is in a subdirectory such as version1.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
-		for _, restarts := range []bool{false, true} {
-			s := &script{fixture: newFixture(t, testLimits), t: t, commits: map[string]*protocol.Commit{}}
-			datadriven.RunTest(t, path, func(_ *testing.T, data *datadriven.TestData) string {
-				var output strings.Builder
-				for line := range strings.Lines(data.Input) {
-					s.effects = &Effects{}
-					result := s.runStep(strings.TrimSpace(line))
-					fmt.Fprintln(&output, result+formatDecisions(s.effects))
-					if restarts {
-						s.restart()
-					}
-				}
-				return output.String()
-			})
+		for version := range protocol.SupportedClusterVersion + 1 {
+			if directory := filepath.Base(filepath.Dir(path)); directory == "scripts" ||
+				directory == fmt.Sprint("version", version) {
+				newScript(t, testLimits, version).runFile(path, false)
+				newScript(t, testLimits, version).runFile(path, true)
+			}
 		}
+	})
+}
+
+func newScript(t *testing.T, limits state.Limits, version protocol.ClusterVersion) *script {
+	return &script{fixture: newFixtureAtVersion(t, limits, version), t: t, commits: map[string]*protocol.Commit{}}
+}
+
+func (s *script) runFile(path string, restarts bool) {
+	datadriven.RunTest(s.t, path, func(_ *testing.T, data *datadriven.TestData) string {
+		var output strings.Builder
+		for line := range strings.Lines(data.Input) {
+			s.effects = &state.Effects{}
+			result := s.runStep(strings.TrimSpace(line))
+			fmt.Fprintln(&output, result+formatDecisions(s.effects))
+			if restarts {
+				s.restart()
+			}
+		}
+		return output.String()
 	})
 }
 
@@ -88,6 +102,10 @@ func (s *script) runStepWithArguments(step *datadriven.TestData) string {
 	case "new-term":
 		s.startTerm()
 		return fmt.Sprint("term ", s.term)
+	case "raise":
+		s.version++
+		s.applyEntries(s.appendEntry())
+		return fmt.Sprint("cluster version ", s.GetClusterVersion())
 	case "advance":
 		duration, err := time.ParseDuration(step.CmdArgs[0].Key)
 		require.NoError(s.t, err)
@@ -123,22 +141,26 @@ func (s *script) runListStep(step *datadriven.TestData) (items []string, err err
 		require.Len(s.t, items, s.CountInDoubt())
 	case "resolve":
 		replica := s.parseReplica(step.CmdArgs[0].Key)
-		resolutions, err := s.Resolve(replica.VolumeId, []*protocol.OwnedReplica{{TransactionId: replica.TransactionId, Owner: s.parseOwner(step)}})
+		resolutions, err := s.Resolve(replica.VolumeId, []*protocol.OwnedReplica{
+			{TransactionId: replica.TransactionId, Owner: s.parseOwner(step)},
+		})
 		return strings.Fields(strings.Trim(fmt.Sprint(resolutions), "[]")), err
 	case "deletions":
 		due, err := s.ListDueDeletions(volumeID, s.logTime, 10*time.Minute, limit)
 		for _, id := range due.TransactionIDs {
-			items, s.deletionsDone = append(items, protocol.FormatTransactionID(id)), newDeletionsDone(volumeID, due.Cursor)
+			items, s.deletionsDone = append(items, protocol.FormatTransactionID(id)), newDeletionsDone(volumeID,
+				due.Cursor)
 		}
 		return items, err
 	case "damaged":
 		return s.listDamaged(), nil
 	case "scan":
 		isSelected := func(id protocol.VolumeID) bool { return id == volumeID }
-		err = s.ScanChunks(context.Background(), 1, isSelected, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
-			items = append(items, owner.Bucket+"/"+owner.Key+" "+formatChunk(chunk))
-			return nil
-		})
+		err = s.ScanChunks(context.Background(), 1, isSelected,
+			func(owner *protocol.Owner, chunk *protocol.Chunk) error {
+				items = append(items, owner.Bucket+"/"+owner.Key+" "+formatChunk(chunk))
+				return nil
+			})
 	case "rows":
 		for _, table := range step.CmdArgs {
 			items = append(items, fmt.Sprint(table.Key, " ", s.countRows()[table.Key]))
@@ -178,7 +200,8 @@ func (s *script) parseOwner(step *datadriven.TestData) *protocol.Owner {
 // parseReplica parses volume/transaction.
 func (s *script) parseReplica(text string) *protocol.Replica {
 	volumeID, transactionID, _ := strings.Cut(text, "/")
-	return &protocol.Replica{VolumeId: protocol.VolumeID(parseID(s.t, volumeID)), TransactionId: protocol.TransactionID(parseID(s.t, transactionID))}
+	return &protocol.Replica{VolumeId: protocol.VolumeID(parseID(s.t, volumeID)),
+		TransactionId: protocol.TransactionID(parseID(s.t, transactionID))}
 }
 
 func (s *script) runPrepare(step *datadriven.TestData) (id string, outcome *protocol.Outcome) {

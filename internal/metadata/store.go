@@ -1,9 +1,7 @@
-// Package metadata is the deterministic state machine that coordinators replicate: commands in, outcomes and effects
-// out.
+// Package metadata stores the state that coordinators replicate in a Pebble database, and answers queries about it.
 //
-// The state is the rows of a Pebble database (keys.go). The state at an applied index depends only on the log, never
-// on its batching or on restarts, and everything in memory is derived from the rows. Type machine executes commands and
-// belongs to the caller of StartApply. All other goroutines read through a reader, the rowCache or the summary.
+// Package schema defines the rows, and package state the commands that change them. The state.Machine belongs to the
+// caller of StartApply. All other goroutines read through a reader, the rowCache or the summary.
 package metadata
 
 import (
@@ -17,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -32,9 +31,9 @@ type Options struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// OnEffects is called at the end of Apply and RestoreCheckpoint, when their changes are visible to readers.
-	OnEffects func(*Effects)
+	OnEffects func(*state.Effects)
 
-	limits limits
+	limits state.Limits
 }
 
 func (o *Options) setDefaults() {
@@ -45,10 +44,10 @@ func (o *Options) setDefaults() {
 		o.CacheBytes = DefaultCacheBytes
 	}
 	if o.OnEffects == nil {
-		o.OnEffects = func(*Effects) {}
+		o.OnEffects = func(*state.Effects) {}
 	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.limits = cmp.Or(o.limits, defaultLimits)
+	o.limits = cmp.Or(o.limits, state.DefaultLimits)
 }
 
 func (o *Options) getRowCacheBytes() int64 {

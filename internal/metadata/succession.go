@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -17,11 +18,11 @@ const successorIDGap = 1 << 36
 // number of objects.
 func VerifyCheckpoint(fs vfs.FS, directory string) (objectCount uint64, err error) {
 	err = inspectDirectory(newInspectionOptions(fs, directory), directory, func(r *reader) {
-		if r.getState().AppliedIndex == 0 {
-			r.recordError(errors.New("it has no applied state"))
+		if schema.GetState(r).AppliedIndex == 0 {
+			r.RecordError(errors.New("it has no applied state"))
 		}
-		for key := range r.scanRange(nil, nil) {
-			if key[0] == tableObject {
+		for key := range r.ScanRange(nil, nil) {
+			if key[0] == schema.TableObject {
 				objectCount++
 			}
 		}
@@ -31,17 +32,19 @@ func VerifyCheckpoint(fs vfs.FS, directory string) (objectCount uint64, err erro
 
 // BeginSuccessor durably applies the first entry of a restored cluster to a store that no coordinator is running. The
 // entry aborts the in-doubt transactions, whose real outcome is lost.
-func (s *Store) BeginSuccessor(entry consensus.Entry, state consensus.AppliedState) error {
+func (s *Store) BeginSuccessor(entry consensus.Entry, applied consensus.AppliedState) error {
 	for _, prepare := range s.ListInDoubt() {
-		abort := &protocol.Command{Operation: &protocol.Command_Abort{Abort: &protocol.Abort{TransactionId: prepare.TransactionId}}}
+		abort := &protocol.Command{
+			Operation: &protocol.Command_Abort{Abort: &protocol.Abort{TransactionId: prepare.TransactionId}},
+		}
 		encoded, err := abort.MarshalVT()
 		if err != nil {
 			return err
 		}
 		entry.Commands = append(entry.Commands, encoded)
 	}
-	s.current.Load().machine.state.LastId += successorIDGap
-	if _, err := s.StartApply([]consensus.Entry{entry}, state)(); err != nil {
+	s.current.Load().machine.SkipIDs(successorIDGap)
+	if _, err := s.StartApply([]consensus.Entry{entry}, applied)(); err != nil {
 		return err
 	}
 	return s.Flush()

@@ -3,104 +3,71 @@ package metadata
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
-
-// noTaskLogTime is the nextTaskLogTime of a store without tasks.
-const noTaskLogTime = math.MaxInt64
 
 // summary is the copy of the machine's memory that other goroutines read. It changes once per Apply.
 type summary struct {
 	mutex sync.RWMutex
-	summaryState
+	// state is replaced, never modified.
+	state *metadatapb.State
 	// volumes is replaced, never modified.
 	volumes  []*protocol.Volume
-	counters map[protocol.VolumeID]volumeCounters
+	counters map[protocol.VolumeID]schema.VolumeCounters
 	inDoubt  map[protocol.TransactionID]*protocol.Prepare
 }
 
-// summaryState is the part of the summary that every batch replaces.
-type summaryState struct {
-	applied         consensus.AppliedState
-	repairSettings  *protocol.RepairSettings
-	nextTaskLogTime int64
-	watermark       protocol.TransactionID
-}
-
-type summaryChange struct {
-	summaryState
-	effects *Effects
-	// volumes is set if effects.VolumesChanged is.
-	volumes  []*protocol.Volume
-	counters []changedCounters
-}
-
-type changedCounters struct {
-	volumeID protocol.VolumeID
-	volumeCounters
-}
-
-func newSummary(m *machine) *summary {
-	s := &summary{counters: map[protocol.VolumeID]volumeCounters{}, inDoubt: map[protocol.TransactionID]*protocol.Prepare{}}
-	s.update(new(m.describeChange(&Effects{Prepared: slices.Collect(maps.Values(m.inDoubt)), VolumesChanged: true}, m.volumes)))
+func newSummary(loaded *state.Change) *summary {
+	s := &summary{
+		counters: map[protocol.VolumeID]schema.VolumeCounters{},
+		inDoubt:  map[protocol.TransactionID]*protocol.Prepare{},
+	}
+	s.update(loaded)
 	return s
 }
 
-func (m *machine) describeChange(effects *Effects, changedVolumes []*volume) summaryChange {
-	change := summaryChange{effects: effects, counters: make([]changedCounters, len(changedVolumes))}
-	change.summaryState = summaryState{
-		applied: toAppliedState(m.state), repairSettings: m.state.RepairSettings, nextTaskLogTime: noTaskLogTime, watermark: m.state.Watermark,
-	}
-	if len(m.state.FirstTaskKey) > 0 {
-		change.nextTaskLogTime = parseTaskLogTime(m.state.FirstTaskKey)
-	}
-	if effects.VolumesChanged {
-		change.volumes = make([]*protocol.Volume, len(m.volumes))
-		for index, volume := range m.volumes {
-			change.volumes[index] = volume.description
-		}
-	}
-	for index, volume := range changedVolumes {
-		change.counters[index] = changedCounters{volume.description.VolumeId, volume.counters}
-	}
-	return change
-}
-
-func (s *summary) update(change *summaryChange) {
+func (s *summary) update(change *state.Change) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	effects := change.effects
-	s.summaryState = change.summaryState
-	if effects.VolumesChanged {
-		s.volumes = change.volumes
+	s.state = change.State
+	if change.Effects.VolumesChanged {
+		s.volumes = change.Volumes
 	}
-	for _, changed := range change.counters {
-		s.counters[changed.volumeID] = changed.volumeCounters
+	for _, changed := range change.Counters {
+		s.counters[changed.VolumeID] = changed.VolumeCounters
 	}
-	for _, prepare := range effects.Prepared {
+	for _, prepare := range change.Effects.Prepared {
 		s.inDoubt[prepare.TransactionId] = prepare
 	}
-	for _, decision := range effects.Decided {
+	for _, decision := range change.Effects.Decided {
 		delete(s.inDoubt, decision.Prepare.TransactionId)
+	}
+}
+
+func toAppliedState(row *metadatapb.State) consensus.AppliedState {
+	return consensus.AppliedState{
+		Index: row.AppliedIndex, Term: row.AppliedTerm, ClusterVersion: row.ClusterVersion, Group: row.Group,
 	}
 }
 
 func (s *summary) getAppliedState() consensus.AppliedState {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.applied
+	return toAppliedState(s.state)
 }
 
 // isDecided reports whether the transaction has ended or can never begin. Once true, it stays true (R6).
 func (s *summary) isDecided(id protocol.TransactionID) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return id <= s.watermark && s.inDoubt[id] == nil
+	return id <= s.state.Watermark && s.inDoubt[id] == nil
 }
 
 func readSummary[T any](store *Store, get func(*summary) T) T {
@@ -108,6 +75,16 @@ func readSummary[T any](store *Store, get func(*summary) T) T {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return get(s)
+}
+
+// getStateRow returns the state row of the last Apply, which must not be modified.
+func (s *Store) getStateRow() *metadatapb.State {
+	return readSummary(s, func(s *summary) *metadatapb.State { return s.state })
+}
+
+// GetClusterVersion returns a version that is at least that of every row that the caller has read (R18).
+func (s *Store) GetClusterVersion() protocol.ClusterVersion {
+	return protocol.ClusterVersion(s.current.Load().clusterVersion.Load())
 }
 
 // GetAppliedState returns the state of the last Apply or RestoreCheckpoint, or the zero value for a new store.
@@ -122,29 +99,29 @@ func (s *Store) ListVolumes() []*protocol.Volume {
 
 // GetVolume returns nil for an unknown id. The result must not be modified.
 func (s *Store) GetVolume(id protocol.VolumeID) *protocol.Volume {
-	return findByVolumeID(s.ListVolumes(), id)
+	return state.FindByVolumeID(s.ListVolumes(), id)
 }
 
-func (s *Store) getCounters(id protocol.VolumeID) volumeCounters {
-	return readSummary(s, func(s *summary) volumeCounters { return s.counters[id] })
+func (s *Store) getCounters(id protocol.VolumeID) schema.VolumeCounters {
+	return readSummary(s, func(s *summary) schema.VolumeCounters { return s.counters[id] })
 }
 
 // GetReplicaCount returns the number of replicas on the volume that owner rows name.
 func (s *Store) GetReplicaCount(id protocol.VolumeID) uint64 {
-	return s.getCounters(id).replicaCount
+	return s.getCounters(id).ReplicaCount
 }
 
 // CountDamaged returns the number of replicas that ListDamaged lists.
 func (s *Store) CountDamaged() uint64 {
-	return s.sumCounters(func(counters volumeCounters) uint64 { return counters.damagedCount })
+	return s.sumCounters(func(counters schema.VolumeCounters) uint64 { return counters.DamagedCount })
 }
 
 // CountQueuedDeletions returns the total length of all deletion queues.
 func (s *Store) CountQueuedDeletions() uint64 {
-	return s.sumCounters(func(counters volumeCounters) uint64 { return counters.countQueuedDeletions() })
+	return s.sumCounters(func(counters schema.VolumeCounters) uint64 { return counters.CountQueuedDeletions() })
 }
 
-func (s *Store) sumCounters(get func(volumeCounters) uint64) uint64 {
+func (s *Store) sumCounters(get func(schema.VolumeCounters) uint64) uint64 {
 	return readSummary(s, func(s *summary) (total uint64) {
 		for _, counters := range s.counters {
 			total += get(counters)
@@ -156,7 +133,7 @@ func (s *Store) sumCounters(get func(volumeCounters) uint64) uint64 {
 // ListInDoubt returns the undecided transactions in ascending ID. The messages must not be modified.
 func (s *Store) ListInDoubt() []*protocol.Prepare {
 	prepares := readSummary(s, func(s *summary) []*protocol.Prepare { return slices.Collect(maps.Values(s.inDoubt)) })
-	return sortPrepares(prepares)
+	return schema.SortPrepares(prepares)
 }
 
 // CountInDoubt returns the number of undecided transactions.
@@ -166,15 +143,16 @@ func (s *Store) CountInDoubt() int {
 
 // GetRepairSettings never returns nil. The result must not be modified.
 func (s *Store) GetRepairSettings() *protocol.RepairSettings {
-	return cmp.Or(readSummary(s, func(s *summary) *protocol.RepairSettings { return s.repairSettings }), &protocol.RepairSettings{})
+	return cmp.Or(s.getStateRow().RepairSettings, &protocol.RepairSettings{})
 }
 
 // HasExpiredState reports whether an Expire command at nowLogTime has work to do.
 func (s *Store) HasExpiredState(nowLogTime int64) bool {
-	return readSummary(s, func(s *summary) bool { return s.nextTaskLogTime <= nowLogTime })
+	key := s.getStateRow().FirstTaskKey
+	return len(key) > 0 && schema.ParseTaskLogTime(key) <= nowLogTime
 }
 
 // IsWaitingForLogTime reports whether any task is scheduled or any deletion is queued.
 func (s *Store) IsWaitingForLogTime() bool {
-	return readSummary(s, func(s *summary) bool { return s.nextTaskLogTime != noTaskLogTime }) || s.CountQueuedDeletions() > 0
+	return len(s.getStateRow().FirstTaskKey) > 0 || s.CountQueuedDeletions() > 0
 }

@@ -3,7 +3,7 @@ package metadata
 import (
 	"sync"
 
-	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 )
 
 // maxUpcomingCommandCount bounds the memory of decoded commands, about 40 MiB, while Apply is behind the log.
@@ -14,7 +14,7 @@ type upcomingEntry struct {
 	term         uint64
 	commandCount int
 	// getCommands decodes the commands once, on a worker unless Apply needs them first.
-	getCommands func() []protocol.Command
+	getCommands func() []state.Command
 }
 
 // upcomingEntries passes announced entries from Prefetch to Apply. It is safe for concurrent use.

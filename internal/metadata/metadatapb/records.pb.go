@@ -92,6 +92,7 @@ type State struct {
 	AccessKeyCount uint32                   `protobuf:"varint,9,opt,name=access_key_count,json=accessKeyCount,proto3" json:"access_key_count,omitempty"`
 	RepairSettings *protocol.RepairSettings `protobuf:"bytes,10,opt,name=repair_settings,json=repairSettings,proto3" json:"repair_settings,omitempty"`
 	LastTaskId     uint64                   `protobuf:"varint,11,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
+	ClusterVersion protocol.ClusterVersion  `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -203,13 +204,20 @@ func (x *State) GetLastTaskId() uint64 {
 	return 0
 }
 
+func (x *State) GetClusterVersion() protocol.ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // Delta is a row of the delta log.
 type Delta struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	SnapshotIndex uint64                   `protobuf:"varint,1,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	Prepared      []*protocol.Prepare      `protobuf:"bytes,2,rep,name=prepared,proto3" json:"prepared,omitempty"`
 	DecidedIds    []protocol.TransactionID `protobuf:"fixed64,3,rep,packed,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
-	// Consecutive results of volumeCounters.appendTo.
+	// Consecutive results of VolumeCounters.AppendTo.
 	VolumeCounters []byte `protobuf:"bytes,4,opt,name=volume_counters,json=volumeCounters,proto3" json:"volume_counters,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -771,7 +779,7 @@ var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xc6\x03\n" +
+	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xef\x03\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -785,7 +793,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x0frepair_settings\x18\n" +
 	" \x01(\v2\x1b.zalstore.v1.RepairSettingsR\x0erepairSettings\x12 \n" +
 	"\flast_task_id\x18\v \x01(\x04R\n" +
-	"lastTaskId\"\xaa\x01\n" +
+	"lastTaskId\x12'\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\xaa\x01\n" +
 	"\x05Delta\x12%\n" +
 	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x120\n" +
 	"\bprepared\x18\x02 \x03(\v2\x14.zalstore.v1.PrepareR\bprepared\x12\x1f\n" +

@@ -35,6 +35,7 @@ func (m *State) CloneVT() *State {
 	r.AccessKeyCount = m.AccessKeyCount
 	r.RepairSettings = m.RepairSettings.CloneVT()
 	r.LastTaskId = m.LastTaskId
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Group; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -299,6 +300,9 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if this.LastTaskId != that.LastTaskId {
+		return false
+	}
+	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -641,6 +645,11 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.LastTaskId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTaskId))
@@ -1270,6 +1279,9 @@ func (m *State) SizeVT() (n int) {
 	if m.LastTaskId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTaskId))
 	}
+	if m.ClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1765,6 +1777,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastTaskId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= protocol.ClusterVersion(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

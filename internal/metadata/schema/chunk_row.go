@@ -1,0 +1,113 @@
+package schema
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// ReplicaName is protocol.Replica as a comparable value.
+type ReplicaName struct {
+	VolumeID      protocol.VolumeID
+	TransactionID protocol.TransactionID
+}
+
+// ChunkRow is the value of a row of TableChunk, and part of the row of a one-chunk object. Its layout is:
+//
+//	transaction ID   of the write
+//	3 times:
+//	  uvarint        volume ID << 1 | 1 if a copy wrote the replica
+//	  transaction ID of that copy, if any
+//	uvarint          size
+//	4 bytes          checksum, little-endian
+type ChunkRow struct {
+	WriteID  protocol.TransactionID
+	Replicas [protocol.ReplicaCount]ReplicaName
+	Size     uint32
+	Checksum uint32
+}
+
+// NewChunkRow returns the chunk that a client's transaction writes.
+func NewChunkRow(prepare *protocol.Prepare) ChunkRow {
+	chunk := ChunkRow{WriteID: prepare.TransactionId, Size: prepare.Write.Size, Checksum: prepare.Write.Checksum}
+	for index, volumeID := range prepare.VolumeIds {
+		chunk.Replicas[index] = ReplicaName{VolumeID: volumeID, TransactionID: prepare.TransactionId}
+	}
+	return chunk
+}
+
+func (c *ChunkRow) AppendTo(buffer []byte) []byte {
+	buffer = appendTransactionID(buffer, c.WriteID)
+	for _, replica := range c.Replicas {
+		tag := uint64(replica.VolumeID) << 1
+		if replica.TransactionID == c.WriteID {
+			buffer = binary.AppendUvarint(buffer, tag)
+		} else {
+			buffer = appendTransactionID(binary.AppendUvarint(buffer, tag|1), replica.TransactionID)
+		}
+	}
+	return binary.LittleEndian.AppendUint32(binary.AppendUvarint(buffer, uint64(c.Size)), c.Checksum)
+}
+
+func (c *ChunkRow) readFrom(d *decoder) {
+	c.WriteID = d.readTransactionID()
+	for index := range c.Replicas {
+		tag := d.readUvarint()
+		c.Replicas[index] = ReplicaName{protocol.VolumeID(tag >> 1), c.WriteID}
+		if tag&1 != 0 {
+			c.Replicas[index].TransactionID = d.readTransactionID()
+		}
+	}
+	c.Size, c.Checksum = uint32(d.readUvarint()), d.readUint32()
+}
+
+// FindVolume returns the index of the replica on volumeID, or -1.
+func (c *ChunkRow) FindVolume(volumeID protocol.VolumeID) int {
+	return slices.IndexFunc(c.Replicas[:], func(replica ReplicaName) bool { return replica.VolumeID == volumeID })
+}
+
+func (c *ChunkRow) HasReplica(name ReplicaName) bool {
+	return slices.Contains(c.Replicas[:], name)
+}
+
+// ToMessage builds the message and its children in one allocation.
+func (c *ChunkRow) ToMessage() *protocol.Chunk {
+	var storage struct {
+		chunk    protocol.Chunk
+		replicas [protocol.ReplicaCount]protocol.Replica
+		pointers [protocol.ReplicaCount]*protocol.Replica
+	}
+	for index, name := range c.Replicas {
+		replica := &storage.replicas[index]
+		replica.VolumeId, replica.TransactionId = name.VolumeID, name.TransactionID
+		storage.pointers[index] = replica
+	}
+	storage.chunk.Size, storage.chunk.Checksum, storage.chunk.Replicas = c.Size, c.Checksum, storage.pointers[:]
+	return &storage.chunk
+}
+
+// DecodeChunk returns the chunk in a row of TableChunk or TableObject, if it has one. value is nil for an absent row.
+func DecodeChunk(r Reader, key, value []byte) (chunk ChunkRow, hasChunk bool) {
+	if value == nil {
+		return chunk, false
+	}
+	d := decoder{remaining: value}
+	if hasChunk = key[0] == TableChunk || readObjectKind(&d) == ObjectSingleChunk; hasChunk {
+		chunk.readFrom(&d)
+	}
+	return chunk, CheckRow(r, key, d.err) && hasChunk
+}
+
+// ToOwnedMessage is ToMessage with the owner that key, the key of a row of TableChunk, names.
+func (c *ChunkRow) ToOwnedMessage(key []byte) *protocol.Chunk {
+	message := c.ToMessage()
+	message.Owner = ParseOwnerKey(key)
+	return message
+}
+
+// GetChunk returns the chunk in the row of owner, if there is one.
+func GetChunk(r Reader, owner *protocol.Owner) (chunk ChunkRow, hasChunk bool) {
+	key := MakeOwnerKey(owner)
+	return DecodeChunk(r, key, r.Get(key))
+}

@@ -1,0 +1,155 @@
+package schema
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// objectRowVersion is stored in every object row, so that a later layout need not rewrite billions of rows.
+const objectRowVersion = 1
+
+type ObjectKind uint8
+
+const (
+	// ObjectAbsent is the kind of the zero ObjectRow. It is never stored.
+	ObjectAbsent ObjectKind = iota
+	ObjectEmpty
+	// ObjectSingleChunk has one chunk, which the object row owns.
+	ObjectSingleChunk
+	// ObjectUploaded has the chunks of a completed upload.
+	ObjectUploaded
+
+	objectKindBits = 2
+)
+
+// ObjectRow is the value of a row of TableObject. Its layout is:
+//
+//	uvarint     objectRowVersion << 2 | kind
+//	ChunkRow    if the kind is ObjectSingleChunk; it comes first because repair scans read nothing else
+//	3 uvarints  if the kind is ObjectUploaded: upload ID, size, part count
+//	uvarint     modification time in Unix milliseconds
+//	bytes       MD5
+//	string      checksum algorithm
+//	bytes       checksum
+//	uvarint     1 if the checksum is composite
+//	strings     the name and value of each header, up to the end of the row
+//
+// The slices of a decoded row refer to the encoded value.
+type ObjectRow struct {
+	Kind                ObjectKind
+	Chunk               ChunkRow
+	UploadID            uint64
+	Size                uint64
+	PartCount           uint32
+	modifiedUnixMillis  int64
+	MD5                 []byte
+	checksumAlgorithm   string
+	checksum            []byte
+	checksumIsComposite bool
+	encodedHeaders      []byte
+}
+
+func (o *ObjectRow) SetAttributes(modifiedUnixMillis int64, digests *protocol.Digests, headers []*protocol.Header) {
+	o.modifiedUnixMillis = modifiedUnixMillis
+	o.MD5, o.checksum = digests.GetMd5(), digests.GetChecksum()
+	o.checksumAlgorithm, o.checksumIsComposite = digests.GetChecksumAlgorithm(), digests.GetChecksumIsComposite()
+	for _, header := range headers {
+		o.encodedHeaders = appendString(appendString(o.encodedHeaders, header.Name), header.Value)
+	}
+}
+
+// AppendTo appends the encoded row, or nothing for an absent object.
+func (o *ObjectRow) AppendTo(buffer []byte) []byte {
+	if o.Kind == ObjectAbsent {
+		return buffer
+	}
+	buffer = append(buffer, objectRowVersion<<objectKindBits|byte(o.Kind))
+	switch o.Kind {
+	case ObjectSingleChunk:
+		buffer = o.Chunk.AppendTo(buffer)
+	case ObjectUploaded:
+		for _, field := range [...]uint64{o.UploadID, o.Size, uint64(o.PartCount)} {
+			buffer = binary.AppendUvarint(buffer, field)
+		}
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(o.modifiedUnixMillis))
+	buffer = AppendBytes(appendString(AppendBytes(buffer, o.MD5), o.checksumAlgorithm), o.checksum)
+	var compositeFlag byte
+	if o.checksumIsComposite {
+		compositeFlag = 1
+	}
+	return append(append(buffer, compositeFlag), o.encodedHeaders...)
+}
+
+func readObjectKind(d *decoder) ObjectKind {
+	tag := d.readUvarint()
+	if version := tag >> objectKindBits; version != objectRowVersion {
+		d.err = fmt.Errorf("object row has version %d, expected %d", version, objectRowVersion)
+		return ObjectAbsent
+	}
+	kind := ObjectKind(tag & (1<<objectKindBits - 1))
+	if kind == ObjectAbsent {
+		d.fail()
+	}
+	return kind
+}
+
+// decode fills a zero ObjectRow from value, which is nil for an absent object.
+func (o *ObjectRow) Decode(value []byte) error {
+	if value == nil {
+		return nil
+	}
+	d := decoder{remaining: value}
+	switch o.Kind = readObjectKind(&d); o.Kind {
+	case ObjectAbsent:
+		return d.err
+	case ObjectSingleChunk:
+		o.Chunk.readFrom(&d)
+		o.Size = uint64(o.Chunk.Size)
+	case ObjectUploaded:
+		o.UploadID, o.Size, o.PartCount = d.readUvarint(), d.readUvarint(), uint32(d.readUvarint())
+	}
+	o.modifiedUnixMillis = int64(d.readUvarint())
+	o.MD5, o.checksumAlgorithm, o.checksum = d.readBytes(), d.readString(), d.readBytes()
+	o.checksumIsComposite = d.readUvarint() != 0
+	o.encodedHeaders = d.remaining
+	return d.err
+}
+
+func (o *ObjectRow) DecodeHeaders() ([]*protocol.Header, error) {
+	var headers []*protocol.Header
+	d := decoder{remaining: o.encodedHeaders}
+	for len(d.remaining) > 0 {
+		headers = append(headers, &protocol.Header{Name: d.readString(), Value: d.readString()})
+	}
+	return headers, d.err
+}
+
+// ToMessage returns the object without key and headers. The result shares no memory with the row, and takes one
+// allocation for an MD5 and a CRC.
+func (o *ObjectRow) ToMessage() *protocol.Object {
+	var storage struct {
+		object      protocol.Object
+		digests     protocol.Digests
+		digestBytes [24]byte
+	}
+	digestBytes := append(append(storage.digestBytes[:0], o.MD5...), o.checksum...)
+	digests, object := &storage.digests, &storage.object
+	digests.Md5, digests.Checksum = digestBytes[:len(o.MD5):len(o.MD5)], digestBytes[len(o.MD5):]
+	digests.ChecksumAlgorithm, digests.ChecksumIsComposite = o.checksumAlgorithm, o.checksumIsComposite
+	// At most one of the two IDs is set. Read as a transaction ID, an upload ID has term 0, which no leader has.
+	object.Version = uint64(o.Chunk.WriteID) | o.UploadID
+	object.Size, object.ModifiedUnixMs, object.PartCount = o.Size, o.modifiedUnixMillis, o.PartCount
+	object.Digests = digests
+	return object
+}
+
+// DecodeObject decodes a row of TableObject. value is nil for an absent row.
+func DecodeObject(r Reader, key, value []byte) (object ObjectRow) {
+	if !CheckRow(r, key, object.Decode(value)) {
+		return ObjectRow{}
+	}
+	return object
+}

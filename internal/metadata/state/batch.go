@@ -1,0 +1,42 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+)
+
+// Batch is the storage of consecutive entries. It reads as if its own writes and those of all earlier batches had been
+// committed. It copies keys and values, and commits nothing after an error.
+type Batch interface {
+	schema.Reader
+	// GetObjectRow is Get for an object row that neither this batch nor the previous one has written. Unlike other
+	// reads, it mostly need not wait for the commit of the previous batch.
+	GetObjectRow(name ObjectName) []byte
+	Set(key, value []byte)
+	Delete(key []byte)
+	// DeletePrefix is for rare events, because it slows down all reads for a while.
+	DeletePrefix(prefix []byte)
+}
+
+// rowBatch is the current Batch. The machine and its tables share one.
+type rowBatch struct {
+	Batch
+	// scratch is a buffer for the value of one write.
+	scratch []byte
+}
+
+// setRecord returns the encoded size of value.
+func (b *rowBatch) setRecord(key []byte, value schema.Record) int {
+	b.scratch = b.appendRecord(b.scratch[:0], value)
+	b.Set(key, b.scratch)
+	return len(b.scratch)
+}
+
+func (b *rowBatch) appendRecord(buffer []byte, value schema.Record) []byte {
+	start, size := len(buffer), value.SizeVT()
+	buffer = slices.Grow(buffer, size)[:start+size]
+	_, err := value.MarshalToSizedBufferVT(buffer[start:])
+	b.RecordError(err)
+	return buffer
+}

@@ -1,0 +1,74 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const maxBucketCount = 10_000
+
+func (m *Machine) createBucket(creation *protocol.CreateBucket) *protocol.Outcome {
+	name := creation.Bucket
+	if m.buckets.byName[name] != nil {
+		return newRefusal(protocol.Code_BUCKET_EXISTS, "bucket %q already exists", name)
+	}
+	if len(m.buckets.byName) >= maxBucketCount {
+		return newRefusal(protocol.Code_INVALID_ARGUMENT, "cluster has reached the limit of %d buckets", maxBucketCount)
+	}
+	m.buckets.add(&metadatapb.Bucket{
+		Id:          m.allocateID(),
+		Description: &protocol.Bucket{Name: name, CreatedUnixMs: m.unixMillis},
+	})
+	return &protocol.Outcome{}
+}
+
+// deleteBucket also aborts the bucket's writes and uploads, so that none can finish in a later bucket of the same name.
+func (m *Machine) deleteBucket(deletion *protocol.DeleteBucket) *protocol.Outcome {
+	name := deletion.Bucket
+	b := m.buckets.byName[name]
+	if b == nil {
+		return NewBucketNotFound(name)
+	}
+	if b.objectCount > 0 {
+		return newRefusal(protocol.Code_BUCKET_NOT_EMPTY, "bucket %q is not empty: its object count is %d", name,
+			b.objectCount)
+	}
+	m.buckets.remove(name)
+	m.abortWritesToBucket(name)
+	m.sweepRows(&metadatapb.Sweep{Prefix: schema.MakeUploadListingPrefix(b.Id, "")})
+	return &protocol.Outcome{}
+}
+
+func (m *Machine) abortWritesToBucket(bucketName string) {
+	var keys []string
+	for name := range m.transactions.lockQueues {
+		if name.Bucket == bucketName {
+			keys = append(keys, name.Key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		m.abortPredecessors(ObjectName{bucketName, key}, afterAllTransactions)
+	}
+}
+
+func (m *Machine) setBucketCORS(change *protocol.SetBucketCORS) *protocol.Outcome {
+	b := m.buckets.byName[change.Bucket]
+	if b == nil {
+		return NewBucketNotFound(change.Bucket)
+	}
+	b.Description.CorsConfiguration = change.CorsConfiguration
+	m.batch.setRecord(schema.MakeBucketKey(change.Bucket), b.Bucket)
+	return &protocol.Outcome{}
+}
+
+func validateBucketCreation(creation *protocol.CreateBucket) error {
+	return protocol.ValidateBucketName(creation.Bucket)
+}
+
+func validateCORSChange(change *protocol.SetBucketCORS) error {
+	return validateRange("size of the CORS configuration", len(change.CorsConfiguration), 0, maxCORSBytes)
+}

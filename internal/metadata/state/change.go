@@ -1,0 +1,44 @@
+package state
+
+import (
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Change describes one batch. It shares nothing that the machine still modifies, so another goroutine can commit the
+// batch while the machine executes the next one.
+type Change struct {
+	// State is a copy of the state row.
+	State   *metadatapb.State
+	Effects *Effects
+	// Volumes lists all volumes if Effects.VolumesChanged is set.
+	Volumes  []*protocol.Volume
+	Counters []ChangedCounters
+	Objects  map[ObjectName]ChangedRow
+}
+
+// ChangedCounters holds the new counters of one volume.
+type ChangedCounters struct {
+	VolumeID protocol.VolumeID
+	schema.VolumeCounters
+}
+
+func (m *Machine) describeChange(effects *Effects, changedVolumes []*volume) *Change {
+	change := &Change{
+		State:    m.state.CloneVT(),
+		Effects:  effects,
+		Counters: make([]ChangedCounters, len(changedVolumes)),
+		Objects:  m.objects.changed,
+	}
+	if effects.VolumesChanged {
+		change.Volumes = make([]*protocol.Volume, len(m.volumes.all))
+		for index, v := range m.volumes.all {
+			change.Volumes[index] = v.description
+		}
+	}
+	for index, v := range changedVolumes {
+		change.Counters[index] = ChangedCounters{v.description.VolumeId, v.counters}
+	}
+	return change
+}

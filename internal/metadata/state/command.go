@@ -1,0 +1,87 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// ErrUnsupportedEntry is wrapped by the error of a committed entry with a command or field that its cluster version
+// does not have. No copy of the state helps: a coordinator must stop, and never skip the entry (R18).
+var ErrUnsupportedEntry = errors.New("committed entry cannot be applied by this program")
+
+// Command is a decoded command of a log entry.
+type Command struct {
+	message protocol.Command
+	// operation is nil if the command has none.
+	operation *operation
+	// err is the reason why no coordinator of this release may apply the command.
+	err error
+}
+
+// DecodeCommands decodes the commands of an entry that has the given cluster version.
+func DecodeCommands(encoded [][]byte, version protocol.ClusterVersion) []Command {
+	commands := make([]Command, len(encoded))
+	for index := range commands {
+		commands[index].decode(encoded[index], version)
+	}
+	return commands
+}
+
+func (c *Command) decode(encoded []byte, version protocol.ClusterVersion) {
+	err, versionErr := c.message.UnmarshalVT(encoded), CheckVersion(encoded, version)
+	switch {
+	case version > protocol.ClusterVersion0:
+		c.err = cmp.Or(err, versionErr)
+	// The leaders of the first release log what they do not know, and its members treat it as follows.
+	case err != nil:
+		c.message.Operation = nil
+	case versionErr != nil:
+		hideLaterFields(c.message.ProtoReflect(), commandFields)
+	}
+	c.operation = findOperation(&c.message)
+}
+
+// DescribeWrite tells which lookups c can affect. It may not be concurrent with the ApplyEntry of c.
+func (c *Command) DescribeWrite() Write {
+	if c.operation == nil || c.err != nil {
+		return Write{}
+	}
+	return c.operation.describeWrite(&c.message)
+}
+
+func (m *Machine) applyCommand(c *Command) *protocol.Outcome {
+	if mutation := c.message.GetMutation(); mutation != nil {
+		return m.applyMutation(c, mutation.Request)
+	}
+	if c.operation == nil {
+		return newRefusal(protocol.Code_INVALID_ARGUMENT, "command is malformed or has no known operation")
+	}
+	if err := c.operation.validate(&c.message); err != nil {
+		return toRefusal(err)
+	}
+	return c.operation.apply(m, &c.message)
+}
+
+// applyMutation executes the mutation in c at most once per request (R5).
+func (m *Machine) applyMutation(c *Command, request *protocol.Request) *protocol.Outcome {
+	err := validateRequest(request)
+	if err == nil && c.operation != nil {
+		err = c.operation.validate(&c.message)
+	}
+	if err != nil {
+		return toRefusal(err)
+	}
+	outcome := m.outcomes.findFinal(request, m.logTime)
+	if outcome != nil {
+		return outcome
+	}
+	if c.operation == nil {
+		outcome = newRefusal(protocol.Code_INVALID_ARGUMENT, "mutation has no known operation")
+	} else {
+		outcome = c.operation.apply(m, &c.message)
+	}
+	m.outcomes.store(request, outcome, m.logTime)
+	return outcome
+}

@@ -1,0 +1,54 @@
+package state
+
+import (
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// decideCopy swaps one replica name in the owner row for the copy's, if the row still holds that name and its volumes
+// stay distinct (R13).
+func (m *Machine) decideCopy(
+	prepare *protocol.Prepare, votes []*protocol.Vote,
+) (outcome *protocol.Outcome, isCommitted bool) {
+	if refusal := m.checkVotes(prepare, votes); refusal != nil {
+		return refusal, false
+	}
+	id, write := prepare.TransactionId, prepare.Write
+	replaced := schema.ReplicaName{VolumeID: prepare.Replaces.VolumeId, TransactionID: prepare.Replaces.TransactionId}
+	chunk, hasChunk := m.getChunk(write.Owner)
+	if !hasChunk || !chunk.HasReplica(replaced) {
+		return newAborted(id, "its owner does not hold the replica to replace"), false
+	}
+	if chunk.Size != write.Size || chunk.Checksum != write.Checksum {
+		return newAborted(id, "its size or checksum differs from its owner's"), false
+	}
+	index, destination := chunk.FindVolume(replaced.VolumeID), prepare.VolumeIds[0]
+	if destination != replaced.VolumeID && chunk.FindVolume(destination) >= 0 {
+		return newAborted(id, "its destination holds another replica of the chunk"), false
+	}
+	chunk.Replicas[index] = schema.ReplicaName{VolumeID: destination, TransactionID: id}
+	m.setChunk(write.Owner, &chunk)
+	m.releaseReplica(replaced, schema.QueueAfterGrace)
+	return &protocol.Outcome{}, true
+}
+
+// getChunk returns the chunk in the row of owner, if there is one.
+func (m *Machine) getChunk(owner *protocol.Owner) (chunk schema.ChunkRow, hasChunk bool) {
+	if owner.UploadId != 0 {
+		return schema.GetChunk(m.batch, owner)
+	}
+	object := m.objects.get(ObjectName{owner.Bucket, owner.Key})
+	return object.Chunk, object.Kind == schema.ObjectSingleChunk && schema.IsKeyComponent(owner.Bucket)
+}
+
+// setChunk replaces the chunk in the row of owner. An object row must already have one.
+func (m *Machine) setChunk(owner *protocol.Owner, chunk *schema.ChunkRow) {
+	if owner.UploadId != 0 {
+		m.batch.Set(schema.MakeOwnerKey(owner), chunk.AppendTo(nil))
+		return
+	}
+	name := ObjectName{owner.Bucket, owner.Key}
+	object := m.objects.get(name)
+	object.Chunk = *chunk
+	m.objects.set(name, &object)
+}

@@ -1,0 +1,58 @@
+package state
+
+import (
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func (m *Machine) releaseChunk(chunk *schema.ChunkRow, kind schema.QueueKind) {
+	for _, name := range chunk.Replicas {
+		m.releaseReplica(name, kind)
+	}
+}
+
+// releaseReplica queues a replica for deletion. Every name that leaves an owner row passes through it.
+func (m *Machine) releaseReplica(name schema.ReplicaName, kind schema.QueueKind) {
+	counters, b := m.volumes.changeCounters(name.VolumeID), m.batch
+	counters.ReplicaCount--
+	m.clearDamage(name, counters)
+	queue := &counters.Queues[kind]
+	b.scratch = schema.AppendQueueEntry(b.scratch[:0], name.TransactionID, m.logTime)
+	b.Set(schema.MakeQueueKey(name.VolumeID, kind, queue.Tail), b.scratch)
+	b.Set(schema.MakeReplicaKey(schema.TableQueuedReplica, name), nil)
+	queue.Tail++
+}
+
+// finishDeletions ignores the entries that an earlier command has removed.
+func (m *Machine) finishDeletions(done *protocol.DeletionsDone) *protocol.Outcome {
+	v := m.volumes.find(done.VolumeId)
+	if v == nil {
+		return NewVolumeNotFound(done.VolumeId)
+	}
+	cursor, err := schema.DecodeDeletionCursor(done.Cursor)
+	if err != nil {
+		return toRefusal(err)
+	}
+	if cursor.VolumeID != done.VolumeId || !cursor.IsWithin(v.counters.Queues) {
+		return newRefusal(protocol.Code_INVALID_ARGUMENT, "deletion cursor does not match the queues of volume %d",
+			done.VolumeId)
+	}
+	for kind, run := range cursor.Runs {
+		queue := &m.volumes.changeCounters(done.VolumeId).Queues[kind]
+		for ; queue.Head < run.GetEnd(); queue.Head++ {
+			m.batch.Delete(schema.MakeQueueKey(done.VolumeId, schema.QueueKind(kind), queue.Head))
+			name := schema.ReplicaName{VolumeID: done.VolumeId, TransactionID: run.IDs[queue.Head-run.Start]}
+			m.batch.Delete(schema.MakeReplicaKey(schema.TableQueuedReplica, name))
+		}
+	}
+	return &protocol.Outcome{}
+}
+
+func (m *Machine) dropDeletionQueues(id protocol.VolumeID) {
+	queues := &m.volumes.changeCounters(id).Queues
+	for kind := range queues {
+		queues[kind].Head = queues[kind].Tail
+	}
+	m.batch.DeletePrefix(schema.NewKey(schema.TableDeletionQueue).AddUint32(uint32(id)))
+	m.batch.DeletePrefix(schema.NewKey(schema.TableQueuedReplica).AddUint32(uint32(id)))
+}

@@ -1,0 +1,19 @@
+//go:build scale
+
+package state
+
+import (
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// AddIngestedCounts accounts, within a batch, for one-chunk objects whose rows bypassed the machine. replicaCounts is
+// indexed by volume ID minus 1.
+func (m *Machine) AddIngestedCounts(bucketName string, replicaCounts []uint64) {
+	var totalCount uint64
+	for index, count := range replicaCounts {
+		m.volumes.changeCounters(protocol.VolumeID(index + 1)).ReplicaCount += count
+		totalCount += count
+	}
+	b := m.buckets.byName[bucketName]
+	m.buckets.setObjectCount(b, b.objectCount+totalCount/protocol.ReplicaCount)
+}

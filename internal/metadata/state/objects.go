@@ -1,0 +1,116 @@
+package state
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// afterAllTransactions is the position in a lock queue of a write that has no transaction.
+const afterAllTransactions protocol.TransactionID = math.MaxUint64
+
+// ObjectName identifies an object row and its lock (R4). It is comparable.
+type ObjectName struct {
+	Bucket, Key string
+}
+
+// replaceObject is the linearization point of every put and delete. If the bucket exists and condition holds, it makes
+// object, which may be absent, the version of name, frees the previous version and aborts the transactions that queue
+// on name before writerID. Otherwise it returns a refusal.
+func (m *Machine) replaceObject(
+	name ObjectName, object *schema.ObjectRow, condition *protocol.Condition, writerID protocol.TransactionID,
+) *protocol.Outcome {
+	b := m.buckets.byName[name.Bucket]
+	if b == nil {
+		return NewBucketNotFound(name.Bucket)
+	}
+	previous := m.objects.get(name)
+	if refusal := checkCondition(name, &previous, condition); refusal != nil {
+		return refusal
+	}
+	m.abortPredecessors(name, writerID)
+	switch {
+	case previous.Kind == schema.ObjectAbsent && object.Kind == schema.ObjectAbsent:
+		return nil
+	case previous.Kind == schema.ObjectAbsent:
+		m.buckets.setObjectCount(b, b.objectCount+1)
+	case object.Kind == schema.ObjectAbsent:
+		m.buckets.setObjectCount(b, b.objectCount-1)
+	}
+	m.objects.set(name, object)
+	switch previous.Kind {
+	case schema.ObjectSingleChunk:
+		m.releaseChunk(&previous.Chunk, schema.QueueAfterGrace)
+	case schema.ObjectUploaded:
+		m.releaseCompletedUpload(previous.UploadID)
+	}
+	return nil
+}
+
+func checkCondition(name ObjectName, current *schema.ObjectRow, condition *protocol.Condition) *protocol.Outcome {
+	exists, expectedETag := current.Kind != schema.ObjectAbsent, condition.GetIfMatch()
+	switch {
+	case exists && condition.GetIfAbsent():
+		return newRefusal(protocol.Code_PRECONDITION_FAILED, "key %q already exists", name.Key)
+	case expectedETag == "":
+		return nil
+	case !exists:
+		return NewKeyNotFound(name.Bucket, name.Key)
+	}
+	if actual := protocol.FormatETag(current.MD5, current.PartCount); expectedETag != "*" && actual != expectedETag {
+		return newRefusal(protocol.Code_PRECONDITION_FAILED, "key %q has ETag %q, expected %.64q", name.Key, actual,
+			expectedETag)
+	}
+	return nil
+}
+
+func (m *Machine) putSingleChunkObject(prepare *protocol.Prepare) *protocol.Outcome {
+	write := prepare.Write
+	object := schema.ObjectRow{Kind: schema.ObjectSingleChunk, Chunk: schema.NewChunkRow(prepare)}
+	object.SetAttributes(m.unixMillis, write.Digests, write.Headers)
+	name := ObjectName{write.Owner.Bucket, write.Owner.Key}
+	if refusal := m.replaceObject(name, &object, write.Condition, prepare.TransactionId); refusal != nil {
+		return refusal
+	}
+	if write.DescribesObject {
+		return newContentOutcome(uint64(write.Size), m.unixMillis, write.Digests)
+	}
+	return &protocol.Outcome{ModifiedUnixMs: m.unixMillis}
+}
+
+func (m *Machine) putEmptyObject(put *protocol.PutEmptyObject) *protocol.Outcome {
+	object := schema.ObjectRow{Kind: schema.ObjectEmpty}
+	object.SetAttributes(m.unixMillis, put.Digests, put.Headers)
+	if refusal := m.replaceObject(ObjectName{put.Bucket, put.Key}, &object, put.Condition,
+		afterAllTransactions); refusal != nil {
+		return refusal
+	}
+	return newContentOutcome(0, m.unixMillis, put.Digests)
+}
+
+// newContentOutcome returns an outcome that tells a repeated request which content the first one stored.
+func newContentOutcome(size uint64, modifiedUnixMillis int64, digests *protocol.Digests) *protocol.Outcome {
+	return &protocol.Outcome{
+		ModifiedUnixMs: modifiedUnixMillis, Object: &protocol.Object{
+			Size: size, ModifiedUnixMs: modifiedUnixMillis, Digests: digests,
+		},
+	}
+}
+
+func (m *Machine) deleteObject(deletion *protocol.DeleteObject) *protocol.Outcome {
+	name := ObjectName{deletion.Bucket, deletion.Key}
+	if refusal := m.replaceObject(name, &schema.ObjectRow{}, deletion.Condition, afterAllTransactions); refusal != nil {
+		return refusal
+	}
+	return &protocol.Outcome{}
+}
+
+func validateEmptyPut(put *protocol.PutEmptyObject) error {
+	return cmp.Or(protocol.ValidateKey(put.Key), protocol.ValidateHeaders(put.Headers), validateDigests(put.Digests))
+}
+
+func validateDeletion(deletion *protocol.DeleteObject) error {
+	return protocol.ValidateKey(deletion.Key)
+}

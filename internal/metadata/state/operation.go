@@ -1,0 +1,96 @@
+package state
+
+import (
+	"fmt"
+	"reflect"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// rule defines the operation whose message is T. Only apply is required.
+type rule[T any] struct {
+	// minVersion is the lowest cluster version at which the operation may be logged (R18). Fields that were added to
+	// an older operation have their own; see version0Fields.
+	minVersion protocol.ClusterVersion
+	// validate checks what needs no state, above all the size of every field that apply stores. Its error becomes an
+	// INVALID_ARGUMENT refusal, which is not stored as the outcome of a request.
+	validate func(T) error
+	apply    func(*Machine, T) *protocol.Outcome
+	// describeWrite may be nil, and then every lookup waits for the command.
+	describeWrite func(T) Write
+}
+
+// operation is a rule without its type parameter.
+type operation struct {
+	// field is a member of the oneof of protocol.Command or of protocol.Mutation, and caseType its Go type.
+	field         protoreflect.FieldDescriptor
+	caseType      reflect.Type
+	minVersion    protocol.ClusterVersion
+	validate      func(*protocol.Command) error
+	apply         func(*Machine, *protocol.Command) *protocol.Outcome
+	describeWrite func(*protocol.Command) Write
+}
+
+func defineCommand[T proto.Message](get func(*protocol.Command) T, r rule[T]) *operation {
+	field, example := findOneofCase(new(protocol.Command), get)
+	return newOperation(field, reflect.TypeOf(example.Operation), get, r)
+}
+
+// defineMutation defines an operation that takes effect at most once per request (R5).
+func defineMutation[T proto.Message](get func(*protocol.Mutation) T, r rule[T]) *operation {
+	field, example := findOneofCase(new(protocol.Mutation), get)
+	getFromCommand := func(command *protocol.Command) T { return get(command.GetMutation()) }
+	return newOperation(field, reflect.TypeOf(example.Operation), getFromCommand, r)
+}
+
+// findOneofCase returns the field that get reads, and parent with that field set.
+func findOneofCase[P, T proto.Message](parent P, get func(P) T) (protoreflect.FieldDescriptor, P) {
+	message := parent.ProtoReflect()
+	fields := message.Descriptor().Oneofs().ByName("operation").Fields()
+	for index := range fields.Len() {
+		if message.Mutable(fields.Get(index)); get(parent).ProtoReflect().IsValid() {
+			return fields.Get(index), parent
+		}
+	}
+	panic(fmt.Sprintf("state: %T reads no operation of %T", get, parent))
+}
+
+func newOperation[T any](
+	field protoreflect.FieldDescriptor, caseType reflect.Type, get func(*protocol.Command) T, r rule[T],
+) *operation {
+	if r.validate == nil {
+		r.validate = func(T) error { return nil }
+	}
+	if r.describeWrite == nil {
+		r.describeWrite = func(T) Write { return Write{} }
+	}
+	return &operation{
+		field:      field,
+		caseType:   caseType,
+		minVersion: r.minVersion,
+		validate:   func(command *protocol.Command) error { return r.validate(get(command)) },
+		apply: func(m *Machine, command *protocol.Command) *protocol.Outcome {
+			return r.apply(m, get(command))
+		},
+		describeWrite: func(command *protocol.Command) Write { return r.describeWrite(get(command)) },
+	}
+}
+
+var operationsByType = func() map[reflect.Type]*operation {
+	result := map[reflect.Type]*operation{}
+	for _, entry := range commandTable {
+		result[entry.caseType] = entry
+	}
+	return result
+}()
+
+// findOperation returns nil if command, or the mutation that it holds, has no operation.
+func findOperation(command *protocol.Command) *operation {
+	if mutation := command.GetMutation(); mutation != nil {
+		return operationsByType[reflect.TypeOf(mutation.Operation)]
+	}
+	return operationsByType[reflect.TypeOf(command.Operation)]
+}

@@ -1,0 +1,136 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// preparedOutcome is shared by all accepted Prepares.
+var preparedOutcome = &protocol.Outcome{}
+
+// recordDecision ends a transaction. The first decision in log order is final, because no later command
+// finds the transaction in doubt (R2).
+func (m *Machine) recordDecision(prepare *protocol.Prepare, isCommitted bool, outcome *protocol.Outcome) {
+	m.transactions.remove(prepare)
+	m.effects.Decided = append(m.effects.Decided, Decision{
+		Prepare: prepare, IsCommitted: isCommitted, Outcome: outcome,
+	})
+}
+
+// abortPredecessors aborts the transactions that queue on name with an ID below successorID (R4).
+func (m *Machine) abortPredecessors(name ObjectName, successorID protocol.TransactionID) {
+	for queue := m.transactions.lockQueues[name]; len(queue) > 0 &&
+		queue[0].TransactionId < successorID; queue = queue[1:] {
+		m.recordDecision(queue[0], false, newAborted(queue[0].TransactionId, "a later write to its key took effect"))
+	}
+}
+
+func newAborted(id protocol.TransactionID, reason string) *protocol.Outcome {
+	return newRefusal(protocol.Code_ABORTED, "transaction %s is aborted: %s", protocol.FormatTransactionID(id), reason)
+}
+
+func (m *Machine) prepareTransaction(prepare *protocol.Prepare) *protocol.Outcome {
+	// The watermark's term is the entry's. A refusal here is no Decision: the ID may belong to another transaction,
+	// whose replicas must not be discarded.
+	id, watermark := prepare.TransactionId, m.state.Watermark
+	if id <= watermark || id > watermark|protocol.MaxSequence {
+		return newRefusal(protocol.Code_INVALID_ARGUMENT,
+			"transaction ID %s does not follow the watermark %s in its term",
+			protocol.FormatTransactionID(id), protocol.FormatTransactionID(watermark))
+	}
+	m.state.Watermark = id
+	if err := validatePrepare(prepare); err != nil {
+		refusal := toRefusal(err)
+		m.effects.Decided = append(m.effects.Decided, Decision{Prepare: prepare, Outcome: refusal})
+		return refusal
+	}
+	m.transactions.add(prepare)
+	m.effects.Prepared = append(m.effects.Prepared, prepare)
+	return preparedOutcome
+}
+
+// abortTransaction succeeds on a decided transaction too. Only Effects tells what the decision was.
+func (m *Machine) abortTransaction(abort *protocol.Abort) *protocol.Outcome {
+	if prepare := m.transactions.inDoubt[abort.TransactionId]; prepare != nil {
+		m.recordDecision(prepare, false, newAborted(abort.TransactionId, "the leader logged an abort"))
+	}
+	return &protocol.Outcome{}
+}
+
+func (m *Machine) commitTransaction(commit *protocol.Commit) *protocol.Outcome {
+	prepare := m.transactions.inDoubt[commit.TransactionId]
+	if prepare == nil {
+		if validateRequest(commit.Request) == nil {
+			if outcome := m.outcomes.findFinal(commit.Request, m.logTime); outcome != nil {
+				return outcome
+			}
+		}
+		return newAborted(commit.TransactionId, "it is not in doubt")
+	}
+	decide := m.decideWrite
+	if prepare.Replaces != nil {
+		decide = m.decideCopy
+	}
+	outcome, isCommitted := decide(prepare, commit.Votes)
+	if isCommitted {
+		m.recordVotes(prepare, commit.Votes)
+	}
+	m.recordDecision(prepare, isCommitted, outcome)
+	return outcome
+}
+
+// decideWrite writes the owner row of a client's transaction, if its request, votes and conditions allow it.
+func (m *Machine) decideWrite(
+	prepare *protocol.Prepare, votes []*protocol.Vote,
+) (outcome *protocol.Outcome, isCommitted bool) {
+	write := prepare.Write
+	if outcome = m.outcomes.findFinal(write.Request, m.logTime); outcome != nil {
+		return outcome, false
+	}
+	if refusal := m.checkVotes(prepare, votes); refusal != nil {
+		return refusal, false // An abort is not the request's outcome (R5).
+	}
+	if write.Owner.UploadId == 0 {
+		outcome = m.putSingleChunkObject(prepare)
+	} else {
+		outcome = m.putUploadChunk(prepare)
+	}
+	m.outcomes.store(write.Request, outcome, m.logTime)
+	return outcome, outcome.Code == protocol.Code_OK
+}
+
+func validatePrepare(prepare *protocol.Prepare) error {
+	write := prepare.Write
+	if write.GetOwner() == nil {
+		return errors.New("transaction has no owner")
+	}
+	if err := validateRange("chunk size", write.Size, 1, protocol.MaxChunkBytes); err != nil {
+		return err
+	}
+	if prepare.Replaces != nil {
+		return validateVolumeIDs(prepare.VolumeIds, 1)
+	}
+	return cmp.Or(
+		validateVolumeIDs(prepare.VolumeIds, protocol.ReplicaCount),
+		validateRequest(write.Request),
+		protocol.ValidateKey(write.Owner.Key),
+		validateRange("chunk index", write.Owner.ChunkIndex, 0, maxChunksPerPart-1),
+		protocol.ValidateHeaders(write.Headers),
+		validateDigests(write.Digests))
+}
+
+func validateVolumeIDs(ids []protocol.VolumeID, expectedCount int) error {
+	if len(ids) != expectedCount {
+		return fmt.Errorf("transaction has %d volumes, expected %d", len(ids), expectedCount)
+	}
+	for index, id := range ids {
+		if slices.Contains(ids[:index], id) {
+			return fmt.Errorf("transaction names volume %d twice", id)
+		}
+	}
+	return nil
+}

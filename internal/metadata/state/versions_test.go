@@ -1,0 +1,81 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// visitMessages calls visit for root and for one new instance of every message that it can contain.
+func visitMessages(root protoreflect.Message, visit func(protoreflect.Message)) {
+	visit(root)
+	for index := range root.Descriptor().Fields().Len() {
+		switch field := root.Descriptor().Fields().Get(index); {
+		case field.Message() == nil:
+			continue
+		case field.IsList():
+			visitMessages(root.Mutable(field).List().AppendMutable().Message(), visit)
+			root.Clear(field)
+		default:
+			visitMessages(root.Mutable(field).Message(), visit)
+			root.Clear(field)
+		}
+	}
+}
+
+func TestUnknownFieldIsRefusedAtEveryDepth(t *testing.T) {
+	command := new(protocol.Command)
+	visitMessages(command.ProtoReflect(), func(message protoreflect.Message) {
+		message.SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1))
+		err := CheckVersion(encodeCommand(t, command), protocol.SupportedClusterVersion)
+		require.ErrorContains(t, err, "field 999 of "+string(message.Descriptor().Name())+" is unknown")
+		require.Error(t, CheckVersion(encodeCommand(t, command), protocol.ClusterVersion0))
+		message.SetUnknown(nil)
+	})
+}
+
+// The encoding of a map follows its iteration order, so a logged or stored one would differ between coordinators.
+func TestCommandsHaveNoMapField(t *testing.T) {
+	visitMessages(new(protocol.Command).ProtoReflect(), func(message protoreflect.Message) {
+		for index := range message.Descriptor().Fields().Len() {
+			require.False(t, message.Descriptor().Fields().Get(index).IsMap(), message.Descriptor().FullName())
+		}
+	})
+}
+
+// pretendReleasedUpTo makes the fields or values of name above lastNumber need version 1 for the rest of the test.
+func pretendReleasedUpTo(t *testing.T, name protoreflect.Name, lastNumber int32) {
+	originalNumber, originalFields := version0Fields[name], commandFields
+	t.Cleanup(func() { version0Fields[name], commandFields = originalNumber, originalFields })
+	version0Fields[name] = lastNumber
+	commandFields = describeMessage(new(protocol.Command).ProtoReflect().Descriptor())
+}
+
+func TestLaterFieldIsRefusedAndIgnoredAtVersion0(t *testing.T) {
+	pretendReleasedUpTo(t, "Header", 1)
+	put := &protocol.PutEmptyObject{Key: "a", Headers: []*protocol.Header{{Name: "name", Value: "later"}}}
+	operation := &protocol.Mutation_PutEmptyObject{PutEmptyObject: put}
+	encoded := encodeCommand(t, wrapMutation(&protocol.Mutation{Operation: operation}))
+	require.EqualError(t, CheckVersion(encoded, 0),
+		"Header.value needs cluster version 1, but the cluster has version 0")
+	require.NoError(t, CheckVersion(encoded, 1))
+
+	for version, expected := range []string{"", "later"} {
+		decoded := &DecodeCommands([][]byte{encoded}, protocol.ClusterVersion(version))[0]
+		require.NoError(t, decoded.err)
+		header := decoded.message.GetMutation().GetPutEmptyObject().Headers[0]
+		require.Equal(t, []string{"name", expected}, []string{header.Name, header.Value})
+	}
+}
+
+func TestLaterEnumerationValueIsRefusedAtVersion0(t *testing.T) {
+	pretendReleasedUpTo(t, "VolumeState", int32(protocol.VolumeState_VOLUME_LOST))
+	change := &protocol.SetVolumeState{State: protocol.VolumeState_VOLUME_REMOVED}
+	encoded := encodeCommand(t, &protocol.Command{Operation: &protocol.Command_SetVolumeState{SetVolumeState: change}})
+	require.ErrorContains(t, CheckVersion(encoded, 0), "VolumeState.VOLUME_REMOVED needs cluster version 1")
+	require.NoError(t, CheckVersion(encoded, 1))
+}
