@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -41,6 +42,11 @@ func (p *Proposer) GetLogTime() int64 {
 	return p.node.GetStatus().LogTime
 }
 
+// GetClusterVersion returns a version that every command proposed from now on has at least.
+func (p *Proposer) GetClusterVersion() protocol.ClusterVersion {
+	return p.node.GetStatus().ClusterVersion
+}
+
 // OnApplied implements consensus.Proposal.
 func (c Callback) OnApplied(result any, err error) {
 	if err != nil {
@@ -51,11 +57,15 @@ func (c Callback) OnApplied(result any, err error) {
 }
 
 // Start proposes command without blocking. Accepted commands enter the log in call order. If Start returns nil,
-// callback is called once, and never within Start.
+// callback is called once, and never within Start. It refuses a command with anything that is unknown or above the
+// cluster's version (R18).
 func (p *Proposer) Start(command *protocol.Command, callback Callback) error {
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return fmt.Errorf("encode command: %w", err)
+	}
+	if err := state.CheckVersion(encoded, p.GetClusterVersion()); err != nil {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "%v", err)
 	}
 	return ConvertError(p.node.Propose(p.term, encoded, callback))
 }

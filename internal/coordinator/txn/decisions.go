@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
-	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 )
 
 // decisionQueue keeps Apply, which limits the commit rate, from waiting for the manager's mutex and from doing its
@@ -14,10 +14,10 @@ import (
 type decisionQueue struct {
 	wakeup  async.Signal
 	mutex   sync.Mutex
-	batches [][]metadata.Decision
+	batches [][]state.Decision
 }
 
-func (q *decisionQueue) takeBatches() (batches [][]metadata.Decision) {
+func (q *decisionQueue) takeBatches() (batches [][]state.Decision) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batches, q.batches = q.batches, nil
@@ -25,7 +25,7 @@ func (q *decisionQueue) takeBatches() (batches [][]metadata.Decision) {
 }
 
 // ApplyDecisions has Run end the transactions of decisions, which it retains, and send the outcomes to their volumes.
-func (m *Manager) ApplyDecisions(decisions []metadata.Decision) {
+func (m *Manager) ApplyDecisions(decisions []state.Decision) {
 	m.applied.mutex.Lock()
 	m.applied.batches = append(m.applied.batches, decisions)
 	m.applied.mutex.Unlock()
@@ -45,7 +45,7 @@ func (m *Manager) consumeDecisions(ctx context.Context) {
 	}
 }
 
-func (m *Manager) endTransactions(decisions []metadata.Decision) {
+func (m *Manager) endTransactions(decisions []state.Decision) {
 	now := time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

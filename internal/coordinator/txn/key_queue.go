@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
-	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -32,7 +32,7 @@ func newWaitingCommand(command *protocol.Command, callback proposer.Callback) wa
 
 // keyQueue orders the proposals for one key. It exists while transactions is not empty.
 type keyQueue struct {
-	key metadata.ObjectName
+	key state.ObjectName
 	// transactions are those without a proposed decision, in Prepare order.
 	transactions []*transaction
 	// mutations follow all transactions, even later ones, because they abort whatever was prepared before they apply.
@@ -66,7 +66,7 @@ func (t *transaction) hasPredecessor() bool {
 
 // enqueueOnKey appends txn to its key's queue, if it takes the key's lock.
 func (m *Manager) enqueueOnKey(txn *transaction) {
-	key, takesLock := metadata.GetLockName(txn.prepare)
+	key, takesLock := state.GetLockName(txn.prepare)
 	if !takesLock {
 		return
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
-	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -66,7 +66,7 @@ type Manager struct {
 	mutex         sync.Mutex
 	lastSequence  uint64
 	transactions  map[protocol.TransactionID]*transaction
-	queues        map[metadata.ObjectName]*keyQueue
+	queues        map[state.ObjectName]*keyQueue
 	bytesInFlight map[protocol.VolumeID]int64
 	unsent        outcomeBatches
 }
@@ -78,7 +78,7 @@ func NewManager(config Config, inDoubt []*protocol.Prepare) *Manager {
 		config:        config,
 		applied:       decisionQueue{wakeup: async.NewSignal()},
 		transactions:  map[protocol.TransactionID]*transaction{},
-		queues:        map[metadata.ObjectName]*keyQueue{},
+		queues:        map[state.ObjectName]*keyQueue{},
 		bytesInFlight: map[protocol.VolumeID]int64{},
 		unsent:        outcomeBatches{byVolume: map[protocol.VolumeID]*protocol.DecisionsRequest{}},
 	}
@@ -128,7 +128,7 @@ func (m *Manager) Abort(abort *protocol.Abort, callback proposer.Callback) {
 // it would abort.
 func (m *Manager) Mutate(mutation *protocol.Mutation, callback proposer.Callback) {
 	command := &protocol.Command{Operation: &protocol.Command_Mutation{Mutation: mutation}}
-	key, writesKey := metadata.GetWrittenName(mutation)
+	key, writesKey := state.GetWrittenName(mutation)
 	if !writesKey {
 		m.config.Proposer.Submit(command, callback)
 		return

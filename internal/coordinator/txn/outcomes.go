@@ -2,7 +2,7 @@ package txn
 
 import (
 	"github.com/zalvora/zalstore/internal/base/buffer"
-	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -26,7 +26,7 @@ func (b *outcomeBatches) takeOldest(maxCount int) []*protocol.DecisionsRequest {
 	return taken
 }
 
-func (b *outcomeBatches) addDecision(decision metadata.Decision) {
+func (b *outcomeBatches) addDecision(decision state.Decision) {
 	for _, volumeID := range decision.Prepare.VolumeIds {
 		batch := b.byVolume[volumeID]
 		if batch == nil {

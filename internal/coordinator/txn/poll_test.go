@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/consensus"
-	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -77,7 +77,7 @@ func TestNewLeaderCommitsAtOnceButAbortsOnlyAfterKeepaliveTimeout(t *testing.T) 
 		h.stageOn(staged.TransactionId, 1, 2, 3)
 		h.stageOn(partial.TransactionId, 1)
 		h.requireProposedAfter(tickInterval, "commit 1.1")
-		h.ApplyDecisions([]metadata.Decision{{Prepare: staged, IsCommitted: true}})
+		h.ApplyDecisions([]state.Decision{{Prepare: staged, IsCommitted: true}})
 		h.requireProposedAfter(protocol.KeepaliveTimeout - 2*tickInterval)
 		h.requireProposedAfter(2*tickInterval, "abort 1.2")
 	})
@@ -89,7 +89,7 @@ func TestVolumesLearnOnlyAppliedOutcomes(t *testing.T) {
 		h.Abort(&protocol.Abort{TransactionId: committed.TransactionId}, ignoreOutcome)
 		h.requireProposedAfter(2*tickInterval, "abort 1.1")
 
-		h.ApplyDecisions([]metadata.Decision{{Prepare: committed, IsCommitted: true}, {Prepare: aborted}})
+		h.ApplyDecisions([]state.Decision{{Prepare: committed, IsCommitted: true}, {Prepare: aborted}})
 		time.Sleep(2 * tickInterval)
 		synctest.Wait()
 		require.Len(t, h.received, protocol.ReplicaCount)
