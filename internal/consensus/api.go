@@ -48,6 +48,16 @@ type Entry struct {
 	ClusterVersion protocol.ClusterVersion
 	// Commands must not be modified.
 	Commands [][]byte
+	// Decoded is nil in an entry without commands.
+	Decoded DecodedCommands
+}
+
+// DecodedCommands is the state machine's own form of the commands of an entry.
+type DecodedCommands interface {
+	// VisitWriteScopes calls visit with each scope that the committed commands can change. It omits commands that
+	// affect only reads of WholeState. It is called in log order, before the entry's Apply and concurrently with earlier
+	// ones, except for the entries that a node applies while it catches up. It must not wait for I/O.
+	VisitWriteScopes(visit func(Scope))
 }
 
 // AppliedState is what the state machine stores atomically with the effect of the entries up to Index.
@@ -75,13 +85,9 @@ type StateMachine interface {
 	// Every finish is called, in order. One may be concurrent with the next StartApply, which may wait for it, but it
 	// returns before the StartApply after that. Once one has failed, the later ones must fail too.
 	StartApply(entries []Entry, state AppliedState) (finish func() (results []any, err error))
-	// Prefetch announces an entry that has reached the log but may never commit. It is only a hint: Apply also receives
-	// entries without it. It must not block, and is concurrent with Apply.
-	Prefetch(entry Entry)
-	// GetWriteScope returns the scope that a committed command can change, or false if it affects only reads of
-	// WholeState. It is called in log order ahead of Apply and concurrently with it, except for the commands that a
-	// node applies while it catches up. It must not block.
-	GetWriteScope(command []byte) (scope Scope, isWrite bool)
+	// DecodeCommands returns the value of entry.Decoded. It is called once for an entry with commands, mostly as soon
+	// as the entry reaches the log, so the entry may never commit. It must not block, and is concurrent with Apply.
+	DecodeCommands(entry Entry) DecodedCommands
 	// GetAppliedState returns the state of the last Apply or RestoreCheckpoint, or the zero value for a new store.
 	GetAppliedState() AppliedState
 	// GetFlushedIndex returns an applied index that survives a crash (R15). It is concurrent with Apply.

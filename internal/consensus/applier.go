@@ -44,7 +44,8 @@ type applier struct {
 	prepareVersion    func(protocol.ClusterVersion) error
 	state             atomic.Pointer[appliedGroup]
 	// clock is set between the two OnLeadership calls of a term.
-	clock atomic.Pointer[leaderClock]
+	clock    atomic.Pointer[leaderClock]
+	upcoming upcomingEntries
 
 	// startedState includes the entries of an Apply that has not finished.
 	startedState appliedGroup
@@ -71,6 +72,7 @@ func (a *applier) loadState() error {
 	}
 	if err == nil {
 		a.startedState = *state
+		a.upcoming.reset(state.index)
 		a.state.Store(state)
 	}
 	return err
@@ -93,24 +95,60 @@ func (g appliedGroup) encode() (AppliedState, error) {
 	return AppliedState{Index: g.index, Term: g.term, ClusterVersion: g.version, Group: group}, err
 }
 
+func hasCommands(logEntry *raftpb.Entry) bool {
+	return logEntry.GetType() == raftpb.EntryNormal && len(logEntry.Data) > 0
+}
+
+// decodeEntry returns only the index and the term of an entry without commands.
+func (a *applier) decodeEntry(logEntry *raftpb.Entry) (Entry, error) {
+	entry := Entry{Index: logEntry.GetIndex(), Term: logEntry.GetTerm()}
+	if !hasCommands(logEntry) {
+		return entry, nil
+	}
+	err := decodeCommands(&entry, logEntry.Data)
+	if err == nil {
+		entry.Decoded = a.stateMachine.DecodeCommands(entry)
+	}
+	return entry, err
+}
+
+// prefetchEntries decodes entries that have reached the log, so that the state machine's preparations overlap their
+// replication.
 func (a *applier) prefetchEntries(logEntries []*raftpb.Entry) {
 	for _, logEntry := range logEntries {
-		entry := Entry{Index: logEntry.GetIndex(), Term: logEntry.GetTerm()}
-		// startEntries reports a malformed entry.
-		if logEntry.GetType() == raftpb.EntryNormal && decodeCommands(&entry, logEntry.Data) == nil {
-			a.stateMachine.Prefetch(entry)
+		if !a.upcoming.hasRoom() {
+			return
+		}
+		// takeEntries reports a malformed entry.
+		if entry, err := a.decodeEntry(logEntry); err == nil {
+			a.upcoming.add(entry)
 		}
 	}
 }
 
-// startEntries is StateMachine.StartApply for the committed entries that follow those of its last call.
-func (a *applier) startEntries(logEntries []*raftpb.Entry) (finish func() ([]any, error)) {
-	var entries []Entry
+// takeEntries returns the decoded form of committed entries.
+func (a *applier) takeEntries(logEntries []*raftpb.Entry) (entries []Entry, err error) {
+	entries = make([]Entry, len(logEntries))
+	for i, logEntry := range logEntries {
+		var isDecoded bool
+		if entries[i], isDecoded = a.upcoming.take(logEntry.GetIndex(), logEntry.GetTerm()); isDecoded {
+			continue
+		}
+		if entries[i], err = a.decodeEntry(logEntry); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// startEntries is StateMachine.StartApply for the committed entries that follow those of its last call. entries is the
+// result of takeEntries for logEntries.
+func (a *applier) startEntries(logEntries []*raftpb.Entry, entries []Entry) (finish func() ([]any, error)) {
 	var applied AppliedState
 	previousVersion := a.startedState.version
 	if a.decodeError == nil {
 		a.startedState.version = max(previousVersion, a.getInitialVersion())
-		entries, applied, a.decodeError = a.startedState.advance(logEntries)
+		applied, a.decodeError = a.startedState.advance(logEntries, entries)
 	}
 	if a.decodeError == nil && applied.ClusterVersion > previousVersion {
 		a.decodeError = a.prepareVersion(applied.ClusterVersion)
@@ -131,36 +169,37 @@ func (a *applier) startEntries(logEntries []*raftpb.Entry) (finish func() ([]any
 
 // applyEntries runs both stages of an Apply whose results nobody waits for.
 func (a *applier) applyEntries(logEntries []*raftpb.Entry) error {
-	_, err := a.startEntries(logEntries)()
+	entries, err := a.takeEntries(logEntries)
+	if err == nil {
+		_, err = a.startEntries(logEntries, entries)()
+	}
 	return err
 }
 
-// advance decodes logEntries and moves g past them.
-func (g *appliedGroup) advance(logEntries []*raftpb.Entry) ([]Entry, AppliedState, error) {
-	entries := make([]Entry, len(logEntries))
+// advance moves g past logEntries, and completes those of entries that have no commands.
+func (g *appliedGroup) advance(logEntries []*raftpb.Entry, entries []Entry) (AppliedState, error) {
 	for i, logEntry := range logEntries {
 		if logEntry.GetIndex() != g.index+1 {
 			panic(fmt.Sprintf("consensus: entry %d follows applied index %d", logEntry.GetIndex(), g.index))
 		}
-		entries[i] = Entry{Index: logEntry.GetIndex(), Term: logEntry.GetTerm(), LogTime: g.logTime, ClusterVersion: g.version}
+		if !hasCommands(logEntry) {
+			entries[i].LogTime, entries[i].ClusterVersion = g.logTime, g.version
+		}
 		var err error
 		if logEntry.GetType() == raftpb.EntryConfChange {
 			_, g.configuration, err = decodeConfigurationEntry(logEntry)
 			entries[i].ClusterVersion = g.configuration.GetClusterVersion()
 			g.version = max(g.version, entries[i].ClusterVersion)
-		} else {
-			err = decodeCommands(&entries[i], logEntry.Data)
 		}
 		if err != nil {
-			return nil, AppliedState{}, err
+			return AppliedState{}, err
 		}
 		if version := entries[i].ClusterVersion; version != g.version {
-			return nil, AppliedState{}, fmt.Errorf("entry %d has cluster version %d, expected %d", g.index+1, version, g.version)
+			return AppliedState{}, fmt.Errorf("entry %d has cluster version %d, expected %d", g.index+1, version, g.version)
 		}
 		g.index, g.term, g.logTime = entries[i].Index, entries[i].Term, entries[i].LogTime
 	}
-	applied, err := g.encode()
-	return entries, applied, err
+	return g.encode()
 }
 
 // announceLeadership reports a change of leadership. leaderTerm is the term that the node leads, or 0.

@@ -14,7 +14,9 @@ type applyTask struct {
 	// leaderTerm is the term that the Raft loop led when the entries committed, or 0.
 	leaderTerm uint64
 	entries    []*raftpb.Entry
-	responses  []*raftpb.Message
+	// decoded is the result of takeEntries for entries.
+	decoded   []Entry
+	responses []*raftpb.Message
 	// proposals has one element per command of entries, or none if another leader proposed them. Without entries,
 	// their outcome is unknown.
 	proposals []Proposal
@@ -39,6 +41,11 @@ type applyPipeline struct {
 }
 
 func (r *raftLoop) enqueueCommittedEntries(message *raftpb.Message) {
+	decoded, err := r.node.applier.takeEntries(message.Entries)
+	if err != nil {
+		r.stop(err)
+		return
+	}
 	var leaderTerm uint64
 	var proposals []Proposal
 	if r.leader != nil {
@@ -49,10 +56,10 @@ func (r *raftLoop) enqueueCommittedEntries(message *raftpb.Message) {
 		r.applies.queue = append(r.applies.queue, &applyTask{leaderTerm: leaderTerm})
 	}
 	task := r.applies.queue[len(r.applies.queue)-1]
-	task.entries = append(task.entries, message.Entries...)
+	task.entries, task.decoded = append(task.entries, message.Entries...), append(task.decoded, decoded...)
 	task.responses = append(task.responses, message.Responses...)
 	task.proposals = append(task.proposals, proposals...)
-	r.stop(r.addUnappliedWrites(message.Entries))
+	r.addUnappliedWrites(decoded)
 }
 
 func (r *raftLoop) startApply() {
@@ -78,7 +85,7 @@ func (t *applyTask) run(applier *applier, previous, progress applyProgress) erro
 	waitForStage(previous.started)
 	var finishApply func() ([]any, error)
 	if len(t.entries) > 0 {
-		finishApply = applier.startEntries(t.entries)
+		finishApply = applier.startEntries(t.entries, t.decoded)
 	}
 	close(progress.started)
 	waitForStage(previous.finished)

@@ -36,12 +36,12 @@ func (m *discardingMachine) StartApply(entries []consensus.Entry, state consensu
 	return func() ([]any, error) { return make([]any, commandCount), nil }
 }
 
-func (m *discardingMachine) GetAppliedState() consensus.AppliedState      { return consensus.AppliedState{} }
-func (m *discardingMachine) GetStateBytes() int64                         { return 0 }
-func (m *discardingMachine) GetFlushedIndex() uint64                      { return m.appliedIndex.Load() }
-func (m *discardingMachine) Prefetch(consensus.Entry)                     {}
-func (m *discardingMachine) GetWriteScope([]byte) (consensus.Scope, bool) { return 0, false }
-func (m *discardingMachine) Flush() error                                 { return nil }
+func (m *discardingMachine) GetAppliedState() consensus.AppliedState { return consensus.AppliedState{} }
+func (m *discardingMachine) GetStateBytes() int64                    { return 0 }
+func (m *discardingMachine) GetFlushedIndex() uint64                 { return m.appliedIndex.Load() }
+func (m *discardingMachine) Flush() error                            { return nil }
+
+func (m *discardingMachine) DecodeCommands(consensus.Entry) consensus.DecodedCommands { return nil }
 
 // loopbackServer is a process on real sockets.
 type loopbackServer struct {

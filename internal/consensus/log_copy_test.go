@@ -15,7 +15,7 @@ type idleMachine struct {
 	StateMachine
 }
 
-func (idleMachine) Prefetch(Entry) {}
+func (idleMachine) DecodeCommands(Entry) DecodedCommands { return nil }
 
 // A source can restart on an old disk after the report that made it one.
 func TestSourceThatFellBehindOverwritesNoEntry(t *testing.T) {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/zalvora/zalstore/internal/base/faulthook"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/readindex"
@@ -70,20 +68,13 @@ func (r *raftLoop) sendReadRound() {
 }
 
 // addUnappliedWrites tells the reads what the committed entries that follow those of its last call can change.
-func (r *raftLoop) addUnappliedWrites(logEntries []*raftpb.Entry) error {
-	for _, logEntry := range logEntries {
-		entry := Entry{Index: logEntry.GetIndex()}
-		if logEntry.GetType() == raftpb.EntryNormal {
-			if err := decodeCommands(&entry, logEntry.Data); err != nil {
-				return err
-			}
-		}
-		for _, command := range entry.Commands {
-			if scope, isWrite := r.node.config.StateMachine.GetWriteScope(command); isWrite {
-				r.reads.AddWrite(entry.Index, scope)
-			}
+func (r *raftLoop) addUnappliedWrites(entries []Entry) {
+	var index uint64
+	addWrite := func(scope Scope) { r.reads.AddWrite(index, scope) }
+	for _, entry := range entries {
+		if index = entry.Index; entry.Decoded != nil {
+			entry.Decoded.VisitWriteScopes(addWrite)
 		}
 	}
-	r.reads.SetCommittedIndex(logEntries[len(logEntries)-1].GetIndex())
-	return nil
+	r.reads.SetCommittedIndex(index)
 }

@@ -143,12 +143,18 @@ func (m *listMachine) applyEntries(entries []consensus.Entry, applied consensus.
 	return results, nil
 }
 
-// GetWriteScope gives each command the scope of its first character.
-func (m *listMachine) GetWriteScope(command []byte) (consensus.Scope, bool) {
-	return consensus.Scope(command[0]), true
+// listCommands gives each command the scope of its first character.
+type listCommands [][]byte
+
+func (c listCommands) VisitWriteScopes(visit func(consensus.Scope)) {
+	for _, command := range c {
+		visit(consensus.Scope(command[0]))
+	}
 }
 
-func (m *listMachine) Prefetch(consensus.Entry) {}
+func (m *listMachine) DecodeCommands(entry consensus.Entry) consensus.DecodedCommands {
+	return listCommands(entry.Commands)
+}
 
 func (m *listMachine) GetAppliedState() consensus.AppliedState {
 	return m.getState().Applied

@@ -20,6 +20,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -135,7 +136,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 }
 
 // applyEffects runs in the second stage of Apply, so its calls are in log order.
-func (c *coordinator) applyEffects(effects *metadata.Effects) {
+func (c *coordinator) applyEffects(effects *state.Effects) {
 	if effects.VolumesChanged || effects.IsRestored {
 		c.liveness.SetVolumes(c.store.ListVolumes())
 	}

@@ -20,7 +20,7 @@ func (s *Store) StartApply(entries []consensus.Entry, applied consensus.AppliedS
 		return func() ([]any, error) { return nil, err }
 	}
 	d, executionStartTime := s.current.Load(), time.Now()
-	results := d.executeEntries(entries)
+	results := s.executeEntries(d, entries)
 	executed := d.endBatch(applied)
 	executionDuration := time.Since(executionStartTime)
 	return func() ([]any, error) {
@@ -46,8 +46,13 @@ func (s *Store) recordApply(commandCount int, executionDuration, commitDuration 
 	}
 }
 
-func (d *database) executeEntries(entries []consensus.Entry) []any {
-	commands, commandCount := d.takeCommands(entries)
+func (s *Store) executeEntries(d *database, entries []consensus.Entry) []any {
+	// Decoding all entries first starts the loading of all their rows.
+	commands, commandCount := make([][]state.Command, len(entries)), 0
+	for index, entry := range entries {
+		commands[index] = s.getCommands(entry)
+		commandCount += len(entry.Commands)
+	}
 	results := make([]any, 0, commandCount)
 	d.beginBatch(commandCount)
 	for index, entry := range entries {

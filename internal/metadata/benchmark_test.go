@@ -37,9 +37,12 @@ func BenchmarkApply(b *testing.B) {
 			w.generateEntries(b.N, traffic, func(entry consensus.Entry) { entries = append(entries, entry) })
 			before := w.getPebbleMetrics()
 			measureCPU(b, func() {
-				for index, entry := range entries {
-					w.Prefetch(entries[min(index+replicatingEntryCount, len(entries)-1)])
-					w.applyEntry(entry)
+				for index := range entries {
+					if next := index + replicatingEntryCount; next < len(entries) {
+						entries[next].Decoded = w.DecodeCommands(entries[next])
+					}
+					w.applyEntry(entries[index])
+					entries[index].Decoded = nil
 				}
 			})
 			after := w.getPebbleMetrics()

@@ -44,7 +44,6 @@ type database struct {
 	flushEnded, flushedIndexRose async.Signal
 	throttle                     writeThrottle
 
-	upcoming        upcomingEntries
 	prefetchQueue   chan func()
 	compactionQueue chan keyRange
 
@@ -109,7 +108,6 @@ func openDatabase(options *Options, directory string, failure *failureLatch) (*d
 		rowCache:         newRowCache(options.getRowCacheBytes()),
 		flushEnded:       async.NewSignal(),
 		flushedIndexRose: async.NewSignal(),
-		upcoming:         upcomingEntries{byIndex: map[uint64]upcomingEntry{}},
 		prefetchQueue:    make(chan func(), prefetchQueueLength),
 		compactionQueue:  make(chan keyRange, 1),
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/metadata/state"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -19,46 +20,60 @@ const (
 	prefetchGroupSize = 16
 )
 
-// Prefetch starts to decode entry and to load its rows, so that both overlap its replication and the Apply of earlier
-// entries. It does nothing if the workers or Apply are too far behind.
-func (s *Store) Prefetch(entry consensus.Entry) {
-	d := s.current.Load()
-	getCommands := sync.OnceValue(func() []state.Command { return d.decodeCommands(entry) })
-	if d.upcoming.tryAdd(entry.Index, upcomingEntry{entry.Term, len(entry.Commands), getCommands}) {
-		async.TrySend(d.prefetchQueue, func() { getCommands() })
-	}
+// decodedEntry implements consensus.DecodedCommands. A worker decodes it, unless its content is needed first.
+type decodedEntry struct {
+	store   *Store
+	encoded [][]byte
+	version protocol.ClusterVersion
+
+	once     sync.Once
+	commands []state.Command
+	writes   []scopedWrite
 }
 
-// takeCommands returns the decoded commands of each entry, and their total number.
-func (d *database) takeCommands(entries []consensus.Entry) (commands [][]state.Command, commandCount int) {
-	commands = make([][]state.Command, len(entries))
-	for index, entry := range entries {
-		// An announced entry of another term has been overwritten.
-		if upcoming, ok := d.upcoming.take(entry.Index); ok && upcoming.term == entry.Term {
-			commands[index] = upcoming.getCommands()
-		} else {
-			commands[index] = d.decodeCommands(entry)
-		}
-		commandCount += len(entry.Commands)
-	}
-	return commands, commandCount
+// DecodeCommands starts to decode entry and to load its rows, so that both overlap its replication and the Apply of
+// earlier entries.
+func (s *Store) DecodeCommands(entry consensus.Entry) consensus.DecodedCommands {
+	decoded := s.newDecodedEntry(entry)
+	async.TrySend(s.current.Load().prefetchQueue, decoded.finishDecoding)
+	return decoded
 }
 
-// decodeCommands also starts to load the possibly cold rows that the commands, or their commits, will read.
-func (d *database) decodeCommands(entry consensus.Entry) []state.Command {
-	commands, keys := state.DecodeCommands(entry.Commands, entry.ClusterVersion), make([]schema.Key, 0,
-		len(entry.Commands))
-	for index := range commands {
-		if write := commands[index].DescribeWrite(); write.Owner != nil {
+func (s *Store) newDecodedEntry(entry consensus.Entry) *decodedEntry {
+	return &decodedEntry{store: s, encoded: entry.Commands, version: entry.ClusterVersion}
+}
+
+// getCommands also accepts an entry that has not passed through DecodeCommands.
+func (s *Store) getCommands(entry consensus.Entry) []state.Command {
+	decoded, isStarted := entry.Decoded.(*decodedEntry)
+	if !isStarted {
+		decoded = s.newDecodedEntry(entry)
+	}
+	decoded.finishDecoding()
+	return decoded.commands
+}
+
+func (e *decodedEntry) finishDecoding() {
+	e.once.Do(e.decode)
+}
+
+// decode also starts to load the possibly cold rows that the commands, or their commits, will read.
+func (e *decodedEntry) decode() {
+	e.commands, e.writes = state.DecodeCommands(e.encoded, e.version), make([]scopedWrite, len(e.encoded))
+	keys := make([]schema.Key, 0, len(e.commands))
+	for index := range e.commands {
+		write := e.commands[index].DescribeWrite()
+		e.writes[index] = newScopedWrite(write)
+		if write.Owner != nil {
 			keys = append(keys, schema.MakeOwnerKey(write.Owner))
 		} else if write.Kind == state.WritesObject {
 			keys = append(keys, schema.MakeObjectKey(write.Name.Bucket, write.Name.Key))
 		}
 	}
+	d := e.store.current.Load()
 	for group := range slices.Chunk(keys, prefetchGroupSize) {
 		async.TrySend(d.prefetchQueue, func() { d.loadRows(group) })
 	}
-	return commands
 }
 
 func (d *database) runPrefetches(ctx context.Context) {

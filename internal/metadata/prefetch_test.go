@@ -17,8 +17,8 @@ func (f *fixture) hasObject(key string) bool {
 func TestPrefetchedEntryTakesEffectOnlyIfApplied(t *testing.T) {
 	f := newFixture(t, testLimits)
 	kept := f.appendEntry(f.newMutationCommand(newPutEmpty("kept")))[0]
-	f.Prefetch(kept)
-	f.Prefetch(f.appendEntry(f.newMutationCommand(newPutEmpty("overwritten")))[0])
+	kept.Decoded = f.DecodeCommands(kept)
+	f.DecodeCommands(f.appendEntry(f.newMutationCommand(newPutEmpty("overwritten")))[0])
 	require.False(t, f.hasObject("kept"))
 
 	f.log, f.term = f.log[:len(f.log)-1], f.term+1
@@ -26,14 +26,4 @@ func TestPrefetchedEntryTakesEffectOnlyIfApplied(t *testing.T) {
 	require.True(t, f.hasObject("kept"))
 	require.True(t, f.hasObject("replacement"))
 	require.False(t, f.hasObject("overwritten"))
-	require.Zero(t, f.current.Load().upcoming.commandCount)
-}
-
-func TestPrefetchedCommandsAreBounded(t *testing.T) {
-	f := newFixture(t, testLimits)
-	commands := make([][]byte, maxUpcomingCommandCount/2)
-	for offset := range uint64(4) {
-		f.Prefetch(consensus.Entry{Index: 2 + offset, Term: f.term, Commands: commands})
-	}
-	require.Equal(t, maxUpcomingCommandCount, f.current.Load().upcoming.commandCount)
 }

@@ -13,7 +13,9 @@ import (
 func (f *fixture) getWriteScope(command *protocol.Command) (scope consensus.Scope, isWrite bool) {
 	encoded, err := command.MarshalVT()
 	require.NoError(f.t, err)
-	return f.GetWriteScope(encoded)
+	decoded := f.DecodeCommands(consensus.Entry{Commands: [][]byte{encoded}, ClusterVersion: f.version})
+	decoded.VisitWriteScopes(func(visited consensus.Scope) { scope, isWrite = visited, true })
+	return scope, isWrite
 }
 
 // applyWithinScope applies command, and checks that it changes no lookup outside its write scope.
