@@ -42,7 +42,7 @@ func (c *coordinator) checkCallerVersion(request rpc.Message) error {
 	if version >= protocol.SupportedClusterVersion {
 		return nil
 	}
-	return protocol.CheckSupportedVersion("gateway or client", version, c.node.GetStatus().ClusterVersion)
+	return protocol.CheckSupportedVersion("gateway or client", version, c.store.GetClusterVersion())
 }
 
 // recordRequest lists the sender of request, if it is old, until connection ends.

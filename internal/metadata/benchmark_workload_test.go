@@ -71,6 +71,7 @@ func (w *workload) getLogTime() int64 {
 func (w *workload) newRequest() *protocol.Request {
 	return &protocol.Request{
 		Id: w.makeRandomBytes(), DeadlineLogTime: w.getLogTime() + testDeadlineMillis, HasIdempotencyToken: true,
+		SupportedVersion: protocol.SupportedClusterVersion,
 	}
 }
 
@@ -97,6 +98,7 @@ func (w *workload) newPut(key string) (prepareCommand, commitCommand *protocol.C
 		prepare.VolumeIds = append(prepare.VolumeIds, id)
 		commit.Votes = append(commit.Votes, &protocol.Vote{
 			VolumeId: id, Epoch: 1, LogPosition: w.putCount << 12, Checksum: write.Checksum,
+			SupportedVersion: protocol.SupportedClusterVersion,
 		})
 	}
 	return wrapPrepare(prepare), wrapCommit(commit)
@@ -173,6 +175,7 @@ func (w *workload) generateCopyEntries(copyCount, copiesPerEntry int) (entries [
 			}))
 			vote := &protocol.Vote{
 				VolumeId: destinationID, Epoch: 1, LogPosition: w.putCount << 12, Checksum: chunk.Checksum,
+				SupportedVersion: protocol.SupportedClusterVersion,
 			}
 			if commits = append(commits, wrapCommit(&protocol.Commit{TransactionId: id,
 				Votes: []*protocol.Vote{vote}})); len(commits) > inDoubtCount {

@@ -302,6 +302,7 @@ func newDeletionsDone(id protocol.VolumeID, cursor []byte) *protocol.Command {
 func newRegistration(number int) *protocol.Command {
 	registration := &protocol.RegisterVolume{
 		DiskId: fmt.Appendf(nil, "d%d", number), Address: fmt.Sprintf("v%d", number),
+		SupportedVersion: protocol.SupportedClusterVersion,
 	}
 	return &protocol.Command{Operation: &protocol.Command_RegisterVolume{RegisterVolume: registration}}
 }

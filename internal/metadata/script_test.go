@@ -65,11 +65,15 @@ type script struct {
 func (s *script) runStep(line string) string {
 	switch verb, text, _ := strings.Cut(line, " "); verb {
 	case "command":
-		return formatOutcome(s.apply(parseMessage(s.t, text, &protocol.Command{})))
+		command := parseMessage(s.t, text, &protocol.Command{})
+		if registration := command.GetRegisterVolume(); registration != nil {
+			registration.SupportedVersion = s.getSenderVersion()
+		}
+		return formatOutcome(s.apply(command))
 	case "mutate":
 		mutation := parseMessage(s.t, text, &protocol.Mutation{})
 		if request := mutation.Request; request != nil {
-			request.Id = makeRequestID(string(request.Id))
+			request.Id, request.SupportedVersion = makeRequestID(string(request.Id)), s.getSenderVersion()
 		}
 		return formatOutcome(s.mutate(mutation))
 	case "lookup":

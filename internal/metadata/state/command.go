@@ -77,6 +77,9 @@ func (m *Machine) applyMutation(c *Command, request *protocol.Request) *protocol
 	if outcome != nil {
 		return outcome
 	}
+	if refusal := m.checkSenderVersion("gateway or client", request.SupportedVersion); refusal != nil {
+		return refusal
+	}
 	if c.operation == nil {
 		outcome = newRefusal(protocol.Code_INVALID_ARGUMENT, "mutation has no known operation")
 	} else {
@@ -84,4 +87,13 @@ func (m *Machine) applyMutation(c *Command, request *protocol.Request) *protocol
 	}
 	m.outcomes.store(request, outcome, m.logTime)
 	return outcome
+}
+
+// checkSenderVersion returns a refusal if a command comes from a program that is too old for the cluster (R18). It is
+// not the outcome of a request, which an upgraded program may repeat.
+func (m *Machine) checkSenderVersion(sender string, supportedVersion protocol.ClusterVersion) *protocol.Outcome {
+	if err := protocol.CheckSupportedVersion(sender, supportedVersion, m.state.ClusterVersion); err != nil {
+		return newRefusal(protocol.Code_UNSUPPORTED_VERSION, "%v", err)
+	}
+	return nil
 }

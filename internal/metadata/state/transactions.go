@@ -91,6 +91,9 @@ func (m *Machine) decideWrite(
 	if outcome = m.outcomes.findFinal(write.Request, m.logTime); outcome != nil {
 		return outcome, false
 	}
+	if refusal := m.checkSenderVersion("gateway or client", write.Request.SupportedVersion); refusal != nil {
+		return refusal, false
+	}
 	if refusal := m.checkVotes(prepare, votes); refusal != nil {
 		return refusal, false // An abort is not the request's outcome (R5).
 	}

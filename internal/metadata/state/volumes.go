@@ -20,6 +20,9 @@ func (m *Machine) updateVolume(v *volume, change func(*protocol.Volume)) {
 }
 
 func (m *Machine) registerVolume(registration *protocol.RegisterVolume) *protocol.Outcome {
+	if refusal := m.checkSenderVersion("volume", registration.SupportedVersion); refusal != nil {
+		return refusal
+	}
 	v, refusal := m.findOrAddVolume(registration)
 	if refusal != nil {
 		return refusal

@@ -30,6 +30,8 @@ func (m *Machine) checkVotes(prepare *protocol.Prepare, votes []*protocol.Vote) 
 			problem = "has not voted"
 		case vote.Epoch != v.description.Epoch:
 			problem = fmt.Sprintf("voted in epoch %d, expected %d", vote.Epoch, v.description.Epoch)
+		case vote.SupportedVersion < m.state.ClusterVersion:
+			problem = fmt.Sprintf("supports only version %d, expected %d", vote.SupportedVersion, m.state.ClusterVersion)
 		case v.description.NeedsAudit:
 			problem = "needs an audit"
 		case vote.Checksum != prepare.Write.Checksum:
