@@ -20,10 +20,16 @@ const (
 )
 
 // LockDataDirectory creates directory if necessary and locks it until the result is closed. It fails if another
-// process holds the lock, or if the directory belongs to another role or format version.
+// process holds the lock, if the directory belongs to another role or format version, or if it is new and its file
+// system is not mounted.
 func LockDataDirectory(fs vfs.FS, directory, role string) (io.Closer, error) {
 	if directory == "" {
 		return nil, errors.New("data directory is not set")
+	}
+	if _, err := fs.Stat(fs.PathJoin(directory, roleFileName)); errors.Is(err, os.ErrNotExist) {
+		if err := checkMounted(fs, directory); err != nil {
+			return nil, err
+		}
 	}
 	if err := CreateDirectory(fs, directory); err != nil {
 		return nil, err
@@ -59,9 +65,11 @@ func CheckRole(fs vfs.FS, directory, role string) error {
 	return err
 }
 
+// claimRole replaces a missing or damaged role file. Every other file has its own version, and the node raises the
+// directory's version again.
 func claimRole(fs vfs.FS, directory, role string) error {
 	err := CheckRole(fs, directory, role)
-	if errors.Is(err, os.ErrNotExist) {
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) {
 		return WriteStateFile(fs, fs.PathJoin(directory, roleFileName), firstDirectoryVersion, []byte(role))
 	}
 	return err

@@ -2,13 +2,14 @@ package disk
 
 import (
 	"errors"
+	"syscall"
 	"unsafe"
 )
 
 // minDirectWriteBytes is the size from which a write bypasses the page cache (journal/direct-io.md).
 const minDirectWriteBytes = 128 << 10
 
-// dualFile is a file that is also open for direct I/O, which it uses for large writes.
+// dualFile is a file that is also open for direct I/O, which it uses for large writes and uncached reads.
 type dualFile struct {
 	osFile
 	direct osFile
@@ -24,6 +25,14 @@ func (f dualFile) WritePages(offset int64, buffers ...[]byte) error {
 		return f.direct.WritePages(offset, buffers...)
 	}
 	return f.osFile.WritePages(offset, buffers...)
+}
+
+func (f dualFile) ReadUncached(destination []byte, offset int64) (int, error) {
+	readBytes, err := f.direct.ReadAt(destination, offset)
+	if errors.Is(err, syscall.EINVAL) { // The request is not aligned to the device's sectors.
+		return f.ReadAt(destination, offset)
+	}
+	return readBytes, err
 }
 
 func (f dualFile) Close() error {

@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -52,4 +53,19 @@ func TestReadsSeeAdjacentDirectAndBufferedWrites(t *testing.T) {
 	_, err = file.ReadAt(actual, 0)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual))
+}
+
+func TestUncachedReadSeesUnsyncedWritesAtAnyAlignment(t *testing.T) {
+	file, err := OS.OpenSparseFile(filepath.Join(t.TempDir(), "segment"))
+	require.NoError(t, err)
+	defer file.Close()
+	expected := bytes.Repeat([]byte("0123456789abcdef"), 4*PageBytes/16)
+	require.NoError(t, file.WritePages(0, expected))
+	require.NoError(t, file.Truncate(int64(len(expected)-5)))
+	for _, offset := range []int{0, 7, PageBytes} {
+		actual := make([]byte, 16*PageBytes)
+		readBytes, err := file.ReadUncached(actual, int64(offset))
+		require.ErrorIs(t, err, io.EOF)
+		require.Equal(t, expected[offset:len(expected)-5], actual[:readBytes])
+	}
 }

@@ -4,6 +4,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,9 @@ type FS interface {
 type SparseFile interface {
 	io.ReaderAt
 	io.Closer
+	// ReadUncached is ReadAt from the device, even if the page cache holds the range. The offset, the length and the
+	// address of destination should be multiples of PageBytes; other reads use the cache.
+	ReadUncached(destination []byte, offset int64) (int, error)
 	// WritePages writes the concatenation of buffers at offset. The offset and each length are multiples of PageBytes.
 	WritePages(offset int64, buffers ...[]byte) error
 	// Sync makes all completed writes and the file's size durable.
@@ -39,6 +43,12 @@ type SparseFile interface {
 // IsFull reports whether err means that the file system or a quota has no space left.
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IsDamaged reports whether err means that stored bytes are wrong or that the disk cannot read them.
+func IsDamaged(err error) bool {
+	return errors.Is(err, ErrCorrupt) ||
+		slices.ContainsFunc(damageErrors, func(code error) bool { return errors.Is(err, code) })
 }
 
 // SyncDirectory makes the creation, renaming and removal of the entries of directory durable.

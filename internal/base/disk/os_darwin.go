@@ -25,3 +25,5 @@ func (f osFile) PunchHole(offset, length int64) error {
 		return unix.FcntlFstore(uintptr(descriptor), unix.F_PUNCHHOLE, &unix.Fstore_t{Offset: offset, Length: length})
 	})
 }
+
+var damageErrors = []error{unix.EIO}

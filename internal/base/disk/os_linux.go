@@ -35,3 +35,6 @@ func (f osFile) PunchHole(offset, length int64) error {
 		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	})
 }
+
+// ext4 and XFS report damaged metadata as EUCLEAN or EBADMSG, and the block layer a medium error as ENODATA.
+var damageErrors = []error{unix.EIO, unix.EUCLEAN, unix.EBADMSG, unix.ENODATA}

@@ -56,7 +56,7 @@ func replaceFile(fs vfs.FS, path string, encoded []byte) error {
 }
 
 // ReadStateFile returns the content that WriteStateFile stored with formatVersion. The error wraps os.ErrNotExist if
-// the file is missing, and ErrCorrupt if it is damaged.
+// the file is missing, and ErrCorrupt if it is damaged or unreadable.
 func ReadStateFile(fs vfs.FS, path string, formatVersion uint32) ([]byte, error) {
 	content, _, err := readVersionedStateFile(fs, path, formatVersion, formatVersion)
 	return content, err
@@ -67,7 +67,9 @@ func readVersionedStateFile(
 	fs vfs.FS, path string, minVersion, maxVersion uint32,
 ) (content []byte, version uint32, err error) {
 	encoded, err := readFile(fs, path)
-	if err != nil {
+	if IsDamaged(err) {
+		return nil, 0, fmt.Errorf("read %s: %w: %w", path, ErrCorrupt, err)
+	} else if err != nil {
 		return nil, 0, fmt.Errorf("read %s: %w", path, err)
 	}
 	checksumOffset := len(encoded) - crc32.Size
@@ -78,8 +80,10 @@ func readVersionedStateFile(
 	if actual := crc32.Checksum(encoded[:checksumOffset], castagnoliTable); actual != expected {
 		return nil, 0, fmt.Errorf("read %s: %w: checksum %08x, expected %08x", path, ErrCorrupt, actual, expected)
 	}
-	if version = binary.LittleEndian.Uint32(encoded[len(stateFileMagic):]); version < minVersion || version > maxVersion {
-		return nil, 0, fmt.Errorf("read %s: format version is %d, but this build supports only %d", path, version, maxVersion)
+	if version = binary.LittleEndian.Uint32(encoded[len(stateFileMagic):]); version < minVersion ||
+		version > maxVersion {
+		return nil, 0, fmt.Errorf("read %s: format version is %d, but this build supports only %d", path, version,
+			maxVersion)
 	}
 	return encoded[stateFileHeaderBytes:checksumOffset], version, nil
 }

@@ -91,21 +91,41 @@ func (fs *FS) Crash(random *rand.Rand) *FS {
 
 // FlipBit inverts the lowest bit of the byte at offset, on the disk and in the page cache. A hole stays unchanged.
 func (fs *FS) FlipBit(name string, offset int64) error {
+	return fs.damageFile(name, offset, func(node *inode) {
+		flipBit(node.pages, offset)
+		flipBit(node.durablePages, offset)
+	})
+}
+
+// FlipBitOnDisk is FlipBit that leaves the page cache intact.
+func (fs *FS) FlipBitOnDisk(name string, offset int64) error {
+	return fs.damageFile(name, offset, func(node *inode) { flipBit(node.durablePages, offset) })
+}
+
+// SetUnreadable selects whether reads of the page at offset fail with EIO. As with a sector that the drive remaps,
+// writing or freeing the page ends that.
+func (fs *FS) SetUnreadable(name string, offset int64, isUnreadable bool) error {
+	return fs.damageFile(name, offset, func(node *inode) { node.setUnreadable(offset/disk.PageBytes, isUnreadable) })
+}
+
+func (fs *FS) damageFile(name string, offset int64, damage func(*inode)) error {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	node, err := fs.findInode(name)
 	if err != nil {
-		return fmt.Errorf("flip bit in %s: %w", name, err)
+		return fmt.Errorf("damage %s: %w", name, err)
 	}
 	if offset < 0 || offset >= node.size {
-		return fmt.Errorf("flip bit in %s: offset %d is outside its %d bytes", name, offset, node.size)
+		return fmt.Errorf("damage %s: offset %d is outside its %d bytes", name, offset, node.size)
 	}
-	for _, pages := range []map[int64]*page{node.pages, node.durablePages} {
-		if content := pages[offset/disk.PageBytes]; content != nil {
-			flipped := *content
-			flipped[offset%disk.PageBytes] ^= 1
-			pages[offset/disk.PageBytes] = &flipped
-		}
-	}
+	damage(node)
 	return nil
+}
+
+func flipBit(pages map[int64]*page, offset int64) {
+	if content := pages[offset/disk.PageBytes]; content != nil {
+		flipped := *content
+		flipped[offset%disk.PageBytes] ^= 1
+		pages[offset/disk.PageBytes] = &flipped
+	}
 }

@@ -47,12 +47,31 @@ func (f *file) Read(destination []byte) (int, error) {
 	return 0, err
 }
 
-func (f *file) ReadAt(destination []byte, offset int64) (readBytes int, err error) {
+func (f *file) ReadAt(destination []byte, offset int64) (int, error) {
+	return f.readPages(destination, offset, func(int64) map[int64]*page { return f.node.pages })
+}
+
+// ReadUncached returns the durable pages, and the dirty ones, which the kernel would write first.
+func (f *file) ReadUncached(destination []byte, offset int64) (int, error) {
+	return f.readPages(destination, offset, func(pageIndex int64) map[int64]*page {
+		if _, isDirty := f.node.dirtyPages[pageIndex]; isDirty {
+			return f.node.pages
+		}
+		return f.node.durablePages
+	})
+}
+
+func (f *file) readPages(
+	destination []byte, offset int64, selectPages func(pageIndex int64) map[int64]*page,
+) (readBytes int, err error) {
 	err = f.runOperation(Read, func() error {
 		available := destination[:min(int64(len(destination)), max(f.node.size-offset, 0))]
 		for readBytes < len(available) {
-			position := offset + int64(readBytes)
-			readBytes += copy(available[readBytes:], getPage(f.node.pages, position/disk.PageBytes)[position%disk.PageBytes:])
+			pageIndex, pageOffset := (offset+int64(readBytes))/disk.PageBytes, (offset+int64(readBytes))%disk.PageBytes
+			if slices.Contains(f.node.unreadablePages, pageIndex) {
+				return syscall.EIO
+			}
+			readBytes += copy(available[readBytes:], getPage(selectPages(pageIndex), pageIndex)[pageOffset:])
 		}
 		return nil
 	})
@@ -154,7 +173,7 @@ func (f *file) GetSize() (size, allocatedBytes int64, err error) {
 func (f *file) Stat() (vfs.FileInfo, error) {
 	f.fs.mutex.Lock()
 	defer f.fs.mutex.Unlock()
-	info := fileInfo{name: path.Base(f.name), size: f.node.size, mode: 0o700}
+	info := fileInfo{name: path.Base(f.name), size: f.node.size, mode: 0o700, node: f.node}
 	if f.node.isDirectory() {
 		info.mode |= os.ModeDir
 	}
@@ -171,6 +190,7 @@ type fileInfo struct {
 	name string
 	size int64
 	mode os.FileMode
+	node *inode
 }
 
 func (i fileInfo) Name() string         { return i.name }
@@ -178,5 +198,5 @@ func (i fileInfo) Size() int64          { return i.size }
 func (i fileInfo) Mode() os.FileMode    { return i.mode }
 func (i fileInfo) IsDir() bool          { return i.mode.IsDir() }
 func (fileInfo) ModTime() time.Time     { return time.Time{} }
-func (fileInfo) Sys() any               { return nil }
+func (i fileInfo) Sys() any             { return i.node }
 func (fileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }

@@ -25,7 +25,9 @@ type inode struct {
 	// pages and durablePages map a page index to its content. A hole has no entry.
 	pages, durablePages map[int64]*page
 	dirtyPages          map[int64]struct{}
-	lockHolder          *file
+	// unreadablePages holds page indexes. Copies of a disk share it, so it is replaced and never modified.
+	unreadablePages []int64
+	lockHolder      *file
 
 	children, durableChildren map[string]*inode
 	unsyncedChanges           []entryChange
@@ -74,6 +76,15 @@ func getPage(pages map[int64]*page, index int64) *page {
 func (n *inode) setPage(index int64, content *page) {
 	setOrDelete(n.pages, index, content)
 	n.dirtyPages[index] = struct{}{}
+	n.setUnreadable(index, false)
+}
+
+func (n *inode) setUnreadable(index int64, isUnreadable bool) {
+	n.unreadablePages = slices.DeleteFunc(slices.Clone(n.unreadablePages),
+		func(other int64) bool { return other == index })
+	if isUnreadable {
+		n.unreadablePages = append(n.unreadablePages, index)
+	}
 }
 
 func (n *inode) sync() {
@@ -101,7 +112,7 @@ func (n *inode) clone(clones map[*inode]*inode) *inode {
 		return clones[n]
 	}
 	result := &inode{
-		size: n.size, durableSize: n.durableSize,
+		size: n.size, durableSize: n.durableSize, unreadablePages: n.unreadablePages,
 		pages: maps.Clone(n.pages), durablePages: maps.Clone(n.durablePages), dirtyPages: maps.Clone(n.dirtyPages),
 	}
 	clones[n] = result
