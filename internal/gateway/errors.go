@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/base/disconnect"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/gateway/socket"
 )
@@ -18,6 +19,7 @@ var clientErrorCodes = []struct {
 	code  s3error.Code
 }{
 	{client.ErrOutcomeUnknown, s3error.ServiceUnavailable},
+	{disconnect.ErrDisconnected, s3error.InvalidRequest},
 	{client.ErrOverloaded, s3error.SlowDown},
 	{client.ErrUnreadable, s3error.ServiceUnavailable},
 	{client.ErrUnavailable, s3error.ServiceUnavailable},
@@ -91,7 +93,7 @@ func (h *handler) reportError(r *request, err error) {
 	requestID := rand.Text()
 	isServerError := s3Err.Code.IsServerError()
 	codeLabel := s3Err.Code.Name
-	if errors.Is(err, socket.ErrWriteFailed) {
+	if errors.Is(err, socket.ErrWriteFailed) || errors.Is(err, disconnect.ErrDisconnected) {
 		codeLabel = "ClientDisconnected"
 	} else if isServerError && h.errorLogLimiter.Allow() {
 		h.logger.Warn("S3 request failed", "operation", r.operation.name, "bucket", r.bucket, "key", r.key, "request_id", requestID, "error", err)

@@ -35,7 +35,7 @@ func (r *request) sendKeepalives(interval time.Duration, isDone <-chan struct{})
 			r.setHeader("Content-Type", xmlContentType)
 			r.sendStatus(http.StatusOK)
 		}
-		// The work continues after a failed write, so that the client's retry finds it done.
+		// A write fails after a disconnect, which work notices by itself (R23).
 		_, _ = io.WriteString(r.writer, text)
 		_ = http.NewResponseController(r.writer).Flush()
 	}

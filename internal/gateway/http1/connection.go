@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/zalvora/zalstore/internal/base/disconnect"
 )
 
 // lingerTimeout is how long a closing connection accepts input. Unread input makes the kernel reset the connection,
@@ -55,6 +57,9 @@ func newConnection(server *Server, socket net.Conn) *connection {
 
 // serveRequests starts no request after acceptContext has ended, and closes the socket when ctx does.
 func (c *connection) serveRequests(acceptContext, ctx context.Context) {
+	if detector, ok := getTransport(c.socket).(disconnect.Detector); ok {
+		ctx = disconnect.WithDetector(ctx, detector)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer c.socket.Close()
@@ -75,6 +80,14 @@ func (c *connection) serveRequests(acceptContext, ctx context.Context) {
 			return
 		}
 	}
+}
+
+// getTransport returns the connection below TLS, if socket uses that.
+func getTransport(socket net.Conn) net.Conn {
+	if session, ok := socket.(*tls.Conn); ok {
+		return session.NetConn()
+	}
+	return socket
 }
 
 // serveRequest reports whether the connection can serve another request.

@@ -1,7 +1,8 @@
 // Package http1 serves an http.Handler over HTTP/1.1 with one goroutine per connection. The server of net/http is not
 // used, because it starts a second goroutine and makes an additional read for each request, only to notice a
-// disconnected client (journal/http-server.md). Here a handler notices that when it reads or writes, and its context
-// ends only when the server stops. After it has returned, a handler may keep the strings of a request, but nothing else.
+// disconnected client (journal/http-server.md). Here a handler notices that when it reads or writes, or through
+// disconnect.Check, and its context ends only when the server stops. After it has returned, a handler may keep the
+// strings of a request, but nothing else.
 package http1
 
 import (

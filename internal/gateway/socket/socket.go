@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/zalvora/zalstore/internal/base/disconnect"
 	"github.com/zalvora/zalstore/internal/base/tcp"
 )
 
@@ -61,6 +62,7 @@ func limitUnsentBytes(conn *net.TCPConn) {
 // transport is implemented by *tcp.Conn.
 type transport interface {
 	net.Conn
+	disconnect.Detector
 	WriteWithPrefix(prefix, data []byte) (int, error)
 }
 
@@ -71,6 +73,12 @@ type genericTransport struct {
 
 func (t genericTransport) WriteWithPrefix(prefix, data []byte) (int, error) {
 	return t.Write(slices.Concat(prefix, data))
+}
+
+// IsDisconnected is always false for a connection that is no disconnect.Detector.
+func (t genericTransport) IsDisconnected() bool {
+	detector, ok := t.Conn.(disconnect.Detector)
+	return ok && detector.IsDisconnected()
 }
 
 // Conn is a connection that manages its own write deadline.

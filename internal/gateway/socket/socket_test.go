@@ -4,7 +4,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,18 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-type pipeTransport struct {
-	net.Conn
-}
-
-func (p pipeTransport) WriteWithPrefix(prefix, data []byte) (int, error) {
-	return p.Write(slices.Concat(prefix, data))
-}
-
 func newPipe(t *testing.T) (*Conn, net.Conn) {
 	server, peer := net.Pipe()
 	t.Cleanup(func() { server.Close() })
-	return &Conn{transport: pipeTransport{server}, idleTimeout: time.Minute}, peer
+	return &Conn{transport: genericTransport{server}, idleTimeout: time.Minute}, peer
 }
 
 func TestWriteTimesOutOnlyWhenIdle(t *testing.T) {

@@ -27,6 +27,7 @@ type pipe struct {
 	from, to      *Host
 	segments      []segment
 	bufferedBytes int
+	hasSeenClose  bool
 	readError     error
 	writeError    error
 	readDeadline  time.Time
@@ -143,6 +144,20 @@ func (c *connection) Write(data []byte) (int, error) {
 		output.waitForChange(output.writeDeadline)
 	}
 	return 0, output.writeError
+}
+
+// IsDisconnected implements disconnect.Detector. A close arrives like data: after the link's delay, and not while the
+// link is blocked.
+func (c *connection) IsDisconnected() bool {
+	defer c.lockFabric()()
+	input := c.input
+	if input.readError != nil || len(input.segments) == 0 {
+		return input.readError != nil
+	}
+	isBlocked, _ := input.from.fabric.getLinkState(input.from.name, input.to.name)
+	last := input.segments[len(input.segments)-1]
+	input.hasSeenClose = input.hasSeenClose || last.data == nil && !isBlocked && hasPassed(last.deliveryTime)
+	return input.hasSeenClose
 }
 
 func (c *connection) Close() error {

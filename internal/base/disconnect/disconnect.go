@@ -1,0 +1,35 @@
+// Package disconnect tells a write whether its sender has given up (R23).
+package disconnect
+
+import (
+	"context"
+	"errors"
+
+	"github.com/zalvora/zalstore/internal/base/async"
+)
+
+// ErrDisconnected means that the sender of a request has closed or reset its connection, or shut down its sending side.
+var ErrDisconnected = errors.New("the sender of the request has disconnected")
+
+// Detector is implemented by the server's end of a connection.
+type Detector interface {
+	// IsDisconnected reports whether this machine has received the peer's close, half-close or reset, even if unread
+	// bytes precede it. It does not block, reads nothing, and is safe for concurrent use.
+	IsDisconnected() bool
+}
+
+type detectorKey struct{}
+
+// WithDetector returns a context for the requests that arrive through detector's connection.
+func WithDetector(ctx context.Context, detector Detector) context.Context {
+	return context.WithValue(ctx, detectorKey{}, detector)
+}
+
+// Check returns an error if ctx has ended or its sender has disconnected. A write calls it in each attempt, after it
+// has taken its position in the key's queue and before it sends anything that a leader could commit.
+func Check(ctx context.Context) error {
+	if detector, ok := ctx.Value(detectorKey{}).(Detector); ok && detector.IsDisconnected() {
+		return ErrDisconnected
+	}
+	return async.GetContextError(ctx)
+}
