@@ -28,7 +28,7 @@ const minBufferBytes = 1 << 20
 type Config struct {
 	// Coordinators holds the host:port of one or more coordinators. The client discovers the others.
 	Coordinators []string
-	// Secret is the content of the cluster's secret file.
+	// Secret is the content of the cluster's secret file. A printed or marshalled Config has a placeholder instead.
 	Secret string
 	// CacheBytes bounds the cache of object content, which never affects consistency. 0 selects DefaultCacheBytes,
 	// and CacheDisabled no cache.

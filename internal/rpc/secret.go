@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"strings"
+
+	"github.com/zalvora/zalstore/internal/base/redact"
 )
 
 // ErrWrongSecret is wrapped by the error of a call to a peer that holds another cluster secret.
@@ -25,6 +27,16 @@ func GenerateSecret() Secret {
 // Encode returns the secret as the 64 hexadecimal digits that a secret file holds.
 func (s Secret) Encode() string {
 	return hex.EncodeToString(s[:])
+}
+
+// Format prints a placeholder for every verb.
+func (Secret) Format(state fmt.State, _ rune) {
+	redact.Format(state, 's', redact.Placeholder)
+}
+
+// MarshalText returns a placeholder. Only Encode reveals the secret.
+func (Secret) MarshalText() ([]byte, error) {
+	return []byte(redact.Placeholder), nil
 }
 
 // ParseSecret is the inverse of Encode. It ignores letter case, surrounding white space and a byte order mark.

@@ -43,7 +43,7 @@ type Manifest struct {
 	Nodes      []Node `json:"nodes,omitempty"`
 }
 
-// S3 holds the gateways' URLs and an access key for all buckets.
+// S3 holds the gateways' URLs and an access key for all buckets. Only Write encodes its secret.
 type S3 struct {
 	Endpoints       []string `json:"endpoints"`
 	Region          string   `json:"region"`
@@ -102,7 +102,11 @@ func Read(path string) (*Manifest, error) {
 
 // Write stores manifest at path with WritePrivateFile.
 func Write(path string, manifest *Manifest) error {
-	content, err := json.MarshalIndent(manifest, "", "  ")
+	withSecret := struct {
+		*Manifest
+		S3 plainS3 `json:"s3,omitzero"`
+	}{manifest, plainS3(manifest.S3)}
+	content, err := json.MarshalIndent(withSecret, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode cluster manifest: %w", err)
 	}
