@@ -38,7 +38,8 @@ func newWorkload(b *testing.B) *workload {
 	w := &workload{b: b, directory: b.TempDir(), random: rand.New(rand.NewPCG(1, 1))}
 	w.open()
 	b.Cleanup(func() { require.NoError(b, w.Close()) })
-	w.applyEntry(w.newEntry(new(fixture).newSetupCommands(benchmarkVolumeCount)))
+	setup := &fixture{version: protocol.SupportedClusterVersion}
+	w.applyEntry(w.newEntry(setup.newSetupCommands(benchmarkVolumeCount)))
 	return w
 }
 

@@ -19,9 +19,10 @@ type summary struct {
 	// state is replaced, never modified.
 	state *metadatapb.State
 	// volumes is replaced, never modified.
-	volumes  []*protocol.Volume
-	counters map[protocol.VolumeID]schema.VolumeCounters
-	inDoubt  map[protocol.TransactionID]*protocol.Prepare
+	volumes    []*protocol.Volume
+	counters   map[protocol.VolumeID]schema.VolumeCounters
+	inDoubt    map[protocol.TransactionID]*protocol.Prepare
+	endedTerms state.EndedTerms
 }
 
 func newSummary(loaded *state.Change) *summary {
@@ -36,7 +37,7 @@ func newSummary(loaded *state.Change) *summary {
 func (s *summary) update(change *state.Change) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.state = change.State
+	s.state, s.endedTerms = change.State, change.EndedTerms
 	if change.Effects.VolumesChanged {
 		s.volumes = change.Volumes
 	}

@@ -227,8 +227,10 @@ type VolumeStatus struct {
 	IsRetaining bool `protobuf:"varint,10,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
 	// As in the last heartbeat, or 0 without one.
 	SupportedVersion ClusterVersion `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The volume has seen changes that the metadata lacks (R20).
+	IsAhead       bool `protobuf:"varint,12,opt,name=is_ahead,json=isAhead,proto3" json:"is_ahead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -336,6 +338,13 @@ func (x *VolumeStatus) GetSupportedVersion() ClusterVersion {
 		return x.SupportedVersion
 	}
 	return 0
+}
+
+func (x *VolumeStatus) GetIsAhead() bool {
+	if x != nil {
+		return x.IsAhead
+	}
+	return false
 }
 
 type RepairStatus struct {
@@ -1121,7 +1130,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
 	"is_learner\x18\x03 \x01(\bR\tisLearner\x12\x1f\n" +
 	"\vlag_entries\x18\x04 \x01(\x04R\n" +
-	"lagEntries\"\x91\x03\n" +
+	"lagEntries\"\xac\x03\n" +
 	"\fVolumeStatus\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12\x1f\n" +
@@ -1138,7 +1147,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\rreplica_count\x18\t \x01(\x04R\freplicaCount\x12!\n" +
 	"\fis_retaining\x18\n" +
 	" \x01(\bR\visRetaining\x12+\n" +
-	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"\x9a\x03\n" +
+	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12\x19\n" +
+	"\bis_ahead\x18\f \x01(\bR\aisAhead\"\x9a\x03\n" +
 	"\fRepairStatus\x124\n" +
 	"\x16under_replicated_count\x18\x01 \x01(\x04R\x14underReplicatedCount\x12#\n" +
 	"\rbacklog_count\x18\x02 \x01(\x04R\fbacklogCount\x12#\n" +

@@ -95,6 +95,7 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.ReplicaCount = m.ReplicaCount
 	r.IsRetaining = m.IsRetaining
 	r.SupportedVersion = m.SupportedVersion
+	r.IsAhead = m.IsAhead
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -513,6 +514,9 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 		return false
 	}
 	if this.SupportedVersion != that.SupportedVersion {
+		return false
+	}
+	if this.IsAhead != that.IsAhead {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1093,6 +1097,16 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAhead {
+		i--
+		if m.IsAhead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.SupportedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
@@ -1958,6 +1972,9 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	}
 	if m.SupportedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
+	}
+	if m.IsAhead {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2905,6 +2922,26 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAhead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAhead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,6 +37,9 @@ type Command struct {
 	//	*Command_DeletionsDone
 	//	*Command_Expire
 	//	*Command_SetRepairSettings
+	//	*Command_SetTermId
+	//	*Command_CheckMark
+	//	*Command_DismissMark
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -178,6 +181,33 @@ func (x *Command) GetSetRepairSettings() *RepairSettings {
 	return nil
 }
 
+func (x *Command) GetSetTermId() *SetTermID {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetTermId); ok {
+			return x.SetTermId
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCheckMark() *CheckMark {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CheckMark); ok {
+			return x.CheckMark
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDismissMark() *DismissMark {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DismissMark); ok {
+			return x.DismissMark
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -226,6 +256,18 @@ type Command_SetRepairSettings struct {
 	SetRepairSettings *RepairSettings `protobuf:"bytes,15,opt,name=set_repair_settings,json=setRepairSettings,proto3,oneof"`
 }
 
+type Command_SetTermId struct {
+	SetTermId *SetTermID `protobuf:"bytes,30,opt,name=set_term_id,json=setTermId,proto3,oneof"`
+}
+
+type Command_CheckMark struct {
+	CheckMark *CheckMark `protobuf:"bytes,31,opt,name=check_mark,json=checkMark,proto3,oneof"`
+}
+
+type Command_DismissMark struct {
+	DismissMark *DismissMark `protobuf:"bytes,32,opt,name=dismiss_mark,json=dismissMark,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Operation() {}
 
 func (*Command_Commit) isCommand_Operation() {}
@@ -247,6 +289,12 @@ func (*Command_DeletionsDone) isCommand_Operation() {}
 func (*Command_Expire) isCommand_Operation() {}
 
 func (*Command_SetRepairSettings) isCommand_Operation() {}
+
+func (*Command_SetTermId) isCommand_Operation() {}
+
+func (*Command_CheckMark) isCommand_Operation() {}
+
+func (*Command_DismissMark) isCommand_Operation() {}
 
 // ChunkWrite describes a client's write of one chunk.
 type ChunkWrite struct {
@@ -889,6 +937,149 @@ func (x *DeletionsDone) GetCursor() []byte {
 	return nil
 }
 
+// SetTermID gives the current term its random ID (R20).
+type SetTermID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TermId        uint64                 `protobuf:"fixed64,1,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTermID) Reset() {
+	*x = SetTermID{}
+	mi := &file_internal_protocol_commands_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTermID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTermID) ProtoMessage() {}
+
+func (x *SetTermID) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_commands_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTermID.ProtoReflect.Descriptor instead.
+func (*SetTermID) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SetTermID) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+// CheckMark makes a volume ahead unless the state contains its mark.
+type CheckMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Mark          *Mark                  `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckMark) Reset() {
+	*x = CheckMark{}
+	mi := &file_internal_protocol_commands_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckMark) ProtoMessage() {}
+
+func (x *CheckMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_commands_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckMark.ProtoReflect.Descriptor instead.
+func (*CheckMark) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CheckMark) GetVolumeId() VolumeID {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *CheckMark) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+// DismissMark lets a volume that is ahead register as one that comes from another cluster.
+type DismissMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissMark) Reset() {
+	*x = DismissMark{}
+	mi := &file_internal_protocol_commands_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissMark) ProtoMessage() {}
+
+func (x *DismissMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_commands_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissMark.ProtoReflect.Descriptor instead.
+func (*DismissMark) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DismissMark) GetVolumeId() VolumeID {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
 // Expire removes a bounded amount of state whose log time has passed: leases, idle uploads and request outcomes.
 type Expire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -898,7 +1089,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[10]
+	mi := &file_internal_protocol_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1101,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[10]
+	mi := &file_internal_protocol_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,14 +1114,14 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{13}
 }
 
 var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xa4\x05\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xd6\x06\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -944,7 +1135,11 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x0edeletions_done\x18\t \x01(\v2\x1a.zalstore.v1.DeletionsDoneH\x00R\rdeletionsDone\x12-\n" +
 	"\x06expire\x18\n" +
 	" \x01(\v2\x13.zalstore.v1.ExpireH\x00R\x06expire\x12M\n" +
-	"\x13set_repair_settings\x18\x0f \x01(\v2\x1b.zalstore.v1.RepairSettingsH\x00R\x11setRepairSettingsB\v\n" +
+	"\x13set_repair_settings\x18\x0f \x01(\v2\x1b.zalstore.v1.RepairSettingsH\x00R\x11setRepairSettings\x128\n" +
+	"\vset_term_id\x18\x1e \x01(\v2\x16.zalstore.v1.SetTermIDH\x00R\tsetTermId\x127\n" +
+	"\n" +
+	"check_mark\x18\x1f \x01(\v2\x16.zalstore.v1.CheckMarkH\x00R\tcheckMark\x12=\n" +
+	"\fdismiss_mark\x18  \x01(\v2\x18.zalstore.v1.DismissMarkH\x00R\vdismissMarkB\v\n" +
 	"\toperation\"\xd6\x02\n" +
 	"\n" +
 	"ChunkWrite\x12.\n" +
@@ -995,7 +1190,14 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x19.zalstore.v1.OwnedReplicaR\breplicas\"D\n" +
 	"\rDeletionsDone\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\b\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"$\n" +
+	"\tSetTermID\x12\x17\n" +
+	"\aterm_id\x18\x01 \x01(\x06R\x06termId\"O\n" +
+	"\tCheckMark\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12%\n" +
+	"\x04mark\x18\x02 \x01(\v2\x11.zalstore.v1.MarkR\x04mark\"*\n" +
+	"\vDismissMark\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\"\b\n" +
 	"\x06ExpireB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
@@ -1010,7 +1212,7 @@ func file_internal_protocol_commands_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_commands_proto_rawDescData
 }
 
-var file_internal_protocol_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_protocol_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_commands_proto_goTypes = []any{
 	(*Command)(nil),        // 0: zalstore.v1.Command
 	(*ChunkWrite)(nil),     // 1: zalstore.v1.ChunkWrite
@@ -1022,47 +1224,55 @@ var file_internal_protocol_commands_proto_goTypes = []any{
 	(*AuditDone)(nil),      // 7: zalstore.v1.AuditDone
 	(*MarkDamaged)(nil),    // 8: zalstore.v1.MarkDamaged
 	(*DeletionsDone)(nil),  // 9: zalstore.v1.DeletionsDone
-	(*Expire)(nil),         // 10: zalstore.v1.Expire
-	(*Mutation)(nil),       // 11: zalstore.v1.Mutation
-	(*RepairSettings)(nil), // 12: zalstore.v1.RepairSettings
-	(*Request)(nil),        // 13: zalstore.v1.Request
-	(*Owner)(nil),          // 14: zalstore.v1.Owner
-	(*Header)(nil),         // 15: zalstore.v1.Header
-	(*Condition)(nil),      // 16: zalstore.v1.Condition
-	(*Digests)(nil),        // 17: zalstore.v1.Digests
-	(*Replica)(nil),        // 18: zalstore.v1.Replica
-	(*Vote)(nil),           // 19: zalstore.v1.Vote
-	(VolumeState)(0),       // 20: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),   // 21: zalstore.v1.OwnedReplica
+	(*SetTermID)(nil),      // 10: zalstore.v1.SetTermID
+	(*CheckMark)(nil),      // 11: zalstore.v1.CheckMark
+	(*DismissMark)(nil),    // 12: zalstore.v1.DismissMark
+	(*Expire)(nil),         // 13: zalstore.v1.Expire
+	(*Mutation)(nil),       // 14: zalstore.v1.Mutation
+	(*RepairSettings)(nil), // 15: zalstore.v1.RepairSettings
+	(*Request)(nil),        // 16: zalstore.v1.Request
+	(*Owner)(nil),          // 17: zalstore.v1.Owner
+	(*Header)(nil),         // 18: zalstore.v1.Header
+	(*Condition)(nil),      // 19: zalstore.v1.Condition
+	(*Digests)(nil),        // 20: zalstore.v1.Digests
+	(*Replica)(nil),        // 21: zalstore.v1.Replica
+	(*Vote)(nil),           // 22: zalstore.v1.Vote
+	(VolumeState)(0),       // 23: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),   // 24: zalstore.v1.OwnedReplica
+	(*Mark)(nil),           // 25: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	2,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
 	3,  // 1: zalstore.v1.Command.commit:type_name -> zalstore.v1.Commit
 	4,  // 2: zalstore.v1.Command.abort:type_name -> zalstore.v1.Abort
-	11, // 3: zalstore.v1.Command.mutation:type_name -> zalstore.v1.Mutation
+	14, // 3: zalstore.v1.Command.mutation:type_name -> zalstore.v1.Mutation
 	5,  // 4: zalstore.v1.Command.register_volume:type_name -> zalstore.v1.RegisterVolume
 	6,  // 5: zalstore.v1.Command.set_volume_state:type_name -> zalstore.v1.SetVolumeState
 	7,  // 6: zalstore.v1.Command.audit_done:type_name -> zalstore.v1.AuditDone
 	8,  // 7: zalstore.v1.Command.mark_damaged:type_name -> zalstore.v1.MarkDamaged
 	9,  // 8: zalstore.v1.Command.deletions_done:type_name -> zalstore.v1.DeletionsDone
-	10, // 9: zalstore.v1.Command.expire:type_name -> zalstore.v1.Expire
-	12, // 10: zalstore.v1.Command.set_repair_settings:type_name -> zalstore.v1.RepairSettings
-	13, // 11: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	14, // 12: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	15, // 13: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	16, // 14: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	17, // 15: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	1,  // 16: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	18, // 17: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	19, // 18: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	13, // 19: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	20, // 20: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	21, // 21: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 9: zalstore.v1.Command.expire:type_name -> zalstore.v1.Expire
+	15, // 10: zalstore.v1.Command.set_repair_settings:type_name -> zalstore.v1.RepairSettings
+	10, // 11: zalstore.v1.Command.set_term_id:type_name -> zalstore.v1.SetTermID
+	11, // 12: zalstore.v1.Command.check_mark:type_name -> zalstore.v1.CheckMark
+	12, // 13: zalstore.v1.Command.dismiss_mark:type_name -> zalstore.v1.DismissMark
+	16, // 14: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	17, // 15: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	18, // 16: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	19, // 17: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	20, // 18: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	1,  // 19: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	21, // 20: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	22, // 21: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	16, // 22: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	23, // 23: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	24, // 24: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	25, // 25: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -1084,6 +1294,9 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_DeletionsDone)(nil),
 		(*Command_Expire)(nil),
 		(*Command_SetRepairSettings)(nil),
+		(*Command_SetTermId)(nil),
+		(*Command_CheckMark)(nil),
+		(*Command_DismissMark)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1091,7 +1304,7 @@ func file_internal_protocol_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_commands_proto_rawDesc), len(file_internal_protocol_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

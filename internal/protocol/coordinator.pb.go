@@ -551,8 +551,12 @@ type Heartbeat struct {
 	// The volume frees none of the replicas that it brought from another cluster.
 	IsRetaining      bool           `protobuf:"varint,10,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
 	SupportedVersion ClusterVersion `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unset until the volume has a mark of its cluster.
+	Mark *Mark `protobuf:"bytes,12,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Counts the heartbeats of this process.
+	Sequence      uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -662,15 +666,37 @@ func (x *Heartbeat) GetSupportedVersion() ClusterVersion {
 	return 0
 }
 
+func (x *Heartbeat) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without volumes.
 	View *View `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
 	// The sender's logged state as this coordinator has applied it, if any. A higher epoch than the sender's makes it
 	// register again; a lower one only means that this coordinator lags.
-	Volume        *Volume `protobuf:"bytes,2,opt,name=volume,proto3" json:"volume,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Volume *Volume `protobuf:"bytes,2,opt,name=volume,proto3" json:"volume,omitempty"`
+	// Only a leader whose state contains the heartbeat's mark sets these two, and mark only once its term has an ID.
+	Mark           *Mark    `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	VoterAddresses []string `protobuf:"bytes,4,rep,name=voter_addresses,json=voterAddresses,proto3" json:"voter_addresses,omitempty"`
+	// The highest sequence that this coordinator has received in the heartbeat's epoch.
+	HighestSequence uint64 `protobuf:"varint,5,opt,name=highest_sequence,json=highestSequence,proto3" json:"highest_sequence,omitempty"`
+	// The highest position of the volume's committed votes (R12).
+	RequiredEpoch       uint64 `protobuf:"varint,6,opt,name=required_epoch,json=requiredEpoch,proto3" json:"required_epoch,omitempty"`
+	RequiredLogPosition uint64 `protobuf:"varint,7,opt,name=required_log_position,json=requiredLogPosition,proto3" json:"required_log_position,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -715,6 +741,41 @@ func (x *HeartbeatResponse) GetVolume() *Volume {
 		return x.Volume
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetVoterAddresses() []string {
+	if x != nil {
+		return x.VoterAddresses
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetHighestSequence() uint64 {
+	if x != nil {
+		return x.HighestSequence
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetRequiredEpoch() uint64 {
+	if x != nil {
+		return x.RequiredEpoch
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetRequiredLogPosition() uint64 {
+	if x != nil {
+		return x.RequiredLogPosition
+	}
+	return 0
 }
 
 type ResolveRequest struct {
@@ -867,7 +928,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
-	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xfb\x02\n" +
+	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xbe\x03\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -884,10 +945,17 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\rreplica_count\x18\t \x01(\x04R\freplicaCount\x12!\n" +
 	"\fis_retaining\x18\n" +
 	" \x01(\bR\visRetaining\x12+\n" +
-	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"g\n" +
+	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12%\n" +
+	"\x04mark\x18\f \x01(\v2\x11.zalstore.v1.MarkR\x04mark\x12\x1a\n" +
+	"\bsequence\x18\r \x01(\x04R\bsequence\"\xbd\x02\n" +
 	"\x11HeartbeatResponse\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.zalstore.v1.ViewR\x04view\x12+\n" +
-	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\x83\x01\n" +
+	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12%\n" +
+	"\x04mark\x18\x03 \x01(\v2\x11.zalstore.v1.MarkR\x04mark\x12'\n" +
+	"\x0fvoter_addresses\x18\x04 \x03(\tR\x0evoterAddresses\x12)\n" +
+	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\x12%\n" +
+	"\x0erequired_epoch\x18\x06 \x01(\x04R\rrequiredEpoch\x122\n" +
+	"\x15required_log_position\x18\a \x01(\x04R\x13requiredLogPosition\"\x83\x01\n" +
 	"\x0eResolveRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -933,22 +1001,25 @@ var file_internal_protocol_coordinator_proto_goTypes = []any{
 	(*ResolveResponse)(nil),   // 12: zalstore.v1.ResolveResponse
 	(*ChunkWrite)(nil),        // 13: zalstore.v1.ChunkWrite
 	(*Volume)(nil),            // 14: zalstore.v1.Volume
-	(*OwnedReplica)(nil),      // 15: zalstore.v1.OwnedReplica
+	(*Mark)(nil),              // 15: zalstore.v1.Mark
+	(*OwnedReplica)(nil),      // 16: zalstore.v1.OwnedReplica
 }
 var file_internal_protocol_coordinator_proto_depIdxs = []int32{
 	4,  // 0: zalstore.v1.View.volumes:type_name -> zalstore.v1.VolumeRoute
 	13, // 1: zalstore.v1.BeginRequest.write:type_name -> zalstore.v1.ChunkWrite
 	4,  // 2: zalstore.v1.BeginResponse.volumes:type_name -> zalstore.v1.VolumeRoute
 	14, // 3: zalstore.v1.RegisterResponse.volume:type_name -> zalstore.v1.Volume
-	3,  // 4: zalstore.v1.HeartbeatResponse.view:type_name -> zalstore.v1.View
-	14, // 5: zalstore.v1.HeartbeatResponse.volume:type_name -> zalstore.v1.Volume
-	15, // 6: zalstore.v1.ResolveRequest.replicas:type_name -> zalstore.v1.OwnedReplica
-	0,  // 7: zalstore.v1.ResolveResponse.resolutions:type_name -> zalstore.v1.Resolution
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	15, // 4: zalstore.v1.Heartbeat.mark:type_name -> zalstore.v1.Mark
+	3,  // 5: zalstore.v1.HeartbeatResponse.view:type_name -> zalstore.v1.View
+	14, // 6: zalstore.v1.HeartbeatResponse.volume:type_name -> zalstore.v1.Volume
+	15, // 7: zalstore.v1.HeartbeatResponse.mark:type_name -> zalstore.v1.Mark
+	16, // 8: zalstore.v1.ResolveRequest.replicas:type_name -> zalstore.v1.OwnedReplica
+	0,  // 9: zalstore.v1.ResolveResponse.resolutions:type_name -> zalstore.v1.Resolution
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_coordinator_proto_init() }

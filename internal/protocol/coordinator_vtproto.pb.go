@@ -209,6 +209,8 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.ReplicaCount = m.ReplicaCount
 	r.IsRetaining = m.IsRetaining
 	r.SupportedVersion = m.SupportedVersion
+	r.Mark = m.Mark.CloneVT()
+	r.Sequence = m.Sequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -227,6 +229,15 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r := new(HeartbeatResponse)
 	r.View = m.View.CloneVT()
 	r.Volume = m.Volume.CloneVT()
+	r.Mark = m.Mark.CloneVT()
+	r.HighestSequence = m.HighestSequence
+	r.RequiredEpoch = m.RequiredEpoch
+	r.RequiredLogPosition = m.RequiredLogPosition
+	if rhs := m.VoterAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VoterAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -561,6 +572,12 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.SupportedVersion != that.SupportedVersion {
 		return false
 	}
+	if !this.Mark.EqualVT(that.Mark) {
+		return false
+	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -581,6 +598,27 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if !this.Volume.EqualVT(that.Volume) {
+		return false
+	}
+	if !this.Mark.EqualVT(that.Mark) {
+		return false
+	}
+	if len(this.VoterAddresses) != len(that.VoterAddresses) {
+		return false
+	}
+	for i, vx := range this.VoterAddresses {
+		vy := that.VoterAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HighestSequence != that.HighestSequence {
+		return false
+	}
+	if this.RequiredEpoch != that.RequiredEpoch {
+		return false
+	}
+	if this.RequiredLogPosition != that.RequiredLogPosition {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1121,6 +1159,21 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Mark != nil {
+		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.SupportedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
 		i--
@@ -1219,6 +1272,40 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiredLogPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredLogPosition))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.RequiredEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.HighestSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestSequence))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.VoterAddresses) > 0 {
+		for iNdEx := len(m.VoterAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.VoterAddresses[iNdEx])
+			copy(dAtA[i:], m.VoterAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VoterAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if m.Mark != nil {
+		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.Volume != nil {
 		size, err := m.Volume.MarshalToSizedBufferVT(dAtA[:i])
@@ -1558,6 +1645,13 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.SupportedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
+	if m.Mark != nil {
+		l = m.Mark.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1575,6 +1669,25 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.Volume != nil {
 		l = m.Volume.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Mark != nil {
+		l = m.Mark.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.VoterAddresses) > 0 {
+		for _, s := range m.VoterAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HighestSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestSequence))
+	}
+	if m.RequiredEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredEpoch))
+	}
+	if m.RequiredLogPosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredLogPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2800,6 +2913,61 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Mark == nil {
+				m.Mark = &Mark{}
+			}
+			if err := m.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2923,6 +3091,131 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Mark == nil {
+				m.Mark = &Mark{}
+			}
+			if err := m.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VoterAddresses = append(m.VoterAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestSequence", wireType)
+			}
+			m.HighestSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredEpoch", wireType)
+			}
+			m.RequiredEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredLogPosition", wireType)
+			}
+			m.RequiredLogPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredLogPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

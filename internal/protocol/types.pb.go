@@ -214,6 +214,58 @@ func (VolumeState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_types_proto_rawDescGZIP(), []int{1}
 }
 
+// MarkState tells whether a volume has seen changes that the metadata lacks (R20).
+type MarkState int32
+
+const (
+	MarkState_MARK_CONTAINED MarkState = 0
+	// The volume frees nothing and takes no writes.
+	MarkState_MARK_AHEAD MarkState = 1
+	// As MARK_AHEAD, until the volume has retained its replicas and registers as moving.
+	MarkState_MARK_DISMISSED MarkState = 2
+)
+
+// Enum value maps for MarkState.
+var (
+	MarkState_name = map[int32]string{
+		0: "MARK_CONTAINED",
+		1: "MARK_AHEAD",
+		2: "MARK_DISMISSED",
+	}
+	MarkState_value = map[string]int32{
+		"MARK_CONTAINED": 0,
+		"MARK_AHEAD":     1,
+		"MARK_DISMISSED": 2,
+	}
+)
+
+func (x MarkState) Enum() *MarkState {
+	p := new(MarkState)
+	*p = x
+	return p
+}
+
+func (x MarkState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MarkState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_types_proto_enumTypes[2].Descriptor()
+}
+
+func (MarkState) Type() protoreflect.EnumType {
+	return &file_internal_protocol_types_proto_enumTypes[2]
+}
+
+func (x MarkState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MarkState.Descriptor instead.
+func (MarkState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{2}
+}
+
 // Request identifies a mutation across all of its retries, so that it takes effect at most once (R5).
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1281,6 +1333,67 @@ func (x *AccessKey) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+// Mark names a committed log entry by the random ID of its term, which a rollback does not repeat (R20).
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	TermId        uint64                 `protobuf:"fixed64,2,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_internal_protocol_types_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_types_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Mark) GetClusterId() ClusterID {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Mark) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+func (x *Mark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Volume is the logged state of a volume. Liveness is not part of it.
 type Volume struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1295,13 +1408,14 @@ type Volume struct {
 	Epoch         uint64      `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	State         VolumeState `protobuf:"varint,8,opt,name=state,proto3,enum=zalstore.v1.VolumeState" json:"state,omitempty"`
 	NeedsAudit    bool        `protobuf:"varint,9,opt,name=needs_audit,json=needsAudit,proto3" json:"needs_audit,omitempty"`
+	MarkState     MarkState   `protobuf:"varint,10,opt,name=mark_state,json=markState,proto3,enum=zalstore.v1.MarkState" json:"mark_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_internal_protocol_types_proto_msgTypes[15]
+	mi := &file_internal_protocol_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1427,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[15]
+	mi := &file_internal_protocol_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1440,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Volume) GetVolumeId() VolumeID {
@@ -1392,6 +1506,13 @@ func (x *Volume) GetNeedsAudit() bool {
 	return false
 }
 
+func (x *Volume) GetMarkState() MarkState {
+	if x != nil {
+		return x.MarkState
+	}
+	return MarkState_MARK_CONTAINED
+}
+
 // RepairSettings are the operator's choices for moving replicas. They are logged, so they survive a leader change.
 type RepairSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1405,7 +1526,7 @@ type RepairSettings struct {
 
 func (x *RepairSettings) Reset() {
 	*x = RepairSettings{}
-	mi := &file_internal_protocol_types_proto_msgTypes[16]
+	mi := &file_internal_protocol_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1538,7 @@ func (x *RepairSettings) String() string {
 func (*RepairSettings) ProtoMessage() {}
 
 func (x *RepairSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[16]
+	mi := &file_internal_protocol_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1551,7 @@ func (x *RepairSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairSettings.ProtoReflect.Descriptor instead.
 func (*RepairSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RepairSettings) GetVolumeBytesPerSecond() uint64 {
@@ -1530,7 +1651,12 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12*\n" +
 	"\x06grants\x18\x04 \x03(\v2\x12.zalstore.v1.GrantR\x06grants\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x05 \x01(\x03R\rcreatedUnixMs\"\x92\x02\n" +
+	"\x0fcreated_unix_ms\x18\x05 \x01(\x03R\rcreatedUnixMs\"T\n" +
+	"\x04Mark\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
+	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xc9\x02\n" +
 	"\x06Volume\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\fR\x06diskId\x12\x18\n" +
@@ -1541,7 +1667,10 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12.\n" +
 	"\x05state\x18\b \x01(\x0e2\x18.zalstore.v1.VolumeStateR\x05state\x12\x1f\n" +
 	"\vneeds_audit\x18\t \x01(\bR\n" +
-	"needsAudit\"n\n" +
+	"needsAudit\x125\n" +
+	"\n" +
+	"mark_state\x18\n" +
+	" \x01(\x0e2\x16.zalstore.v1.MarkStateR\tmarkState\"n\n" +
 	"\x0eRepairSettings\x125\n" +
 	"\x17volume_bytes_per_second\x18\x01 \x01(\x04R\x14volumeBytesPerSecond\x12%\n" +
 	"\x0eis_rebalancing\x18\x02 \x01(\bR\risRebalancing*\xd5\x04\n" +
@@ -1583,7 +1712,12 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\rVOLUME_ACTIVE\x10\x00\x12\x13\n" +
 	"\x0fVOLUME_DRAINING\x10\x01\x12\x0f\n" +
 	"\vVOLUME_LOST\x10\x02\x12\x12\n" +
-	"\x0eVOLUME_REMOVED\x10\x03B/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\x0eVOLUME_REMOVED\x10\x03*C\n" +
+	"\tMarkState\x12\x12\n" +
+	"\x0eMARK_CONTAINED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"MARK_AHEAD\x10\x01\x12\x12\n" +
+	"\x0eMARK_DISMISSED\x10\x02B/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_types_proto_rawDescOnce sync.Once
@@ -1597,45 +1731,48 @@ func file_internal_protocol_types_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_types_proto_rawDescData
 }
 
-var file_internal_protocol_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_types_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_protocol_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_protocol_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_protocol_types_proto_goTypes = []any{
 	(Code)(0),              // 0: zalstore.v1.Code
 	(VolumeState)(0),       // 1: zalstore.v1.VolumeState
-	(*Request)(nil),        // 2: zalstore.v1.Request
-	(*Owner)(nil),          // 3: zalstore.v1.Owner
-	(*Replica)(nil),        // 4: zalstore.v1.Replica
-	(*OwnedReplica)(nil),   // 5: zalstore.v1.OwnedReplica
-	(*Chunk)(nil),          // 6: zalstore.v1.Chunk
-	(*Vote)(nil),           // 7: zalstore.v1.Vote
-	(*Condition)(nil),      // 8: zalstore.v1.Condition
-	(*Header)(nil),         // 9: zalstore.v1.Header
-	(*Digests)(nil),        // 10: zalstore.v1.Digests
-	(*Object)(nil),         // 11: zalstore.v1.Object
-	(*Bucket)(nil),         // 12: zalstore.v1.Bucket
-	(*Upload)(nil),         // 13: zalstore.v1.Upload
-	(*Part)(nil),           // 14: zalstore.v1.Part
-	(*Grant)(nil),          // 15: zalstore.v1.Grant
-	(*AccessKey)(nil),      // 16: zalstore.v1.AccessKey
-	(*Volume)(nil),         // 17: zalstore.v1.Volume
-	(*RepairSettings)(nil), // 18: zalstore.v1.RepairSettings
+	(MarkState)(0),         // 2: zalstore.v1.MarkState
+	(*Request)(nil),        // 3: zalstore.v1.Request
+	(*Owner)(nil),          // 4: zalstore.v1.Owner
+	(*Replica)(nil),        // 5: zalstore.v1.Replica
+	(*OwnedReplica)(nil),   // 6: zalstore.v1.OwnedReplica
+	(*Chunk)(nil),          // 7: zalstore.v1.Chunk
+	(*Vote)(nil),           // 8: zalstore.v1.Vote
+	(*Condition)(nil),      // 9: zalstore.v1.Condition
+	(*Header)(nil),         // 10: zalstore.v1.Header
+	(*Digests)(nil),        // 11: zalstore.v1.Digests
+	(*Object)(nil),         // 12: zalstore.v1.Object
+	(*Bucket)(nil),         // 13: zalstore.v1.Bucket
+	(*Upload)(nil),         // 14: zalstore.v1.Upload
+	(*Part)(nil),           // 15: zalstore.v1.Part
+	(*Grant)(nil),          // 16: zalstore.v1.Grant
+	(*AccessKey)(nil),      // 17: zalstore.v1.AccessKey
+	(*Mark)(nil),           // 18: zalstore.v1.Mark
+	(*Volume)(nil),         // 19: zalstore.v1.Volume
+	(*RepairSettings)(nil), // 20: zalstore.v1.RepairSettings
 }
 var file_internal_protocol_types_proto_depIdxs = []int32{
-	3,  // 0: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
-	4,  // 1: zalstore.v1.Chunk.replicas:type_name -> zalstore.v1.Replica
-	3,  // 2: zalstore.v1.Chunk.owner:type_name -> zalstore.v1.Owner
-	10, // 3: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
-	9,  // 4: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
-	9,  // 5: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
-	8,  // 6: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
-	10, // 7: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
-	15, // 8: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
+	4,  // 0: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
+	5,  // 1: zalstore.v1.Chunk.replicas:type_name -> zalstore.v1.Replica
+	4,  // 2: zalstore.v1.Chunk.owner:type_name -> zalstore.v1.Owner
+	11, // 3: zalstore.v1.Object.digests:type_name -> zalstore.v1.Digests
+	10, // 4: zalstore.v1.Object.headers:type_name -> zalstore.v1.Header
+	10, // 5: zalstore.v1.Upload.headers:type_name -> zalstore.v1.Header
+	9,  // 6: zalstore.v1.Upload.condition:type_name -> zalstore.v1.Condition
+	11, // 7: zalstore.v1.Part.digests:type_name -> zalstore.v1.Digests
+	16, // 8: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
 	1,  // 9: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 10: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_types_proto_init() }
@@ -1648,8 +1785,8 @@ func file_internal_protocol_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_types_proto_rawDesc), len(file_internal_protocol_types_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   17,
+			NumEnums:      3,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,8 +93,10 @@ type State struct {
 	RepairSettings *protocol.RepairSettings `protobuf:"bytes,10,opt,name=repair_settings,json=repairSettings,proto3" json:"repair_settings,omitempty"`
 	LastTaskId     uint64                   `protobuf:"varint,11,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
 	ClusterVersion protocol.ClusterVersion  `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The ID of the applied term, or 0 until it has one (R20).
+	TermId        uint64 `protobuf:"fixed64,13,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -211,6 +213,66 @@ func (x *State) GetClusterVersion() protocol.ClusterVersion {
 	return 0
 }
 
+func (x *State) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+// Term is a term that had an ID and has ended.
+type Term struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Term) Reset() {
+	*x = Term{}
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Term) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Term) ProtoMessage() {}
+
+func (x *Term) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Term.ProtoReflect.Descriptor instead.
+func (*Term) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Term) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Term) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 // Delta is a row of the delta log.
 type Delta struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
@@ -225,7 +287,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +299,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +312,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Delta) GetSnapshotIndex() uint64 {
@@ -294,7 +356,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +368,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +381,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Generation) GetId() uint32 {
@@ -354,7 +416,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +428,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +441,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Bucket) GetDescription() *protocol.Bucket {
@@ -414,7 +476,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +488,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +501,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Upload) GetDescription() *protocol.Upload {
@@ -514,7 +576,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +588,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +601,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetDescription() *protocol.Part {
@@ -591,7 +653,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +665,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +678,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Task) GetAction() isTask_Action {
@@ -671,7 +733,7 @@ type ExpiryCheck struct {
 
 func (x *ExpiryCheck) Reset() {
 	*x = ExpiryCheck{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +745,7 @@ func (x *ExpiryCheck) String() string {
 func (*ExpiryCheck) ProtoMessage() {}
 
 func (x *ExpiryCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +758,7 @@ func (x *ExpiryCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryCheck.ProtoReflect.Descriptor instead.
 func (*ExpiryCheck) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExpiryCheck) GetUploadId() uint64 {
@@ -726,7 +788,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +800,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +813,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sweep) GetPrefix() []byte {
@@ -779,7 +841,7 @@ var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xef\x03\n" +
+	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\x88\x04\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -794,7 +856,12 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	" \x01(\v2\x1b.zalstore.v1.RepairSettingsR\x0erepairSettings\x12 \n" +
 	"\flast_task_id\x18\v \x01(\x04R\n" +
 	"lastTaskId\x12'\n" +
-	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\"\xaa\x01\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12\x17\n" +
+	"\aterm_id\x18\r \x01(\x06R\x06termId\"5\n" +
+	"\x04Term\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\xaa\x01\n" +
 	"\x05Delta\x12%\n" +
 	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\x120\n" +
 	"\bprepared\x18\x02 \x03(\v2\x14.zalstore.v1.PrepareR\bprepared\x12\x1f\n" +
@@ -859,36 +926,37 @@ func file_internal_metadata_metadatapb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(UploadPhase)(0),                // 0: zalstore.metadata.v1.UploadPhase
 	(*State)(nil),                   // 1: zalstore.metadata.v1.State
-	(*Delta)(nil),                   // 2: zalstore.metadata.v1.Delta
-	(*Generation)(nil),              // 3: zalstore.metadata.v1.Generation
-	(*Bucket)(nil),                  // 4: zalstore.metadata.v1.Bucket
-	(*Upload)(nil),                  // 5: zalstore.metadata.v1.Upload
-	(*Part)(nil),                    // 6: zalstore.metadata.v1.Part
-	(*Task)(nil),                    // 7: zalstore.metadata.v1.Task
-	(*ExpiryCheck)(nil),             // 8: zalstore.metadata.v1.ExpiryCheck
-	(*Sweep)(nil),                   // 9: zalstore.metadata.v1.Sweep
-	(*protocol.RepairSettings)(nil), // 10: zalstore.v1.RepairSettings
-	(*protocol.Prepare)(nil),        // 11: zalstore.v1.Prepare
-	(*protocol.Bucket)(nil),         // 12: zalstore.v1.Bucket
-	(*protocol.Upload)(nil),         // 13: zalstore.v1.Upload
-	(*protocol.Outcome)(nil),        // 14: zalstore.v1.Outcome
-	(*protocol.Part)(nil),           // 15: zalstore.v1.Part
+	(*Term)(nil),                    // 2: zalstore.metadata.v1.Term
+	(*Delta)(nil),                   // 3: zalstore.metadata.v1.Delta
+	(*Generation)(nil),              // 4: zalstore.metadata.v1.Generation
+	(*Bucket)(nil),                  // 5: zalstore.metadata.v1.Bucket
+	(*Upload)(nil),                  // 6: zalstore.metadata.v1.Upload
+	(*Part)(nil),                    // 7: zalstore.metadata.v1.Part
+	(*Task)(nil),                    // 8: zalstore.metadata.v1.Task
+	(*ExpiryCheck)(nil),             // 9: zalstore.metadata.v1.ExpiryCheck
+	(*Sweep)(nil),                   // 10: zalstore.metadata.v1.Sweep
+	(*protocol.RepairSettings)(nil), // 11: zalstore.v1.RepairSettings
+	(*protocol.Prepare)(nil),        // 12: zalstore.v1.Prepare
+	(*protocol.Bucket)(nil),         // 13: zalstore.v1.Bucket
+	(*protocol.Upload)(nil),         // 14: zalstore.v1.Upload
+	(*protocol.Outcome)(nil),        // 15: zalstore.v1.Outcome
+	(*protocol.Part)(nil),           // 16: zalstore.v1.Part
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
-	3,  // 0: zalstore.metadata.v1.State.open_generation:type_name -> zalstore.metadata.v1.Generation
-	10, // 1: zalstore.metadata.v1.State.repair_settings:type_name -> zalstore.v1.RepairSettings
-	11, // 2: zalstore.metadata.v1.Delta.prepared:type_name -> zalstore.v1.Prepare
-	12, // 3: zalstore.metadata.v1.Bucket.description:type_name -> zalstore.v1.Bucket
-	13, // 4: zalstore.metadata.v1.Upload.description:type_name -> zalstore.v1.Upload
+	4,  // 0: zalstore.metadata.v1.State.open_generation:type_name -> zalstore.metadata.v1.Generation
+	11, // 1: zalstore.metadata.v1.State.repair_settings:type_name -> zalstore.v1.RepairSettings
+	12, // 2: zalstore.metadata.v1.Delta.prepared:type_name -> zalstore.v1.Prepare
+	13, // 3: zalstore.metadata.v1.Bucket.description:type_name -> zalstore.v1.Bucket
+	14, // 4: zalstore.metadata.v1.Upload.description:type_name -> zalstore.v1.Upload
 	0,  // 5: zalstore.metadata.v1.Upload.phase:type_name -> zalstore.metadata.v1.UploadPhase
-	14, // 6: zalstore.metadata.v1.Upload.completion:type_name -> zalstore.v1.Outcome
-	15, // 7: zalstore.metadata.v1.Part.description:type_name -> zalstore.v1.Part
-	8,  // 8: zalstore.metadata.v1.Task.expiry_check:type_name -> zalstore.metadata.v1.ExpiryCheck
-	9,  // 9: zalstore.metadata.v1.Task.sweep:type_name -> zalstore.metadata.v1.Sweep
+	15, // 6: zalstore.metadata.v1.Upload.completion:type_name -> zalstore.v1.Outcome
+	16, // 7: zalstore.metadata.v1.Part.description:type_name -> zalstore.v1.Part
+	9,  // 8: zalstore.metadata.v1.Task.expiry_check:type_name -> zalstore.metadata.v1.ExpiryCheck
+	10, // 9: zalstore.metadata.v1.Task.sweep:type_name -> zalstore.metadata.v1.Sweep
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -901,7 +969,7 @@ func file_internal_metadata_metadatapb_records_proto_init() {
 	if File_internal_metadata_metadatapb_records_proto != nil {
 		return
 	}
-	file_internal_metadata_metadatapb_records_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_metadata_metadatapb_records_proto_msgTypes[7].OneofWrappers = []any{
 		(*Task_ExpiryCheck)(nil),
 		(*Task_Sweep)(nil),
 	}
@@ -911,7 +979,7 @@ func file_internal_metadata_metadatapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_records_proto_rawDesc), len(file_internal_metadata_metadatapb_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

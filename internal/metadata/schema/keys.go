@@ -26,6 +26,8 @@ const (
 	TableChunk = 'c'
 	// (volume ID, transaction ID) -> key of the owner row
 	TableDamaged = 'd'
+	// (term ID) -> metadatapb.Term
+	TableTerm = 'e'
 	// (generation ID) -> metadatapb.Generation, for sealed generations
 	TableGeneration = 'g'
 	// (bucket ID, escaped object key, 0x00, 0x00, upload ID) -> empty, for open multipart uploads

@@ -15,7 +15,9 @@ type Change struct {
 	// Volumes lists all volumes if Effects.VolumesChanged is set.
 	Volumes  []*protocol.Volume
 	Counters []ChangedCounters
-	Objects  map[ObjectName]ChangedRow
+	// EndedTerms is complete.
+	EndedTerms EndedTerms
+	Objects    map[ObjectName]ChangedRow
 }
 
 // ChangedCounters holds the new counters of one volume.
@@ -26,10 +28,11 @@ type ChangedCounters struct {
 
 func (m *Machine) describeChange(effects *Effects, changedVolumes []*volume) *Change {
 	change := &Change{
-		State:    m.state.CloneVT(),
-		Effects:  effects,
-		Counters: make([]ChangedCounters, len(changedVolumes)),
-		Objects:  m.objects.changed,
+		State:      m.state.CloneVT(),
+		Effects:    effects,
+		EndedTerms: m.endedTerms,
+		Counters:   make([]ChangedCounters, len(changedVolumes)),
+		Objects:    m.objects.changed,
 	}
 	if effects.VolumesChanged {
 		change.Volumes = make([]*protocol.Volume, len(m.volumes.all))

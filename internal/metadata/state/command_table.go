@@ -38,6 +38,15 @@ var commandTable = []*operation{
 	defineCommand((*protocol.Command).GetSetRepairSettings, rule[*protocol.RepairSettings]{
 		apply: (*Machine).setRepairSettings,
 	}),
+	defineCommand((*protocol.Command).GetSetTermId, rule[*protocol.SetTermID]{
+		minVersion: protocol.ClusterVersion1, apply: (*Machine).setTermID, validate: validateTermID,
+	}),
+	defineCommand((*protocol.Command).GetCheckMark, rule[*protocol.CheckMark]{
+		minVersion: protocol.ClusterVersion1, apply: (*Machine).checkMark,
+	}),
+	defineCommand((*protocol.Command).GetDismissMark, rule[*protocol.DismissMark]{
+		minVersion: protocol.ClusterVersion1, apply: (*Machine).dismissMark,
+	}),
 
 	defineMutation((*protocol.Mutation).GetCreateBucket, rule[*protocol.CreateBucket]{
 		apply: (*Machine).createBucket, validate: validateBucketCreation,

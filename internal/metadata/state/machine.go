@@ -47,10 +47,12 @@ type Machine struct {
 	transactions transactionTable
 	outcomes     outcomeTable
 	deltaLog     deltaLog
+	endedTerms   EndedTerms
 	// effects belongs to the current batch.
 	effects *Effects
 
 	// The current entry and command.
+	entryIndex uint64
 	logTime    int64
 	unixMillis int64
 	rowBudget  int
@@ -67,6 +69,7 @@ func Load(r schema.Reader, limits Limits) *Machine {
 		objects:      objectTable{batch: batch},
 		volumes:      loadVolumeTable(r, replayed.Counters),
 		transactions: newTransactionTable(replayed.ListInDoubt()),
+		endedTerms:   loadEndedTerms(r),
 		outcomes:     outcomeTable{batch: batch, state: state, generationSize: limits.OutcomesPerGeneration},
 	}
 	m.outcomes.load(r)
@@ -88,7 +91,8 @@ func (m *Machine) ApplyEntry(entry Entry, commands []Command, results []any) []a
 		m.batch.RecordError(fmt.Errorf("entry %d: %w", entry.Index, err))
 		return results
 	}
-	m.logTime, m.unixMillis = entry.LogTime, entry.UnixMillis
+	m.entryIndex, m.logTime, m.unixMillis = entry.Index, entry.LogTime, entry.UnixMillis
+	m.endPreviousTerm(entry)
 	m.state.Watermark = max(m.state.Watermark, protocol.NewTransactionID(entry.Term, 0))
 	m.outcomes.removeExpiredGenerations(m.logTime)
 	m.raiseClusterVersion(entry.ClusterVersion)

@@ -42,6 +42,9 @@ func (m *Machine) registerVolume(registration *protocol.RegisterVolume) *protoco
 		description.Epoch = max(description.Epoch+1, registration.StoredEpoch+1)
 		description.NeedsAudit = description.NeedsAudit || isOldDisk || registration.RequestsAudit ||
 			registration.IsMoving
+		if registration.IsMoving && description.MarkState == protocol.MarkState_MARK_DISMISSED {
+			description.MarkState = protocol.MarkState_MARK_CONTAINED
+		}
 		if description.State == protocol.VolumeState_VOLUME_LOST {
 			description.State = protocol.VolumeState_VOLUME_ACTIVE
 		}

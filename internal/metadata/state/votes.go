@@ -32,6 +32,8 @@ func (m *Machine) checkVotes(prepare *protocol.Prepare, votes []*protocol.Vote) 
 			problem = fmt.Sprintf("voted in epoch %d, expected %d", vote.Epoch, v.description.Epoch)
 		case vote.SupportedVersion < m.state.ClusterVersion:
 			problem = fmt.Sprintf("supports only version %d, expected %d", vote.SupportedVersion, m.state.ClusterVersion)
+		case v.description.MarkState != protocol.MarkState_MARK_CONTAINED:
+			problem = "has seen changes that the metadata lacks"
 		case v.description.NeedsAudit:
 			problem = "needs an audit"
 		case vote.Checksum != prepare.Write.Checksum:

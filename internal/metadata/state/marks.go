@@ -1,0 +1,97 @@
+package state
+
+import (
+	"errors"
+	"maps"
+
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// EndedTerms holds the last index of every term that had an ID and has ended, by that ID. It is shared with readers, so
+// it is replaced, never modified.
+type EndedTerms map[uint64]uint64
+
+func loadEndedTerms(r schema.Reader) EndedTerms {
+	terms := EndedTerms{}
+	for term := range schema.DecodeRecords[metadatapb.Term](r, schema.ScanPrefix(r, schema.NewKey(schema.TableTerm))) {
+		terms[term.Id] = term.LastIndex
+	}
+	return terms
+}
+
+// ContainsMark reports whether the entry that mark names is part of a history that has reached appliedIndex in the term
+// currentTermID (R20). Every history contains a nil mark.
+func (t EndedTerms) ContainsMark(mark *protocol.Mark, currentTermID, appliedIndex uint64) bool {
+	if mark == nil {
+		return true
+	}
+	if mark.TermId == currentTermID && currentTermID != 0 {
+		return mark.Index <= appliedIndex
+	}
+	lastIndex, isKnown := t[mark.TermId]
+	return isKnown && mark.Index <= lastIndex
+}
+
+// endPreviousTerm records the last index of the current term ID if entry begins another term. Waiting for that term's
+// own ID would count its first entries for the old one, although they differ after a rollback.
+func (m *Machine) endPreviousTerm(entry Entry) {
+	if currentTerm, _ := protocol.SplitTransactionID(m.state.Watermark); m.state.TermId == 0 || entry.Term == currentTerm {
+		return
+	}
+	term := &metadatapb.Term{Id: m.state.TermId, LastIndex: entry.Index - 1}
+	m.batch.setRecord(schema.NewKey(schema.TableTerm).AddUint64(term.Id), term)
+	m.endedTerms = maps.Clone(m.endedTerms)
+	m.endedTerms[term.Id], m.state.TermId = term.LastIndex, 0
+}
+
+func validateTermID(command *protocol.SetTermID) error {
+	if command.TermId == 0 {
+		return errors.New("term ID is 0")
+	}
+	return nil
+}
+
+// setTermID keeps the first ID of a term, because volumes may already have it in their marks.
+func (m *Machine) setTermID(command *protocol.SetTermID) *protocol.Outcome {
+	if _, isUsed := m.endedTerms[command.TermId]; isUsed {
+		return newRefusal(protocol.Code_INVALID_ARGUMENT, "term ID %016x belongs to an earlier term", command.TermId)
+	}
+	if m.state.TermId == 0 {
+		m.state.TermId = command.TermId
+	}
+	return &protocol.Outcome{}
+}
+
+// checkMark decides in log order, so no coordinator that merely lags makes a volume ahead.
+func (m *Machine) checkMark(check *protocol.CheckMark) *protocol.Outcome {
+	v, refusal := m.getVolumeInEpoch(check.VolumeId, 0)
+	if refusal != nil {
+		return refusal
+	}
+	if v.description.MarkState == protocol.MarkState_MARK_CONTAINED &&
+		!m.endedTerms.ContainsMark(check.Mark, m.state.TermId, m.entryIndex-1) {
+		m.changeMarkState(v, protocol.MarkState_MARK_AHEAD)
+	}
+	return &protocol.Outcome{Volume: v.description}
+}
+
+func (m *Machine) dismissMark(dismissal *protocol.DismissMark) *protocol.Outcome {
+	v, refusal := m.getVolumeInEpoch(dismissal.VolumeId, 0)
+	if refusal != nil {
+		return refusal
+	}
+	if v.description.IsAhead() {
+		m.changeMarkState(v, protocol.MarkState_MARK_DISMISSED)
+	}
+	return &protocol.Outcome{Volume: v.description}
+}
+
+// changeMarkState raises the epoch, so that the volume registers again and learns the state from the outcome.
+func (m *Machine) changeMarkState(v *volume, state protocol.MarkState) {
+	m.updateVolume(v, func(description *protocol.Volume) {
+		description.MarkState = state
+		description.Epoch++
+	})
+}

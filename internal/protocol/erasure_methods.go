@@ -1,0 +1,20 @@
+package protocol
+
+import "github.com/zalvora/zalstore/internal/rpc"
+
+// Methods of R20.
+var (
+	// MethodConfirmErasure is a linearizable read that every coordinator serves.
+	MethodConfirmErasure = rpc.NewMethod[ConfirmErasureRequest, ConfirmErasureResponse](24, "ConfirmErasure", rpc.Control)
+	// MethodDismissVolumes is served by the leader. It ignores the volumes that are not ahead.
+	MethodDismissVolumes = rpc.NewMethod[DismissVolumesRequest, Empty](84, "DismissVolumes", rpc.Control)
+)
+
+// RollbackVolumeCount is the number of volumes that must be ahead before the cluster concludes that it was rolled back.
+// One volume alone could be wrong.
+const RollbackVolumeCount = 2
+
+// IsAhead reports whether the volume is in the cluster, and has seen changes that the metadata lacks (R20).
+func (v *Volume) IsAhead() bool {
+	return v.GetMarkState() == MarkState_MARK_AHEAD && v.State != VolumeState_VOLUME_REMOVED
+}
