@@ -36,8 +36,10 @@ type ClusterStatus struct {
 	// At least 3 volumes are live and writable.
 	AcceptsPuts    bool           `protobuf:"varint,9,opt,name=accepts_puts,json=acceptsPuts,proto3" json:"accepts_puts,omitempty"`
 	ClusterVersion ClusterVersion `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why the leader is refusing to register some processes, with one line for each.
+	RefusedRegistrations []string `protobuf:"bytes,11,rep,name=refused_registrations,json=refusedRegistrations,proto3" json:"refused_registrations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -140,6 +142,13 @@ func (x *ClusterStatus) GetClusterVersion() ClusterVersion {
 	return 0
 }
 
+func (x *ClusterStatus) GetRefusedRegistrations() []string {
+	if x != nil {
+		return x.RefusedRegistrations
+	}
+	return nil
+}
+
 type CoordinatorStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -228,7 +237,9 @@ type VolumeStatus struct {
 	// As in the last heartbeat, or 0 without one.
 	SupportedVersion ClusterVersion `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// The volume has seen changes that the metadata lacks (R20).
-	IsAhead       bool `protobuf:"varint,12,opt,name=is_ahead,json=isAhead,proto3" json:"is_ahead,omitempty"`
+	IsAhead bool `protobuf:"varint,12,opt,name=is_ahead,json=isAhead,proto3" json:"is_ahead,omitempty"`
+	// Absent unless the volume has sent one within HeartbeatTimeout.
+	Heartbeat     *Heartbeat `protobuf:"bytes,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +356,13 @@ func (x *VolumeStatus) GetIsAhead() bool {
 		return x.IsAhead
 	}
 	return false
+}
+
+func (x *VolumeStatus) GetHeartbeat() *Heartbeat {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return nil
 }
 
 type RepairStatus struct {
@@ -1110,7 +1128,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"\xac\x03\n" +
+	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a#internal/protocol/coordinator.proto\x1a\x1dinternal/protocol/types.proto\"\xe1\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1123,14 +1141,15 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x06repair\x18\b \x01(\v2\x19.zalstore.v1.RepairStatusR\x06repair\x12!\n" +
 	"\faccepts_puts\x18\t \x01(\bR\vacceptsPuts\x12'\n" +
 	"\x0fcluster_version\x18\n" +
-	" \x01(\rR\x0eclusterVersion\"\x8a\x01\n" +
+	" \x01(\rR\x0eclusterVersion\x123\n" +
+	"\x15refused_registrations\x18\v \x03(\tR\x14refusedRegistrations\"\x8a\x01\n" +
 	"\x11CoordinatorStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
 	"is_learner\x18\x03 \x01(\bR\tisLearner\x12\x1f\n" +
 	"\vlag_entries\x18\x04 \x01(\x04R\n" +
-	"lagEntries\"\xac\x03\n" +
+	"lagEntries\"\xe2\x03\n" +
 	"\fVolumeStatus\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12\x1f\n" +
@@ -1148,7 +1167,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\fis_retaining\x18\n" +
 	" \x01(\bR\visRetaining\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12\x19\n" +
-	"\bis_ahead\x18\f \x01(\bR\aisAhead\"\x9a\x03\n" +
+	"\bis_ahead\x18\f \x01(\bR\aisAhead\x124\n" +
+	"\theartbeat\x18\r \x01(\v2\x16.zalstore.v1.HeartbeatR\theartbeat\"\x9a\x03\n" +
 	"\fRepairStatus\x124\n" +
 	"\x16under_replicated_count\x18\x01 \x01(\x04R\x14underReplicatedCount\x12#\n" +
 	"\rbacklog_count\x18\x02 \x01(\x04R\fbacklogCount\x12#\n" +
@@ -1234,20 +1254,22 @@ var file_internal_protocol_admin_proto_goTypes = []any{
 	(*Activity)(nil),                   // 14: zalstore.v1.Activity
 	(*OperationActivity)(nil),          // 15: zalstore.v1.OperationActivity
 	(*Volume)(nil),                     // 16: zalstore.v1.Volume
+	(*Heartbeat)(nil),                  // 17: zalstore.v1.Heartbeat
 }
 var file_internal_protocol_admin_proto_depIdxs = []int32{
 	1,  // 0: zalstore.v1.ClusterStatus.coordinators:type_name -> zalstore.v1.CoordinatorStatus
 	2,  // 1: zalstore.v1.ClusterStatus.volumes:type_name -> zalstore.v1.VolumeStatus
 	3,  // 2: zalstore.v1.ClusterStatus.repair:type_name -> zalstore.v1.RepairStatus
 	16, // 3: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
-	7,  // 4: zalstore.v1.RebalancePreview.volumes:type_name -> zalstore.v1.VolumeMoves
-	13, // 5: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
-	15, // 6: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	17, // 4: zalstore.v1.VolumeStatus.heartbeat:type_name -> zalstore.v1.Heartbeat
+	7,  // 5: zalstore.v1.RebalancePreview.volumes:type_name -> zalstore.v1.VolumeMoves
+	13, // 6: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
+	15, // 7: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_admin_proto_init() }
@@ -1255,6 +1277,7 @@ func file_internal_protocol_admin_proto_init() {
 	if File_internal_protocol_admin_proto != nil {
 		return
 	}
+	file_internal_protocol_coordinator_proto_init()
 	file_internal_protocol_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -48,6 +48,11 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		}
 		r.Volumes = tmpContainer
 	}
+	if rhs := m.RefusedRegistrations; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RefusedRegistrations = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -96,6 +101,7 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.IsRetaining = m.IsRetaining
 	r.SupportedVersion = m.SupportedVersion
 	r.IsAhead = m.IsAhead
+	r.Heartbeat = m.Heartbeat.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -439,6 +445,15 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
+	if len(this.RefusedRegistrations) != len(that.RefusedRegistrations) {
+		return false
+	}
+	for i, vx := range this.RefusedRegistrations {
+		vy := that.RefusedRegistrations[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -517,6 +532,9 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 		return false
 	}
 	if this.IsAhead != that.IsAhead {
+		return false
+	}
+	if !this.Heartbeat.EqualVT(that.Heartbeat) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -923,6 +941,15 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RefusedRegistrations) > 0 {
+		for iNdEx := len(m.RefusedRegistrations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RefusedRegistrations[iNdEx])
+			copy(dAtA[i:], m.RefusedRegistrations[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedRegistrations[iNdEx])))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
@@ -1097,6 +1124,16 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Heartbeat != nil {
+		size, err := m.Heartbeat.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.IsAhead {
 		i--
@@ -1906,6 +1943,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
+	if len(m.RefusedRegistrations) > 0 {
+		for _, s := range m.RefusedRegistrations {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1975,6 +2018,10 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	}
 	if m.IsAhead {
 		n += 2
+	}
+	if m.Heartbeat != nil {
+		l = m.Heartbeat.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2499,6 +2546,38 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedRegistrations", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusedRegistrations = append(m.RefusedRegistrations, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2942,6 +3021,42 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAhead = bool(v != 0)
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Heartbeat", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Heartbeat == nil {
+				m.Heartbeat = &Heartbeat{}
+			}
+			if err := m.Heartbeat.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -599,8 +599,11 @@ type RegisterVolume struct {
 	// The highest transaction ID on a disk that is moving.
 	LastTransactionId TransactionID  `protobuf:"fixed64,11,opt,name=last_transaction_id,json=lastTransactionId,proto3" json:"last_transaction_id,omitempty"`
 	SupportedVersion  ClusterVersion `protobuf:"varint,12,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in Heartbeat. It is not logged.
+	ProcessId     uint64             `protobuf:"fixed64,13,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Location      *DirectoryLocation `protobuf:"bytes,14,opt,name=location,proto3" json:"location,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterVolume) Reset() {
@@ -715,6 +718,20 @@ func (x *RegisterVolume) GetSupportedVersion() ClusterVersion {
 		return x.SupportedVersion
 	}
 	return 0
+}
+
+func (x *RegisterVolume) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *RegisterVolume) GetLocation() *DirectoryLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
 }
 
 type SetVolumeState struct {
@@ -1162,7 +1179,7 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x05votes\x18\x02 \x03(\v2\x11.zalstore.v1.VoteR\x05votes\x12.\n" +
 	"\arequest\x18\x03 \x01(\v2\x14.zalstore.v1.RequestR\arequest\".\n" +
 	"\x05Abort\x12%\n" +
-	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\"\x9c\x03\n" +
+	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\"\xf7\x03\n" +
 	"\x0eRegisterVolume\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1177,7 +1194,10 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\tis_moving\x18\n" +
 	" \x01(\bR\bisMoving\x12.\n" +
 	"\x13last_transaction_id\x18\v \x01(\x06R\x11lastTransactionId\x12+\n" +
-	"\x11supported_version\x18\f \x01(\rR\x10supportedVersion\"\x84\x01\n" +
+	"\x11supported_version\x18\f \x01(\rR\x10supportedVersion\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\r \x01(\x06R\tprocessId\x12:\n" +
+	"\blocation\x18\x0e \x01(\v2\x1e.zalstore.v1.DirectoryLocationR\blocation\"\x84\x01\n" +
 	"\x0eSetVolumeState\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.zalstore.v1.VolumeStateR\x05state\x12%\n" +
@@ -1214,32 +1234,33 @@ func file_internal_protocol_commands_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_commands_proto_goTypes = []any{
-	(*Command)(nil),        // 0: zalstore.v1.Command
-	(*ChunkWrite)(nil),     // 1: zalstore.v1.ChunkWrite
-	(*Prepare)(nil),        // 2: zalstore.v1.Prepare
-	(*Commit)(nil),         // 3: zalstore.v1.Commit
-	(*Abort)(nil),          // 4: zalstore.v1.Abort
-	(*RegisterVolume)(nil), // 5: zalstore.v1.RegisterVolume
-	(*SetVolumeState)(nil), // 6: zalstore.v1.SetVolumeState
-	(*AuditDone)(nil),      // 7: zalstore.v1.AuditDone
-	(*MarkDamaged)(nil),    // 8: zalstore.v1.MarkDamaged
-	(*DeletionsDone)(nil),  // 9: zalstore.v1.DeletionsDone
-	(*SetTermID)(nil),      // 10: zalstore.v1.SetTermID
-	(*CheckMark)(nil),      // 11: zalstore.v1.CheckMark
-	(*DismissMark)(nil),    // 12: zalstore.v1.DismissMark
-	(*Expire)(nil),         // 13: zalstore.v1.Expire
-	(*Mutation)(nil),       // 14: zalstore.v1.Mutation
-	(*RepairSettings)(nil), // 15: zalstore.v1.RepairSettings
-	(*Request)(nil),        // 16: zalstore.v1.Request
-	(*Owner)(nil),          // 17: zalstore.v1.Owner
-	(*Header)(nil),         // 18: zalstore.v1.Header
-	(*Condition)(nil),      // 19: zalstore.v1.Condition
-	(*Digests)(nil),        // 20: zalstore.v1.Digests
-	(*Replica)(nil),        // 21: zalstore.v1.Replica
-	(*Vote)(nil),           // 22: zalstore.v1.Vote
-	(VolumeState)(0),       // 23: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),   // 24: zalstore.v1.OwnedReplica
-	(*Mark)(nil),           // 25: zalstore.v1.Mark
+	(*Command)(nil),           // 0: zalstore.v1.Command
+	(*ChunkWrite)(nil),        // 1: zalstore.v1.ChunkWrite
+	(*Prepare)(nil),           // 2: zalstore.v1.Prepare
+	(*Commit)(nil),            // 3: zalstore.v1.Commit
+	(*Abort)(nil),             // 4: zalstore.v1.Abort
+	(*RegisterVolume)(nil),    // 5: zalstore.v1.RegisterVolume
+	(*SetVolumeState)(nil),    // 6: zalstore.v1.SetVolumeState
+	(*AuditDone)(nil),         // 7: zalstore.v1.AuditDone
+	(*MarkDamaged)(nil),       // 8: zalstore.v1.MarkDamaged
+	(*DeletionsDone)(nil),     // 9: zalstore.v1.DeletionsDone
+	(*SetTermID)(nil),         // 10: zalstore.v1.SetTermID
+	(*CheckMark)(nil),         // 11: zalstore.v1.CheckMark
+	(*DismissMark)(nil),       // 12: zalstore.v1.DismissMark
+	(*Expire)(nil),            // 13: zalstore.v1.Expire
+	(*Mutation)(nil),          // 14: zalstore.v1.Mutation
+	(*RepairSettings)(nil),    // 15: zalstore.v1.RepairSettings
+	(*Request)(nil),           // 16: zalstore.v1.Request
+	(*Owner)(nil),             // 17: zalstore.v1.Owner
+	(*Header)(nil),            // 18: zalstore.v1.Header
+	(*Condition)(nil),         // 19: zalstore.v1.Condition
+	(*Digests)(nil),           // 20: zalstore.v1.Digests
+	(*Replica)(nil),           // 21: zalstore.v1.Replica
+	(*Vote)(nil),              // 22: zalstore.v1.Vote
+	(*DirectoryLocation)(nil), // 23: zalstore.v1.DirectoryLocation
+	(VolumeState)(0),          // 24: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),      // 25: zalstore.v1.OwnedReplica
+	(*Mark)(nil),              // 26: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	2,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
@@ -1265,14 +1286,15 @@ var file_internal_protocol_commands_proto_depIdxs = []int32{
 	21, // 20: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
 	22, // 21: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
 	16, // 22: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	23, // 23: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	24, // 24: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	25, // 25: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	23, // 23: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
+	24, // 24: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	25, // 25: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	26, // 26: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }

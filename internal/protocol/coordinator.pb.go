@@ -554,9 +554,20 @@ type Heartbeat struct {
 	// Unset until the volume has a mark of its cluster.
 	Mark *Mark `protobuf:"bytes,12,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Counts the heartbeats of this process.
-	Sequence      uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The volume's disk has completed no operation for HungDiskTimeout.
+	IsDiskHung bool `protobuf:"varint,14,opt,name=is_disk_hung,json=isDiskHung,proto3" json:"is_disk_hung,omitempty"`
+	// Files of the volume were unlinked. It serves reads and copies, acknowledges nothing, and may lose replicas when it
+	// exits.
+	HasUnlinkedFiles bool `protobuf:"varint,15,opt,name=has_unlinked_files,json=hasUnlinkedFiles,proto3" json:"has_unlinked_files,omitempty"`
+	// Random, and different for each start of a volume.
+	ProcessId uint64 `protobuf:"fixed64,16,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The scrubber's pass has lasted longer than ScrubPeriod.
+	IsScrubOverdue bool `protobuf:"varint,17,opt,name=is_scrub_overdue,json=isScrubOverdue,proto3" json:"is_scrub_overdue,omitempty"`
+	// Bytes of a replica are still on the disk ErasureDeadline after its removal.
+	IsErasureOverdue bool `protobuf:"varint,18,opt,name=is_erasure_overdue,json=isErasureOverdue,proto3" json:"is_erasure_overdue,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -678,6 +689,41 @@ func (x *Heartbeat) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetIsDiskHung() bool {
+	if x != nil {
+		return x.IsDiskHung
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHasUnlinkedFiles() bool {
+	if x != nil {
+		return x.HasUnlinkedFiles
+	}
+	return false
+}
+
+func (x *Heartbeat) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetIsScrubOverdue() bool {
+	if x != nil {
+		return x.IsScrubOverdue
+	}
+	return false
+}
+
+func (x *Heartbeat) GetIsErasureOverdue() bool {
+	if x != nil {
+		return x.IsErasureOverdue
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -928,7 +974,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
-	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xbe\x03\n" +
+	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\x85\x05\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -947,7 +993,14 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	" \x01(\bR\visRetaining\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12%\n" +
 	"\x04mark\x18\f \x01(\v2\x11.zalstore.v1.MarkR\x04mark\x12\x1a\n" +
-	"\bsequence\x18\r \x01(\x04R\bsequence\"\xbd\x02\n" +
+	"\bsequence\x18\r \x01(\x04R\bsequence\x12 \n" +
+	"\fis_disk_hung\x18\x0e \x01(\bR\n" +
+	"isDiskHung\x12,\n" +
+	"\x12has_unlinked_files\x18\x0f \x01(\bR\x10hasUnlinkedFiles\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x10 \x01(\x06R\tprocessId\x12(\n" +
+	"\x10is_scrub_overdue\x18\x11 \x01(\bR\x0eisScrubOverdue\x12,\n" +
+	"\x12is_erasure_overdue\x18\x12 \x01(\bR\x10isErasureOverdue\"\xbd\x02\n" +
 	"\x11HeartbeatResponse\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.zalstore.v1.ViewR\x04view\x12+\n" +
 	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12%\n" +

@@ -11,6 +11,10 @@ const (
 	RefusalDeadline = 5 * time.Second
 	// ReclamationDeadline is the time within which the staged bytes of a failed put are freed.
 	ReclamationDeadline = 5 * time.Minute
+	// ErasureDeadline is the time after the deletion grace within which a deleted object has left a reachable volume.
+	ErasureDeadline = time.Hour
+	// ScrubPeriod is the time within which a volume verifies all of its replicas.
+	ScrubPeriod = 7 * 24 * time.Hour
 )
 
 // Timeouts of Raft. Each is a multiple of RaftTickInterval.
@@ -62,6 +66,8 @@ const (
 	HeartbeatInterval = 500 * time.Millisecond
 	// HeartbeatTimeout is the silence after which a volume is down.
 	HeartbeatTimeout = 2 * time.Second
+	// HungDiskTimeout is the time without a completed disk operation after which a volume is down.
+	HungDiskTimeout = 30 * time.Second
 	// WitnessDownTimeout is how long a witness may be down before it is replaced (R17).
 	WitnessDownTimeout = 30 * time.Second
 	// DefaultVolumeLostTimeout is how long a volume may be down before its replicas are copied elsewhere.

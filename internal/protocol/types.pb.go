@@ -1409,6 +1409,8 @@ type Volume struct {
 	State         VolumeState `protobuf:"varint,8,opt,name=state,proto3,enum=zalstore.v1.VolumeState" json:"state,omitempty"`
 	NeedsAudit    bool        `protobuf:"varint,9,opt,name=needs_audit,json=needsAudit,proto3" json:"needs_audit,omitempty"`
 	MarkState     MarkState   `protobuf:"varint,10,opt,name=mark_state,json=markState,proto3,enum=zalstore.v1.MarkState" json:"mark_state,omitempty"`
+	// Absent if the volume has last registered at cluster version 0, or on a system without a mount table.
+	Location      *DirectoryLocation `protobuf:"bytes,11,opt,name=location,proto3" json:"location,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,6 +1515,68 @@ func (x *Volume) GetMarkState() MarkState {
 	return MarkState_MARK_CONTAINED
 }
 
+func (x *Volume) GetLocation() *DirectoryLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+// DirectoryLocation tells a new disk from a mount point whose disk is not mounted.
+type DirectoryLocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The absolute path of the data directory.
+	Path string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Its path from the root of the file system that holds it.
+	PathInFileSystem string `protobuf:"bytes,2,opt,name=path_in_file_system,json=pathInFileSystem,proto3" json:"path_in_file_system,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DirectoryLocation) Reset() {
+	*x = DirectoryLocation{}
+	mi := &file_internal_protocol_types_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryLocation) ProtoMessage() {}
+
+func (x *DirectoryLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_types_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryLocation.ProtoReflect.Descriptor instead.
+func (*DirectoryLocation) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DirectoryLocation) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *DirectoryLocation) GetPathInFileSystem() string {
+	if x != nil {
+		return x.PathInFileSystem
+	}
+	return ""
+}
+
 // RepairSettings are the operator's choices for moving replicas. They are logged, so they survive a leader change.
 type RepairSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1526,7 +1590,7 @@ type RepairSettings struct {
 
 func (x *RepairSettings) Reset() {
 	*x = RepairSettings{}
-	mi := &file_internal_protocol_types_proto_msgTypes[17]
+	mi := &file_internal_protocol_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1602,7 @@ func (x *RepairSettings) String() string {
 func (*RepairSettings) ProtoMessage() {}
 
 func (x *RepairSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[17]
+	mi := &file_internal_protocol_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1615,7 @@ func (x *RepairSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairSettings.ProtoReflect.Descriptor instead.
 func (*RepairSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepairSettings) GetVolumeBytesPerSecond() uint64 {
@@ -1656,7 +1720,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xc9\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x85\x03\n" +
 	"\x06Volume\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\fR\x06diskId\x12\x18\n" +
@@ -1670,7 +1734,11 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"needsAudit\x125\n" +
 	"\n" +
 	"mark_state\x18\n" +
-	" \x01(\x0e2\x16.zalstore.v1.MarkStateR\tmarkState\"n\n" +
+	" \x01(\x0e2\x16.zalstore.v1.MarkStateR\tmarkState\x12:\n" +
+	"\blocation\x18\v \x01(\v2\x1e.zalstore.v1.DirectoryLocationR\blocation\"V\n" +
+	"\x11DirectoryLocation\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
+	"\x13path_in_file_system\x18\x02 \x01(\tR\x10pathInFileSystem\"n\n" +
 	"\x0eRepairSettings\x125\n" +
 	"\x17volume_bytes_per_second\x18\x01 \x01(\x04R\x14volumeBytesPerSecond\x12%\n" +
 	"\x0eis_rebalancing\x18\x02 \x01(\bR\risRebalancing*\xd5\x04\n" +
@@ -1732,29 +1800,30 @@ func file_internal_protocol_types_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_protocol_types_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_protocol_types_proto_goTypes = []any{
-	(Code)(0),              // 0: zalstore.v1.Code
-	(VolumeState)(0),       // 1: zalstore.v1.VolumeState
-	(MarkState)(0),         // 2: zalstore.v1.MarkState
-	(*Request)(nil),        // 3: zalstore.v1.Request
-	(*Owner)(nil),          // 4: zalstore.v1.Owner
-	(*Replica)(nil),        // 5: zalstore.v1.Replica
-	(*OwnedReplica)(nil),   // 6: zalstore.v1.OwnedReplica
-	(*Chunk)(nil),          // 7: zalstore.v1.Chunk
-	(*Vote)(nil),           // 8: zalstore.v1.Vote
-	(*Condition)(nil),      // 9: zalstore.v1.Condition
-	(*Header)(nil),         // 10: zalstore.v1.Header
-	(*Digests)(nil),        // 11: zalstore.v1.Digests
-	(*Object)(nil),         // 12: zalstore.v1.Object
-	(*Bucket)(nil),         // 13: zalstore.v1.Bucket
-	(*Upload)(nil),         // 14: zalstore.v1.Upload
-	(*Part)(nil),           // 15: zalstore.v1.Part
-	(*Grant)(nil),          // 16: zalstore.v1.Grant
-	(*AccessKey)(nil),      // 17: zalstore.v1.AccessKey
-	(*Mark)(nil),           // 18: zalstore.v1.Mark
-	(*Volume)(nil),         // 19: zalstore.v1.Volume
-	(*RepairSettings)(nil), // 20: zalstore.v1.RepairSettings
+	(Code)(0),                 // 0: zalstore.v1.Code
+	(VolumeState)(0),          // 1: zalstore.v1.VolumeState
+	(MarkState)(0),            // 2: zalstore.v1.MarkState
+	(*Request)(nil),           // 3: zalstore.v1.Request
+	(*Owner)(nil),             // 4: zalstore.v1.Owner
+	(*Replica)(nil),           // 5: zalstore.v1.Replica
+	(*OwnedReplica)(nil),      // 6: zalstore.v1.OwnedReplica
+	(*Chunk)(nil),             // 7: zalstore.v1.Chunk
+	(*Vote)(nil),              // 8: zalstore.v1.Vote
+	(*Condition)(nil),         // 9: zalstore.v1.Condition
+	(*Header)(nil),            // 10: zalstore.v1.Header
+	(*Digests)(nil),           // 11: zalstore.v1.Digests
+	(*Object)(nil),            // 12: zalstore.v1.Object
+	(*Bucket)(nil),            // 13: zalstore.v1.Bucket
+	(*Upload)(nil),            // 14: zalstore.v1.Upload
+	(*Part)(nil),              // 15: zalstore.v1.Part
+	(*Grant)(nil),             // 16: zalstore.v1.Grant
+	(*AccessKey)(nil),         // 17: zalstore.v1.AccessKey
+	(*Mark)(nil),              // 18: zalstore.v1.Mark
+	(*Volume)(nil),            // 19: zalstore.v1.Volume
+	(*DirectoryLocation)(nil), // 20: zalstore.v1.DirectoryLocation
+	(*RepairSettings)(nil),    // 21: zalstore.v1.RepairSettings
 }
 var file_internal_protocol_types_proto_depIdxs = []int32{
 	4,  // 0: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
@@ -1768,11 +1837,12 @@ var file_internal_protocol_types_proto_depIdxs = []int32{
 	16, // 8: zalstore.v1.AccessKey.grants:type_name -> zalstore.v1.Grant
 	1,  // 9: zalstore.v1.Volume.state:type_name -> zalstore.v1.VolumeState
 	2,  // 10: zalstore.v1.Volume.mark_state:type_name -> zalstore.v1.MarkState
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	20, // 11: zalstore.v1.Volume.location:type_name -> zalstore.v1.DirectoryLocation
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_types_proto_init() }
@@ -1786,7 +1856,7 @@ func file_internal_protocol_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_types_proto_rawDesc), len(file_internal_protocol_types_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
