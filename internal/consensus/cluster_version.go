@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
-	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -68,22 +67,6 @@ func checkMemberVersion(address string, supported, required protocol.ClusterVers
 	if supported < required {
 		return fmt.Errorf("%w: coordinator %s supports cluster version %d, not %d; upgrade it first",
 			ErrChangeRefused, address, supported, required)
-	}
-	return nil
-}
-
-// checkNewMemberVersion returns an error if the coordinator at address answers and lacks the cluster's version. One that
-// does not answer may become a learner, but is promoted only if it supports that version.
-func (n *Node) checkNewMemberVersion(ctx context.Context, address string) error {
-	version := n.GetStatus().ClusterVersion
-	if version == protocol.ClusterVersion0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, quorum.QueryTimeout)
-	defer cancel()
-	peer := n.config.Client.GetPeer(address)
-	if report, err := consensuspb.MethodReport.Call(ctx, peer, &consensuspb.ReportRequest{}); err == nil {
-		return checkMemberVersion(address, report.SupportedVersion, version)
 	}
 	return nil
 }

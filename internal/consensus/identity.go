@@ -22,6 +22,11 @@ func (s *storage) getClusterID() protocol.ClusterID {
 	return s.cluster.Load().ClusterId
 }
 
+// GetClusterID is the ClusterID of GetStatus at the cost of one atomic load.
+func (n *Node) GetClusterID() protocol.ClusterID {
+	return n.getClusterID()
+}
+
 // ReadIdentity returns the identity in a node's directory.
 func ReadIdentity(fs vfs.FS, directory string) (*consensuspb.Identity, error) {
 	path := fs.PathJoin(directory, identityFileName)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/quorum"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // maxMemberCount leaves room to add two members to five before any is removed.
@@ -24,7 +25,7 @@ func (n *Node) AddMember(ctx context.Context, address string) error {
 	isMember := func(configuration *consensuspb.Configuration) bool {
 		return slices.Contains(configurations{configuration}.listMembers(), address)
 	}
-	if err := n.checkNewMemberVersion(ctx, address); err != nil {
+	if err := n.checkNewMember(ctx, address); err != nil {
 		return err
 	}
 	err := n.changeConfiguration(ctx, func(_ *leaderState, next *consensuspb.Configuration) error {
@@ -47,6 +48,24 @@ func (n *Node) AddMember(ctx context.Context, address string) error {
 		})
 		return isVoter, err
 	})
+}
+
+// checkNewMember returns an error if the node at address answers and cannot become a voter. One that does not answer
+// may become a learner, but is promoted only if it follows this cluster's log and supports its version.
+func (n *Node) checkNewMember(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, quorum.QueryTimeout)
+	defer cancel()
+	report, err := consensuspb.MethodReport.Call(ctx, n.config.Client.GetPeer(address), &consensuspb.ReportRequest{})
+	if refusal, ok := errors.AsType[*rpc.WrongPeerError](err); ok {
+		return fmt.Errorf("%w: coordinator %s: %s", ErrChangeRefused, address, refusal.Error())
+	} else if err != nil {
+		return nil
+	}
+	if clusterID := report.GetCluster().GetClusterId(); report.Term > 0 && clusterID != n.getClusterID() {
+		return fmt.Errorf("%w: coordinator %s belongs to cluster %016x, not to %016x",
+			ErrChangeRefused, address, clusterID, n.getClusterID())
+	}
+	return checkMemberVersion(address, report.SupportedVersion, n.GetStatus().ClusterVersion)
 }
 
 // RemoveMember removes the coordinator at address, unless the responsive voters would no longer be a majority. It is

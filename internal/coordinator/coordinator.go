@@ -90,6 +90,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := c.openNode(raftClient); err != nil {
 		return fmt.Errorf("open consensus: %w", err)
 	}
+	server.SetIdentity(config.AdvertiseAddress, func() uint64 { return uint64(c.node.GetClusterID()) })
 	c.lookups, c.queries = newReadPool(c.node, lookupPoolLimits), newReadPool(c.node, queryPoolLimits)
 	c.repairCounter = &repair.Counter{Store: c.store, Liveness: c.liveness, Logger: config.Logger}
 	c.registerMetrics()

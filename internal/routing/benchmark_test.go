@@ -26,6 +26,9 @@ func BenchmarkCallAny(b *testing.B) {
 			reply rpc.Reply[*protocol.LookupResponse]) {
 			reply.Send(response, nil)
 		})
+	protocol.MethodGetView.Handle(server, func(context.Context, *protocol.ViewRequest) (*protocol.View, error) {
+		return &protocol.View{Term: 1, LeaderAddress: listener.Addr().String()}, nil
+	})
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(b.Context(), listener) })
 	b.Cleanup(serving.Wait)

@@ -32,6 +32,14 @@ func CallWithAffinity[Request, Response rpc.Message](
 	timeout := protocol.UnavailableTimeout
 	for ; ctx.Err() == nil; timeout = time.Until(deadline).Round(time.Millisecond) {
 		members, isOverloaded := router.members.Load(), false
+		if len(members.addresses) == 0 {
+			// Only a view shows which coordinators belong to the caller's cluster.
+			discovery := leaderCall{router: router, startTime: time.Now(), timeout: noTimeout}
+			if _, err := discovery.waitForLeader(ctx); err != nil {
+				return zero, protocol.WithCode(protocol.Code_UNAVAILABLE, err)
+			}
+			continue
+		}
 		call := retry.HedgedCall[Response]{
 			Targets: members.healths, Affinity: members.selectReader(affinity, router.leader.Load().address),
 			Timeout: timeout,

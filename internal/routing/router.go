@@ -5,6 +5,7 @@ package routing
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,10 +37,12 @@ type Router struct {
 	mutex sync.Mutex
 	// coordinators holds the configured addresses and the current members.
 	coordinators map[string]*coordinator
-	members      atomic.Pointer[memberList]
-	leader       atomic.Pointer[leaderState]
-	clock        atomic.Pointer[clockSample]
-	volumes      atomic.Pointer[VolumeTable]
+	cluster      clusterChoice
+	// members is empty until a view of the selected cluster has arrived.
+	members atomic.Pointer[memberList]
+	leader  atomic.Pointer[leaderState]
+	clock   atomic.Pointer[clockSample]
+	volumes atomic.Pointer[VolumeTable]
 
 	delayedCallCount atomic.Int64
 	pollRequests     async.Signal
@@ -50,12 +53,13 @@ type Router struct {
 
 type coordinator struct {
 	address      string
-	peer         rpc.Peer
 	health       *retry.Health
 	isConfigured bool
 	isPolling    atomic.Bool
 	// pollError is the result of the last poll. Router.mutex guards it.
 	pollError error
+	// lacksVolumes means that the last poll failed or showed a cluster without volumes. Router.mutex guards it.
+	lacksVolumes bool
 }
 
 // New returns a router that starts from addresses, of which there must be at least one. It does not dial.
@@ -70,9 +74,10 @@ func New(rpcClient *rpc.Client, addresses []string) *Router {
 	}
 	router.leader.Store(&leaderState{replaced: make(chan struct{})})
 	router.volumes.Store(&VolumeTable{})
-	router.setMembers(addresses)
-	for _, configured := range router.coordinators {
-		configured.isConfigured = true
+	router.members.Store(&memberList{})
+	for _, address := range addresses {
+		router.coordinators[address] = router.newCoordinator(address)
+		router.coordinators[address].isConfigured = true
 	}
 	router.goroutines.Go(router.runPolls)
 	return router
@@ -99,7 +104,7 @@ func (r *Router) isClosed() bool {
 }
 
 func (r *Router) newCoordinator(address string) *coordinator {
-	target := &coordinator{address: address, peer: r.rpcClient.GetPeer(address)}
+	target := &coordinator{address: address}
 	target.health = retry.NewHealth(suspicionDuration, func(done func(error)) {
 		r.startViewRequest(address, func(_ *protocol.View, err error) { done(err) })
 	})
@@ -131,19 +136,29 @@ func (r *Router) startPoll(target *coordinator) {
 	if target.isPolling.Swap(true) {
 		return
 	}
-	r.startViewRequest(target.address, func(_ *protocol.View, err error) {
-		r.recordPollResult(target, err)
+	r.startViewRequest(target.address, func(view *protocol.View, err error) {
+		r.recordPollResult(target, view, err)
 		target.isPolling.Store(false)
 	})
 }
 
+// GetCoordinatorPeer returns the destination for calls that a coordinator of any cluster may answer. An address that is
+// not a member's comes from the configuration, and may be an alias.
+func (r *Router) GetCoordinatorPeer(address string) rpc.Peer {
+	if slices.Contains(r.members.Load().addresses, address) {
+		return r.rpcClient.GetPeer(address)
+	}
+	return r.rpcClient.GetPeer(address).WithAlias()
+}
+
 // startViewRequest asks the coordinator at address for its view, and observes the view before it runs callback.
 func (r *Router) startViewRequest(address string, callback func(*protocol.View, error)) rpc.Call {
-	request := &protocol.ViewRequest{VolumesVersion: r.volumes.Load().version}
-	return protocol.MethodGetView.Start(r.rpcClient.GetPeer(address), request, nil,
+	known := r.volumes.Load()
+	request := &protocol.ViewRequest{VolumesVersion: known.version}
+	return protocol.MethodGetView.Start(r.GetCoordinatorPeer(address), request, nil,
 		func(view *protocol.View, _ *buffer.Buffer, err error) {
 			if err == nil {
-				r.observeView(view, view.LeaderAddress == address, view.VolumesVersion != request.VolumesVersion)
+				err = r.observeReply(address, view, known.applyView(view))
 			}
 			callback(view, err)
 		})

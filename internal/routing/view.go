@@ -42,48 +42,76 @@ func (r *Router) GetVolumes() *VolumeTable {
 	return r.volumes.Load()
 }
 
-// ObserveView learns the leader from a view that arrived by other means, such as a heartbeat's reply.
-func (r *Router) ObserveView(view *protocol.View) {
-	r.observeView(view, false, false)
+// applyView returns the volumes of view, which omits them if they have t's version.
+func (t *VolumeTable) applyView(view *protocol.View) *VolumeTable {
+	routes := t.Routes
+	if view.VolumesVersion != t.version {
+		routes = make(map[protocol.VolumeID]*protocol.VolumeRoute, len(view.Volumes))
+		for _, route := range view.Volumes {
+			routes[route.VolumeId] = route
+		}
+	}
+	return &VolumeTable{ClusterID: view.ClusterId, Routes: routes, version: view.VolumesVersion}
 }
 
-func (r *Router) observeView(view *protocol.View, isFromLeader, hasVolumes bool) {
-	if view.GetLeaderAddress() == "" {
+// ObserveView learns the leader from a view that arrived by other means, such as a heartbeat's reply. It ignores the
+// view unless the router has selected its cluster.
+func (r *Router) ObserveView(view *protocol.View) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if view.GetLeaderAddress() != "" && r.isOwnCluster(view.ClusterId) {
+		r.observeGroup(view, false)
+	}
+}
+
+// observeReply returns an error if the coordinator at address, which has sent view, belongs to another cluster.
+func (r *Router) observeReply(address string, view *protocol.View, volumes *VolumeTable) error {
+	if view.LeaderAddress == "" {
 		// The sender may have an old or empty disk.
-		return
+		return nil
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	switch {
+	case r.isOwnCluster(view.ClusterId):
+	case r.shouldSelectCluster(address, volumes):
+		r.selectCluster(view.ClusterId)
+	case r.cluster.isSelected:
+		return protocol.Errorf(protocol.Code_NOT_LEADER, "coordinator %s belongs to cluster %016x, expected %016x",
+			address, view.ClusterId, r.cluster.id)
+	default:
+		return nil
+	}
+	if view.Term < r.leader.Load().term {
+		return nil
+	}
+	// The leader's table predicts placement, so a follower's is used only while the leader is not heard.
+	isFromLeader := view.LeaderAddress == address
+	if isFromLeader || !r.clock.Load().isFresh() {
+		r.volumes.Store(volumes)
+	}
+	r.observeGroup(view, isFromLeader)
+	return nil
+}
+
+// observeGroup takes the leader and the members from a view of the own cluster. It requires r.mutex.
+func (r *Router) observeGroup(view *protocol.View, isFromLeader bool) {
 	// A leader that a call has given up on returns only by naming itself, because followers name a dead one for a
 	// while.
 	leader := r.leader.Load()
 	isNewLeader := view.Term > leader.term || isFromLeader && leader.address == ""
-	if isNewLeader {
-		r.setLeader(&leaderState{
-			term: view.Term, address: view.LeaderAddress, peer: r.rpcClient.GetPeer(view.LeaderAddress),
-		})
-	} else if view.Term < leader.term {
-		return
-	}
 	if isFromLeader {
 		r.clock.Store(&clockSample{logTime: view.LogTime, localTime: time.Now()})
 	}
-	if (isFromLeader || isNewLeader) && len(view.CoordinatorAddresses) > 0 {
+	if isFromLeader || isNewLeader {
 		// A lagging follower can name a leader that its member list lacks, and only members are polled.
 		r.setMembers(append(slices.Clone(view.CoordinatorAddresses), view.LeaderAddress))
 	}
-	// The leader's table predicts placement, so a follower's is used only while the leader is not heard.
-	if hasVolumes && (isFromLeader || !r.clock.Load().isFresh()) {
-		r.volumes.Store(newVolumeTable(view))
+	if isNewLeader {
+		r.setLeader(&leaderState{
+			term: view.Term, address: view.LeaderAddress, peer: r.getMemberPeer(view.LeaderAddress),
+		})
 	}
-}
-
-func newVolumeTable(view *protocol.View) *VolumeTable {
-	routes := make(map[protocol.VolumeID]*protocol.VolumeRoute, len(view.Volumes))
-	for _, route := range view.Volumes {
-		routes[route.VolumeId] = route
-	}
-	return &VolumeTable{ClusterID: view.ClusterId, Routes: routes, version: view.VolumesVersion}
 }
 
 // setLeader requires r.mutex.
@@ -112,7 +140,7 @@ func (r *Router) setMembers(addresses []string) {
 		if r.coordinators[address] == nil {
 			r.coordinators[address] = r.newCoordinator(address)
 		}
-		members.peers = append(members.peers, r.coordinators[address].peer)
+		members.peers = append(members.peers, r.getMemberPeer(address))
 		members.healths = append(members.healths, r.coordinators[address].health)
 	}
 	r.members.Store(members)
@@ -126,10 +154,12 @@ func (r *Router) listCoordinators() []*coordinator {
 
 // recordPollResult concludes that the secret is wrong if a coordinator rejected it and most are unusable. One
 // misconfigured coordinator therefore fails no call.
-func (r *Router) recordPollResult(target *coordinator, err error) {
+func (r *Router) recordPollResult(target *coordinator, view *protocol.View, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	target.pollError = err
+	// A view omits its volumes only if the router knows some, and then lacksVolumes has no effect.
+	target.lacksVolumes = len(view.GetVolumes()) == 0
 	failures := r.listPollErrors()
 	hasWrongSecret := 2*len(failures) > len(r.coordinators) && errors.Is(errors.Join(failures...), rpc.ErrWrongSecret)
 	if leader := r.leader.Load(); leader.address == "" && leader.hasWrongSecret != hasWrongSecret {

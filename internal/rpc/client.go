@@ -60,7 +60,7 @@ func NewClient(network Network) *Client {
 	return &Client{network: network, load: new(callCounter), pingPhase: time.Now(), ctx: ctx, cancel: cancel}
 }
 
-// GetPeer returns the destination for calls to address. It does not dial.
+// GetPeer returns the destination for calls to the node that advertises address. It does not dial.
 func (c *Client) GetPeer(address string) Peer {
 	value, ok := c.endpoints.Load(address)
 	if !ok {
@@ -79,8 +79,10 @@ func (c *Client) Close() {
 
 // Peer is the destination of a call.
 type Peer struct {
-	endpoint   *endpoint
-	replyBytes int
+	endpoint     *endpoint
+	replyBytes   int
+	clusterID    uint64
+	acceptsAlias bool
 }
 
 // WithReplySize returns a peer for Bulk calls whose reply is expected to have about replyBytes.

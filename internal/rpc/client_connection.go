@@ -36,19 +36,23 @@ type clientConnection struct {
 	readCount        atomic.Uint64
 	lastCallID       atomic.Uint64
 	calls            callTable
+	// refusal is the first sign that the connection leads to the wrong node. It belongs to readReplies.
+	refusal *WrongPeerError
 }
 
 // startCall queues a request, which is one-way if call has no callback. After an error the callback does not run.
-func (c *clientConnection) startCall(request Message, payload *buffer.Buffer, call pendingCall) (uint64, error) {
+func (c *clientConnection) startCall(
+	expected expectation, request Message, payload *buffer.Buffer, call pendingCall,
+) (uint64, error) {
 	header, callID := frameHeader{kind: kindRequest, methodID: call.method.id}, c.lastCallID.Add(1)
 	if call.callback == nil {
-		return 0, c.enqueueRequest(header, request, payload)
+		return 0, c.enqueueRequest(expected, header, request, payload)
 	}
 	// The call is in the table before it is queued, so both its reply and failCalls find it.
 	header.callID = callID
 	c.countCall(call, 1)
 	c.calls.add(callID, call)
-	if err := c.enqueueRequest(header, request, payload); err != nil {
+	if err := c.enqueueRequest(expected, header, request, payload); err != nil {
 		if _, isPending := c.removeCall(callID); isPending {
 			return 0, err
 		}
@@ -57,8 +61,10 @@ func (c *clientConnection) startCall(request Message, payload *buffer.Buffer, ca
 }
 
 // enqueueRequest returns the dial's error if the dial has failed since the caller selected this connection.
-func (c *clientConnection) enqueueRequest(header frameHeader, request Message, payload *buffer.Buffer) error {
-	err := c.writer.enqueue(header, request, payload)
+func (c *clientConnection) enqueueRequest(
+	expected expectation, header frameHeader, request Message, payload *buffer.Buffer,
+) error {
+	err := c.writer.enqueueRequest(expected, header, request, payload)
 	if err != nil {
 		if failure := c.failure.Load(); failure != nil && errors.Is(failure.err, ErrNotSent) {
 			return failure.err
@@ -155,15 +161,22 @@ func (c *clientConnection) readReplies(connection net.Conn) error {
 	reader := newFrameReader(countingReader{input: connection, readCount: &c.readCount})
 	err := reader.readPreamble()
 	for err == nil {
-		err = c.readReply(reader)
+		err = c.readReply(reader, connection)
+	}
+	if c.refusal != nil {
+		// The calls that are still pending may have been executed, so the result must not wrap ErrNotSent.
+		return errors.New("connection was closed: " + c.refusal.Error())
 	}
 	return fmt.Errorf("connection failed: %w", err)
 }
 
-func (c *clientConnection) readReply(reader frameReader) error {
+func (c *clientConnection) readReply(reader frameReader, connection net.Conn) error {
 	header, message, err := reader.readFrame()
 	if err != nil {
 		return err
+	}
+	if header.kind == kindWrongPeer {
+		return errors.Join(c.handleRefusal(header.callID, message, connection), reader.discardPayload(header))
 	}
 	call, isPending := c.removeCall(header.callID)
 	if !isPending {

@@ -42,6 +42,8 @@ const (
 	kindOverloaded
 	kindPing
 	kindPong
+	// kindWrongPeer is sent only to a caller that has stated whom it expects. The message is an identityMessage.
+	kindWrongPeer
 )
 
 var errWireVersion = errors.New("unsupported wire format")
@@ -90,7 +92,7 @@ func appendFrame(destination []byte, header frameHeader, message Message) ([]byt
 
 func (h frameHeader) validate() error {
 	switch {
-	case h.kind < kindRequest || h.kind > kindPong:
+	case h.kind < kindRequest || h.kind > kindWrongPeer:
 		return fmt.Errorf("unknown frame kind %d", h.kind)
 	case h.messageBytes > MaxMessageBytes:
 		return fmt.Errorf("message of %d bytes exceeds the limit of %d", h.messageBytes, MaxMessageBytes)

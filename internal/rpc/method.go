@@ -71,7 +71,7 @@ func (m *untypedMethod) enqueueRequest(
 ) (call Call, err error) {
 	pending := pendingCall{method: m, callback: callback, transferBytes: payload.Len() + peer.replyBytes}
 	if call.connection, err = peer.endpoint.getConnection(m.class, pending.transferBytes); err == nil {
-		call.id, err = call.connection.startCall(request, payload, pending)
+		call.id, err = call.connection.startCall(peer.getExpectation(), request, payload, pending)
 	}
 	if err != nil {
 		return Call{}, m.wrapError(peer.endpoint.address, err)

@@ -25,7 +25,10 @@ type requestHandler func(ctx context.Context, call serverCall, message []byte, r
 
 // Server dispatches the calls that arrive on a listener. Handlers may be added while it is serving.
 type Server struct {
-	logger             *slog.Logger
+	logger *slog.Logger
+	// address is empty unless SetIdentity has been called.
+	address            string
+	getClusterID       func() uint64
 	handlers           [256]atomic.Pointer[requestHandler]
 	activeCallCount    callCounter
 	activeRequestBytes atomic.Int64
@@ -76,17 +79,20 @@ func (s *Server) serveConnection(ctx context.Context, connection net.Conn) {
 	})
 	reader := newFrameReader(connection)
 	err := reader.readPreamble()
+	_ = connection.SetReadDeadline(time.Time{})
+	var expected expectation
+	for err == nil {
+		err = s.dispatchFrame(ctx, reader, writer, &expected)
+	}
 	if errors.Is(err, errWireVersion) {
 		s.logger.Warn("connection refused", "peer", connection.RemoteAddr(), "error", err)
-	}
-	_ = connection.SetReadDeadline(time.Time{})
-	for err == nil {
-		err = s.dispatchFrame(ctx, reader, writer)
 	}
 	s.logger.Debug("connection ended", "peer", connection.RemoteAddr(), "error", err)
 }
 
-func (s *Server) dispatchFrame(ctx context.Context, reader frameReader, writer *frameWriter) error {
+func (s *Server) dispatchFrame(
+	ctx context.Context, reader frameReader, writer *frameWriter, expected *expectation,
+) error {
 	header, message, err := reader.readFrame()
 	if err != nil {
 		return err
@@ -97,12 +103,19 @@ func (s *Server) dispatchFrame(ctx context.Context, reader frameReader, writer *
 	if header.kind != kindRequest {
 		return fmt.Errorf("frame of kind %d is not a request", header.kind)
 	}
+	if header.methodID == expectationMethodID {
+		return errors.Join((*identityMessage)(expected).UnmarshalVT(message), reader.discardPayload(header))
+	}
+	handler := s.handlers[header.methodID].Load()
+	if !s.isExpected(expected, handler != nil) {
+		return errors.Join(s.refuseCall(writer, header.callID), reader.discardPayload(header))
+	}
 	call := serverCall{server: s, writer: writer, header: header}
 	callCount := s.activeCallCount.Add(1)
 	requestBytes := s.activeRequestBytes.Add(call.getRequestBytes())
 	// Small requests are exempt from the byte limit, so that payload cannot crowd out control calls.
 	isLarge := header.payloadBytes > 0 || header.messageBytes > reader.input.Size()
-	switch handler := s.handlers[header.methodID].Load(); {
+	switch {
 	case header.callID != 0 && (callCount > maxActiveCalls || isLarge && requestBytes > maxActiveRequestBytes):
 		call.finish(nil, nil, ErrOverloaded)
 	case handler == nil:

@@ -72,6 +72,8 @@ type frameWriter struct {
 	pending     frameBatch
 	queuedBytes int
 	isClosed    bool
+	// expected is what the peer was last told to require of itself.
+	expected expectation
 }
 
 func newFrameWriter(load *callCounter) *frameWriter {
@@ -84,9 +86,29 @@ func newFrameWriter(load *callCounter) *frameWriter {
 // enqueue encodes message, retains payload and returns without blocking. A full queue refuses all frames but those
 // that consist of a header, so that a refusal can still be reported.
 func (w *frameWriter) enqueue(header frameHeader, message Message, payload *buffer.Buffer) error {
-	header.payloadBytes = payload.Len()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	return w.enqueueLocked(header, message, payload)
+}
+
+// enqueueRequest is enqueue for a request that only a node which meets expected may execute.
+func (w *frameWriter) enqueueRequest(
+	expected expectation, header frameHeader, message Message, payload *buffer.Buffer,
+) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if expected != w.expected {
+		statement := frameHeader{kind: kindRequest, methodID: expectationMethodID}
+		if err := w.enqueueLocked(statement, new(identityMessage(expected)), nil); err != nil {
+			return err
+		}
+		w.expected = expected
+	}
+	return w.enqueueLocked(header, message, payload)
+}
+
+func (w *frameWriter) enqueueLocked(header frameHeader, message Message, payload *buffer.Buffer) error {
+	header.payloadBytes = payload.Len()
 	if w.isClosed {
 		return fmt.Errorf("%w: %w", ErrNotSent, net.ErrClosed)
 	}

@@ -93,7 +93,7 @@ func (v *volume) startHeartbeats(previousCalls []rpc.Call, addresses []string, r
 	}
 	calls := previousCalls[:0]
 	for _, address := range addresses {
-		calls = append(calls, protocol.MethodHeartbeat.Start(v.rpcClient.GetPeer(address), heartbeat, nil,
+		calls = append(calls, protocol.MethodHeartbeat.Start(v.router.GetCoordinatorPeer(address), heartbeat, nil,
 			func(response *protocol.HeartbeatResponse, _ *buffer.Buffer, err error) {
 				async.TrySend(replies, heartbeatReply{response: response, err: err})
 			}))
@@ -106,6 +106,9 @@ func (v *volume) observeHeartbeatResponse(response *protocol.HeartbeatResponse, 
 	view, current := response.View, v.status.Load()
 	if view.GetLeaderAddress() == "" || current.ClusterID != 0 && view.ClusterId != current.ClusterID {
 		return latestView
+	}
+	if current.ClusterID != 0 {
+		v.router.BindCluster(current.ClusterID)
 	}
 	v.router.ObserveView(view)
 	v.leaderHeardTime.Store(new(time.Now()))

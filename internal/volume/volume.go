@@ -87,6 +87,7 @@ func Run(ctx context.Context, config Config) error {
 func (v *volume) runServices(ctx context.Context, listener net.Listener, register *witness.Witness) error {
 	register.CheckEnrollment = v.checkEnrollment
 	server := rpc.NewServer(v.logger)
+	server.SetIdentity(v.config.AdvertiseAddress, nil)
 	register.Serve(server)
 	v.addHandlers(server)
 

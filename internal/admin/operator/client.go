@@ -52,7 +52,7 @@ func (c *Client) GetLeaderStatus(ctx context.Context) (*protocol.ClusterStatus, 
 		return status, err
 	}
 	lines := []string{"no leader answered; a majority of the coordinators must be running and connected"}
-	_, probeErrs := c.probeCoordinators(ctx, c.coordinators)
+	_, probeErrs := c.probeCoordinators(ctx, c.coordinators, 0)
 	for index, address := range c.coordinators {
 		if probeErrs[index] == nil {
 			lines = append(lines, address+" is running")

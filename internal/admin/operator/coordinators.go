@@ -20,13 +20,7 @@ const volumeContactTimeout = 30 * time.Second
 // AddCoordinator adds the running coordinator at address as a learner, and returns once it has caught up, votes and
 // hears the volumes.
 func (c *Client) AddCoordinator(ctx context.Context, address string, onProgress ProgressFunc) error {
-	// A mistyped address would otherwise stay in the group as a learner.
-	probeContext, cancel := context.WithTimeoutCause(ctx, newCoordinatorTimeout, fmt.Errorf("no coordinator is running at %s", address))
-	defer cancel()
-	if err := WaitUntil(probeContext, func() error {
-		_, errs := c.probeCoordinators(ctx, []string{address})
-		return errs[0]
-	}); err != nil {
+	if err := c.checkNewCoordinator(ctx, address); err != nil {
 		return err
 	}
 	defer c.reportProgress(ctx, onProgress, func(status *protocol.ClusterStatus) string {
@@ -41,9 +35,35 @@ func (c *Client) AddCoordinator(ctx context.Context, address string, onProgress 
 		return err
 	}
 	// Volumes learn of a member from the others, so removing those too early would leave them without a coordinator.
-	ctx, cancel = context.WithTimeoutCause(ctx, volumeContactTimeout, fmt.Errorf("%s was added, but is not ready to lead", address))
+	ctx, cancel := context.WithTimeoutCause(ctx, volumeContactTimeout,
+		fmt.Errorf("%s was added, but is not ready to lead", address))
 	defer cancel()
 	return WaitUntil(ctx, func() error { return c.checkVolumesReach(ctx, address) })
+}
+
+// checkNewCoordinator returns nil if a coordinator that can join the cluster is running at address. Any other would
+// stay in the group as a learner.
+func (c *Client) checkNewCoordinator(ctx context.Context, address string) error {
+	status, err := c.GetLeaderStatus(ctx)
+	if err != nil {
+		return err
+	}
+	timeoutErr := fmt.Errorf("no coordinator is running at %s", address)
+	ctx, cancel := context.WithTimeoutCause(ctx, newCoordinatorTimeout, timeoutErr)
+	defer cancel()
+	var view *protocol.View
+	if err := WaitUntil(ctx, func() (err error) {
+		view, err = protocol.MethodGetView.Call(ctx, c.RPC.GetPeer(address), &protocol.ViewRequest{})
+		return err
+	}); err != nil {
+		return err
+	}
+	if view.ClusterId != 0 && view.ClusterId != status.ClusterId {
+		return fmt.Errorf("coordinator %s belongs to cluster %016x, not to %016x; "+
+			"start it on an empty directory, with a cluster.json that lists the present coordinators",
+			address, view.ClusterId, status.ClusterId)
+	}
+	return nil
 }
 
 // checkVolumesReach returns nil if the coordinator at address hears every volume that the leader hears.

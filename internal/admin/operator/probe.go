@@ -2,28 +2,46 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 const coordinatorProbeTimeout = time.Second
 
-// probeCoordinators returns either an activity or an error for each address.
-func (c *Client) probeCoordinators(ctx context.Context, addresses []string) ([]*protocol.Activity, []error) {
+// probeCoordinators returns either an activity or an error for each address. clusterID is 0 for configured addresses,
+// and otherwise that of the cluster whose members they are.
+func (c *Client) probeCoordinators(
+	ctx context.Context, addresses []string, clusterID protocol.ClusterID,
+) ([]*protocol.Activity, []error) {
 	ctx, cancel := context.WithTimeout(ctx, coordinatorProbeTimeout)
 	defer cancel()
 	activities, errs := make([]*protocol.Activity, len(addresses)), make([]error, len(addresses))
 	var group sync.WaitGroup
 	for index, address := range addresses {
-		group.Go(func() {
-			activities[index], errs[index] = protocol.MethodGetActivity.Call(ctx, c.RPC.GetPeer(address), &protocol.Empty{})
-		})
+		group.Go(func() { activities[index], errs[index] = c.probeCoordinator(ctx, address, clusterID) })
 	}
 	group.Wait()
 	return activities, errs
+}
+
+func (c *Client) probeCoordinator(
+	ctx context.Context, address string, clusterID protocol.ClusterID,
+) (*protocol.Activity, error) {
+	peer := c.RPC.GetPeer(address)
+	if clusterID == 0 {
+		peer = peer.WithAlias()
+	}
+	activity, err := protocol.MethodGetActivity.Call(ctx, peer.WithCluster(uint64(clusterID)), &protocol.Empty{})
+	if refusal, ok := errors.AsType[*rpc.WrongPeerError](err); ok && refusal.IsEmpty() {
+		// A member with an empty disk is running, and not ready.
+		return &protocol.Activity{}, nil
+	}
+	return activity, err
 }
 
 // ProbeCluster is GetReport that also marks the volumes that are in service but do not answer this client.

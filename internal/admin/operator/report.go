@@ -103,7 +103,7 @@ func (c *Client) GetReport(ctx context.Context) (*Report, error) {
 	for _, coordinator := range status.Coordinators {
 		addresses = append(addresses, coordinator.Address)
 	}
-	activities, _ := c.probeCoordinators(ctx, addresses)
+	activities, _ := c.probeCoordinators(ctx, addresses, status.ClusterId)
 	return NewReport(status, activities), nil
 }
 

@@ -3,6 +3,7 @@
 package rpctest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -28,6 +29,7 @@ type Fabric struct {
 	pipes     map[*pipe]struct{}
 	blocked   map[link]bool
 	delays    map[link]time.Duration
+	redirects map[string]string
 }
 
 // NewFabric returns a fabric without faults or delays.
@@ -37,6 +39,7 @@ func NewFabric() *Fabric {
 		pipes:     map[*pipe]struct{}{},
 		blocked:   map[link]bool{},
 		delays:    map[link]time.Duration{},
+		redirects: map[string]string{},
 	}
 }
 
@@ -70,6 +73,12 @@ func (f *Fabric) Heal() {
 // SetDelay sets the one-way latency of later writes. The longest matching delay applies.
 func (f *Fabric) SetDelay(from, to string, delay time.Duration) {
 	f.updateLinks(func() { f.delays[link{from, to}] = delay })
+}
+
+// Redirect makes later dials of address reach the listener at target, as a wrong DNS record does. An empty target
+// reverts that.
+func (f *Fabric) Redirect(address, target string) {
+	f.updateLinks(func() { f.redirects[address] = target })
 }
 
 // ResetConnections breaks the connections of host and drops their undelivered bytes.
@@ -169,7 +178,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 func (h *Host) tryDial(address string) (*connection, error) {
 	h.fabric.mutex.Lock()
 	defer h.fabric.mutex.Unlock()
-	listener := h.fabric.listeners[address]
+	listener := h.fabric.listeners[cmp.Or(h.fabric.redirects[address], address)]
 	if h.isCrashed || listener == nil || len(listener.backlog) == acceptBacklog {
 		return nil, syscall.ECONNREFUSED
 	}
