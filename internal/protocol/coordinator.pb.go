@@ -438,6 +438,166 @@ func (x *BeginResponse) GetVolumes() []*VolumeRoute {
 	return nil
 }
 
+type PositionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the queue: that of a key, of a bucket if key is empty, or of an upload if upload_id is not 0.
+	Owner *Owner `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Number of earlier positions of this request that became void. It extends how long successors wait (R4).
+	RetryCount    uint32 `protobuf:"varint,2,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PositionRequest) Reset() {
+	*x = PositionRequest{}
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionRequest) ProtoMessage() {}
+
+func (x *PositionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionRequest.ProtoReflect.Descriptor instead.
+func (*PositionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PositionRequest) GetOwner() *Owner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *PositionRequest) GetRetryCount() uint32 {
+	if x != nil {
+		return x.RetryCount
+	}
+	return 0
+}
+
+// Position is a mutation's entry in a queue in the leader's memory (R23). It is never logged.
+type Position struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each term of each leader, because a restored cluster uses terms again.
+	LeadershipId  uint64 `protobuf:"fixed64,1,opt,name=leadership_id,json=leadershipId,proto3" json:"leadership_id,omitempty"`
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Position) GetLeadershipId() uint64 {
+	if x != nil {
+		return x.LeadershipId
+	}
+	return 0
+}
+
+func (x *Position) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type PositionedMutation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Mutation      *Mutation              `protobuf:"bytes,2,opt,name=mutation,proto3" json:"mutation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PositionedMutation) Reset() {
+	*x = PositionedMutation{}
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionedMutation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionedMutation) ProtoMessage() {}
+
+func (x *PositionedMutation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionedMutation.ProtoReflect.Descriptor instead.
+func (*PositionedMutation) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PositionedMutation) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *PositionedMutation) GetMutation() *Mutation {
+	if x != nil {
+		return x.Mutation
+	}
+	return nil
+}
+
 type KeepaliveRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	TransactionIds []TransactionID        `protobuf:"fixed64,1,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
@@ -447,7 +607,7 @@ type KeepaliveRequest struct {
 
 func (x *KeepaliveRequest) Reset() {
 	*x = KeepaliveRequest{}
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[6]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +619,7 @@ func (x *KeepaliveRequest) String() string {
 func (*KeepaliveRequest) ProtoMessage() {}
 
 func (x *KeepaliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[6]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +632,7 @@ func (x *KeepaliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepaliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepaliveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeepaliveRequest) GetTransactionIds() []TransactionID {
@@ -492,7 +652,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[7]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +664,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[7]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +677,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegisterResponse) GetClusterId() ClusterID {
@@ -572,7 +732,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[8]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +744,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[8]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +757,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Heartbeat) GetClusterId() ClusterID {
@@ -747,7 +907,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[9]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +919,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[9]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +932,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeartbeatResponse) GetView() *View {
@@ -835,7 +995,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[10]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1007,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[10]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1020,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResolveRequest) GetClusterId() ClusterID {
@@ -895,7 +1055,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[11]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1067,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_coordinator_proto_msgTypes[11]
+	mi := &file_internal_protocol_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1080,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResolveResponse) GetClusterId() ClusterID {
@@ -941,7 +1101,7 @@ var File_internal_protocol_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/coordinator.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a\x1dinternal/protocol/types.proto\"\a\n" +
+	"#internal/protocol/coordinator.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\a\n" +
 	"\x05Empty\"6\n" +
 	"\vViewRequest\x12'\n" +
 	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\"\xb6\x02\n" +
@@ -968,7 +1128,17 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\x122\n" +
-	"\avolumes\x18\x03 \x03(\v2\x18.zalstore.v1.VolumeRouteR\avolumes\";\n" +
+	"\avolumes\x18\x03 \x03(\v2\x18.zalstore.v1.VolumeRouteR\avolumes\"\\\n" +
+	"\x0fPositionRequest\x12(\n" +
+	"\x05owner\x18\x01 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12\x1f\n" +
+	"\vretry_count\x18\x02 \x01(\rR\n" +
+	"retryCount\"K\n" +
+	"\bPosition\x12#\n" +
+	"\rleadership_id\x18\x01 \x01(\x06R\fleadershipId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"z\n" +
+	"\x12PositionedMutation\x121\n" +
+	"\bposition\x18\x01 \x01(\v2\x15.zalstore.v1.PositionR\bposition\x121\n" +
+	"\bmutation\x18\x02 \x01(\v2\x15.zalstore.v1.MutationR\bmutation\";\n" +
 	"\x10KeepaliveRequest\x12'\n" +
 	"\x0ftransaction_ids\x18\x01 \x03(\x06R\x0etransactionIds\"^\n" +
 	"\x10RegisterResponse\x12\x1d\n" +
@@ -1037,42 +1207,50 @@ func file_internal_protocol_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_coordinator_proto_goTypes = []any{
-	(Resolution)(0),           // 0: zalstore.v1.Resolution
-	(*Empty)(nil),             // 1: zalstore.v1.Empty
-	(*ViewRequest)(nil),       // 2: zalstore.v1.ViewRequest
-	(*View)(nil),              // 3: zalstore.v1.View
-	(*VolumeRoute)(nil),       // 4: zalstore.v1.VolumeRoute
-	(*BeginRequest)(nil),      // 5: zalstore.v1.BeginRequest
-	(*BeginResponse)(nil),     // 6: zalstore.v1.BeginResponse
-	(*KeepaliveRequest)(nil),  // 7: zalstore.v1.KeepaliveRequest
-	(*RegisterResponse)(nil),  // 8: zalstore.v1.RegisterResponse
-	(*Heartbeat)(nil),         // 9: zalstore.v1.Heartbeat
-	(*HeartbeatResponse)(nil), // 10: zalstore.v1.HeartbeatResponse
-	(*ResolveRequest)(nil),    // 11: zalstore.v1.ResolveRequest
-	(*ResolveResponse)(nil),   // 12: zalstore.v1.ResolveResponse
-	(*ChunkWrite)(nil),        // 13: zalstore.v1.ChunkWrite
-	(*Volume)(nil),            // 14: zalstore.v1.Volume
-	(*Mark)(nil),              // 15: zalstore.v1.Mark
-	(*OwnedReplica)(nil),      // 16: zalstore.v1.OwnedReplica
+	(Resolution)(0),            // 0: zalstore.v1.Resolution
+	(*Empty)(nil),              // 1: zalstore.v1.Empty
+	(*ViewRequest)(nil),        // 2: zalstore.v1.ViewRequest
+	(*View)(nil),               // 3: zalstore.v1.View
+	(*VolumeRoute)(nil),        // 4: zalstore.v1.VolumeRoute
+	(*BeginRequest)(nil),       // 5: zalstore.v1.BeginRequest
+	(*BeginResponse)(nil),      // 6: zalstore.v1.BeginResponse
+	(*PositionRequest)(nil),    // 7: zalstore.v1.PositionRequest
+	(*Position)(nil),           // 8: zalstore.v1.Position
+	(*PositionedMutation)(nil), // 9: zalstore.v1.PositionedMutation
+	(*KeepaliveRequest)(nil),   // 10: zalstore.v1.KeepaliveRequest
+	(*RegisterResponse)(nil),   // 11: zalstore.v1.RegisterResponse
+	(*Heartbeat)(nil),          // 12: zalstore.v1.Heartbeat
+	(*HeartbeatResponse)(nil),  // 13: zalstore.v1.HeartbeatResponse
+	(*ResolveRequest)(nil),     // 14: zalstore.v1.ResolveRequest
+	(*ResolveResponse)(nil),    // 15: zalstore.v1.ResolveResponse
+	(*ChunkWrite)(nil),         // 16: zalstore.v1.ChunkWrite
+	(*Owner)(nil),              // 17: zalstore.v1.Owner
+	(*Mutation)(nil),           // 18: zalstore.v1.Mutation
+	(*Volume)(nil),             // 19: zalstore.v1.Volume
+	(*Mark)(nil),               // 20: zalstore.v1.Mark
+	(*OwnedReplica)(nil),       // 21: zalstore.v1.OwnedReplica
 }
 var file_internal_protocol_coordinator_proto_depIdxs = []int32{
 	4,  // 0: zalstore.v1.View.volumes:type_name -> zalstore.v1.VolumeRoute
-	13, // 1: zalstore.v1.BeginRequest.write:type_name -> zalstore.v1.ChunkWrite
+	16, // 1: zalstore.v1.BeginRequest.write:type_name -> zalstore.v1.ChunkWrite
 	4,  // 2: zalstore.v1.BeginResponse.volumes:type_name -> zalstore.v1.VolumeRoute
-	14, // 3: zalstore.v1.RegisterResponse.volume:type_name -> zalstore.v1.Volume
-	15, // 4: zalstore.v1.Heartbeat.mark:type_name -> zalstore.v1.Mark
-	3,  // 5: zalstore.v1.HeartbeatResponse.view:type_name -> zalstore.v1.View
-	14, // 6: zalstore.v1.HeartbeatResponse.volume:type_name -> zalstore.v1.Volume
-	15, // 7: zalstore.v1.HeartbeatResponse.mark:type_name -> zalstore.v1.Mark
-	16, // 8: zalstore.v1.ResolveRequest.replicas:type_name -> zalstore.v1.OwnedReplica
-	0,  // 9: zalstore.v1.ResolveResponse.resolutions:type_name -> zalstore.v1.Resolution
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 3: zalstore.v1.PositionRequest.owner:type_name -> zalstore.v1.Owner
+	8,  // 4: zalstore.v1.PositionedMutation.position:type_name -> zalstore.v1.Position
+	18, // 5: zalstore.v1.PositionedMutation.mutation:type_name -> zalstore.v1.Mutation
+	19, // 6: zalstore.v1.RegisterResponse.volume:type_name -> zalstore.v1.Volume
+	20, // 7: zalstore.v1.Heartbeat.mark:type_name -> zalstore.v1.Mark
+	3,  // 8: zalstore.v1.HeartbeatResponse.view:type_name -> zalstore.v1.View
+	19, // 9: zalstore.v1.HeartbeatResponse.volume:type_name -> zalstore.v1.Volume
+	20, // 10: zalstore.v1.HeartbeatResponse.mark:type_name -> zalstore.v1.Mark
+	21, // 11: zalstore.v1.ResolveRequest.replicas:type_name -> zalstore.v1.OwnedReplica
+	0,  // 12: zalstore.v1.ResolveResponse.resolutions:type_name -> zalstore.v1.Resolution
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_coordinator_proto_init() }
@@ -1081,6 +1259,7 @@ func file_internal_protocol_coordinator_proto_init() {
 		return
 	}
 	file_internal_protocol_commands_proto_init()
+	file_internal_protocol_mutations_proto_init()
 	file_internal_protocol_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1088,7 +1267,7 @@ func file_internal_protocol_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_coordinator_proto_rawDesc), len(file_internal_protocol_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,11 @@ var (
 	MethodRegister  = rpc.NewMethod[RegisterVolume, RegisterResponse](15, "Register", rpc.Control)
 	// MethodReportDamage is called by a client whose read missed or failed verification, and by the scrubber.
 	MethodReportDamage = rpc.NewMethod[MarkDamaged, Empty](16, "ReportDamage", rpc.Control)
+
+	MethodTakePosition     = rpc.NewMethod[PositionRequest, Position](26, "TakePosition", rpc.Control)
+	MethodMutateAtPosition = rpc.NewMethod[PositionedMutation, Outcome](27, "MutateAtPosition", rpc.Control)
+	// MethodBeginAtVersion1 is MethodBegin for a write with a field that the first release would ignore (R18).
+	MethodBeginAtVersion1 = rpc.NewMethod[BeginRequest, BeginResponse](28, "BeginAtVersion1", rpc.Control)
 )
 
 // Methods that a volume serves.

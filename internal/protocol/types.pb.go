@@ -38,7 +38,7 @@ const (
 	Code_OUTCOME_UNKNOWN Code = 6
 	// The request's deadline has passed, so it can no longer take effect. An earlier attempt may have.
 	Code_DEADLINE_EXCEEDED Code = 7
-	// The transaction is aborted and its request has no outcome. Begin again with the same request ID.
+	// The transaction is aborted, or the position is void. Begin again with the same request ID.
 	Code_ABORTED Code = 8
 	// The cluster ID or volume ID in the request is not the receiver's.
 	Code_WRONG_CLUSTER     Code = 9
@@ -63,6 +63,8 @@ const (
 	Code_ACCESS_KEY_NOT_FOUND Code = 30
 	Code_VOLUME_NOT_FOUND     Code = 31
 	Code_LEASE_EXPIRED        Code = 32
+	// The key does not have Condition.if_version, and the rest of the condition holds.
+	Code_VERSION_CHANGED Code = 33
 )
 
 // Enum value maps for Code.
@@ -98,6 +100,7 @@ var (
 		30: "ACCESS_KEY_NOT_FOUND",
 		31: "VOLUME_NOT_FOUND",
 		32: "LEASE_EXPIRED",
+		33: "VERSION_CHANGED",
 	}
 	Code_value = map[string]int32{
 		"OK":                   0,
@@ -130,6 +133,7 @@ var (
 		"ACCESS_KEY_NOT_FOUND": 30,
 		"VOLUME_NOT_FOUND":     31,
 		"LEASE_EXPIRED":        32,
+		"VERSION_CHANGED":      33,
 	}
 )
 
@@ -684,8 +688,10 @@ func (x *Vote) GetSupportedVersion() ClusterVersion {
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An ETag without quotes, or "*" for any version. An absent key gives KEY_NOT_FOUND.
-	IfMatch       string `protobuf:"bytes,1,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
-	IfAbsent      bool   `protobuf:"varint,2,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	IfMatch  string `protobuf:"bytes,1,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
+	IfAbsent bool   `protobuf:"varint,2,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// If not 0, the Object.version that the key must have. It needs cluster version 1.
+	IfVersion     uint64 `protobuf:"fixed64,3,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +738,13 @@ func (x *Condition) GetIfAbsent() bool {
 		return x.IfAbsent
 	}
 	return false
+}
+
+func (x *Condition) GetIfVersion() uint64 {
+	if x != nil {
+		return x.IfVersion
+	}
+	return 0
 }
 
 type Header struct {
@@ -863,7 +876,8 @@ type Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in list results only.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Differs between any two non-empty versions of a key. Repair does not change it.
+	// Differs between any two versions of a key, unless both are empty and equal in every other field. Repair does not
+	// change it. An empty object has it only in a lookup, and not in one that the first release answers.
 	Version        uint64   `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
 	Size           uint64   `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	ModifiedUnixMs int64    `protobuf:"varint,4,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
@@ -1666,10 +1680,12 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12+\n" +
-	"\x11supported_version\x18\x05 \x01(\rR\x10supportedVersion\"C\n" +
+	"\x11supported_version\x18\x05 \x01(\rR\x10supportedVersion\"b\n" +
 	"\tCondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x01(\tR\aifMatch\x12\x1b\n" +
-	"\tif_absent\x18\x02 \x01(\bR\bifAbsent\"2\n" +
+	"\tif_absent\x18\x02 \x01(\bR\bifAbsent\x12\x1d\n" +
+	"\n" +
+	"if_version\x18\x03 \x01(\x06R\tifVersion\"2\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"\x9a\x01\n" +
@@ -1741,7 +1757,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x13path_in_file_system\x18\x02 \x01(\tR\x10pathInFileSystem\"n\n" +
 	"\x0eRepairSettings\x125\n" +
 	"\x17volume_bytes_per_second\x18\x01 \x01(\x04R\x14volumeBytesPerSecond\x12%\n" +
-	"\x0eis_rebalancing\x18\x02 \x01(\bR\risRebalancing*\xd5\x04\n" +
+	"\x0eis_rebalancing\x18\x02 \x01(\bR\risRebalancing*\xea\x04\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\x14\n" +
@@ -1775,7 +1791,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x10OBJECT_TOO_LARGE\x10\x1d\x12\x18\n" +
 	"\x14ACCESS_KEY_NOT_FOUND\x10\x1e\x12\x14\n" +
 	"\x10VOLUME_NOT_FOUND\x10\x1f\x12\x11\n" +
-	"\rLEASE_EXPIRED\x10 *Z\n" +
+	"\rLEASE_EXPIRED\x10 \x12\x13\n" +
+	"\x0fVERSION_CHANGED\x10!*Z\n" +
 	"\vVolumeState\x12\x11\n" +
 	"\rVOLUME_ACTIVE\x10\x00\x12\x13\n" +
 	"\x0fVOLUME_DRAINING\x10\x01\x12\x0f\n" +

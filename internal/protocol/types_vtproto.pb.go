@@ -157,6 +157,7 @@ func (m *Condition) CloneVT() *Condition {
 	r := new(Condition)
 	r.IfMatch = m.IfMatch
 	r.IfAbsent = m.IfAbsent
+	r.IfVersion = m.IfVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -638,6 +639,9 @@ func (this *Condition) EqualVT(that *Condition) bool {
 		return false
 	}
 	if this.IfAbsent != that.IfAbsent {
+		return false
+	}
+	if this.IfVersion != that.IfVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1428,6 +1432,12 @@ func (m *Condition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IfVersion != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IfVersion))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.IfAbsent {
 		i--
@@ -2386,6 +2396,9 @@ func (m *Condition) SizeVT() (n int) {
 	}
 	if m.IfAbsent {
 		n += 2
+	}
+	if m.IfVersion != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3590,6 +3603,16 @@ func (m *Condition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfAbsent = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfVersion", wireType)
+			}
+			m.IfVersion = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IfVersion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,6 +20,8 @@ const (
 type clockSample struct {
 	logTime   int64
 	localTime time.Time
+	// clusterVersion comes from the same view.
+	clusterVersion protocol.ClusterVersion
 }
 
 func (s *clockSample) isFresh() bool {
@@ -46,4 +48,17 @@ func (r *Router) GetLogTime(ctx context.Context) (int64, error) {
 			})
 		})
 	return view.GetLogTime(), err
+}
+
+// GetClusterVersion returns the version that a leader reported within maxSampleAge (R18).
+func (r *Router) GetClusterVersion(ctx context.Context) (protocol.ClusterVersion, error) {
+	_, err := r.GetLogTime(ctx)
+	return r.getKnownClusterVersion(), protocol.WithoutEffect(err)
+}
+
+func (r *Router) getKnownClusterVersion() protocol.ClusterVersion {
+	if sample := r.clock.Load(); sample != nil {
+		return sample.clusterVersion
+	}
+	return protocol.ClusterVersion0
 }
