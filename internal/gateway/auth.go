@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/base64"
 	"net/http"
 	"strings"
@@ -71,7 +72,20 @@ func (h *handler) authenticateV2(r *request) (err error) {
 	if err := r.copyQueryToHeaders(); err != nil {
 		return err
 	}
-	return sigv2.VerifyPresigned(r.accessKey.Secret, r.Request, r.query, resource, r.startTime)
+	err = sigv2.VerifyPresigned(r.accessKey.Secret, r.Request, r.query, resource, r.startTime)
+	return cmp.Or(err, r.checkV2Coverage())
+}
+
+// checkV2Coverage refuses an operation that Signature Version 2 cannot tell from another. The holder of a URL can add,
+// change and remove the parameters that it does not cover, such as the prefix of a listing or "?attributes".
+func (r *request) checkV2Coverage() error {
+	o := r.operation
+	if o.subresource != "" && !sigv2.CoversParameter(o.subresource) || r.key == "" && len(o.parameters) > 0 ||
+		r.Header["X-Amz-Object-Attributes"] != nil {
+		return s3error.AccessDenied.Errorf("Signature Version 2 does not cover the parameters of this %s request; "+
+			`presign it with Version 4, which in boto3 is Config(signature_version="s3v4")`, o.name)
+	}
+	return nil
 }
 
 // copyQueryToHeaders restores the x-amz-* headers that a signer has moved into the query of a presigned URL.
@@ -80,11 +94,12 @@ func (r *request) copyQueryToHeaders() error {
 		if !hasPrefixFold(name, amzHeaderPrefix) {
 			continue
 		}
+		value := strings.Join(values, ",")
 		// A line break would let one parameter stand in for several signed lines of Signature Version 2.
-		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(strings.Join(values, ",")) {
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
 			return s3error.InvalidArgument.Errorf("the query parameter %q is not a valid HTTP header", name)
 		}
-		r.Header[http.CanonicalHeaderKey(name)] = values
+		r.Header[http.CanonicalHeaderKey(name)] = []string{value}
 	}
 	return nil
 }

@@ -106,7 +106,10 @@ func (h *handler) putBucketCORS(r *request) error {
 	if err != nil {
 		return err
 	}
-	var configuration cors.Configuration
+	var configuration struct {
+		XMLName xml.Name `xml:"CORSConfiguration"`
+		cors.Configuration
+	}
 	if err := decodeXML(text, &configuration); err != nil {
 		return err
 	}

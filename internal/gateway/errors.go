@@ -85,7 +85,7 @@ func (h *handler) reportError(r *request, err error) {
 		// The decoders of the body may have replaced its error with one of their own.
 		err = r.body.err
 	}
-	if errors.Is(err, client.ErrOverloaded) && !r.hasSentStatus {
+	if errors.Is(err, client.ErrOverloaded) && !errors.Is(err, client.ErrOutcomeUnknown) && !r.hasSentStatus {
 		h.sendSlowDown(r, err)
 		return
 	}

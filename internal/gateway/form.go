@@ -75,8 +75,20 @@ func readFormFields(reader *multipart.Reader) (*form, error) {
 	}
 }
 
-// getFileName returns the name of the file without a directory, which some browsers send with backslashes.
-func (f *form) getFileName() string {
+// expandFileName replaces ${filename} in every field by the name of the file.
+func (f *form) expandFileName() error {
+	const variable = "${filename}"
+	// Some browsers send a directory, with backslashes.
 	name := f.file.FileName()
-	return name[strings.LastIndexByte(name, '\\')+1:]
+	name = name[strings.LastIndexByte(name, '\\')+1:]
+	totalBytes := 0
+	for _, values := range f.fields {
+		totalBytes += len(values[0]) + strings.Count(values[0], variable)*(len(name)-len(variable))
+		if totalBytes > maxFormFieldBytes {
+			return s3error.MaxPostPreDataLengthExceeded.Errorf(
+				"the form fields exceed %d bytes after the expansion of %s", maxFormFieldBytes, variable)
+		}
+		values[0] = strings.ReplaceAll(values[0], variable, name)
+	}
+	return nil
 }

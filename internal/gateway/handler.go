@@ -73,10 +73,7 @@ func (h *handler) serveRequest(r *request) error {
 		}
 	}
 	if operation.access == accessWrite {
-		// The AWS SDKs repeat this header in every retry, so a retry through any gateway is the same request (R5).
-		if invocationID := r.Header.Get("Amz-Sdk-Invocation-Id"); invocationID != "" {
-			r.ctx = client.WithIdempotencyToken(r.ctx, r.accessKey.ID+"/"+invocationID)
-		}
+		r.setIdempotencyToken()
 	}
 	return operation.serve(h, r)
 }

@@ -57,13 +57,16 @@ func (r *request) parseCopySource() (source client.CopySource, err error) {
 // parseCopySourceName parses "[/]bucket/key[?versionId=null]", which is percent-encoded. s5cmd encodes a space
 // as '+'.
 func parseCopySourceName(header string) (bucket, key string, err error) {
-	encodedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	encodedPath, versionID, hasVersionID := strings.Cut(header, "?versionId=")
 	path, err := url.QueryUnescape(encodedPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" {
 		return "", "", s3error.InvalidArgument.Errorf("x-amz-copy-source is %q, expected a percent-encoded BUCKET/KEY", header)
 	}
-	return bucket, key, checkVersionID(versionID)
+	if hasVersionID {
+		err = checkVersionID(versionID)
+	}
+	return bucket, key, err
 }
 
 func (h *handler) copyObject(r *request) error {

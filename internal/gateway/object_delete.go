@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/xml"
+	"errors"
+	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,7 +39,7 @@ type deleteRequest struct {
 
 type deleteEntry struct {
 	Key         string
-	VersionID   string `xml:"VersionId"`
+	VersionID   *string `xml:"VersionId"`
 	ETag        *string
 	Unsupported []xmlElement `xml:",any"`
 }
@@ -48,13 +51,16 @@ type deleteResult struct {
 
 type deleteOutcome struct {
 	Key       exactText
-	VersionID string `xml:"VersionId,omitempty"`
-	Code      string `xml:",omitempty"`
-	Message   string `xml:",omitempty"`
+	VersionID *string `xml:"VersionId"`
+	Code      string  `xml:",omitempty"`
+	Message   string  `xml:",omitempty"`
 }
 
 // deleteObjects deletes each key independently of the others.
 func (h *handler) deleteObjects(r *request) error {
+	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
+		return s3error.NotImplemented.Errorf("DeleteObjects supports no conditional header, only an ETag for each key")
+	}
 	var document deleteRequest
 	if err := r.readXML(maxListDocumentBytes, &document); err != nil {
 		return err
@@ -87,11 +93,19 @@ func (h *handler) deleteObjects(r *request) error {
 // clients retry a failed request but not a failed entry.
 func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]error, error) {
 	entryErrors := make([]error, len(entries))
-	group, ctx := errgroup.WithContext(r.ctx)
+	var mayHaveDeleted atomic.Bool
+	group, groupContext := errgroup.WithContext(r.ctx)
 	group.SetLimit(maxConcurrentDeletes)
 	for index, entry := range entries {
 		group.Go(func() error {
-			err := h.deleteEntry(ctx, r.bucket, entry)
+			// A failure prevents further deletes. Cancelling those in progress would make their outcomes unknown.
+			if err := groupContext.Err(); err != nil {
+				return err
+			}
+			err := h.deleteEntry(r.ctx, r.bucket, entry)
+			if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
+				mayHaveDeleted.Store(true)
+			}
 			if err != nil && translateError(err).Code.IsServerError() {
 				return err
 			}
@@ -99,7 +113,12 @@ func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]error, err
 			return nil
 		})
 	}
-	return entryErrors, group.Wait()
+	err := group.Wait()
+	if err != nil && mayHaveDeleted.Load() {
+		// The error of one key, such as an overload, would claim that the request had no effect.
+		err = fmt.Errorf("%w for some of the keys: %s", client.ErrOutcomeUnknown, err.Error())
+	}
+	return entryErrors, err
 }
 
 func (h *handler) deleteEntry(ctx context.Context, bucket string, entry deleteEntry) (err error) {
@@ -107,7 +126,10 @@ func (h *handler) deleteEntry(ctx context.Context, bucket string, entry deleteEn
 	if entry.ETag != nil {
 		options.Condition.IfMatch, err = parseExpectedETag(*entry.ETag)
 	}
-	if err := cmp.Or(err, checkVersionID(entry.VersionID), rejectElements(entry.Unsupported)); err != nil {
+	if entry.VersionID != nil {
+		err = cmp.Or(err, checkVersionID(*entry.VersionID))
+	}
+	if err := cmp.Or(err, rejectElements(entry.Unsupported)); err != nil {
 		return err
 	}
 	return h.client.Delete(ctx, bucket, entry.Key, &options)

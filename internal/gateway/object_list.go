@@ -132,7 +132,7 @@ type listVersionsResult struct {
 // listObjectVersions reports one version for each key.
 func (h *handler) listObjectVersions(r *request) error {
 	keyMarker, versionIDMarker := r.query.Get("key-marker"), r.query.Get("version-id-marker")
-	if err := checkVersionID(versionIDMarker); err != nil {
+	if err := checkVersionID(cmp.Or(versionIDMarker, nullVersionID)); err != nil {
 		return err
 	}
 	page, err := h.readObjectPage(r, keyMarker, clusterOwner)

@@ -24,6 +24,7 @@ func (h *handler) postObject(r *request) error {
 	if err := h.authorizeForm(r, upload.fields); err != nil {
 		return err
 	}
+	r.setIdempotencyToken()
 	policy, err := r.enforcePolicy(upload)
 	if err != nil {
 		return err
@@ -84,12 +85,13 @@ func (r *request) enforcePolicy(upload *form) (*postpolicy.Policy, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.key = strings.ReplaceAll(upload.fields.Get("Key"), "${filename}", upload.getFileName())
-	if r.key == "" {
+	if err := upload.expandFileName(); err != nil {
+		return nil, err
+	}
+	if r.key = upload.fields.Get("Key"); r.key == "" {
 		return nil, s3error.InvalidArgument.Errorf("the form has no key before its file")
 	}
 	upload.fields.Set("Bucket", r.bucket)
-	upload.fields.Set("Key", r.key)
 	return policy, cmp.Or(checkKeyLength(r.key), policy.CheckFields(upload.fields, time.Now()))
 }
 

@@ -118,13 +118,19 @@ func (o *operation) rejectUnknownParameters(r *request) error {
 	for name, values := range r.query {
 		switch {
 		case name == o.subresource, slices.Contains(o.parameters, name), slices.Contains(sigv2Parameters, name):
+			if len(values) > 1 {
+				return s3error.InvalidArgument.Errorf("the query parameter %s is %q, expected one value", name, values)
+			}
 		case hasPrefixFold(name, "x-"): // Signature Version 4 parameters, headers, and annotations such as x-id.
 		case allowsCacheKeys && values[0] != "":
 		default:
 			return s3error.NotImplemented.Errorf("the query parameter %q is not supported in a %s request", name, r.Method)
 		}
 	}
-	return checkVersionID(r.query.Get("versionId"))
+	if r.query.Has("versionId") {
+		return checkVersionID(r.query.Get("versionId"))
+	}
+	return nil
 }
 
 func hasPrefixFold(text, prefix string) bool {

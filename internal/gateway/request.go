@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -77,6 +78,15 @@ func checkKeyLength(key string) error {
 		return s3error.KeyTooLong.Errorf("the key has %d bytes, and the limit is %d", len(key), client.MaxKeyBytes)
 	}
 	return nil
+}
+
+// setIdempotencyToken makes a retry through any gateway the same request (R5). The AWS SDKs repeat an ID in every
+// retry, those for PHP and Android under the second name. It requires r.accessKey.
+func (r *request) setIdempotencyToken() {
+	id := cmp.Or(joinHeader(r.Header, "Amz-Sdk-Invocation-Id"), joinHeader(r.Header, "Aws-Sdk-Invocation-Id"))
+	if id != "" {
+		r.ctx = client.WithIdempotencyToken(r.ctx, r.accessKey.ID+"/"+id)
+	}
 }
 
 // normalizeHost returns host in lower case, without a port and without surrounding dots.

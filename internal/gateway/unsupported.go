@@ -81,8 +81,13 @@ func isSupportedInRead(name, _ string) bool {
 	return !strings.HasPrefix(name, "X-Amz-Server-Side-Encryption") && name != "X-Amz-Expected-Bucket-Owner" && name != "X-Amz-Security-Token"
 }
 
+// checkVersionID takes a version ID that the request has stated. An empty one is the result of a caller's mistake, and
+// must not select the current version.
 func checkVersionID(versionID string) error {
-	if versionID != "" && versionID != nullVersionID {
+	if versionID == "" {
+		return s3error.InvalidArgument.Errorf("the version ID is empty, expected %q or no version ID", nullVersionID)
+	}
+	if versionID != nullVersionID {
 		return s3error.NotImplemented.Errorf("versioning is not supported: the version ID is %q, expected %q", versionID, nullVersionID)
 	}
 	return nil

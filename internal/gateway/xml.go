@@ -8,16 +8,11 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
 )
 
 const (
 	xmlContentType = "application/xml"
 	s3Namespace    = "http://s3.amazonaws.com/doc/2006-03-01/"
-	// maxListDocumentBytes admits 1,000 fully escaped keys, or 10,000 parts with checksums.
-	maxListDocumentBytes          = 8 << 20
-	maxConfigurationDocumentBytes = 64 << 10
 )
 
 // xmlElement is an element whose name is not fixed.
@@ -68,30 +63,6 @@ func isForbiddenInXML(character rune) bool {
 // formatXMLTime has the precision of the Last-Modified header, so that clients that compare the two see no change.
 func formatXMLTime(value time.Time) string {
 	return value.UTC().Truncate(time.Second).Format("2006-01-02T15:04:05.000Z")
-}
-
-// readXML decodes the verified request body into document.
-func (r *request) readXML(maxBytes int64, document any) error {
-	text, err := r.readPayload(maxBytes)
-	if err != nil {
-		return err
-	}
-	return decodeXML(text, document)
-}
-
-func decodeXML(text []byte, document any) error {
-	if err := xml.Unmarshal(text, document); err != nil {
-		return s3error.MalformedXML.Errorf("the request body is not the expected XML document: %v", err)
-	}
-	return nil
-}
-
-// rejectElements refuses the elements of a request document that no field has matched.
-func rejectElements(unsupported []xmlElement) error {
-	if len(unsupported) > 0 {
-		return s3error.NotImplemented.Errorf("the XML element %s is not supported", unsupported[0].XMLName.Local)
-	}
-	return nil
 }
 
 // sendResult responds with 200 and document, as the element rootName in the S3 namespace.

@@ -143,3 +143,40 @@ func (s *s3Suite) TestPresignedURLCarriesHeadersInItsQuery() {
 	s.requireStatus(200, sendPut("copy?x-amz-copy-source="+s.bucket+"/key", ""))
 	s.requireContent("copy", []byte("pinned"))
 }
+
+func (s *s3Suite) TestEditedV2URLGrantsNothingMore() {
+	s.putObject("alice/photo", []byte("content"))
+	listing := s.presignV2(http.MethodGet, "", 3600)
+	for _, query := range []string{"", "&prefix=alice/", "&list-type=2"} {
+		s.requireFailure("403 AccessDenied", s.sendUnsigned(http.MethodGet, listing+query, "", nil), query)
+	}
+	for _, target := range []string{"?versions", "?uploads"} {
+		listing := s.presignV2(http.MethodGet, target, 3600)
+		s.requireFailure("403 AccessDenied", s.sendUnsigned(http.MethodGet, listing, "", nil))
+	}
+	s.requireStatus(200, s.sendUnsigned(http.MethodGet, s.presignV2(http.MethodGet, "?location", 3600), "", nil))
+
+	const overrides = "response-content-disposition=attachment&response-content-type=text"
+	download := s.presignV2(http.MethodGet, "alice/photo?"+overrides, 3600)
+	s.Equal("text", s.requireStatus(200, s.sendUnsigned(http.MethodGet, download, "", nil)).header.Get("Content-Type"))
+	merged := strings.Replace(download, overrides,
+		"response-content-disposition=attachment%26response-content-type=text", 1)
+	s.NotEqual(download, merged)
+	s.requireFailure("403 AccessDenied", s.sendUnsigned(http.MethodGet, merged, "", nil))
+
+	const day = 24 * 3600
+	s.requireStatus(200, s.sendUnsigned(http.MethodGet, s.presignV2(http.MethodGet, "alice/photo", 7*day), "", nil))
+	longLived := s.presignV2(http.MethodGet, "alice/photo", 8*day)
+	s.requireFailure("403 AccessDenied", s.sendUnsigned(http.MethodGet, longLived, "", nil))
+}
+
+// Both signature versions sign the lines of a header as one comma-separated value.
+func (s *s3Suite) TestSplitHeaderKeepsItsSignedMeaning() {
+	s.putObject("private", []byte("private"))
+	s.putObject("private,not", []byte("public"))
+	request := s.signRequest(s.newRequest(http.MethodPut, s.getURL(s.plain, "copy"), "",
+		headers{"X-Amz-Copy-Source": s.bucket + "/private,not"}))
+	request.Header["X-Amz-Copy-Source"] = []string{s.bucket + "/private", "not"}
+	s.requireStatus(200, s.sendRequest(request))
+	s.requireContent("copy", []byte("public"))
+}

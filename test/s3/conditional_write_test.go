@@ -59,14 +59,20 @@ func (s *s3Suite) TestExactlyOneConcurrentConditionalPutWins() {
 }
 
 func (s *s3Suite) TestRetryThroughAnotherGatewayTakesEffectOnce() {
+	s.verifyRetriesTakeEffectOnce("Amz-Sdk-Invocation-Id")
+	s.verifyRetriesTakeEffectOnce("Aws-Sdk-Invocation-Id")
+}
+
+func (s *s3Suite) verifyRetriesTakeEffectOnce(idHeader string) {
 	for _, size := range []int{0, 1000, 9 << 20} {
-		key, content := fmt.Sprint(size), testcluster.GenerateContent(size)
+		key, content := fmt.Sprint(idHeader, size), testcluster.GenerateContent(size)
 		sendPut := func(via *testGateway) {
-			request := s.newRequest(http.MethodPut, s.getURL(via, key), string(content), headers{"Amz-Sdk-Invocation-Id": "put", "If-None-Match": "*"})
+			request := s.newRequest(http.MethodPut, s.getURL(via, key), string(content),
+				headers{idHeader: "put", "If-None-Match": "*"})
 			s.Equal(computeETag(content), s.requireStatus(200, s.sendRequest(s.signRequest(request)), size).header.Get("ETag"))
 		}
 		sendDelete := func(via *testGateway) {
-			request := s.newRequest(http.MethodDelete, s.getURL(via, key), "", headers{"Amz-Sdk-Invocation-Id": "delete"})
+			request := s.newRequest(http.MethodDelete, s.getURL(via, key), "", headers{idHeader: "delete"})
 			s.requireStatus(204, s.sendRequest(s.signRequest(request)), size)
 		}
 		sendPut(s.plain)

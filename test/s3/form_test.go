@@ -93,3 +93,26 @@ func (s *s3Suite) TestFormPolicyIsEnforced() {
 	s.Empty(s.listV2(listQuery{pageSize: 1000}))
 	s.requireStatus(204, s.sendForm(form, nil, "1234567"))
 }
+
+func (s *s3Suite) TestFormExpandsFileNameInEveryField() {
+	form := s.presignForm(s.sdk, "key",
+		[]any{"starts-with", "$Content-Disposition", "attachment"},
+		[]any{"starts-with", "$x-amz-meta-name", "my photo"})
+	fields := headers{"Content-Disposition": `attachment; filename="${filename}"`, "x-amz-meta-name": "${filename}"}
+	s.requireStatus(204, s.sendForm(form, fields, "content"))
+	head := s.sendSigned(http.MethodHead, "key", "", nil)
+	s.Equal(`attachment; filename="my photo.jpg"`, head.header.Get("Content-Disposition"))
+	s.Equal("my photo.jpg", head.header.Get("X-Amz-Meta-Name"))
+
+	fields["x-ignore-padding"] = strings.Repeat("${filename}", 5500)
+	s.requireFailure("400 MaxPostPreDataLengthExceededError", s.sendForm(form, fields, "content"))
+}
+
+func (s *s3Suite) TestRetriedFormTakesEffectOnce() {
+	body, header := s.encodeForm(s.presignForm(s.sdk, "key"), nil, "content")
+	header["Amz-Sdk-Invocation-Id"] = "form"
+	s.requireStatus(204, s.sendUnsigned(http.MethodPost, s.getURL(s.plain, ""), body, header))
+	s.requireStatus(204, s.sendSigned(http.MethodDelete, "key", "", nil))
+	s.requireStatus(204, s.sendUnsigned(http.MethodPost, s.getURL(s.plain, ""), body, header))
+	s.requireAbsent("key")
+}

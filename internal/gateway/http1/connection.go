@@ -139,7 +139,7 @@ func (c *connection) skipEmptyLines() error {
 // readRequest adds the checks that http.ReadRequest leaves to a server.
 func (c *connection) readRequest(plain *plainRequest) (*http.Request, error) {
 	c.input.setTotalTimeout(c.server.HeaderTimeout)
-	request, err := parseRequest(c.reader, plain)
+	request, err := c.parseRequest(plain)
 	_, isNetworkError := errors.AsType[*net.OpError](err)
 	switch {
 	case c.limiter.N == 0:
@@ -169,20 +169,11 @@ func (c *connection) readRequest(plain *plainRequest) (*http.Request, error) {
 	return request, err
 }
 
-func parseRequest(reader *bufio.Reader, plain *plainRequest) (*http.Request, error) {
-	if request := plain.readBuffered(reader); request != nil {
+func (c *connection) parseRequest(plain *plainRequest) (*http.Request, error) {
+	if request := plain.readBuffered(c.reader); request != nil {
 		return request, nil
 	}
-	request, err := http.ReadRequest(reader)
-	if err != nil {
-		return nil, err
-	}
-	for name := range request.Header {
-		if !httpguts.ValidHeaderFieldName(name) {
-			return nil, fmt.Errorf("header name %q is malformed", name)
-		}
-	}
-	return request, nil
+	return readUnusualRequest(c.reader, &c.limiter)
 }
 
 func (c *connection) sendContinue() error {

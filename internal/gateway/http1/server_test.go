@@ -39,6 +39,9 @@ func serveTestRequest(writer http.ResponseWriter, request *http.Request) {
 	case "/header":
 		writer.Header().Set("X-Value", request.URL.Query().Get("value"))
 	case "/describe":
+		for name, values := range request.Header {
+			request.Header[name] = []string{strings.Join(values, ",")}
+		}
 		fmt.Fprint(writer, request.Host, request.URL, request.ContentLength, request.Header)
 	case "/unmodified":
 		writer.WriteHeader(http.StatusNotModified)

@@ -103,7 +103,7 @@ func (p *Policy) addCondition(operator, left, right string) bool {
 }
 
 // CheckFields requires that the policy is valid at now, that every condition holds and that every field has a
-// condition. fields includes the bucket, and the key after the expansion of ${filename}.
+// condition. fields includes the bucket, and ${filename} has been expanded in them.
 func (p *Policy) CheckFields(fields http.Header, now time.Time) error {
 	if now.After(p.expiration) {
 		return s3error.AccessDenied.Errorf("the policy expired at %s", p.expiration.Format(time.RFC3339))

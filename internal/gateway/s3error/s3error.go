@@ -68,9 +68,10 @@ func (c Code) IsServerError() bool {
 	return c.Status >= http.StatusInternalServerError && c != NotImplemented
 }
 
-// Errorf returns an *Error with code c. The message is sent to the client.
+// Errorf returns an *Error with code c. The message is sent to the client, and truncated if it repeats a large input.
 func (c Code) Errorf(format string, arguments ...any) error {
-	return &Error{Code: c, Message: fmt.Sprintf(format, arguments...)}
+	const maxMessageLength = 4096
+	return &Error{Code: c, Message: fmt.Sprintf("%.*s", maxMessageLength, fmt.Sprintf(format, arguments...))}
 }
 
 // Error is the content of an S3 error response.

@@ -15,6 +15,9 @@ import (
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 )
 
+// maxLifetime is the limit of Signature Version 4, plus the clock skew that it tolerates.
+const maxLifetime = 7*24*time.Hour + 15*time.Minute
+
 // signedParameters lists, in signing order, the query parameters that a signature covers.
 var signedParameters = []string{
 	"accelerate", "acl", "analytics", "cors", "delete", "inventory", "lifecycle", "location", "logging", "metrics",
@@ -22,6 +25,11 @@ var signedParameters = []string{
 	"response-content-disposition", "response-content-encoding", "response-content-language", "response-content-type",
 	"response-expires", "restore", "select", "select-type", "tagging", "torrent", "uploadId", "uploads", "versionId",
 	"versioning", "versions", "website",
+}
+
+// CoversParameter reports whether a signature covers the query parameter name.
+func CoversParameter(name string) bool {
+	return slices.Contains(signedParameters, name)
 }
 
 // VerifyPresigned checks the expiry and signature of a presigned URL. resource is "/bucket/key", with the key encoded
@@ -35,6 +43,12 @@ func VerifyPresigned(secret string, request *http.Request, query url.Values, res
 	}
 	if now.Unix() > expiryUnixSeconds {
 		return s3error.AccessDenied.Errorf("Request has expired: it was valid until %s", time.Unix(expiryUnixSeconds, 0).UTC().Format(time.RFC3339))
+	}
+	if expiryUnixSeconds > now.Add(maxLifetime).Unix() {
+		return s3error.AccessDenied.Errorf("Expires is %s, expected a time within the next 7 days", expires)
+	}
+	if err := checkParameterBoundaries(query); err != nil {
+		return err
 	}
 	lines := []string{request.Method, joinValues(request.Header, "Content-Md5"), joinValues(request.Header, "Content-Type"), expires}
 	lines = append(lines, formatAmzHeaders(request.Header)...)
@@ -66,6 +80,20 @@ func formatAmzHeaders(header http.Header) []string {
 		lines[index] = name + ":" + joinValues(header, name)
 	}
 	return lines
+}
+
+// checkParameterBoundaries refuses a value that is signed like several parameters, because values are signed without
+// escaping. The holder of a URL could otherwise remove a parameter by appending it to the value before it.
+func checkParameterBoundaries(query url.Values) error {
+	for _, name := range signedParameters {
+		for _, element := range strings.Split(query.Get(name), "&")[1:] {
+			if innerName, _, _ := strings.Cut(element, "="); CoversParameter(innerName) {
+				return s3error.AccessDenied.Errorf("the value of %s contains the parameter %s, which is ambiguous in "+
+					"Signature Version 2", name, innerName)
+			}
+		}
+	}
+	return nil
 }
 
 func formatSignedParameters(query url.Values) string {

@@ -1,6 +1,7 @@
 package sigv2
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -26,6 +27,8 @@ func verifyRequest(request *http.Request, now time.Time) error {
 func TestVerifyPresigned(t *testing.T) {
 	require.NoError(t, verifyRequest(presignRequest(), time.Now()))
 	require.ErrorIs(t, verifyRequest(presignRequest(), time.Now().Add(2*time.Hour)), s3error.AccessDenied)
+	require.ErrorIs(t, verifyRequest(presignRequest(), time.Now().Add(-8*24*time.Hour)), s3error.AccessDenied)
+	laterExpiry := fmt.Sprint("Expires=", time.Now().Add(24*time.Hour).Unix())
 	for name, modify := range map[string]func(*http.Request){
 		"method":       func(r *http.Request) { r.Method = http.MethodDelete },
 		"key":          func(r *http.Request) { r.URL.Path += "c" },
@@ -34,7 +37,7 @@ func TestVerifyPresigned(t *testing.T) {
 		"added header": func(r *http.Request) { r.Header.Set("X-Amz-Copy-Source", "a/b") },
 		"part number":  func(r *http.Request) { r.URL.RawQuery = "partNumber=2&" + r.URL.RawQuery },
 		"override":     func(r *http.Request) { r.URL.RawQuery += "&response-content-type=text/html" },
-		"expiry":       func(r *http.Request) { r.URL.RawQuery = "Expires=99999999999&" + r.URL.RawQuery },
+		"expiry":       func(r *http.Request) { r.URL.RawQuery = laterExpiry + "&" + r.URL.RawQuery },
 	} {
 		request := presignRequest()
 		modify(request)

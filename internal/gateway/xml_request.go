@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"strings"
+
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+const (
+	// maxListDocumentBytes admits 1,000 fully escaped keys, or 10,000 parts with checksums.
+	maxListDocumentBytes          = 8 << 20
+	maxConfigurationDocumentBytes = 64 << 10
+	// maxUnknownElementCount bounds the children of one element that a field with the tag ",any" collects.
+	maxUnknownElementCount = 32
+)
+
+// readXML decodes the verified request body into document.
+func (r *request) readXML(maxBytes int64, document any) error {
+	text, err := r.readPayload(maxBytes)
+	if err != nil {
+		return err
+	}
+	return decodeXML(text, document)
+}
+
+// decodeXML is xml.Unmarshal that refuses a text of which it would ignore a part: a second value of a field, an element
+// inside a value, an unknown element, or anything around the root. document points to a struct.
+func decodeXML(text []byte, document any) error {
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	root := &xmlSchema{unknown: newXMLSchema(reflect.TypeOf(document)), maxUnknownCount: 1}
+	err := root.checkContent(xml.NewDecoder(bytes.NewReader(text)), "the document")
+	if errors.Is(err, io.EOF) {
+		err = xml.Unmarshal(text, document)
+	}
+	if err != nil {
+		return s3error.MalformedXML.Errorf("the request body is not the expected XML document: %v", err)
+	}
+	return nil
+}
+
+// xmlSchema describes the content of an element that encoding/xml decodes into a Go type.
+type xmlSchema struct {
+	isText, isRepeatable bool
+	children             map[string]*xmlSchema
+	// unknown describes up to maxUnknownCount further children. It is nil if their content does not matter.
+	unknown         *xmlSchema
+	maxUnknownCount int
+}
+
+func newXMLSchema(goType reflect.Type) *xmlSchema {
+	schema := &xmlSchema{isRepeatable: goType.Kind() == reflect.Slice, children: map[string]*xmlSchema{}}
+	if schema.isRepeatable || goType.Kind() == reflect.Pointer {
+		goType = goType.Elem()
+	}
+	if schema.isText = goType.Kind() != reflect.Struct; schema.isText {
+		return schema
+	}
+	for _, field := range reflect.VisibleFields(goType) {
+		switch name, options, _ := strings.Cut(field.Tag.Get("xml"), ","); {
+		case options == "any":
+			schema.maxUnknownCount = maxUnknownElementCount
+		case !field.Anonymous && field.Name != "XMLName":
+			schema.children[cmp.Or(name, field.Name)] = newXMLSchema(field.Type)
+		}
+	}
+	return schema
+}
+
+// checkContent consumes the rest of the element name. It returns io.EOF at the end of a complete document.
+func (s *xmlSchema) checkContent(decoder *xml.Decoder, name string) error {
+	isSeen, unknownCount := map[*xmlSchema]bool{}, 0
+	for {
+		token, err := decoder.Token()
+		switch token := token.(type) {
+		case xml.EndElement:
+			return nil
+		case xml.Directive:
+			err = fmt.Errorf("%s has a declaration such as DOCTYPE", name)
+		case xml.CharData:
+			if !s.isText && len(bytes.TrimSpace(token)) > 0 {
+				err = fmt.Errorf("%s has the unexpected text %.40q", name, []byte(token))
+			}
+		case xml.StartElement:
+			child := s.children[token.Name.Local]
+			if child == nil {
+				child, unknownCount = s.unknown, unknownCount+1
+			}
+			switch {
+			case unknownCount > s.maxUnknownCount:
+				err = fmt.Errorf("%s has the unexpected element %s", name, token.Name.Local)
+			case child == nil:
+				err = decoder.Skip()
+			case isSeen[child] && !child.isRepeatable:
+				err = fmt.Errorf("%s has more than one %s", name, token.Name.Local)
+			default:
+				isSeen[child] = true
+				err = child.checkContent(decoder, token.Name.Local)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// rejectElements refuses the elements of a request document that no field has matched.
+func rejectElements(unsupported []xmlElement) error {
+	if len(unsupported) > 0 {
+		return s3error.NotImplemented.Errorf("the XML element %s is not supported", unsupported[0].XMLName.Local)
+	}
+	return nil
+}
