@@ -99,6 +99,7 @@ func (c *mixedCluster) installRelease(r release, stop func(*node), nodes ...*nod
 		n.WaitUntilReady()
 		c.waitUntilHealthy(r)
 		if gatewayEndpoint != nil {
+			gatewayEndpoint.mayRefuse.Store(false)
 			c.workload.startWorkers(gatewayEndpoint)
 		}
 		c.workload.waitForRequests()
@@ -142,9 +143,9 @@ func (c *mixedCluster) addNode(role manifest.Role, r release) *node {
 	return added
 }
 
-// getRunningNodes returns the nodes in the order of an upgrade.
-func (c *mixedCluster) getRunningNodes() []*node {
-	return slices.DeleteFunc(c.GetNodes(), func(n *node) bool { return !n.IsRunning() })
+// getRunningNodes returns the nodes other than excluded in the order of an upgrade.
+func (c *mixedCluster) getRunningNodes(excluded ...*node) []*node {
+	return slices.DeleteFunc(c.GetNodes(), func(n *node) bool { return !n.IsRunning() || slices.Contains(excluded, n) })
 }
 
 // runWithoutWorkload stops the workload while it calls step.

@@ -36,8 +36,8 @@ func (c *mixedCluster) requireEqualRows() {
 	})
 	var expectedRows []string
 	for index, member := range members {
-		directory := c.t.TempDir()
-		require.NoError(c.t, copyCheckpoint(c.t.Context(), c.admin.RPC.GetPeer(member.Address), checkpoints[index], directory))
+		directory, peer := c.t.TempDir(), c.admin.RPC.GetPeer(member.Address)
+		require.NoError(c.t, copyCheckpoint(c.t.Context(), peer, checkpoints[index], directory))
 		actualRows, err := readRows(directory)
 		require.NoError(c.t, err)
 		if index == 0 {
@@ -45,7 +45,8 @@ func (c *mixedCluster) requireEqualRows() {
 		}
 		require.Greater(c.t, len(actualRows), minServedCount)
 		for rowIndex := range min(len(expectedRows), len(actualRows)) {
-			require.Equal(c.t, expectedRows[rowIndex], actualRows[rowIndex], "row %d of %s and %s", rowIndex, members[0].Name, member.Name)
+			require.Equal(c.t, expectedRows[rowIndex], actualRows[rowIndex],
+				"row %d of %s and %s", rowIndex, members[0].Name, member.Name)
 		}
 		require.Equal(c.t, len(expectedRows), len(actualRows), "row counts of %s and %s", members[0].Name, member.Name)
 	}
@@ -64,7 +65,8 @@ func (c *mixedCluster) openCheckpoints(members []*node) ([]*consensuspb.Checkpoi
 		group.Go(func() (err error) {
 			// The highest index keeps the member from offering an earlier checkpoint again.
 			request := &consensuspb.OpenCheckpointRequest{ClusterId: status.ClusterId, AppliedIndex: math.MaxUint64}
-			checkpoints[index], err = consensuspb.MethodOpenCheckpoint.Call(c.t.Context(), c.admin.RPC.GetPeer(member.Address), request)
+			peer := c.admin.RPC.GetPeer(member.Address)
+			checkpoints[index], err = consensuspb.MethodOpenCheckpoint.Call(c.t.Context(), peer, request)
 			return err
 		})
 	}
@@ -73,7 +75,8 @@ func (c *mixedCluster) openCheckpoints(members []*node) ([]*consensuspb.Checkpoi
 	}
 	for index, checkpoint := range checkpoints {
 		if actual, expected := checkpoint.Applied.Index, checkpoints[0].Applied.Index; actual != expected {
-			return nil, fmt.Errorf("%s is at index %d, and %s at %d", members[index].Name, actual, members[0].Name, expected)
+			return nil, fmt.Errorf("%s is at index %d, and %s at %d",
+				members[index].Name, actual, members[0].Name, expected)
 		}
 	}
 	return checkpoints, nil
@@ -83,9 +86,10 @@ func copyCheckpoint(ctx context.Context, peer rpc.Peer, checkpoint *consensuspb.
 	for index, file := range checkpoint.Files {
 		var content []byte
 		for int64(len(content)) < file.Size {
-			_, part, err := consensuspb.MethodReadCheckpoint.CallWithPayload(ctx, peer, &consensuspb.ReadCheckpointRequest{
+			request := &consensuspb.ReadCheckpointRequest{
 				CheckpointId: checkpoint.Id, FileIndex: uint32(index), Offset: int64(len(content)),
-			}, nil)
+			}
+			_, part, err := consensuspb.MethodReadCheckpoint.CallWithPayload(ctx, peer, request, nil)
 			if err != nil {
 				return err
 			}

@@ -46,11 +46,14 @@ func (c *mixedCluster) createBucketContents(name string, gateway *node, r releas
 	_, err := store.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: new(name + "-removed")})
 	require.NoError(c.t, err)
 	_, err = store.PutBucketCors(ctx, &s3.PutBucketCorsInput{Bucket: &name, CORSConfiguration: &types.CORSConfiguration{
-		CORSRules: []types.CORSRule{{AllowedOrigins: []string{allowedOrigin}, AllowedMethods: []string{http.MethodGet}}},
+		CORSRules: []types.CORSRule{
+			{AllowedOrigins: []string{allowedOrigin}, AllowedMethods: []string{http.MethodGet}},
+		},
 	}})
 	require.NoError(c.t, err)
 	for _, key := range []*manifest.S3{&b.revokedKey, &b.readOnlyKey} {
-		require.NoError(c.t, json.Unmarshal([]byte(command.MustRun(c.t, "key", "create", name, "--read", name, "--json")), key))
+		output := command.MustRun(c.t, "key", "create", name, "--read", name, "--json")
+		require.NoError(c.t, json.Unmarshal([]byte(output), key))
 	}
 	command.MustRun(c.t, "key", "revoke", b.revokedKey.AccessKeyID, "--yes")
 
@@ -66,12 +69,15 @@ func (c *mixedCluster) createBucketContents(name string, gateway *node, r releas
 	} {
 		b.objects[key] = testcluster.GenerateContent(size)
 		_, err := store.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &name, Key: &key, Body: bytes.NewReader(b.objects[key]), ContentType: new("image/jpeg"), Metadata: objectMetadata,
+			Bucket: &name, Key: &key, Body: bytes.NewReader(b.objects[key]),
+			ContentType: new("image/jpeg"), Metadata: objectMetadata,
 		})
 		require.NoError(c.t, err)
 	}
 	b.objects["copy"] = b.objects["overwritten"]
-	_, err = store.CopyObject(ctx, &s3.CopyObjectInput{Bucket: &name, Key: new("copy"), CopySource: new(name + "/overwritten")})
+	_, err = store.CopyObject(ctx, &s3.CopyObjectInput{
+		Bucket: &name, Key: new("copy"), CopySource: new(name + "/overwritten"),
+	})
 	require.NoError(c.t, err)
 	b.objects["two-parts"] = testcluster.GenerateContent(client.MinPartBytes + 1)
 	c.completeUpload(store, name, "two-parts", c.uploadParts(store, name, "two-parts", b.objects["two-parts"]))
@@ -90,7 +96,8 @@ func (c *mixedCluster) uploadParts(store testcluster.S3Client, bucket, key strin
 	require.NoError(c.t, err)
 	for index, part := range slices.Collect(slices.Chunk(content, client.MinPartBytes)) {
 		_, err := store.UploadPart(c.t.Context(), &s3.UploadPartInput{
-			Bucket: &bucket, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(index + 1)), Body: bytes.NewReader(part),
+			Bucket: &bucket, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(index + 1)),
+			Body: bytes.NewReader(part),
 		})
 		require.NoError(c.t, err)
 	}
@@ -157,7 +164,8 @@ func (c *mixedCluster) verifyAccess(b *bucketContents, gateway *node) {
 	_, err := reader.GetBytes(ctx, b.name, "deleted")
 	requireCode("NoSuchKey", err)
 
-	preflight, err := http.NewRequestWithContext(ctx, http.MethodOptions, "http://"+gateway.Address+"/"+b.name+"/empty", nil)
+	url := "http://" + gateway.Address + "/" + b.name + "/empty"
+	preflight, err := http.NewRequestWithContext(ctx, http.MethodOptions, url, nil)
 	require.NoError(c.t, err)
 	preflight.Header = http.Header{"Origin": {allowedOrigin}, "Access-Control-Request-Method": {http.MethodGet}}
 	preflight.Close = true

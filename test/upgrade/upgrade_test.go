@@ -12,6 +12,7 @@ var (
 )
 
 func TestUpgradeRollbackAndRaise(t *testing.T) {
+	t.Parallel()
 	c := startMixedCluster(t)
 	previousGateway, currentGateway := c.Gateways[0], c.Gateways[1]
 	buckets := []*bucketContents{c.createBucketContents("before-upgrade", previousGateway, c.previous)}
@@ -53,11 +54,26 @@ func TestUpgradeRollbackAndRaise(t *testing.T) {
 	})
 
 	c.logStep("upgrading again")
-	c.installRelease(c.current, stopGracefully, slices.DeleteFunc(c.getRunningNodes(), func(n *node) bool { return n == previousGateway })...)
+	lastMember, lastVolume := c.Coordinators[2], c.Volumes[0]
+	c.installRelease(c.current, stopGracefully, c.getRunningNodes(lastMember, lastVolume, previousGateway)...)
+	for _, previousNode := range []*node{lastMember, lastVolume} {
+		c.requireRaiseIsRefused(previousNode)
+		c.installRelease(c.current, stopGracefully, previousNode)
+	}
+	c.raiseVersion(previousGateway)
+	c.requireGatewayIsRefused(previousGateway, buckets[0])
+	c.transferLeadership(currentMember)
+	c.requireCoordinatorIsRefused(lastMember)
+	c.requireVolumeIsRefused(lastVolume)
+
+	c.logStep("reading what the previous release stored")
+	c.installRelease(c.current, stopGracefully, previousGateway)
 	c.verifyBucketContents(buckets...)
-	c.newCommand(c.current).MustRun(t, "fsck", "--deep")
+	c.completeOpenUpload(buckets[0], currentGateway)
+	c.verifyBucketContents(buckets[0], c.createBucketContents("after-raise", currentGateway, c.current))
+	c.workload.writeLargeObjects()
 	c.workload.stopWorkers(c.workload.endpoints...)
-	c.requireEqualRows()
-	c.workload.verifyHistory(c.workload.endpoints...)
+	c.workload.verifyHistory(c.workload.endpoints[0], c.gatewayEndpoints[currentGateway])
+	c.newCommand(c.current).MustRun(t, "fsck", "--deep")
 	c.requireNoPanic()
 }

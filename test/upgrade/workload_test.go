@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 	minServedCount = 20
 	// maxAbandonmentTimeout separates the puts that history.Workload abandons on purpose from all other requests.
 	maxAbandonmentTimeout = time.Second
+	abandonedPut          = "abandoned put"
 )
 
 // endpoint is a history.Store that reports every failed request, also one that a retry hides from the history.
@@ -31,6 +33,8 @@ type endpoint struct {
 	history.Store
 	name      string
 	onFailure func(error)
+	// mayRefuse turns every failure into an unknown outcome.
+	mayRefuse atomic.Bool
 	// workers holds the goroutines that send requests. cancelWorkers is nil while there are none.
 	workers       sync.WaitGroup
 	cancelWorkers context.CancelFunc
@@ -42,15 +46,20 @@ func (e *endpoint) checkError(request, key string, err error) error {
 	isAnswer := slices.ContainsFunc([]error{
 		nil, client.ErrKeyNotFound, client.ErrPreconditionFailed, client.ErrInvalidRange, client.ErrUploadNotFound,
 	}, func(class error) bool { return errors.Is(err, class) })
-	if !isAnswer {
-		e.onFailure(fmt.Errorf("at %s, %s of %q through %s: %w", time.Now().Format(time.StampMilli), request, key, e.name, err))
+	switch {
+	case isAnswer:
+	case e.mayRefuse.Load():
+		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+	case request != abandonedPut:
+		now := time.Now().Format(time.StampMilli)
+		e.onFailure(fmt.Errorf("at %s, %s of %q through %s: %w", now, request, key, e.name, err))
 	}
 	return err
 }
 
 func (e *endpoint) Put(ctx context.Context, write history.Write, data []byte) error {
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < maxAbandonmentTimeout {
-		return e.Store.Put(ctx, write, data)
+		return e.checkError(abandonedPut, write.Key, e.Store.Put(ctx, write, data))
 	}
 	return e.checkError("put", write.Key, e.Store.Put(ctx, write, data))
 }
@@ -147,7 +156,7 @@ func (w *workload) requireNoFailure() {
 	require.NoError(w.t, errors.Join(w.failures...), "failed requests")
 }
 
-// waitForRequests waits until further requests have succeeded through every endpoint.
+// waitForRequests waits until further requests have succeeded through every endpoint that has workers.
 func (w *workload) waitForRequests() {
 	w.t.Helper()
 	startTime := w.Recorder.GetTime()
@@ -160,7 +169,7 @@ func (w *workload) waitForRequests() {
 			}
 		}
 		for _, e := range w.endpoints {
-			if counts[e.name] < minServedCount {
+			if counts[e.name] < minServedCount && e.cancelWorkers != nil {
 				return fmt.Errorf("%s has served %d requests, expected %d", e.name, counts[e.name], minServedCount)
 			}
 		}
@@ -175,9 +184,11 @@ func (w *workload) writeLargeObjects() {
 	ctx := w.t.Context()
 	for index, writer := range w.endpoints {
 		seed := uint64(w.Recorder.GetTime())
-		chunked, uploaded := history.Write{Key: fmt.Sprint("chunks/", seed)}, history.Write{Key: fmt.Sprint("parts/", seed)}
+		chunked := history.Write{Key: fmt.Sprint("chunks/", seed)}
+		uploaded := history.Write{Key: fmt.Sprint("parts/", seed)}
 		w.Recorder.Put(ctx, writer, chunked, history.Content{Seed: seed, Size: protocol.MaxChunkBytes + 1})
-		upload, err := history.UploadParts(ctx, writer, uploaded.Key, history.Content{Seed: seed, Size: client.MinPartBytes + 1})
+		content := history.Content{Seed: seed, Size: client.MinPartBytes + 1}
+		upload, err := history.UploadParts(ctx, writer, uploaded.Key, content)
 		require.NoError(w.t, err)
 		reader := w.endpoints[(index+1)%len(w.endpoints)]
 		w.Recorder.CompleteUpload(ctx, reader, uploaded, upload)
