@@ -10,6 +10,9 @@ import (
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 )
 
+// maxETagBytes exceeds every ETag of this store, and bounds the conditions that enter the log.
+const maxETagBytes = 256
+
 var errNotModified = errors.New("the object is not modified")
 
 func quoteETag(etag string) string {
@@ -93,6 +96,9 @@ func parseExpectedETag(value string) (string, error) {
 	switch etag := unquoteETag(value); {
 	case etag == "":
 		return "", s3error.InvalidArgument.Errorf("the condition is %q, expected an ETag", value)
+	case len(etag) > maxETagBytes:
+		return "", s3error.InvalidArgument.Errorf("the condition has %d bytes, expected an ETag of at most %d",
+			len(etag), maxETagBytes)
 	case strings.Contains(etag, ","):
 		return "", s3error.NotImplemented.Errorf("the condition lists the ETags %s, but a write supports only one", value)
 	default:

@@ -71,7 +71,9 @@ func (h *handler) deleteObjects(r *request) error {
 	if _, err := h.client.GetBucket(r.ctx, r.bucket); err != nil {
 		return err
 	}
-	entryErrors, err := h.deleteEntries(r, document.Entries)
+	entryErrors, err := runDeletes(r.ctx, document.Entries, func(entry deleteEntry) error {
+		return h.deleteEntry(r.ctx, r.bucket, entry)
+	})
 	if err != nil {
 		return err
 	}
@@ -89,12 +91,12 @@ func (h *handler) deleteObjects(r *request) error {
 	return r.sendResult("DeleteResult", result)
 }
 
-// deleteEntries returns one error or nil for each entry. A server error fails the whole request instead, because
+// runDeletes returns one error or nil for each entry. A server error fails the whole request instead, because
 // clients retry a failed request but not a failed entry.
-func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]error, error) {
+func runDeletes(ctx context.Context, entries []deleteEntry, runDelete func(deleteEntry) error) ([]error, error) {
 	entryErrors := make([]error, len(entries))
 	var mayHaveDeleted atomic.Bool
-	group, groupContext := errgroup.WithContext(r.ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentDeletes)
 	for index, entry := range entries {
 		group.Go(func() error {
@@ -102,7 +104,7 @@ func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]error, err
 			if err := groupContext.Err(); err != nil {
 				return err
 			}
-			err := h.deleteEntry(r.ctx, r.bucket, entry)
+			err := runDelete(entry)
 			if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
 				mayHaveDeleted.Store(true)
 			}

@@ -73,3 +73,10 @@ func (s *s3Suite) TestDeleteObjectsLimits() {
 	s.Len(deletedKeys, 1000)
 	s.requireAbsent("0")
 }
+
+func (s *s3Suite) TestOversizedETagIsRefusedBriefly() {
+	body := "<Delete><Object><Key>k</Key><ETag>" + strings.Repeat("a,", 4_000_000) + "</ETag></Object></Delete>"
+	actual := s.requireStatus(200, s.sendSigned(http.MethodPost, "?delete", body, nil))
+	s.Less(len(actual.body), 1000)
+	s.Contains(actual.body, "<Code>InvalidArgument</Code>")
+}

@@ -57,14 +57,17 @@ func (c Callback) OnApplied(result any, err error) {
 }
 
 // Start proposes command without blocking. Accepted commands enter the log in call order. If Start returns nil,
-// callback is called once, and never within Start. It refuses a command with anything that is unknown or above the
-// cluster's version (R18).
+// callback is called once, and never within Start. It refuses a command with anything that is unknown, above the
+// cluster's version (R18) or too large.
 func (p *Proposer) Start(command *protocol.Command, callback Callback) error {
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return fmt.Errorf("encode command: %w", err)
 	}
-	if err := state.CheckVersion(encoded, p.GetClusterVersion()); err != nil {
+	if err = state.CheckVersion(encoded, p.GetClusterVersion()); err == nil {
+		err = state.CheckFieldSizes(encoded)
+	}
+	if err != nil {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "%v", err)
 	}
 	return ConvertError(p.node.Propose(p.term, encoded, callback))

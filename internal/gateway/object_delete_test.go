@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/s3error"
+)
+
+func TestBulkDeleteReportsOverloadOnlyWithoutEffect(t *testing.T) {
+	for firstResult, expected := range map[error]s3error.Code{
+		nil:                          s3error.ServiceUnavailable,
+		client.ErrOutcomeUnknown:     s3error.ServiceUnavailable,
+		client.ErrPreconditionFailed: s3error.SlowDown,
+		client.ErrOverloaded:         s3error.SlowDown,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			entries := make([]deleteEntry, maxDeleteKeyCount)
+			for index := range entries {
+				entries[index].Key = fmt.Sprint(index)
+			}
+			var startedCount atomic.Int64
+			_, err := runDeletes(t.Context(), entries, func(entry deleteEntry) error {
+				startedCount.Add(1)
+				time.Sleep(time.Second)
+				if entry.Key == "0" {
+					time.Sleep(time.Second)
+					return firstResult
+				}
+				return client.ErrOverloaded
+			})
+			require.Equal(t, expected, translateError(err).Code, firstResult)
+			require.EqualValues(t, maxConcurrentDeletes, startedCount.Load())
+		})
+	}
+}
