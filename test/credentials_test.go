@@ -113,3 +113,10 @@ func TestReplaceClusterSecret(t *testing.T) {
 	requireObjects(t, cluster, contents)
 	requireFailure(t, cluster.Run("status", "--secret-file", oldSecretFile), exitFailure, "secret")
 }
+
+func TestGrantForAnAbsentBucketIsReported(t *testing.T) {
+	cluster := startCluster(t, smallCluster)
+	result := cluster.Run("key", "create", "uploader", "--read", "*", "--read-write", "photos,photso")
+	require.Zero(t, result.ExitCode)
+	require.Equal(t, "Warning: bucket photso does not exist; the grant applies once it is created.\n", result.Stderr)
+}

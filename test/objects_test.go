@@ -103,3 +103,14 @@ func TestListAndRemove(t *testing.T) {
 	cluster.MustRun("bucket", "remove", "photos")
 	require.Empty(t, cluster.MustRun("bucket", "list"))
 }
+
+func TestRemoveSaysWhetherItDeleted(t *testing.T) {
+	cluster := startCluster(t, smallCluster)
+	cluster.MustRun("put", writeFile(t, "cat.jpg", []byte("content")), "photos/alice/")
+	for _, path := range []string{"photos/alice/", "photos/alice"} {
+		requireFailure(t, cluster.Run("rm", path), exitNotFound, "--recursive deletes the keys below photos/alice/")
+	}
+	require.Equal(t, "Deleted photos/alice/cat.jpg\n", cluster.MustRun("rm", "photos/alice/cat.jpg"))
+	require.Contains(t, cluster.MustRun("rm", "photos/alice/cat.jpg"), "nothing was deleted")
+	require.Contains(t, cluster.MustRun("rm", "photos/alice/", "--json"), `"deleted":false`)
+}

@@ -3,16 +3,20 @@ package main
 import (
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
+// hostPattern matches a DNS name or an IP address, which may have a zone.
+var hostPattern = regexp.MustCompile(`^[\w.:%-]+$`)
+
 // parseAddress returns the canonical form of a host:port that a user typed. Nodes compare addresses as strings.
 func parseAddress(text string) (string, error) {
 	host, portText, err := net.SplitHostPort(strings.ToLower(strings.TrimSpace(text)))
 	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if err != nil || portErr != nil || port == 0 || host == "" || strings.ContainsAny(host, "/ ") {
+	if err != nil || portErr != nil || port == 0 || !hostPattern.MatchString(host) {
 		return "", newUsageError("address %q must have the form host:port, with a port from 1 to 65535", text)
 	}
 	return net.JoinHostPort(host, strconv.FormatUint(port, 10)), nil

@@ -93,12 +93,14 @@ func addBenchFlags(command *cobra.Command) *benchFlags {
 	flags.IntVar(&f.workload.KeyCount, "keys", 0, "number of initial keys (default 1 GB of objects, at most 50000)")
 	flags.Float64Var(&f.plan.Load.Rate, "rate", 0, "requests per second of an open loop, or the first rate of --search")
 	flags.IntVar(&f.plan.Load.Concurrency, "concurrency", 0, "requests in flight (default 256), or their limit in an open loop (default 4096)")
-	flags.Var((*positiveDuration)(&f.plan.Load.Duration), "duration", "length of a measurement")
+	flags.Var(boundedDuration{&f.plan.Load.Duration, time.Microsecond}, "duration", "length of a measurement")
 	flags.DurationVar(&f.plan.Load.Warmup, "warmup", time.Second, "unmeasured load before a measurement")
 	flags.TimeVar(&f.plan.StartTime, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which the warmup starts")
 	flags.BoolVar(&f.isSearch, "search", false, "find the highest open-loop rate without errors that meets --put-p99 and --get-p99")
-	flags.Var((*positiveDuration)(&f.search.Limits.PutP99), "put-p99", "limit of --search for puts and deletes")
-	flags.Var((*positiveDuration)(&f.search.Limits.GetP99), "get-p99", "limit of --search for gets")
+	flags.Var(boundedDuration{&f.search.Limits.PutP99, time.Microsecond}, "put-p99",
+		"limit of --search for puts and deletes")
+	flags.Var(boundedDuration{&f.search.Limits.GetP99, time.Microsecond}, "get-p99",
+		"limit of --search for gets")
 	flags.Var((*byteSize)(&f.search.MaxWrittenBytes), "max-written", "payload, before replication, at which --search stops")
 	flags.BoolVar(&f.plan.VerifiesKeys, "verify-all", false, "read back every key after the measurement")
 	flags.BoolVar(&f.plan.KeepsKeys, "keep", false, "do not delete the keys afterwards")

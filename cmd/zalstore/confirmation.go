@@ -27,7 +27,7 @@ func addYesFlag(command *cobra.Command, output *printer) *confirmation {
 // that passes --json without --yes receives plan, which holds the facts of preview.
 func (c *confirmation) confirmPreview(ctx context.Context, plan any, preview string) error {
 	progress.finish()
-	fmt.Fprintln(os.Stderr, preview)
+	fmt.Fprintln(os.Stderr, escapeControlCharacters(preview))
 	if c.isGiven {
 		return nil
 	}

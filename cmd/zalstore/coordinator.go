@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,15 +33,21 @@ leadership first. The status page is at / on --metrics-listen.`,
 		CacheBytes: metadata.DefaultCacheBytes, DeletionGrace: protocol.DefaultDeletionGrace, VolumeLostTimeout: protocol.DefaultVolumeLostTimeout,
 	}
 	flags := command.Flags()
-	flags.Var((*byteSize)(&config.CacheBytes), "metadata-cache-size", "memory for cached metadata")
-	flags.Var((*positiveDuration)(&config.DeletionGrace), "deletion-grace", "time that a download has to finish after its object is deleted or overwritten")
-	flags.Var((*positiveDuration)(&config.VolumeLostTimeout), "volume-lost-timeout", "time that a volume may be down before its replicas are copied elsewhere")
+	flags.Var(newMemorySize(&config.CacheBytes), "metadata-cache-size", "memory for cached metadata")
+	flags.Var(boundedDuration{&config.DeletionGrace, time.Millisecond}, "deletion-grace",
+		"time that a download has to finish after its object is deleted or overwritten")
+	flags.Var(boundedDuration{&config.VolumeLostTimeout, protocol.HeartbeatTimeout}, "volume-lost-timeout",
+		"time that a volume may be down before its replicas are copied elsewhere")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if config.AdvertiseAddress, err = node.getAdvertiseAddress(); err != nil {
 			return err
 		}
 		config.DataDirectory, config.ListenAddress = node.dataDirectory, node.listenAddress
 		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) error {
+			if config.DeletionGrace < time.Second {
+				environment.logger.Warn("downloads of a deleted or overwritten object will be cut; is the unit of "+
+					"--deletion-grace right?", "deletion_grace", config.DeletionGrace)
+			}
 			config.Network, config.Peers, config.Logger = environment.network, environment.coordinators, environment.logger
 			config.Registerer, config.SetReady = environment.monitor.Registry, environment.monitor.SetReady
 			// The status page finds the leader through this coordinator even if all configured ones get replaced.

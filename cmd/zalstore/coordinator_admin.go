@@ -25,7 +25,7 @@ func withGroupChange(cluster *clusterFlags, output *printer, change func(context
 		}
 		report, err := admin.GetReport(ctx)
 		if err != nil {
-			return err
+			return reportPartialEffect(err, "the change was made, but the group is unknown")
 		}
 		members := report.GetCoordinatorAddresses()
 		return output.printLine(map[string]any{"leader": report.Leader, "coordinators": members},
@@ -91,12 +91,13 @@ func newRemovalCommand(cluster *clusterFlags, command *cobra.Command) *cobra.Com
 		if err := confirmation.confirmPreview(ctx, plan, preview); err != nil {
 			return err
 		}
-		for _, address := range newAddresses {
-			if err := admin.AddCoordinator(ctx, address, progress.showMessage); err != nil {
-				return err
-			}
+		if len(newAddresses) == 0 {
+			return admin.RemoveCoordinator(ctx, oldAddress)
 		}
-		return admin.RemoveCoordinator(ctx, oldAddress)
+		if err := admin.AddCoordinator(ctx, newAddresses[0], progress.showMessage); err != nil {
+			return err
+		}
+		return reportPartialEffect(admin.RemoveCoordinator(ctx, oldAddress), "%s was added", newAddresses[0])
 	})
 	return command
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -9,7 +10,11 @@ import (
 	"github.com/spf13/pflag"
 )
 
-const variablePrefix = "ZALSTORE_"
+const (
+	variablePrefix = "ZALSTORE_"
+	// byteOrderMark becomes part of the first name of a file that some editors have saved.
+	byteOrderMark = "\ufeff"
+)
 
 // getVariableName returns the environment variable that supplies the flag flagName.
 func getVariableName(flagName string) string {
@@ -24,7 +29,9 @@ var flagsWithoutVariable = []string{"yes", "recursive", "skip-fence", "help", "v
 func readEnvironment(flags *pflag.FlagSet) map[string]string {
 	values := make(map[string]string)
 	flags.VisitAll(func(flag *pflag.Flag) {
-		if value := strings.TrimSpace(os.Getenv(getVariableName(flag.Name))); value != "" && !slices.Contains(flagsWithoutVariable, flag.Name) {
+		name := getVariableName(flag.Name)
+		value := strings.TrimSpace(cmp.Or(os.Getenv(name), os.Getenv(byteOrderMark+name)))
+		if value != "" && !slices.Contains(flagsWithoutVariable, flag.Name) {
 			values[flag.Name] = value
 		}
 	})
@@ -37,11 +44,16 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 		if flags.Changed(name) {
 			continue
 		}
-		if err := flags.Set(name, value); err != nil {
+		var err error
+		// An ETag is commonly written with its quotes.
+		if name != "if-match" {
+			err = checkSettingText(flags.Lookup(name), value)
+		}
+		if err = cmp.Or(err, flags.Set(name, value)); err != nil {
 			return fmt.Errorf("%s: %w", getVariableName(name), err)
 		}
 	}
-	return nil
+	return checkTextFlags(flags, isPathFlag)
 }
 
 // listIgnoredVariables returns the names of the variables that start with variablePrefix and supply none of flags.
@@ -49,7 +61,10 @@ func listIgnoredVariables(flags *pflag.FlagSet) (names []string) {
 	isKnown := make(map[string]bool)
 	flags.VisitAll(func(flag *pflag.Flag) { isKnown[getVariableName(flag.Name)] = true })
 	for _, variable := range os.Environ() {
-		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(strings.ToUpper(name), variablePrefix) && !isKnown[name] {
+		name, _, _ := strings.Cut(strings.TrimPrefix(variable, byteOrderMark), "=")
+		// The prefix follows white space or "export" if the program that read the file does not know that syntax.
+		words := strings.Fields(strings.ToUpper(name))
+		if len(words) > 0 && strings.HasPrefix(words[len(words)-1], variablePrefix) && !isKnown[name] {
 			names = append(names, name)
 		}
 	}

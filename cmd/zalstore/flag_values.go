@@ -2,11 +2,13 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -34,21 +36,48 @@ func (s *byteSize) String() string {
 
 func (*byteSize) Type() string { return "size" }
 
-// positiveDuration is a flag value for configurations in which 0 would silently select the default.
-type positiveDuration time.Duration
+// minSettingBytes detects a size whose unit was omitted.
+const minSettingBytes = 1 << 20
 
-func (d *positiveDuration) Set(text string) error {
-	duration, err := time.ParseDuration(text)
-	if err != nil || duration <= 0 {
-		return errors.New("expected a positive duration such as 30s or 5m")
+// memorySize is a byteSize that a process keeps in memory. It may be 0.
+type memorySize struct{ *byteSize }
+
+func newMemorySize(bytes *int64) memorySize {
+	return memorySize{(*byteSize)(bytes)}
+}
+
+func (s memorySize) Set(text string) error {
+	if err := s.byteSize.Set(text); err != nil {
+		return err
 	}
-	*d = positiveDuration(duration)
+	size := uint64(*s.byteSize)
+	if size > 0 && size < minSettingBytes {
+		return fmt.Errorf("that is %d bytes, expected at least 1MiB; add a unit, as in 4GiB", size)
+	}
+	if memoryBytes, err := memlimit.FromSystem(); err == nil && size > memoryBytes {
+		return fmt.Errorf("expected at most the machine's memory of %s", humanize.IBytes(memoryBytes))
+	}
 	return nil
 }
 
-func (d *positiveDuration) String() string { return time.Duration(*d).String() }
+// boundedDuration is a flag value with a minimum, which detects "5ms" for "5m".
+type boundedDuration struct {
+	value   *time.Duration
+	minimum time.Duration
+}
 
-func (*positiveDuration) Type() string { return "duration" }
+func (d boundedDuration) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < d.minimum {
+		return fmt.Errorf("expected a positive duration such as 30s or 5m, of at least %v", d.minimum)
+	}
+	*d.value = duration
+	return nil
+}
+
+func (d boundedDuration) String() string { return d.value.String() }
+
+func (boundedDuration) Type() string { return "duration" }
 
 // clusterID is a flag value in the form that 'zalstore status' prints.
 type clusterID protocol.ClusterID

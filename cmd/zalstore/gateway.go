@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
@@ -47,12 +49,20 @@ Every request needs an access key from 'zalstore key create'.`,
 	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM `file` with the certificate chain; enables HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
-	flags.Var((*positiveDuration)(&config.IdleTimeout), "idle-timeout", "time that a transfer may make no progress")
-	flags.Var((*byteSize)(&clientConfig.CacheBytes), "cache-size", "memory for cached object content; 0 disables the cache")
+	flags.Var(boundedDuration{&config.IdleTimeout, time.Second}, "idle-timeout",
+		"time that a transfer may make no progress")
+	flags.Var(newMemorySize(&clientConfig.CacheBytes), "cache-size",
+		"memory for cached object content; 0 disables the cache")
 	flags.Lookup("cache-size").DefValue = fmt.Sprintf("1/%d of the memory", defaultCacheDivisor)
-	flags.Var((*byteSize)(&clientConfig.BufferBytes), "buffer-size", "memory for uploads in progress, and the same again for downloads")
-	shutdownDelay := flags.Duration("shutdown-delay", 0, "time to keep serving after SIGTERM while /readyz fails, for a load balancer to notice")
+	flags.Var(newMemorySize(&clientConfig.BufferBytes), "buffer-size",
+		"memory for uploads in progress, and the same again for downloads")
+	var shutdownDelay time.Duration
+	flags.Var(boundedDuration{&shutdownDelay, 0}, "shutdown-delay",
+		"time to keep serving after SIGTERM while /readyz fails, for a load balancer to notice")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if strings.ContainsAny(config.Domain, "/* ") {
+			return newUsageError("--domain is %q, expected a name such as s3.example.com", config.Domain)
+		}
 		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) (err error) {
 			clientConfig.CacheBytes = cmp.Or(clientConfig.CacheBytes, client.CacheDisabled)
 			clientConfig.Coordinators, clientConfig.Secret = environment.coordinators, environment.secret.Encode()
@@ -64,7 +74,7 @@ Every request needs an access key from 'zalstore key create'.`,
 			defer config.Client.Close()
 			config.ListenAddress, config.Logger = node.listenAddress, environment.logger
 			config.Registerer, config.SetReady = environment.monitor.Registry, environment.monitor.SetReady
-			return gateway.Run(environment.monitor.DelayShutdown(ctx, *shutdownDelay), config)
+			return gateway.Run(environment.monitor.DelayShutdown(ctx, shutdownDelay), config)
 		})
 	}
 	return command

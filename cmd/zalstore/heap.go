@@ -17,17 +17,26 @@ var heapSettings = map[manifest.Role]struct {
 	manifest.RoleGateway:     {gcPercent: 50, hugePageBytes: 512 << 20},
 }
 
-// configureHeap returns an allocation that adds gcHeadroom to the heap target, because a percentage alone collects a
-// small heap far too often. It counts as live heap, but it is never touched, so it is neither scanned nor resident.
-func configureHeap(role manifest.Role, gcHeadroom byteSize) []byte {
+// configureHeap returns allocations that add gcHeadroom to the heap target, because a percentage alone collects a
+// small heap far too often. They count as live heap, but are never touched, so they are neither scanned nor resident.
+func configureHeap(role manifest.Role, gcHeadroom byteSize) [][]byte {
 	settings, isTuned := heapSettings[role]
 	if !isTuned {
-		return make([]byte, gcHeadroom)
+		return allocateUntouched(int64(gcHeadroom))
 	}
 	defer requestHugePages(settings.hugePageBytes)
 	if os.Getenv("GOGC") != "" {
-		return make([]byte, gcHeadroom)
+		return allocateUntouched(int64(gcHeadroom))
 	}
 	debug.SetGCPercent(settings.gcPercent)
-	return make([]byte, gcHeadroom*100/byteSize(settings.gcPercent))
+	return allocateUntouched(int64(gcHeadroom) * 100 / int64(settings.gcPercent))
+}
+
+// allocateUntouched splits byteCount, because the kernel refuses a mapping that is larger than the machine's memory.
+func allocateUntouched(byteCount int64) (allocations [][]byte) {
+	const maxAllocationBytes = 256 << 20
+	for ; byteCount > 0; byteCount -= maxAllocationBytes {
+		allocations = append(allocations, make([]byte, min(byteCount, maxAllocationBytes)))
+	}
+	return allocations
 }

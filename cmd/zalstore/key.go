@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -70,11 +71,30 @@ func newKeyCreateCommand(cluster *clusterFlags, output *printer) *cobra.Command 
 		if err != nil {
 			return err
 		}
+		warnAboutAbsentBuckets(ctx, store, grants)
 		result := newAccessKeyResult(key)
 		result.Secret = key.Secret
 		return output.printLine(result, "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s", key.ID, key.Secret)
 	})
 	return command
+}
+
+// warnAboutAbsentBuckets reports what may be a misspelled grant. It is no error, because a key can create its buckets.
+func warnAboutAbsentBuckets(ctx context.Context, store *client.Client, grants []client.Grant) {
+	buckets, err := store.ListBuckets(ctx)
+	if err != nil {
+		return // The key exists, so its secret must be printed.
+	}
+	exists := map[string]bool{"*": true}
+	for _, bucket := range buckets {
+		exists[bucket.Name] = true
+	}
+	for _, grant := range grants {
+		if !exists[grant.Bucket] {
+			fmt.Fprintf(os.Stderr, "Warning: bucket %s does not exist; the grant applies once it is created.\n",
+				grant.Bucket)
+		}
+	}
 }
 
 func newKeyListCommand(cluster *clusterFlags, output *printer) *cobra.Command {

@@ -20,7 +20,7 @@ func main() {
 	if err == nil {
 		return
 	}
-	fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
+	fmt.Fprintf(os.Stderr, "%s: %s\n", command.CommandPath(), escapeControlCharacters(err.Error()))
 	exitCode := getExitCode(err, ctx.Err() != nil)
 	if exitCode == exitUsage {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())

@@ -7,8 +7,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"runtime"
 	"strconv"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -42,7 +44,8 @@ func addNodeFlags(command *cobra.Command, defaultListenAddress string, defaultGC
 	flags.StringVar(&f.listenAddress, "listen", defaultListenAddress, "`host:port` to serve on")
 	flags.StringVar(&f.metricsAddress, "metrics-listen", "",
 		"`host:port` of /metrics, /healthz, /readyz and /debug/pprof/ (default 127.0.0.1 and the port after --listen)")
-	flags.Var(&f.gcHeadroom, "gc-headroom", "memory to allocate between garbage collections, on top of what GOGC allows")
+	flags.Var(memorySize{&f.gcHeadroom}, "gc-headroom",
+		"memory to allocate between garbage collections, on top of what GOGC allows")
 	flags.Uint16Var(&f.maxCoreCount, "max-cores", 0, "`number` of cores that run Go code at once, as in GOMAXPROCS (default all)")
 	return f
 }
@@ -91,6 +94,11 @@ type nodeEnvironment struct {
 
 // runNode calls runRole beside the monitoring server, which also answers during the role's graceful shutdown.
 func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, nodeEnvironment) error) error {
+	// Both would end a node: SIGHUP, which asks other daemons to reload, and SIGPIPE, when the log's reader restarts.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+	if err := checkTextFlags(f.flagSet, func(*pflag.Flag) bool { return true }); err != nil {
+		return err
+	}
 	logger, err := f.log.installLogger()
 	if err != nil {
 		return err

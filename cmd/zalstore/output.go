@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -36,8 +37,10 @@ func (p *printer) printResult(result any, writeText func(io.Writer)) error {
 		return p.printJSON(result)
 	}
 	table := tabwriter.NewWriter(p.command.OutOrStdout(), 0, 0, 2, ' ', 0)
-	writeText(table)
-	return table.Flush()
+	var text strings.Builder
+	writeText(&text)
+	_, err := io.WriteString(table, escapeControlCharacters(text.String()))
+	return cmp.Or(err, table.Flush())
 }
 
 // printLine is printResult for a result whose text is one line.
@@ -46,8 +49,22 @@ func (p *printer) printLine(result any, format string, arguments ...any) error {
 	if p.isJSON {
 		return p.printJSON(result)
 	}
-	_, err := fmt.Fprintf(p.command.OutOrStdout(), format+"\n", arguments...)
+	_, err := fmt.Fprintln(p.command.OutOrStdout(), escapeControlCharacters(fmt.Sprintf(format, arguments...)))
 	return err
+}
+
+// escapeControlCharacters keeps output from acting on the terminal, whichever name or message it repeats. It leaves
+// line breaks and tabs.
+func escapeControlCharacters(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if character == '\n' || character == '\t' || strconv.IsGraphic(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRuneToGraphic(character), "'"))
+		}
+	}
+	return escaped.String()
 }
 
 // quoteIfUnprintable keeps the control characters of a key or name from acting on the terminal or forging a line.

@@ -46,6 +46,7 @@ func (d *progressDisplay) startTransfer(totalBytes int64) io.Writer {
 
 // showMessage replaces the progress line of a terminal. Elsewhere it prints a line every progressLineInterval.
 func (d *progressDisplay) showMessage(message string) {
+	message = escapeControlCharacters(message)
 	if isTerminal(os.Stderr) {
 		if d.bar == nil {
 			d.startBar(-1)

@@ -31,7 +31,9 @@ func newRepairRateCommand() *cobra.Command {
 			}
 		}
 		status, err := admin.GetLeaderStatus(ctx)
-		if err != nil {
+		if err != nil && len(arguments) == 1 {
+			return reportPartialEffect(err, "the rate was set, but not read back")
+		} else if err != nil {
 			return err
 		}
 		rate := status.Repair.GetVolumeBytesPerSecond()

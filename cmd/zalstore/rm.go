@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -16,7 +19,8 @@ func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rm BUCKET/KEY",
 		Short: "Delete an object, or all objects with a prefix",
-		Long:  `Delete an object. As in S3, deleting a key that does not exist succeeds.`,
+		Long: `Delete an object. As in S3, deleting a key that does not exist succeeds, unless
+it names a directory of other keys, which needs --recursive.`,
 		Example: `  zalstore rm photos/2026/cat.jpg
   zalstore rm --recursive photos/2026/`,
 		Args: expectArguments(1, 1),
@@ -35,12 +39,33 @@ func newRemoveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := store.Delete(ctx, bucket, key, &options); err != nil {
-			return err
-		}
-		return output.printLine(map[string]string{"bucket": bucket, "key": key}, "Deleted %s", formatObjectPath(bucket, key))
+		return deleteKey(ctx, store, bucket, key, options, output)
 	})
 	return command
+}
+
+func deleteKey(
+	ctx context.Context, store *client.Client, bucket, key string, options client.DeleteOptions, output *printer,
+) error {
+	// The condition "*" makes the outcome say whether the key existed.
+	isConditional := options.Condition.IfMatch != ""
+	options.Condition.IfMatch = cmp.Or(options.Condition.IfMatch, "*")
+	err, path := store.Delete(ctx, bucket, key, &options), formatObjectPath(bucket, key)
+	result := map[string]any{"bucket": bucket, "key": key, "deleted": err == nil}
+	if err == nil {
+		return output.printLine(result, "Deleted %s", path)
+	} else if isConditional || !errors.Is(err, client.ErrKeyNotFound) {
+		return err
+	}
+	prefix := strings.TrimSuffix(key, "/") + "/"
+	page, err := store.List(ctx, bucket, &client.ListOptions{Prefix: prefix, Limit: 1})
+	if err != nil {
+		return err
+	} else if len(page.Objects) > 0 {
+		return fmt.Errorf("%w: %s is no object, so nothing was deleted; --recursive deletes the keys below %s",
+			client.ErrKeyNotFound, path, formatObjectPath(bucket, prefix))
+	}
+	return output.printLine(result, "%s does not exist; nothing was deleted", path)
 }
 
 func deletePrefix(ctx context.Context, store *client.Client, prefixPath string, confirmation *confirmation, output *printer) error {
@@ -58,7 +83,9 @@ func deletePrefix(ctx context.Context, store *client.Client, prefixPath string, 
 	deletedCount, err := transfer.DeletePrefix(ctx, store, bucket, prefix, func(count int) {
 		progress.showMessage(fmt.Sprintf("deleting object %d of %d", count, objectCount))
 	})
-	if err != nil {
+	if err != nil && deletedCount > 0 {
+		return reportPartialEffect(err, "deleted at least %d of %d objects", deletedCount, objectCount)
+	} else if err != nil {
 		return err
 	}
 	result := map[string]any{"bucket": bucket, "prefix": prefix, "deleted_count": deletedCount}

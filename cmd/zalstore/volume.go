@@ -10,9 +10,6 @@ import (
 	"github.com/zalvora/zalstore/internal/volume"
 )
 
-// minCapacityBytes detects a capacity whose unit was omitted.
-const minCapacityBytes = 1 << 20
-
 func newVolumeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "volume",
@@ -34,13 +31,14 @@ at once, and of existing ones after 'zalstore rebalance'.`,
 		"`name` of the rack or machine; an object's replicas are in distinct domains (default the advertised host)")
 	flags.Float64Var(&config.Weight, "weight", 1, "relative share of new replicas; make it proportional to the capacity")
 	flags.Var((*byteSize)(&config.CapacityBytes), "capacity", "disk space to use at most (default the whole file system)")
-	flags.Var((*byteSize)(&config.WriteCacheBytes), "write-cache-size", "memory that serves reads of the latest writes, which are also on disk")
+	flags.Var(newMemorySize(&config.WriteCacheBytes), "write-cache-size",
+		"memory that serves reads of the latest writes, which are also on disk")
 	flags.Var((*clusterID)(&config.MoveToClusterID), "move-to-cluster", "`ID` that 'zalstore restore' or 'recover' printed; moves the volume there with all its replicas")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if math.IsNaN(config.Weight) || math.IsInf(config.Weight, 0) || config.Weight <= 0 {
 			return newUsageError("--weight is %v, expected a positive number", config.Weight)
 		}
-		if config.CapacityBytes > 0 && config.CapacityBytes < minCapacityBytes {
+		if config.CapacityBytes > 0 && config.CapacityBytes < minSettingBytes {
 			return newUsageError("--capacity is %d bytes, expected at least 1MiB; add a unit, as in 12TB", config.CapacityBytes)
 		}
 		if config.AdvertiseAddress, err = node.getAdvertiseAddress(); err != nil {

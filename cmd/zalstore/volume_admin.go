@@ -58,7 +58,7 @@ The drain continues if this command is interrupted.`,
 			}
 		}
 		if volume, err = admin.FindVolume(ctx, fmt.Sprint(volume.ID), !*isCancel); err != nil {
-			return err
+			return reportPartialEffect(err, "the change was made, but the volume's state is unknown")
 		}
 		return output.printLine(volume, "Volume %s is %s and holds %d replicas", volume.Name, volume.State, volume.ReplicaCount)
 	})

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"strconv"
+	"strings"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -138,11 +140,20 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 	return report
 }
 
+// quoteLineBreaks keeps a name that an earlier release has accepted from forging a line or a column of a report.
+func quoteLineBreaks(name string) string {
+	if strings.ContainsAny(name, "\n\t") {
+		return strconv.Quote(name)
+	}
+	return name
+}
+
 // NewVolumeReport interprets status.
 func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 	volume := status.Volume
 	return VolumeReport{
-		ID: volume.VolumeId, Name: volume.Name, Address: volume.Address, FailureDomain: volume.FailureDomain, Weight: volume.Weight,
+		ID: volume.VolumeId, Name: quoteLineBreaks(volume.Name), Address: volume.Address,
+		FailureDomain: quoteLineBreaks(volume.FailureDomain), Weight: volume.Weight,
 		State: getVolumeState(status), IsWitness: status.IsWitness, IsRetaining: status.IsRetaining,
 		Usage: Usage{
 			CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, LiveBytes: status.LiveBytes,
