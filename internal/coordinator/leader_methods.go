@@ -33,6 +33,7 @@ func (c *coordinator) registerLeaderMethods() {
 	handleAdmin(c, protocol.MethodRemoveCoordinator, (*admin.Service).RemoveCoordinator)
 	handleAdmin(c, protocol.MethodTransferLeadership, (*admin.Service).TransferLeadership)
 	handleAdmin(c, protocol.MethodRaiseClusterVersion, (*admin.Service).RaiseClusterVersion)
+	handleAdmin(c, protocol.MethodDismissVolumes, (*admin.Service).DismissVolumes)
 }
 
 // handleOnLeader serves method on the connection's goroutine, so handler must not block.
@@ -42,10 +43,12 @@ func handleOnLeader[Request, Response rpc.Message](
 	method.HandleInline(c.server, func(ctx context.Context, request Request, payload *buffer.Buffer, reply rpc.Reply[Response]) {
 		payload.Release()
 		c.oldCallers.recordRequest(ctx, request)
-		if leader := c.leadership.Load(); leader != nil {
-			handler(leader, request, reply)
-		} else {
+		if leader := c.leadership.Load(); leader == nil {
 			reply.Fail(protocol.NewNotLeaderError())
+		} else if err := leader.checkRequest(request); err != nil {
+			reply.Fail(err)
+		} else {
+			handler(leader, request, reply)
 		}
 	})
 }

@@ -24,6 +24,7 @@ func (c *coordinator) registerMemberMethods() {
 	handleRead(c, protocol.MethodListInventory, c.queries, c.durations.WithLabelValues(operationQuery), c.store.ListInventory)
 	handleRead(c, protocol.MethodGetInventory, c.queries, c.durations.WithLabelValues(operationQuery), c.store.GetInventory)
 	handleRead(c, protocol.MethodResolve, c.queries, c.durations.WithLabelValues(operationResolve), c.resolveReplicas)
+	handleRead(c, protocol.MethodConfirmErasure, c.queries, c.durations.WithLabelValues(operationResolve), c.confirmErasure)
 }
 
 // handleFromMemory serves method on the connection's goroutine.
@@ -52,11 +53,23 @@ func handleRead[Request, Response rpc.Message](
 				return
 			}
 			response, err := read(request)
-			// The version is read last, so that it is at least that of every row in the response (R18).
-			sendReply(reply, response, cmp.Or(c.checkCallerVersion(request), err))
+			sendReply(reply, response, cmp.Or(c.checkAnswer(request), err))
 			duration.Observe(time.Since(arrivalTime).Seconds())
 		})
 	})
+}
+
+// checkAnswer returns an error if a client must not get the answer to request. It follows the read, so the version is
+// at least that of every row in the answer (R18).
+func (c *coordinator) checkAnswer(request rpc.Message) error {
+	switch request.(type) {
+	case *protocol.LookupRequest, *protocol.Query:
+		return cmp.Or(
+			protocol.CheckSupportedVersion("gateway or client", getCallerVersion(request), c.store.GetClusterVersion()),
+			c.checkNotRolledBack())
+	default:
+		return nil
+	}
 }
 
 func sendReply[Response rpc.Message](reply rpc.Reply[Response], response Response, err error) {
@@ -108,9 +121,23 @@ func (c *coordinator) recordHeartbeat(ctx context.Context, heartbeat *protocol.H
 	if err := checkClusterID(heartbeat.ClusterId, response.View.ClusterId); err != nil {
 		return nil, err
 	}
-	c.liveness.RecordHeartbeat(heartbeat, ctx.Done())
 	response.Volume = c.store.GetVolume(heartbeat.VolumeId)
+	if leader := c.leadership.Load(); leader != nil {
+		leader.exchangeMarks(heartbeat, response)
+	}
+	c.reportVolumeProgress(heartbeat, response)
+	c.liveness.RecordHeartbeat(heartbeat, ctx.Done())
 	return response, nil
+}
+
+// reportVolumeProgress tells a volume how far it has been, so that it notices a return to an earlier state (R12). The
+// recorded heartbeat keeps the highest sequence, in case this response is lost.
+func (c *coordinator) reportVolumeProgress(heartbeat *protocol.Heartbeat, response *protocol.HeartbeatResponse) {
+	if previous := c.liveness.GetHeartbeat(heartbeat.VolumeId); previous.GetEpoch() == heartbeat.Epoch {
+		heartbeat.Sequence = max(heartbeat.Sequence, previous.GetSequence())
+	}
+	response.HighestSequence = heartbeat.Sequence
+	response.RequiredEpoch, response.RequiredLogPosition = c.store.GetRequiredPosition(heartbeat.VolumeId)
 }
 
 func (c *coordinator) resolveReplicas(request *protocol.ResolveRequest) (*protocol.ResolveResponse, error) {

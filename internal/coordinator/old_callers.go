@@ -36,15 +36,6 @@ func getCallerVersion(request rpc.Message) protocol.ClusterVersion {
 	}
 }
 
-// checkCallerVersion refuses a read whose sender could misread a row of the store's version.
-func (c *coordinator) checkCallerVersion(request rpc.Message) error {
-	version := getCallerVersion(request)
-	if version >= protocol.SupportedClusterVersion {
-		return nil
-	}
-	return protocol.CheckSupportedVersion("gateway or client", version, c.store.GetClusterVersion())
-}
-
 // recordRequest lists the sender of request, if it is old, until connection ends.
 func (t *oldCallerTable) recordRequest(connection context.Context, request rpc.Message) {
 	version := getCallerVersion(request)

@@ -20,6 +20,20 @@ func (s *Store) CheckMark(mark *protocol.Mark) (isContained bool, latest *protoc
 	return isContained, latest
 }
 
+// CountAheadVolumes returns the number of volumes that are logged as ahead.
+func (s *Store) CountAheadVolumes() uint64 {
+	return s.current.Load().summary.aheadCount.Load()
+}
+
+func countAheadVolumes(volumes []*protocol.Volume) (count uint64) {
+	for _, volume := range volumes {
+		if volume.IsAhead() {
+			count++
+		}
+	}
+	return count
+}
+
 // GetRequiredPosition returns the highest position of the volume's committed votes (R12).
 func (s *Store) GetRequiredPosition(id protocol.VolumeID) (epoch, logPosition uint64) {
 	position := s.getCounters(id).RequiredPosition

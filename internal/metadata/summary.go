@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
@@ -23,6 +24,8 @@ type summary struct {
 	counters   map[protocol.VolumeID]schema.VolumeCounters
 	inDoubt    map[protocol.TransactionID]*protocol.Prepare
 	endedTerms state.EndedTerms
+	// aheadCount is read by every request, without the mutex.
+	aheadCount atomic.Uint64
 }
 
 func newSummary(loaded *state.Change) *summary {
@@ -40,6 +43,7 @@ func (s *summary) update(change *state.Change) {
 	s.state, s.endedTerms = change.State, change.EndedTerms
 	if change.Effects.VolumesChanged {
 		s.volumes = change.Volumes
+		s.aheadCount.Store(countAheadVolumes(s.volumes))
 	}
 	for _, changed := range change.Counters {
 		s.counters[changed.VolumeID] = changed.VolumeCounters

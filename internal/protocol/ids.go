@@ -24,6 +24,8 @@ const (
 	MaxSequence = 1<<sequenceBits - 1
 	// MaxTerm is the highest term that fits in a TransactionID.
 	MaxTerm = 1<<(64-sequenceBits) - 1
+	// MaxTermDistance is how far the term of a replica may exceed that of its cluster. It allows for many restores.
+	MaxTermDistance = 1 << 16
 )
 
 // FormatClusterID returns id as the 16 hexadecimal digits that operators see.

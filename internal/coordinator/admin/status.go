@@ -51,6 +51,7 @@ func (s *Service) getVolumeStatus(volume *liveness.Volume, witnesses []consensus
 		LiveBytes:        heartbeat.GetLiveBytes(),
 		IsRetaining:      heartbeat.GetIsRetaining(),
 		SupportedVersion: heartbeat.GetSupportedVersion(),
+		IsAhead:          s.isAhead(volume.Volume, heartbeat),
 		StagedBytes:      heartbeat.GetStagedBytes(),
 		ReplicaCount:     s.Store.GetReplicaCount(volume.VolumeId),
 	}

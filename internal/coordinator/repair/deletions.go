@@ -42,7 +42,7 @@ func (m *Manager) deliverDeletions(ctx context.Context) {
 				deliveries[volume.VolumeId] = &deletionDelivery{}
 			}
 			delivery := deliveries[volume.VolumeId]
-			if volume.VolumeId%deletionGroupCount != dueGroup || !volume.IsServing || delivery.isRunning.Swap(true) {
+			if volume.VolumeId%deletionGroupCount != dueGroup || !m.canDelete(volume) || delivery.isRunning.Swap(true) {
 				continue
 			}
 			running.Go(func() {
@@ -52,6 +52,12 @@ func (m *Manager) deliverDeletions(ctx context.Context) {
 		}
 	})
 	running.Wait()
+}
+
+// canDelete is false while the voters would confirm no erasure because of a rollback (R20).
+func (m *Manager) canDelete(volume *liveness.Volume) bool {
+	return volume.IsServing && volume.MarkState == protocol.MarkState_MARK_CONTAINED &&
+		m.config.Store.CountAheadVolumes() < protocol.RollbackVolumeCount
 }
 
 // deliverVolumeDeletions sends at least one request per epoch, even an empty one. Its queue positions tell the volume

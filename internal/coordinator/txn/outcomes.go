@@ -26,18 +26,18 @@ func (b *outcomeBatches) takeOldest(maxCount int) []*protocol.DecisionsRequest {
 	return taken
 }
 
+// addDecision ignores an abort, because the leader's word alone erases nothing (R20). The volumes ask about it.
 func (b *outcomeBatches) addDecision(decision state.Decision) {
+	if !decision.IsCommitted {
+		return
+	}
 	for _, volumeID := range decision.Prepare.VolumeIds {
 		batch := b.byVolume[volumeID]
 		if batch == nil {
 			batch = &protocol.DecisionsRequest{VolumeId: volumeID}
 			b.byVolume[volumeID], b.queue = batch, append(b.queue, batch)
 		}
-		if decision.IsCommitted {
-			batch.PublishTransactionIds = append(batch.PublishTransactionIds, decision.Prepare.TransactionId)
-		} else {
-			batch.DiscardTransactionIds = append(batch.DiscardTransactionIds, decision.Prepare.TransactionId)
-		}
+		batch.PublishTransactionIds = append(batch.PublishTransactionIds, decision.Prepare.TransactionId)
 	}
 }
 

@@ -95,7 +95,7 @@ func TestVolumesLearnOnlyAppliedOutcomes(t *testing.T) {
 		require.Len(t, h.received, protocol.ReplicaCount)
 		for _, request := range h.received {
 			require.Equal(t, []protocol.TransactionID{committed.TransactionId}, request.PublishTransactionIds)
-			require.Equal(t, []protocol.TransactionID{aborted.TransactionId}, request.DiscardTransactionIds)
+			require.Empty(t, request.DiscardTransactionIds)
 		}
 		require.Empty(t, h.transactions)
 		require.Empty(t, h.queues)

@@ -1,0 +1,69 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+
+	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// logTermID gives the term a random ID as soon as the cluster's version allows it, because a cluster that is rolled
+// back uses its terms and indexes again (R20).
+func (l *leadership) logTermID(ctx context.Context) {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	command := &protocol.Command{Operation: &protocol.Command_SetTermId{
+		SetTermId: &protocol.SetTermID{TermId: binary.LittleEndian.Uint64(random[:]) | 1},
+	}}
+	for {
+		if l.store.GetClusterVersion() >= protocol.ClusterVersion1 {
+			if _, err := l.proposer.Apply(ctx, command); err == nil {
+				return
+			}
+		}
+		if !async.Sleep(ctx, protocol.HeartbeatInterval) {
+			return
+		}
+	}
+}
+
+// exchangeMarks answers the mark in heartbeat, which belongs to this cluster. Only the leader gives marks, so a later
+// leader contains each of them unless the log was rolled back. It does not block.
+func (l *leadership) exchangeMarks(heartbeat *protocol.Heartbeat, response *protocol.HeartbeatResponse) {
+	isContained, latest := l.store.CheckMark(heartbeat.Mark)
+	if isContained {
+		if response.Mark = latest; latest != nil {
+			latest.ClusterId = l.clusterID
+		}
+		response.VoterAddresses = listVoters(l.node.GetStatus().Members)
+		return
+	}
+	// This covers the time until the command applies, and a rollback to a version that has no such command.
+	heartbeat.IsWritable = false
+	logged := response.Volume
+	if logged == nil || logged.State == protocol.VolumeState_VOLUME_REMOVED ||
+		logged.MarkState != protocol.MarkState_MARK_CONTAINED {
+		return
+	}
+	check := &protocol.CheckMark{VolumeId: heartbeat.VolumeId, Mark: heartbeat.Mark}
+	// The next heartbeat repeats a command that fails.
+	l.proposer.Submit(&protocol.Command{Operation: &protocol.Command_CheckMark{CheckMark: check}},
+		func(outcome *protocol.Outcome, _ error) {
+			if outcome.GetVolume().IsAhead() {
+				l.config.Logger.Error("volume has seen changes that the metadata lacks",
+					"volume_id", check.VolumeId, "mark_index", check.Mark.Index)
+			}
+		})
+}
+
+// checkNotRolledBack refuses every request of a client and every erasure while enough volumes are ahead (R20).
+func (c *coordinator) checkNotRolledBack() error {
+	if count := c.store.CountAheadVolumes(); count >= protocol.RollbackVolumeCount {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE,
+			"the coordinators were rolled back: %d volumes have seen changes that the metadata lacks; see 'zalstore status'",
+			count)
+	}
+	return nil
+}
