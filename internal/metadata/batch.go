@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"cmp"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/zalvora/zalstore/internal/metadata/schema"
@@ -11,8 +13,10 @@ import (
 // write errors are deferred to commit. Keys and values are copied.
 type batch struct {
 	reader
-	writes   *pebble.Batch
-	rowCache *rowCache
+	// overwritten is a second reader of the same source.
+	overwritten reader
+	writes      *pebble.Batch
+	rowCache    *rowCache
 	// ended is closed by commit, even if it fails.
 	ended chan struct{}
 }
@@ -24,6 +28,7 @@ func newBatch(d *database, previous *batch) *batch {
 	if previous != nil {
 		b.source = delayedSource{Reader: writes, ready: previous.ended}
 	}
+	b.overwritten.source = b.source
 	return b
 }
 
@@ -40,18 +45,23 @@ func (s delayedSource) NewIter(options *pebble.IterOptions) (*pebble.Iterator, e
 
 // finishWrite makes the next read reset the iterator, which otherwise does not see later writes.
 func (b *batch) finishWrite(err error) {
-	b.isUnbounded = false
+	b.isUnbounded, b.overwritten.isUnbounded = false, false
 	b.RecordError(err)
 }
 
 // GetObjectRow implements state.Batch. The row cache holds what all but the previous batch have written.
 func (b *batch) GetObjectRow(name state.ObjectName) []byte {
-	probe, value := b.rowCache.probe(schema.AppendObjectKey(make(schema.Key, 0, schema.StackBufferBytes), name.Bucket,
-		name.Key), nil)
+	key := schema.AppendObjectKey(make(schema.Key, 0, schema.StackBufferBytes), name.Bucket, name.Key)
+	probe, value := b.rowCache.probe(key, nil)
 	if probe.isHit {
 		return value
 	}
 	return b.Get(schema.MakeObjectKey(name.Bucket, name.Key))
+}
+
+// GetOverwritten implements state.Batch.
+func (b *batch) GetOverwritten(key []byte) []byte {
+	return b.overwritten.Get(key)
 }
 
 func (b *batch) Set(key, value []byte) {
@@ -73,8 +83,8 @@ func (b *batch) DeletePrefix(prefix []byte) {
 func (b *batch) commit(storeError error) (byteCount int, err error) {
 	defer close(b.ended)
 	defer b.writes.Close()
-	b.RecordError(storeError)
-	if err := b.close(); err != nil {
+	b.RecordError(b.overwritten.close())
+	if err := cmp.Or(storeError, b.close()); err != nil {
 		return 0, err
 	}
 	byteCount = b.writes.Len()

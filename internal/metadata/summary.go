@@ -14,11 +14,15 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// maxSampleCount lets a coordinator compare its state with one that is a minute behind.
+const maxSampleCount = 64
+
 // summary is the copy of the machine's memory that other goroutines read. It changes once per Apply.
 type summary struct {
 	mutex sync.RWMutex
 	// state is replaced, never modified.
-	state *metadatapb.State
+	state   *metadatapb.State
+	samples []*protocol.StateSample
 	// volumes is replaced, never modified.
 	volumes    []*protocol.Volume
 	counters   map[protocol.VolumeID]schema.VolumeCounters
@@ -41,6 +45,8 @@ func (s *summary) update(change *state.Change) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state, s.endedTerms = change.State, change.EndedTerms
+	s.samples = append(s.samples, change.Samples...)
+	s.samples = s.samples[max(len(s.samples)-maxSampleCount, 0):]
 	if change.Effects.VolumesChanged {
 		s.volumes = change.Volumes
 		s.aheadCount.Store(countAheadVolumes(s.volumes))

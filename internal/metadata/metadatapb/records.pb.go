@@ -93,6 +93,10 @@ type State struct {
 	RepairSettings *protocol.RepairSettings `protobuf:"bytes,10,opt,name=repair_settings,json=repairSettings,proto3" json:"repair_settings,omitempty"`
 	LastTaskId     uint64                   `protobuf:"varint,11,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
 	ClusterVersion protocol.ClusterVersion  `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The sum of the hashes of all rows that were written since the raise, minus those that they replaced (R19).
+	RowSum uint64 `protobuf:"fixed64,30,opt,name=row_sum,json=rowSum,proto3" json:"row_sum,omitempty"`
+	// Rises at the raise, and whenever rows are removed without being subtracted from row_sum.
+	SumEpoch uint64 `protobuf:"varint,31,opt,name=sum_epoch,json=sumEpoch,proto3" json:"sum_epoch,omitempty"`
 	// The ID of the applied term, or 0 until it has one (R20).
 	TermId        uint64 `protobuf:"fixed64,13,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -209,6 +213,20 @@ func (x *State) GetLastTaskId() uint64 {
 func (x *State) GetClusterVersion() protocol.ClusterVersion {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *State) GetRowSum() uint64 {
+	if x != nil {
+		return x.RowSum
+	}
+	return 0
+}
+
+func (x *State) GetSumEpoch() uint64 {
+	if x != nil {
+		return x.SumEpoch
 	}
 	return 0
 }
@@ -350,6 +368,9 @@ type Generation struct {
 	OutcomeCount uint32                 `protobuf:"varint,2,opt,name=outcome_count,json=outcomeCount,proto3" json:"outcome_count,omitempty"`
 	// The latest expiry of its outcomes.
 	ExpiryLogTime int64 `protobuf:"varint,3,opt,name=expiry_log_time,json=expiryLogTime,proto3" json:"expiry_log_time,omitempty"`
+	// The sum of the hashes of its last summed_count outcomes, which are those since the raise.
+	OutcomeSum    uint64 `protobuf:"fixed64,4,opt,name=outcome_sum,json=outcomeSum,proto3" json:"outcome_sum,omitempty"`
+	SummedCount   uint32 `protobuf:"varint,5,opt,name=summed_count,json=summedCount,proto3" json:"summed_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +422,20 @@ func (x *Generation) GetOutcomeCount() uint32 {
 func (x *Generation) GetExpiryLogTime() int64 {
 	if x != nil {
 		return x.ExpiryLogTime
+	}
+	return 0
+}
+
+func (x *Generation) GetOutcomeSum() uint64 {
+	if x != nil {
+		return x.OutcomeSum
+	}
+	return 0
+}
+
+func (x *Generation) GetSummedCount() uint32 {
+	if x != nil {
+		return x.SummedCount
 	}
 	return 0
 }
@@ -841,7 +876,7 @@ var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\x88\x04\n" +
+	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xbe\x04\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -857,6 +892,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\flast_task_id\x18\v \x01(\x04R\n" +
 	"lastTaskId\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12\x17\n" +
+	"\arow_sum\x18\x1e \x01(\x06R\x06rowSum\x12\x1b\n" +
+	"\tsum_epoch\x18\x1f \x01(\x04R\bsumEpoch\x12\x17\n" +
 	"\aterm_id\x18\r \x01(\x06R\x06termId\"5\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
@@ -867,12 +904,15 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\bprepared\x18\x02 \x03(\v2\x14.zalstore.v1.PrepareR\bprepared\x12\x1f\n" +
 	"\vdecided_ids\x18\x03 \x03(\x06R\n" +
 	"decidedIds\x12'\n" +
-	"\x0fvolume_counters\x18\x04 \x01(\fR\x0evolumeCounters\"i\n" +
+	"\x0fvolume_counters\x18\x04 \x01(\fR\x0evolumeCounters\"\xad\x01\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12#\n" +
 	"\routcome_count\x18\x02 \x01(\rR\foutcomeCount\x12&\n" +
-	"\x0fexpiry_log_time\x18\x03 \x01(\x03R\rexpiryLogTime\"O\n" +
+	"\x0fexpiry_log_time\x18\x03 \x01(\x03R\rexpiryLogTime\x12\x1f\n" +
+	"\voutcome_sum\x18\x04 \x01(\x06R\n" +
+	"outcomeSum\x12!\n" +
+	"\fsummed_count\x18\x05 \x01(\rR\vsummedCount\"O\n" +
 	"\x06Bucket\x125\n" +
 	"\vdescription\x18\x01 \x01(\v2\x13.zalstore.v1.BucketR\vdescription\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"\xd2\x02\n" +

@@ -36,6 +36,8 @@ func (m *State) CloneVT() *State {
 	r.RepairSettings = m.RepairSettings.CloneVT()
 	r.LastTaskId = m.LastTaskId
 	r.ClusterVersion = m.ClusterVersion
+	r.RowSum = m.RowSum
+	r.SumEpoch = m.SumEpoch
 	r.TermId = m.TermId
 	if rhs := m.Group; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -118,6 +120,8 @@ func (m *Generation) CloneVT() *Generation {
 	r.Id = m.Id
 	r.OutcomeCount = m.OutcomeCount
 	r.ExpiryLogTime = m.ExpiryLogTime
+	r.OutcomeSum = m.OutcomeSum
+	r.SummedCount = m.SummedCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -327,6 +331,12 @@ func (this *State) EqualVT(that *State) bool {
 	if this.TermId != that.TermId {
 		return false
 	}
+	if this.RowSum != that.RowSum {
+		return false
+	}
+	if this.SumEpoch != that.SumEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -420,6 +430,12 @@ func (this *Generation) EqualVT(that *Generation) bool {
 		return false
 	}
 	if this.ExpiryLogTime != that.ExpiryLogTime {
+		return false
+	}
+	if this.OutcomeSum != that.OutcomeSum {
+		return false
+	}
+	if this.SummedCount != that.SummedCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -690,6 +706,21 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SumEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SumEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.RowSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RowSum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.TermId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TermId))
@@ -913,6 +944,17 @@ func (m *Generation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SummedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SummedCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.OutcomeSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OutcomeSum))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.ExpiryLogTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryLogTime))
@@ -1379,6 +1421,12 @@ func (m *State) SizeVT() (n int) {
 	if m.TermId != 0 {
 		n += 9
 	}
+	if m.RowSum != 0 {
+		n += 10
+	}
+	if m.SumEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SumEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1439,6 +1487,12 @@ func (m *Generation) SizeVT() (n int) {
 	}
 	if m.ExpiryLogTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryLogTime))
+	}
+	if m.OutcomeSum != 0 {
+		n += 9
+	}
+	if m.SummedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SummedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1923,6 +1977,35 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TermId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowSum", wireType)
+			}
+			m.RowSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RowSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumEpoch", wireType)
+			}
+			m.SumEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SumEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2297,6 +2380,35 @@ func (m *Generation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiryLogTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSum", wireType)
+			}
+			m.OutcomeSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutcomeSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SummedCount", wireType)
+			}
+			m.SummedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SummedCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

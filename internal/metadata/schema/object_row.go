@@ -86,7 +86,7 @@ func (o *ObjectRow) AppendTo(buffer []byte) []byte {
 func readObjectKind(d *decoder) ObjectKind {
 	tag := d.readUvarint()
 	if version := tag >> objectKindBits; version != objectRowVersion {
-		d.err = fmt.Errorf("object row has version %d, expected %d", version, objectRowVersion)
+		d.err = fmt.Errorf("%w: object row has version %d, expected %d", ErrUnknownFormat, version, objectRowVersion)
 		return ObjectAbsent
 	}
 	kind := ObjectKind(tag & (1<<objectKindBits - 1))

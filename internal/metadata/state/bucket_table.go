@@ -11,13 +11,15 @@ type bucket struct {
 	*metadatapb.Bucket
 	// objectCount tells whether the bucket is empty. A seek would walk the tombstones of all its deleted objects.
 	objectCount uint64
+	// writtenCount is the value of the count's row.
+	writtenCount uint64
 }
 
 // bucketTable keeps the buckets in memory, and writes their object counts once per batch.
 type bucketTable struct {
 	batch  *rowBatch
 	byName map[string]*bucket
-	// changed holds the buckets whose count is not written yet, and nil for a deleted one.
+	// changed holds the buckets whose count is not written yet.
 	changed map[string]*bucket
 }
 
@@ -26,7 +28,8 @@ func loadBucketTable(r schema.Reader, batch *rowBatch) bucketTable {
 	rows := schema.ScanPrefix(r, schema.NewKey(schema.TableBucket))
 	for _, stored := range slices.Collect(schema.DecodeRecords[metadatapb.Bucket](r, rows)) {
 		key := schema.MakeObjectCountKey(stored.Description.Name)
-		t.byName[stored.Description.Name] = &bucket{stored, schema.DecodeObjectCount(r, key, r.Get(key))}
+		count := schema.DecodeObjectCount(r, key, r.Get(key))
+		t.byName[stored.Description.Name] = &bucket{stored, count, count}
 	}
 	return t
 }
@@ -35,12 +38,13 @@ func (t *bucketTable) add(stored *metadatapb.Bucket) {
 	b := &bucket{Bucket: stored}
 	t.byName[stored.Description.Name] = b
 	t.batch.setRecord(schema.MakeBucketKey(stored.Description.Name), stored)
-	t.setObjectCount(b, 0)
+	t.batch.Set(schema.MakeObjectCountKey(stored.Description.Name), schema.EncodeObjectCount(0))
 }
 
 func (t *bucketTable) remove(name string) {
 	delete(t.byName, name)
-	t.changed[name] = nil
+	delete(t.changed, name)
+	t.batch.Delete(schema.MakeObjectCountKey(name))
 	t.batch.Delete(schema.MakeBucketKey(name))
 }
 
@@ -51,11 +55,10 @@ func (t *bucketTable) setObjectCount(b *bucket, objectCount uint64) {
 
 func (t *bucketTable) writeObjectCounts() {
 	for name, b := range t.changed {
-		if b == nil {
-			t.batch.Delete(schema.MakeObjectCountKey(name))
-		} else {
-			t.batch.Set(schema.MakeObjectCountKey(name), schema.EncodeObjectCount(b.objectCount))
-		}
+		checkObjectCount(t.batch, b)
+		oldValue, value := schema.EncodeObjectCount(b.writtenCount), schema.EncodeObjectCount(b.objectCount)
+		t.batch.replaceKnown(schema.MakeObjectCountKey(name), oldValue, value)
+		b.writtenCount = b.objectCount
 	}
 	clear(t.changed)
 }

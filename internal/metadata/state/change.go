@@ -18,6 +18,8 @@ type Change struct {
 	// EndedTerms is complete.
 	EndedTerms EndedTerms
 	Objects    map[ObjectName]ChangedRow
+	SumChanges []SumChange
+	Samples    []*protocol.StateSample
 }
 
 // ChangedCounters holds the new counters of one volume.
@@ -33,6 +35,8 @@ func (m *Machine) describeChange(effects *Effects, changedVolumes []*volume) *Ch
 		EndedTerms: m.endedTerms,
 		Counters:   make([]ChangedCounters, len(changedVolumes)),
 		Objects:    m.objects.changed,
+		SumChanges: m.batch.sumChanges,
+		Samples:    m.samples,
 	}
 	if effects.VolumesChanged {
 		change.Volumes = make([]*protocol.Volume, len(m.volumes.all))

@@ -44,6 +44,7 @@ func (m *Machine) getChunk(owner *protocol.Owner) (chunk schema.ChunkRow, hasChu
 // setChunk replaces the chunk in the row of owner. An object row must already have one.
 func (m *Machine) setChunk(owner *protocol.Owner, chunk *schema.ChunkRow) {
 	if owner.UploadId != 0 {
+		checkChunk(m.batch, chunk)
 		m.batch.Set(schema.MakeOwnerKey(owner), chunk.AppendTo(nil))
 		return
 	}

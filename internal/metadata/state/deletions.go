@@ -18,8 +18,8 @@ func (m *Machine) releaseReplica(name schema.ReplicaName, kind schema.QueueKind)
 	m.clearDamage(name, counters)
 	queue := &counters.Queues[kind]
 	b.scratch = schema.AppendQueueEntry(b.scratch[:0], name.TransactionID, m.logTime)
-	b.Set(schema.MakeQueueKey(name.VolumeID, kind, queue.Tail), b.scratch)
-	b.Set(schema.MakeReplicaKey(schema.TableQueuedReplica, name), nil)
+	b.replaceKnown(schema.MakeQueueKey(name.VolumeID, kind, queue.Tail), nil, b.scratch)
+	b.replaceKnown(schema.MakeReplicaKey(schema.TableQueuedReplica, name), nil, nil)
 	queue.Tail++
 }
 
@@ -40,9 +40,10 @@ func (m *Machine) finishDeletions(done *protocol.DeletionsDone) *protocol.Outcom
 	for kind, run := range cursor.Runs {
 		queue := &m.volumes.changeCounters(done.VolumeId).Queues[kind]
 		for ; queue.Head < run.GetEnd(); queue.Head++ {
-			m.batch.Delete(schema.MakeQueueKey(done.VolumeId, schema.QueueKind(kind), queue.Head))
 			name := schema.ReplicaName{VolumeID: done.VolumeId, TransactionID: run.IDs[queue.Head-run.Start]}
-			m.batch.Delete(schema.MakeReplicaKey(schema.TableQueuedReplica, name))
+			m.batch.scratch = schema.AppendQueueEntry(m.batch.scratch[:0], name.TransactionID, 0)
+			m.batch.deleteKnown(schema.MakeQueueKey(done.VolumeId, schema.QueueKind(kind), queue.Head), m.batch.scratch)
+			m.batch.deleteKnown(schema.MakeReplicaKey(schema.TableQueuedReplica, name), nil)
 		}
 	}
 	return &protocol.Outcome{}

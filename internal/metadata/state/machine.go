@@ -48,8 +48,9 @@ type Machine struct {
 	outcomes     outcomeTable
 	deltaLog     deltaLog
 	endedTerms   EndedTerms
-	// effects belongs to the current batch.
+	// effects and samples belong to the current batch.
 	effects *Effects
+	samples []*protocol.StateSample
 
 	// The current entry and command.
 	entryIndex uint64
@@ -60,26 +61,29 @@ type Machine struct {
 
 // Load returns a machine that is usable only if r has no error afterwards.
 func Load(r schema.Reader, limits Limits) *Machine {
-	batch, state, replayed := new(rowBatch), schema.GetState(r), schema.ReplayDeltaLog(r)
+	state, replayed := schema.GetState(r), schema.ReplayDeltaLog(r)
+	batch := &rowBatch{state: state}
 	m := &Machine{
 		limits:       limits,
 		batch:        batch,
 		state:        state,
 		buckets:      loadBucketTable(r, batch),
 		objects:      objectTable{batch: batch},
-		volumes:      loadVolumeTable(r, replayed.Counters),
+		volumes:      loadVolumeTable(r, batch, replayed.Counters),
 		transactions: newTransactionTable(replayed.ListInDoubt()),
 		endedTerms:   loadEndedTerms(r),
 		outcomes:     outcomeTable{batch: batch, state: state, generationSize: limits.OutcomesPerGeneration},
 	}
 	m.outcomes.load(r)
+	m.checkLoadedState(r)
 	return m
 }
 
 // BeginBatch directs the reads and writes of about commandCount commands to batch.
 func (m *Machine) BeginBatch(batch Batch, commandCount int) {
 	putCount := commandCount / 2 // An estimate, since a put has two commands.
-	m.batch.Batch = batch
+	m.batch.Batch, m.batch.isSumWritten, m.samples = batch, false, nil
+	m.batch.sumChanges = make([]SumChange, 0, commandCount)
 	m.objects.beginBatch(putCount)
 	m.effects = &Effects{Prepared: make([]*protocol.Prepare, 0, putCount), Decided: make([]Decision, 0, putCount)}
 }
@@ -88,9 +92,10 @@ func (m *Machine) BeginBatch(batch Batch, commandCount int) {
 // command is an outcome. An entry that this program cannot apply is an error of the batch.
 func (m *Machine) ApplyEntry(entry Entry, commands []Command, results []any) []any {
 	if err := m.checkEntry(entry, commands); err != nil {
-		m.batch.RecordError(fmt.Errorf("entry %d: %w", entry.Index, err))
+		m.batch.RecordError(fmt.Errorf("%w: entry %d: %w", ErrUnsupportedEntry, entry.Index, err))
 		return results
 	}
+	previousLogTime := m.logTime
 	m.entryIndex, m.logTime, m.unixMillis = entry.Index, entry.LogTime, entry.UnixMillis
 	m.endPreviousTerm(entry)
 	m.state.Watermark = max(m.state.Watermark, protocol.NewTransactionID(entry.Term, 0))
@@ -100,6 +105,7 @@ func (m *Machine) ApplyEntry(entry Entry, commands []Command, results []any) []a
 		m.rowBudget = m.limits.RowsPerCommand
 		results = append(results, m.applyCommand(&commands[index]))
 	}
+	m.takeSample(entry.Index, previousLogTime)
 	return results
 }
 
@@ -113,7 +119,7 @@ func (m *Machine) checkEntry(entry Entry, commands []Command) error {
 	}
 	for index := range commands {
 		if err := commands[index].err; err != nil {
-			return fmt.Errorf("%w: command %d: %w", ErrUnsupportedEntry, index, err)
+			return fmt.Errorf("command %d: %w", index, err)
 		}
 	}
 	return nil
@@ -122,8 +128,10 @@ func (m *Machine) checkEntry(entry Entry, commands []Command) error {
 // EndBatch writes what the batch has held back, with the position of its last entry and the opaque state of the group.
 func (m *Machine) EndBatch(index, term uint64, group []byte) *Change {
 	m.state.AppliedIndex, m.state.AppliedTerm, m.state.Group = index, term, bytes.Clone(group)
-	m.batch.setRecord(schema.NewKey(schema.TableState), m.state)
+	checkCounters(m.batch, m.volumes.changed)
 	m.buckets.writeObjectCounts()
+	m.batch.isSumWritten = true
+	m.batch.setRecord(schema.NewKey(schema.TableState), m.state)
 	m.deltaLog.writeDelta(m)
 	m.objects.writeRows()
 	change := m.describeChange(m.effects, m.volumes.changed)

@@ -16,6 +16,10 @@ type objectTable struct {
 	batch *rowBatch
 	// previous belongs to the last batch, which may not be committed yet.
 	changed, previous map[ObjectName]ChangedRow
+	// readName is the last row that was read, and readHash its term in the row sum. A write follows such a read.
+	readName ObjectName
+	readHash uint64
+	hasRead  bool
 }
 
 func (t *objectTable) beginBatch(expectedCount int) {
@@ -24,13 +28,21 @@ func (t *objectTable) beginBatch(expectedCount int) {
 
 // get returns the current row of name. Its slices are valid until the next read.
 func (t *objectTable) get(name ObjectName) schema.ObjectRow {
+	key := schema.AppendObjectKey(make(schema.Key, 0, schema.StackBufferBytes), name.Bucket, name.Key)
+	value := t.getValue(name)
+	if t.batch.isSumming() {
+		t.readName, t.readHash, t.hasRead = name, hashIfPresent(key, value), true
+	}
+	return schema.DecodeObject(t.batch, key, value)
+}
+
+func (t *objectTable) getValue(name ObjectName) []byte {
 	for _, rows := range [...]map[ObjectName]ChangedRow{t.changed, t.previous} {
 		if row, isChanged := rows[name]; isChanged {
-			return schema.DecodeObject(t.batch, row.Key, row.Value)
+			return row.Value
 		}
 	}
-	key := schema.AppendObjectKey(make(schema.Key, 0, schema.StackBufferBytes), name.Bucket, name.Key)
-	return schema.DecodeObject(t.batch, key, t.batch.GetObjectRow(name))
+	return t.batch.GetObjectRow(name)
 }
 
 // set writes the row of name, or deletes it if object is absent.
@@ -41,15 +53,26 @@ func (t *objectTable) set(name ObjectName, object *schema.ObjectRow) {
 	if object.Kind != schema.ObjectAbsent {
 		row.Value = encoded[len(key):]
 	}
+	if object.Kind == schema.ObjectSingleChunk {
+		checkChunk(t.batch, &object.Chunk)
+	}
+	if t.batch.isSumming() {
+		if !t.hasRead || t.readName != name {
+			t.get(name)
+		}
+		t.batch.addToSum(row.Key, hashIfPresent(row.Key, row.Value)-t.readHash)
+		t.hasRead = false
+	}
 	t.changed[name] = row
 }
 
+// writeRows bypasses the row sum, which set has changed.
 func (t *objectTable) writeRows() {
 	for _, row := range t.changed {
 		if row.Value != nil {
-			t.batch.Set(row.Key, row.Value)
+			t.batch.Batch.Set(row.Key, row.Value)
 		} else {
-			t.batch.Delete(row.Key)
+			t.batch.Batch.Delete(row.Key)
 		}
 	}
 }

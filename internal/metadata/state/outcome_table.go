@@ -132,7 +132,15 @@ func (t *outcomeTable) store(request *protocol.Request, outcome *protocol.Outcom
 	}
 	open, b := &t.generations[len(t.generations)-1], t.batch
 	b.scratch = b.appendRecord(schema.AppendOutcomeHeader(b.scratch[:0], request.Id, expiry), outcome)
-	b.Set(schema.MakeSectionPrefix(open.Id, schema.SectionOutcomes).AddUint32(open.OutcomeCount), b.scratch)
+	key := schema.MakeSectionPrefix(open.Id, schema.SectionOutcomes).AddUint32(open.OutcomeCount)
+	b.Set(key, b.scratch)
+	if b.isSumming() {
+		if open.SummedCount++; outcome.Message == "" {
+			open.OutcomeSum += schema.HashRow(key, b.scratch)
+		} else {
+			open.OutcomeSum += schema.HashOutcomeRow(b, key, b.scratch)
+		}
+	}
 	open.addRequest(request.Id, open.OutcomeCount)
 	open.ExpiryLogTime = max(open.ExpiryLogTime, expiry)
 	if open.OutcomeCount++; open.OutcomeCount == t.generationSize {

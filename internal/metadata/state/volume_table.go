@@ -25,12 +25,16 @@ func FindByVolumeID[T any](volumes []*T, id protocol.VolumeID) *T {
 
 // volumeTable keeps the volumes in memory, and tracks the counters that the current batch has changed.
 type volumeTable struct {
+	batch *rowBatch
 	// all is indexed by volume ID minus 1.
 	all     []*volume
 	changed []*volume
 }
 
-func loadVolumeTable(r schema.Reader, countersByID map[protocol.VolumeID]schema.VolumeCounters) (t volumeTable) {
+func loadVolumeTable(
+	r schema.Reader, batch *rowBatch, countersByID map[protocol.VolumeID]schema.VolumeCounters,
+) volumeTable {
+	t := volumeTable{batch: batch}
 	for description := range schema.DecodeRecords[protocol.Volume](r,
 		schema.ScanPrefix(r, schema.NewKey(schema.TableVolume))) {
 		counters, hasCounters := countersByID[description.VolumeId]
@@ -57,7 +61,11 @@ func (t *volumeTable) add(diskID []byte) *volume {
 
 // changeCounters returns the counters of an existing volume, and has them written at the end of the batch.
 func (t *volumeTable) changeCounters(id protocol.VolumeID) *schema.VolumeCounters {
-	v := t.all[id-1]
+	v := t.find(id)
+	if v == nil {
+		reportBrokenInvariant(t.batch, "a row names the unknown volume %d", id)
+		return new(schema.VolumeCounters)
+	}
 	if !v.isChanged {
 		v.isChanged = true
 		t.changed = append(t.changed, v)
