@@ -172,7 +172,7 @@ func TestWritesAreRefusedWithoutEnoughNodes(t *testing.T) {
 	cluster := startCluster(t, testcluster.Options{VolumeCount: 3})
 	cluster.Volumes[0].Kill()
 	testcluster.WaitUntil(t, func() error {
-		if output := cluster.MustRun("status"); !strings.Contains(output, "puts are refused") {
+		if output := cluster.Run("status").Stdout; !strings.Contains(output, "puts are refused") {
 			return fmt.Errorf("status does not report the refusal:\n%s", output)
 		}
 		return nil

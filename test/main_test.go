@@ -17,10 +17,12 @@ import (
 )
 
 const (
-	exitFailure     = 1
-	exitUsage       = 2
-	exitNotFound    = 3
-	exitUnavailable = 4
+	exitFailure            = 1
+	exitUsage              = 2
+	exitNotFound           = 3
+	exitUnavailable        = 4
+	exitContentUnreachable = 6
+	exitContentLost        = 7
 )
 
 var smallCluster = testcluster.Options{CoordinatorCount: 1, VolumeCount: 3}
@@ -76,9 +78,8 @@ func requireS3Error(t *testing.T, err error, expectedCode string) {
 	require.Equal(t, expectedCode, apiError.ErrorCode())
 }
 
-func getReport(cluster *testcluster.Cluster) (report operator.Report) {
-	cluster.RunJSON(&report, "status")
-	return report
+func getReport(cluster *testcluster.Cluster) operator.Report {
+	return cluster.GetReport()
 }
 
 func waitUntilHealthy(cluster *testcluster.Cluster) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -17,7 +18,8 @@ func newStatusCommand() *cobra.Command {
 
 A cluster is healthy if every coordinator has caught up, every volume is writable
 or draining and answers at its address, and every chunk has 3 available replicas.
-Any one node may then stop.`,
+Any one node may then stop. The exit code is 0 only if the cluster is healthy;
+warnings do not change it.`,
 		Example: `  zalstore status
   systemctl restart zalstore-coordinator@1 && zalstore status --wait 5m   # one step of a rolling restart`,
 		Args: cobra.NoArgs,
@@ -36,7 +38,7 @@ Any one node may then stop.`,
 		if err != nil {
 			return err
 		}
-		return output.printResult(report, report.WriteText)
+		return cmp.Or(output.printResult(report, report.WriteText), report.GetError())
 	})
 	return command
 }

@@ -1,6 +1,12 @@
 package operator
 
-import "github.com/zalvora/zalstore/internal/protocol"
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
 
 // maxHealthyLagEntries is a few seconds of log at full load.
 const maxHealthyLagEntries = 10_000
@@ -81,4 +87,17 @@ func (r *Report) CountVolumes() map[State]int {
 		}
 	}
 	return counts
+}
+
+// IsRetaining reports whether some live volume retains replicas from before a restore.
+func (r *Report) IsRetaining() bool {
+	return slices.ContainsFunc(r.Volumes, func(volume VolumeReport) bool { return volume.IsRetaining })
+}
+
+// GetError returns nil if the cluster is healthy, and otherwise its problems.
+func (r *Report) GetError() error {
+	if r.IsHealthy {
+		return nil
+	}
+	return fmt.Errorf("cluster is not healthy: %s", strings.Join(r.Problems, "; "))
 }
