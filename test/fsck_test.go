@@ -96,7 +96,9 @@ func TestStatusStatAndFsckReportDeadVolume(t *testing.T) {
 	cluster.Volumes[1].Kill()
 	cluster.WaitForMetric("zalstore_chunks_under_replicated", 5, cluster.Coordinators[0])
 
-	require.Regexp(t, `(?s)1 volume is down.*volume-2 [^\n]* down +5 `, cluster.MustRun("status"))
+	status := cluster.Run("status")
+	requireFailure(t, status, exitFailure, "1 volume is down")
+	require.Regexp(t, `(?s)1 volume is down.*volume-2 [^\n]* down +5 `, status.Stdout)
 	require.Regexp(t, `(?s)Healthy +false.*volume-2 [^\n]* unreachable`, cluster.MustRun("stat", "photos/object-0"))
 	kindCounts := make(map[fsck.ProblemKind]int)
 	for _, problem := range runFailingFsck(t, cluster).Problems {
@@ -104,4 +106,13 @@ func TestStatusStatAndFsckReportDeadVolume(t *testing.T) {
 		kindCounts[problem.Kind]++
 	}
 	require.Equal(t, map[fsck.ProblemKind]int{fsck.ProblemUnreachable: 5, fsck.ProblemUncheckedVolume: 1}, kindCounts)
+
+	testcluster.KillNodes(cluster.Volumes...)
+	lostPath, unreachablePath := filepath.Join(t.TempDir(), "lost.json"), filepath.Join(t.TempDir(), "unreachable.json")
+	cluster.WaitForMetric("zalstore_volumes_live", 0, cluster.Coordinators[0])
+	check := cluster.Run("fsck", "--lost-keys", lostPath, "--unreachable-keys", unreachablePath)
+	requireFailure(t, check, exitContentUnreachable, "content is unreachable: 5 chunks")
+	require.Empty(t, readFile(t, lostPath))
+	require.Equal(t, 5, bytes.Count(readFile(t, unreachablePath), []byte("\n")))
+	require.Equal(t, fsck.AvailabilityUnreachable, statObject(cluster, "photos/object-0").Availability)
 }

@@ -5,25 +5,30 @@ import (
 	"fmt"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 const (
-	exitFailure        = 1
-	exitUsage          = 2
-	exitNotFound       = 3
-	exitUnavailable    = 4
-	exitOutcomeUnknown = 5
+	exitFailure            = 1
+	exitUsage              = 2
+	exitNotFound           = 3
+	exitUnavailable        = 4
+	exitOutcomeUnknown     = 5
+	exitContentUnreachable = 6
+	exitContentLost        = 7
 )
 
 const exitCodeHelp = `Exit codes:
   0  success
-  1  failure
+  1  failure, or a problem that 'status' or 'fsck' found
   2  invalid command line
   3  bucket, key, access key or volume not found
   4  cluster unavailable; the request had no effect
-  5  outcome unknown; the write takes effect completely or not at all`
+  5  outcome unknown; the write takes effect completely or not at all
+  6  'fsck' found content that is unreachable and may be intact
+  7  'fsck' found content that is lost`
 
 // usageError marks an error in the command line.
 type usageError struct{ error }
@@ -43,6 +48,10 @@ func getExitCode(err error, isInterrupted bool) int {
 		return exitOutcomeUnknown
 	case isInterrupted:
 		return exitFailure
+	case errors.Is(err, fsck.ErrContentLost):
+		return exitContentLost
+	case errors.Is(err, fsck.ErrContentUnreachable):
+		return exitContentUnreachable
 	case errors.Is(err, client.ErrNotFound):
 		return exitNotFound
 	case errors.Is(err, client.ErrUnavailable):

@@ -1,11 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/internal/admin/fsck"
@@ -20,6 +21,10 @@ func newFsckCommand() *cobra.Command {
 multipart upload, is present on 3 volumes, and that no volume keeps an orphan: a
 replica that no key, upload, pending write or pending deletion accounts for. The
 exit code is 0 only if both hold.
+
+A chunk is lost (exit code 7) if every replica is missing, fails its checksum or
+is on a disk that was replaced. If it cannot be read for any other reason, such
+as a volume that is down or a read error, it is unreachable (exit code 6).
 
 The cluster stays in service. Concurrent writes, deletes and repairs cause no
 false findings.
@@ -36,6 +41,8 @@ several machines can share a large check.`,
 	command.Flags().BoolVar(&options.IsDeep, "deep", false, "read every replica and verify its checksums")
 	command.Flags().BoolVar(&options.RequestsRepair, "repair", false, "queue the damaged replicas for repair")
 	lostKeysPath := command.Flags().String("lost-keys", "", "new `file` that receives a line of JSON for each key whose content is lost")
+	unreachableKeysPath := command.Flags().String("unreachable-keys", "",
+		"new `file` that receives a line of JSON for each other key that cannot be read now")
 	prefixPaths := command.Flags().StringArray("prefix", nil, "check the keys in `BUCKET[/PREFIX]`; repeatable")
 	command.Flags().StringArrayVar(&options.Scope.FailureDomains, "orphans-in", nil, "search the volumes of this failure `domain` for orphans; repeatable")
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
@@ -43,22 +50,23 @@ several machines can share a large check.`,
 			bucket, keyPrefix := parsePrefixPath(path)
 			options.Scope.Prefixes = append(options.Scope.Prefixes, fsck.Prefix{Bucket: bucket, KeyPrefix: keyPrefix})
 		}
-		if *lostKeysPath != "" {
-			file, err := os.OpenFile(*lostKeysPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		lists := map[*io.Writer]string{&options.LostKeys: *lostKeysPath, &options.UnreachableKeys: *unreachableKeysPath}
+		for list, path := range lists {
+			if path == "" {
+				continue
+			}
+			file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 			if err != nil {
-				return fmt.Errorf("--lost-keys: %w", err)
+				return fmt.Errorf("create the list of keys: %w", err)
 			}
 			defer file.Close()
-			options.LostKeys = file
+			*list = file
 		}
 		result, err := fsck.CheckCluster(ctx, admin, options)
 		if err != nil {
 			return err
 		}
-		if err := output.printResult(result, result.WriteText); err != nil || result.ProblemCount == 0 {
-			return err
-		}
-		return fmt.Errorf("found %s", english.Plural(result.ProblemCount, "problem", ""))
+		return cmp.Or(output.printResult(result, result.WriteText), result.GetError())
 	})
 	return command
 }

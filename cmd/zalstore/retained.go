@@ -14,9 +14,10 @@ import (
 )
 
 func newRetainedCommand() *cobra.Command {
-	command := newParentCommand("retained", "List, read or release the replicas that volumes keep after a restore")
+	command := newParentCommand("retained", "Recover, inspect or release the replicas that volumes keep after a restore")
 	cluster := addClusterFlags(command)
-	command.AddCommand(newRetainedListCommand(cluster), newRetainedGetCommand(cluster), newRetainedReleaseCommand(cluster))
+	command.AddCommand(newRetainedRecoverCommand(cluster), newRetainedReinstateCommand(cluster),
+		newRetainedListCommand(cluster), newRetainedGetCommand(cluster), newRetainedReleaseCommand(cluster))
 	return command
 }
 
@@ -26,7 +27,8 @@ func newRetainedListCommand(cluster *clusterFlags) *cobra.Command {
 		Short: "List the replicas from before the restore that no key refers to",
 		Long: `List the replicas from before the restore that no key refers to. The columns are
 volume ID, transaction, bytes, position and object. The position is "whole", or
-UPLOAD/PART/CHUNK for a piece of a larger object.`,
+UPLOAD/PART/CHUNK for a piece of a larger object. The listed pieces need not be
+all of it, so use 'zalstore retained recover' to join them.`,
 		Args: cobra.NoArgs,
 	}
 	output := addJSONFlag(command)
@@ -60,7 +62,12 @@ func newRetainedGetCommand(cluster *clusterFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return fsck.CopyReplica(ctx, admin, volume.ID, transactionID, command.OutOrStdout())
+		replica := &protocol.Replica{VolumeId: volume.ID, TransactionId: transactionID}
+		content, err := fsck.NewReplicaReader(admin).ReadReplica(ctx, replica)
+		if err == nil {
+			_, err = command.OutOrStdout().Write(content)
+		}
+		return err
 	})
 	return command
 }
@@ -77,7 +84,8 @@ func newRetainedReleaseCommand(cluster *clusterFlags) *cobra.Command {
 		if len(summary.VolumeIDs) == 0 {
 			return output.printLine(summary, "No live volume retains replicas.")
 		}
-		preview := fmt.Sprintf("This erases %s.\nThey include the only copies of the objects that were written or moved after the backup.", summary)
+		preview := fmt.Sprintf("This erases %s.\nThey are the only copies of the objects that were written or moved "+
+			"after the backup,\nunless 'zalstore retained recover' has recovered them.", summary)
 		if err := confirmation.confirmPreview(ctx, summary, preview); err != nil {
 			return err
 		}

@@ -14,7 +14,8 @@ func newStatCommand() *cobra.Command {
 		Use:   "stat BUCKET/KEY",
 		Short: "Show an object's metadata, and the location and health of its replicas",
 		Long: `Show an object's metadata and replicas. Each volume reads and verifies its replica,
-which is then ok, damaged (missing or corrupt) or unreachable.`,
+which is then ok, damaged (missing or corrupt), read-error, unreachable or on a
+replaced disk. The content as a whole is readable, unreachable or lost.`,
 		Example: `  zalstore stat photos/2026/cat.jpg`,
 		Args:    expectArguments(1, 1),
 	}

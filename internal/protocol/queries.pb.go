@@ -1045,11 +1045,13 @@ type InventoryEntry struct {
 	// Has upload_id and part_id only for a part.
 	Owner *Owner `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Unset for a part. A listing omits the headers.
-	Object        *Object  `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
-	PartNumber    uint32   `protobuf:"varint,3,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
-	Chunks        []*Chunk `protobuf:"bytes,4,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Object     *Object  `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	PartNumber uint32   `protobuf:"varint,3,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	Chunks     []*Chunk `protobuf:"bytes,4,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// The chunk with the CompletionRecord of an object that was written as an upload, if it has one.
+	CompletionRecord *Chunk `protobuf:"bytes,5,opt,name=completion_record,json=completionRecord,proto3" json:"completion_record,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InventoryEntry) Reset() {
@@ -1106,6 +1108,13 @@ func (x *InventoryEntry) GetPartNumber() uint32 {
 func (x *InventoryEntry) GetChunks() []*Chunk {
 	if x != nil {
 		return x.Chunks
+	}
+	return nil
+}
+
+func (x *InventoryEntry) GetCompletionRecord() *Chunk {
+	if x != nil {
+		return x.CompletionRecord
 	}
 	return nil
 }
@@ -1190,13 +1199,14 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x0fmax_entry_bytes\x18\x02 \x01(\rR\rmaxEntryBytes\"e\n" +
 	"\tInventory\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.zalstore.v1.InventoryEntryR\aentries\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\xb4\x01\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\xf5\x01\n" +
 	"\x0eInventoryEntry\x12(\n" +
 	"\x05owner\x18\x01 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12+\n" +
 	"\x06object\x18\x02 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12\x1f\n" +
 	"\vpart_number\x18\x03 \x01(\rR\n" +
 	"partNumber\x12*\n" +
-	"\x06chunks\x18\x04 \x03(\v2\x12.zalstore.v1.ChunkR\x06chunksB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\x06chunks\x18\x04 \x03(\v2\x12.zalstore.v1.ChunkR\x06chunks\x12?\n" +
+	"\x11completion_record\x18\x05 \x01(\v2\x12.zalstore.v1.ChunkR\x10completionRecordB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_queries_proto_rawDescOnce sync.Once
@@ -1261,11 +1271,12 @@ var file_internal_protocol_queries_proto_depIdxs = []int32{
 	22, // 21: zalstore.v1.InventoryEntry.owner:type_name -> zalstore.v1.Owner
 	15, // 22: zalstore.v1.InventoryEntry.object:type_name -> zalstore.v1.Object
 	16, // 23: zalstore.v1.InventoryEntry.chunks:type_name -> zalstore.v1.Chunk
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 24: zalstore.v1.InventoryEntry.completion_record:type_name -> zalstore.v1.Chunk
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_queries_proto_init() }

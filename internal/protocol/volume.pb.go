@@ -715,8 +715,10 @@ type CheckReplicasResponse struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The replicas that are missing or corrupt.
 	DamagedTransactionIds []TransactionID `protobuf:"fixed64,2,rep,packed,name=damaged_transaction_ids,json=damagedTransactionIds,proto3" json:"damaged_transaction_ids,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// With verify_payload, those of them that the disk failed to read. They may be intact.
+	UnreadableTransactionIds []TransactionID `protobuf:"fixed64,3,rep,packed,name=unreadable_transaction_ids,json=unreadableTransactionIds,proto3" json:"unreadable_transaction_ids,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *CheckReplicasResponse) Reset() {
@@ -759,6 +761,13 @@ func (x *CheckReplicasResponse) GetEpoch() uint64 {
 func (x *CheckReplicasResponse) GetDamagedTransactionIds() []TransactionID {
 	if x != nil {
 		return x.DamagedTransactionIds
+	}
+	return nil
+}
+
+func (x *CheckReplicasResponse) GetUnreadableTransactionIds() []TransactionID {
+	if x != nil {
+		return x.UnreadableTransactionIds
 	}
 	return nil
 }
@@ -1120,10 +1129,11 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12'\n" +
 	"\x0ftransaction_ids\x18\x03 \x03(\x06R\x0etransactionIds\x12%\n" +
-	"\x0everify_payload\x18\x04 \x01(\bR\rverifyPayload\"e\n" +
+	"\x0everify_payload\x18\x04 \x01(\bR\rverifyPayload\"\xa3\x01\n" +
 	"\x15CheckReplicasResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
-	"\x17damaged_transaction_ids\x18\x02 \x03(\x06R\x15damagedTransactionIds\"\xa4\x01\n" +
+	"\x17damaged_transaction_ids\x18\x02 \x03(\x06R\x15damagedTransactionIds\x12<\n" +
+	"\x1aunreadable_transaction_ids\x18\x03 \x03(\x06R\x18unreadableTransactionIds\"\xa4\x01\n" +
 	"\x13ListReplicasRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +

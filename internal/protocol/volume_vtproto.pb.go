@@ -284,6 +284,11 @@ func (m *CheckReplicasResponse) CloneVT() *CheckReplicasResponse {
 		copy(tmpContainer, rhs)
 		r.DamagedTransactionIds = tmpContainer
 	}
+	if rhs := m.UnreadableTransactionIds; rhs != nil {
+		tmpContainer := make([]TransactionID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreadableTransactionIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -778,6 +783,15 @@ func (this *CheckReplicasResponse) EqualVT(that *CheckReplicasResponse) bool {
 	}
 	for i, vx := range this.DamagedTransactionIds {
 		vy := that.DamagedTransactionIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.UnreadableTransactionIds) != len(that.UnreadableTransactionIds) {
+		return false
+	}
+	for i, vx := range this.UnreadableTransactionIds {
+		vy := that.UnreadableTransactionIds[i]
 		if vx != vy {
 			return false
 		}
@@ -1602,6 +1616,15 @@ func (m *CheckReplicasResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnreadableTransactionIds) > 0 {
+		for iNdEx := len(m.UnreadableTransactionIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnreadableTransactionIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreadableTransactionIds)*8))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.DamagedTransactionIds) > 0 {
 		for iNdEx := len(m.DamagedTransactionIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2127,6 +2150,9 @@ func (m *CheckReplicasResponse) SizeVT() (n int) {
 	}
 	if len(m.DamagedTransactionIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DamagedTransactionIds)*8)) + len(m.DamagedTransactionIds)*8
+	}
+	if len(m.UnreadableTransactionIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UnreadableTransactionIds)*8)) + len(m.UnreadableTransactionIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3836,6 +3862,58 @@ func (m *CheckReplicasResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DamagedTransactionIds", wireType)
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UnreadableTransactionIds = append(m.UnreadableTransactionIds, TransactionID(v))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UnreadableTransactionIds) == 0 {
+					m.UnreadableTransactionIds = make([]TransactionID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UnreadableTransactionIds = append(m.UnreadableTransactionIds, TransactionID(v))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableTransactionIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -29,9 +29,9 @@ type Options struct {
 	IsDeep bool
 	// RequestsRepair reports damaged replicas to the leader, which replaces them.
 	RequestsRepair bool
-	// LostKeys, if not nil, receives a line of JSON for each key that Result.LostKeyCount counts. Each line is one
-	// Write, and writes may be concurrent.
-	LostKeys io.Writer
+	// LostKeys and UnreachableKeys, if not nil, receive a line of JSON for each key that Result.LostKeyCount and
+	// Result.UnreachableKeyCount count. Each line is one Write, and writes may be concurrent.
+	LostKeys, UnreachableKeys io.Writer
 	// OnProgress is not called concurrently.
 	OnProgress operator.ProgressFunc
 }
@@ -111,20 +111,24 @@ func (c *checker) checkEntries(ctx context.Context, entries []*protocol.Inventor
 			}
 		}
 	})
-	if err := c.writeLostKeys(reports); err != nil || !c.options.RequestsRepair {
+	if err := c.writeUnreadableKeys(reports); err != nil || !c.options.RequestsRepair {
 		return err
 	}
 	return c.requestRepair(ctx, reports)
 }
 
-func (c *checker) writeLostKeys(reports []*ObjectReport) error {
+func (c *checker) writeUnreadableKeys(reports []*ObjectReport) error {
+	outputs := map[Availability]io.Writer{
+		AvailabilityLost: c.options.LostKeys, AvailabilityUnreachable: c.options.UnreachableKeys,
+	}
 	for _, report := range reports {
-		if c.options.LostKeys == nil || !report.isLostKey() {
+		output := outputs[report.Availability]
+		if output == nil || report.isPart() {
 			continue
 		}
 		report.addDescription()
 		line := map[string]any{"bucket": report.Bucket, "key": report.Key, "etag": report.ETag, "size": report.Size}
-		if err := json.NewEncoder(c.options.LostKeys).Encode(line); err != nil {
+		if err := json.NewEncoder(output).Encode(line); err != nil {
 			return err
 		}
 	}
@@ -132,10 +136,10 @@ func (c *checker) writeLostKeys(reports []*ObjectReport) error {
 }
 
 func (c *checker) requestRepair(ctx context.Context, reports []*ObjectReport) error {
-	for volume, replicas := range groupReplicasByVolume(reports) {
+	for volume, replicas := range groupReplicasByVolume(reports, selectEveryChunk) {
 		var damaged []*protocol.OwnedReplica
 		for _, replica := range replicas {
-			if replica.Health == HealthDamaged {
+			if replica.Health == HealthDamaged || replica.Health == HealthReadError {
 				damaged = append(damaged, &protocol.OwnedReplica{TransactionId: replica.transactionID, Owner: replica.owner})
 			}
 		}

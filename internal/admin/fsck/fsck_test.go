@@ -87,7 +87,7 @@ func TestEveryPageOfKeysAndReplicasIsChecked(t *testing.T) {
 		actual := f.checkCluster(Options{})
 		require.Equal(t, &Result{
 			KeyCount: count + 1, ChunkCount: count, ObjectBytes: count, StoredReplicaCount: 3*count - 3,
-			LostKeyCount: 1, UnreadableChunkCount: 1, ProblemCount: 3, Problems: actual.Problems,
+			LostKeyCount: 1, UnreadableChunkCount: 1, LostChunkCount: 1, ProblemCount: 3, Problems: actual.Problems,
 		}, actual)
 		require.Equal(t, formatKey(1002), actual.Problems[0].Key)
 	})

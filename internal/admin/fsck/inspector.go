@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -129,39 +130,48 @@ func (i *inspector) newReplicaReports(ctx context.Context, owner *protocol.Owner
 
 // checkReplicas sets the health of reports and of their replicas.
 func (i *inspector) checkReplicas(ctx context.Context, reports []*ObjectReport) {
+	checkGroups(ctx, groupReplicasByVolume(reports, selectEveryChunk), i.isDeep)
+	// An index also calls a replica damaged whose last read failed, so only a new read proves a loss.
+	appearsLost := func(chunk ChunkReport) bool { return chunk.getAvailability() == AvailabilityLost }
+	checkGroups(ctx, groupReplicasByVolume(reports, appearsLost), true)
+	for _, report := range reports {
+		report.summarizeHealth()
+	}
+}
+
+func checkGroups(ctx context.Context, replicasByVolume map[*volumeHandle][]*ReplicaReport, verifiesPayload bool) {
 	var group sync.WaitGroup
-	for _, replicas := range groupReplicasByVolume(reports) {
+	for _, replicas := range replicasByVolume {
 		group.Go(func() {
 			for len(replicas) > 0 {
-				replicas = replicas[i.checkFirstBatch(ctx, replicas):]
+				replicas = replicas[checkFirstBatch(ctx, replicas, verifiesPayload):]
 			}
 		})
 	}
 	group.Wait()
-	for _, report := range reports {
-		report.IsHealthy = !slices.ContainsFunc(report.Chunks, func(chunk ChunkReport) bool { return chunk.countIntactVolumes() < protocol.ReplicaCount })
-	}
 }
 
 // checkFirstBatch sets the health of a prefix of replicas, which are on one volume, and returns its length.
-func (i *inspector) checkFirstBatch(ctx context.Context, replicas []*ReplicaReport) int {
+func checkFirstBatch(ctx context.Context, replicas []*ReplicaReport, verifiesPayload bool) int {
 	var transactionIDs []protocol.TransactionID
 	payloadBytes := 0
 	for _, replica := range replicas {
 		transactionIDs = append(transactionIDs, replica.transactionID)
-		if payloadBytes += int(replica.size); len(transactionIDs) == maxBatchReplicas || i.isDeep && payloadBytes >= maxBatchBytes {
+		payloadBytes += int(replica.size)
+		if len(transactionIDs) == maxBatchReplicas || verifiesPayload && payloadBytes >= maxBatchBytes {
 			break
 		}
 	}
-	isDamaged, err := replicas[0].volume.findDamaged(ctx, transactionIDs, i.isDeep)
+	volume := replicas[0].volume
+	faults, err := volume.findFaults(ctx, transactionIDs, verifiesPayload)
 	for index, id := range transactionIDs {
 		switch {
+		case volume.isReplaced:
+			replicas[index].Health = HealthReplaced
 		case err != nil:
 			replicas[index].Health = HealthUnreachable
-		case isDamaged[id]:
-			replicas[index].Health = HealthDamaged
 		default:
-			replicas[index].Health = HealthOK
+			replicas[index].Health = cmp.Or(faults[id], HealthOK)
 		}
 	}
 	return len(transactionIDs)

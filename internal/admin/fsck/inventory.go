@@ -3,6 +3,7 @@ package fsck
 import (
 	"context"
 
+	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -30,17 +31,28 @@ func (i *inspector) listEntries(ctx context.Context, prefix Prefix, visit func([
 
 // getEntries returns one entry per owner.
 func (i *inspector) getEntries(ctx context.Context, owners []*protocol.Owner) ([]*protocol.InventoryEntry, error) {
+	entries, err := getPartialEntries(ctx, i.admin, owners, maxEntryBytes)
+	if err != nil {
+		return nil, err
+	}
+	return entries, i.completeEntries(ctx, entries)
+}
+
+// getPartialEntries returns one entry per owner, with as many of its chunks as fit in maxBytes.
+func getPartialEntries(
+	ctx context.Context, admin *operator.Client, owners []*protocol.Owner, maxBytes uint32,
+) ([]*protocol.InventoryEntry, error) {
 	var entries []*protocol.InventoryEntry
 	for len(entries) < len(owners) {
 		batch := owners[len(entries):min(len(owners), len(entries)+protocol.MaxListEntries)]
-		request := &protocol.GetInventoryRequest{Owners: batch, MaxEntryBytes: maxEntryBytes}
-		page, err := callCoordinator(ctx, i.admin, protocol.MethodGetInventory, request)
+		request := &protocol.GetInventoryRequest{Owners: batch, MaxEntryBytes: maxBytes}
+		page, err := callCoordinator(ctx, admin, protocol.MethodGetInventory, request)
 		if err != nil {
 			return nil, err
 		}
 		entries = append(entries, page.Entries...)
 	}
-	return entries, i.completeEntries(ctx, entries)
+	return entries, nil
 }
 
 // completeEntries gives entries all of their chunks. It replaces one whose object is overwritten or deleted meanwhile.

@@ -19,8 +19,24 @@ type Health string
 const (
 	HealthOK Health = "ok"
 	// HealthDamaged means that the volume lacks the replica or that it is corrupt.
-	HealthDamaged     Health = "damaged"
+	HealthDamaged Health = "damaged"
+	// HealthReplaced means that another disk has taken the volume's address, or that the volume was removed.
+	HealthReplaced Health = "replaced"
+	// HealthReadError means that the disk failed to read the replica, which may be intact.
+	HealthReadError   Health = "read-error"
 	HealthUnreachable Health = "unreachable"
+)
+
+// Availability says whether the content of a chunk or an object can be read.
+type Availability string
+
+// Values of Availability.
+const (
+	AvailabilityReadable Availability = "readable"
+	// AvailabilityUnreachable means that no replica can be read now, but that some replica may be intact.
+	AvailabilityUnreachable Availability = "unreachable"
+	// AvailabilityLost means that every replica is damaged or replaced.
+	AvailabilityLost Availability = "lost"
 )
 
 // ObjectReport describes one version of a key, or one part of an open upload. Its JSON form is the output of
@@ -33,8 +49,10 @@ type ObjectReport struct {
 	Modified time.Time         `json:"modified"`
 	Headers  map[string]string `json:"headers"`
 	// IsHealthy means that every chunk has intact replicas on 3 volumes.
-	IsHealthy bool          `json:"healthy"`
-	Chunks    []ChunkReport `json:"chunks"`
+	IsHealthy bool `json:"healthy"`
+	// Availability is that of the worst chunk.
+	Availability Availability  `json:"availability"`
+	Chunks       []ChunkReport `json:"chunks"`
 
 	entry *protocol.InventoryEntry
 }
@@ -74,11 +92,30 @@ func (r *ObjectReport) isPart() bool {
 	return r.entry.Object == nil
 }
 
-// isLostKey reports whether all volumes of some chunk of an object have answered that they lack an intact replica.
-func (r *ObjectReport) isLostKey() bool {
-	return !r.isPart() && slices.ContainsFunc(r.Chunks, func(chunk ChunkReport) bool {
-		return !slices.ContainsFunc(chunk.Replicas, func(replica *ReplicaReport) bool { return replica.Health != HealthDamaged })
-	})
+func (c ChunkReport) getAvailability() Availability {
+	availability := AvailabilityLost
+	for _, replica := range c.Replicas {
+		switch replica.Health {
+		case HealthOK:
+			return AvailabilityReadable
+		case HealthDamaged, HealthReplaced:
+		default:
+			availability = AvailabilityUnreachable
+		}
+	}
+	return availability
+}
+
+// summarizeHealth derives IsHealthy and Availability from the replicas.
+func (r *ObjectReport) summarizeHealth() {
+	r.IsHealthy, r.Availability = true, AvailabilityReadable
+	for _, chunk := range r.Chunks {
+		r.IsHealthy = r.IsHealthy && chunk.countIntactVolumes() >= protocol.ReplicaCount
+		availability := chunk.getAvailability()
+		if availability != AvailabilityReadable && r.Availability != AvailabilityLost {
+			r.Availability = availability
+		}
+	}
 }
 
 func (r *ObjectReport) listReplicas() []*ReplicaReport {
@@ -103,14 +140,24 @@ func (r *ObjectReport) addDescription() {
 	}
 }
 
-func groupReplicasByVolume(reports []*ObjectReport) map[*volumeHandle][]*ReplicaReport {
+// groupReplicasByVolume returns the replicas of the chunks that isSelected accepts.
+func groupReplicasByVolume(reports []*ObjectReport, isSelected func(ChunkReport) bool) map[*volumeHandle][]*ReplicaReport {
 	groups := make(map[*volumeHandle][]*ReplicaReport)
 	for _, report := range reports {
-		for _, replica := range report.listReplicas() {
-			groups[replica.volume] = append(groups[replica.volume], replica)
+		for _, chunk := range report.Chunks {
+			if !isSelected(chunk) {
+				continue
+			}
+			for _, replica := range chunk.Replicas {
+				groups[replica.volume] = append(groups[replica.volume], replica)
+			}
 		}
 	}
 	return groups
+}
+
+func selectEveryChunk(ChunkReport) bool {
+	return true
 }
 
 // WriteText writes the report with tab-separated columns.
@@ -120,7 +167,7 @@ func (r *ObjectReport) WriteText(table io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(r.Headers)) {
 		fmt.Fprintf(table, "Header\t%q\n", name+": "+r.Headers[name])
 	}
-	fmt.Fprintf(table, "Healthy\t%t\n", r.IsHealthy)
+	fmt.Fprintf(table, "Healthy\t%t\nContent\t%s\n", r.IsHealthy, r.Availability)
 	if len(r.Chunks) > 0 {
 		fmt.Fprintln(table, "\nCHUNK\tBYTES\tVOLUME\tADDRESS\tDOMAIN\tTRANSACTION\tHEALTH")
 	}

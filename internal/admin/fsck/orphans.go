@@ -71,7 +71,11 @@ func (v *volumeHandle) scanDeadReplicas(
 		if err != nil || len(page.TransactionIds) == 0 {
 			return err
 		}
-		deadReplicas, err := v.selectDead(ctx, admin, slices.DeleteFunc(slices.Clone(page.TransactionIds), namedWrites.contains))
+		replicas, err := v.readOwners(ctx, slices.DeleteFunc(slices.Clone(page.TransactionIds), namedWrites.contains))
+		if err != nil {
+			return err
+		}
+		deadReplicas, err := v.selectDead(ctx, admin, replicas)
 		if err != nil {
 			return err
 		}
@@ -82,20 +86,29 @@ func (v *volumeHandle) scanDeadReplicas(
 	}
 }
 
-// selectDead returns the replicas among ids that resolve as dead.
-func (v *volumeHandle) selectDead(ctx context.Context, admin *operator.Client, ids []protocol.TransactionID) ([]*protocol.OwnedReplica, error) {
+// readOwners omits the replicas that are gone or whose footer is unreadable.
+func (v *volumeHandle) readOwners(ctx context.Context, ids []protocol.TransactionID) ([]*protocol.OwnedReplica, error) {
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	owned, err := callVolume(ctx, v, protocol.MethodReadOwners, &protocol.ReadOwnersRequest{ClusterId: v.clusterID, VolumeId: v.ID, TransactionIds: ids})
-	if err != nil {
-		return nil, err
+	request := &protocol.ReadOwnersRequest{ClusterId: v.clusterID, VolumeId: v.ID, TransactionIds: ids}
+	response, err := callVolume(ctx, v, protocol.MethodReadOwners, request)
+	return response.GetReplicas(), err
+}
+
+// selectDead returns those of replicas that resolve as dead.
+func (v *volumeHandle) selectDead(
+	ctx context.Context, admin *operator.Client, replicas []*protocol.OwnedReplica,
+) ([]*protocol.OwnedReplica, error) {
+	if len(replicas) == 0 {
+		return nil, nil
 	}
-	response, err := callCoordinator(ctx, admin, protocol.MethodResolve, &protocol.ResolveRequest{ClusterId: v.clusterID, VolumeId: v.ID, Replicas: owned.Replicas})
+	request := &protocol.ResolveRequest{ClusterId: v.clusterID, VolumeId: v.ID, Replicas: replicas}
+	response, err := callCoordinator(ctx, admin, protocol.MethodResolve, request)
 	var deadReplicas []*protocol.OwnedReplica
 	for index, resolution := range response.GetResolutions() {
 		if resolution == protocol.Resolution_RESOLUTION_DEAD {
-			deadReplicas = append(deadReplicas, owned.Replicas[index])
+			deadReplicas = append(deadReplicas, replicas[index])
 		}
 	}
 	return deadReplicas, err
@@ -137,11 +150,12 @@ func (c *checker) reportOrphans(ctx context.Context, volume *volumeHandle, deadR
 func (v *volumeHandle) selectPresent(ctx context.Context, replicas []*protocol.OwnedReplica) ([]*protocol.OwnedReplica, error) {
 	var present []*protocol.OwnedReplica
 	for batch := range slices.Chunk(replicas, maxBatchReplicas) {
-		isMissing, err := v.findDamaged(ctx, listTransactionIDs(batch), false)
+		faults, err := v.findFaults(ctx, listTransactionIDs(batch), false)
 		if err != nil {
 			return nil, err
 		}
-		present = append(present, slices.DeleteFunc(batch, func(replica *protocol.OwnedReplica) bool { return isMissing[replica.TransactionId] })...)
+		isMissing := func(replica *protocol.OwnedReplica) bool { return faults[replica.TransactionId] != "" }
+		present = append(present, slices.DeleteFunc(batch, isMissing)...)
 	}
 	return present, nil
 }

@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -12,12 +13,20 @@ import (
 
 const maxListedProblems = 1000
 
+// Errors of Result.GetError.
+var (
+	ErrContentLost        = errors.New("content is lost")
+	ErrContentUnreachable = errors.New("content is unreachable")
+)
+
 // ProblemKind classifies a Problem.
 type ProblemKind string
 
 // Values of ProblemKind.
 const (
 	ProblemDamaged     = ProblemKind(HealthDamaged)
+	ProblemReplaced    = ProblemKind(HealthReplaced)
+	ProblemReadError   = ProblemKind(HealthReadError)
 	ProblemUnreachable = ProblemKind(HealthUnreachable)
 	// ProblemTooFewReplicas means that the metadata itself names fewer than 3 volumes for a chunk.
 	ProblemTooFewReplicas ProblemKind = "too-few-replicas"
@@ -49,10 +58,14 @@ type Result struct {
 	StoredReplicaCount int `json:"stored_replica_count"`
 	// RetainedReplicaCount is the number of those that no key refers to, but that are kept since a restore.
 	RetainedReplicaCount int `json:"retained_replica_count"`
-	// LostKeyCount is the number of keys with a chunk that is missing or corrupt on all of its volumes.
+	// LostKeyCount is the number of keys with a chunk of which every replica is missing, corrupt or on a replaced disk.
 	LostKeyCount int `json:"lost_key_count"`
-	// UnreadableChunkCount is the number of chunks of which no replica is both reachable and intact.
+	// UnreachableKeyCount is the number of other keys that cannot be read now.
+	UnreachableKeyCount int `json:"unreachable_key_count"`
+	// UnreadableChunkCount is the number of chunks of which no replica is both reachable and intact, and
+	// LostChunkCount the number of those that are lost. Both include the parts of open uploads.
 	UnreadableChunkCount int `json:"unreadable_chunk_count"`
+	LostChunkCount       int `json:"lost_chunk_count"`
 	ProblemCount         int `json:"problem_count"`
 	// Problems holds the first 1,000 problems.
 	Problems []Problem `json:"problems"`
@@ -74,8 +87,12 @@ func (r *Result) addObject(report *ObjectReport) {
 	if r.ChunkCount += len(report.Chunks); report.IsHealthy {
 		return
 	}
-	if report.isLostKey() {
+	switch {
+	case report.isPart():
+	case report.Availability == AvailabilityLost:
 		r.LostKeyCount++
+	case report.Availability == AvailabilityUnreachable:
+		r.UnreachableKeyCount++
 	}
 	for index := range report.Chunks {
 		r.addChunkProblems(report, index)
@@ -88,12 +105,15 @@ func (r *Result) addChunkProblems(report *ObjectReport, chunkIndex int) {
 	if intactCount >= protocol.ReplicaCount {
 		return
 	}
-	if intactCount == 0 {
-		r.UnreadableChunkCount++
-	}
 	problem := Problem{
 		Kind: ProblemTooFewReplicas, Bucket: owner.Bucket, Key: owner.Key,
 		Detail: fmt.Sprintf("chunk %d has %d of %d replicas", chunkIndex, intactCount, protocol.ReplicaCount),
+	}
+	if availability := chunk.getAvailability(); availability != AvailabilityReadable {
+		problem.Detail += ", and is " + string(availability)
+		if r.UnreadableChunkCount++; availability == AvailabilityLost {
+			r.LostChunkCount++
+		}
 	}
 	if report.isPart() {
 		problem.UploadID = protocol.FormatUploadID(owner.UploadId)
@@ -107,6 +127,23 @@ func (r *Result) addChunkProblems(report *ObjectReport, chunkIndex int) {
 	}
 	if r.ProblemCount == earlierCount {
 		r.addProblem(problem)
+	}
+}
+
+// GetError returns nil if the check found no problem. The error wraps ErrContentLost or else ErrContentUnreachable if
+// some chunk is in that state.
+func (r *Result) GetError() error {
+	problems := english.Plural(r.ProblemCount, "problem", "")
+	switch {
+	case r.LostChunkCount > 0:
+		return fmt.Errorf("found %s; %w: %s", problems, ErrContentLost, english.Plural(r.LostChunkCount, "chunk", ""))
+	case r.UnreadableChunkCount > 0:
+		return fmt.Errorf("found %s; %w: %s", problems, ErrContentUnreachable,
+			english.Plural(r.UnreadableChunkCount, "chunk", ""))
+	case r.ProblemCount > 0:
+		return fmt.Errorf("found %s", problems)
+	default:
+		return nil
 	}
 }
 
@@ -131,7 +168,12 @@ func (r *Result) WriteText(table io.Writer) {
 		fmt.Fprintf(table, "... and %d more\n", omittedCount)
 	}
 	if r.UnreadableChunkCount > 0 {
-		fmt.Fprintf(table, "Chunks without a readable replica: %d\n", r.UnreadableChunkCount)
+		fmt.Fprintf(table, "Chunks without a readable replica: %d lost, %d unreachable\n",
+			r.LostChunkCount, r.UnreadableChunkCount-r.LostChunkCount)
+	}
+	if r.UnreachableKeyCount > 0 {
+		fmt.Fprintf(table, "Keys that are unreachable and may be intact: %d (--unreachable-keys lists them)\n",
+			r.UnreachableKeyCount)
 	}
 	if r.LostKeyCount > 0 {
 		fmt.Fprintf(table, "Keys whose content is lost: %d (--lost-keys lists them)\n", r.LostKeyCount)

@@ -3,7 +3,6 @@ package fsck
 import (
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 
@@ -141,7 +140,8 @@ func checkKeysAreReadable(ctx context.Context, admin *operator.Client, onProgres
 		return err
 	}
 	return fmt.Errorf("nothing was erased: the retained replicas may be the only copies of %s with no readable replica; "+
-		"first put again or delete the keys that 'zalstore fsck' reports, and abort the uploads that it reports", english.Plural(result.UnreadableChunkCount, "chunk", ""))
+		"start their volumes, or else reinstate, put again or delete the keys that 'zalstore fsck' reports, "+
+		"and abort the uploads that it reports", english.Plural(result.UnreadableChunkCount, "chunk", ""))
 }
 
 func (s *retentionScan) releaseVolume(ctx context.Context, volume *volumeHandle) error {
@@ -162,29 +162,4 @@ func (s *retentionScan) releaseVolume(ctx context.Context, volume *volumeHandle)
 		s.onProgress(fmt.Sprintf("erased %d replicas", s.summary.ReplicaCount))
 		return nil
 	})
-}
-
-// CopyReplica writes the verified content of a replica to output, whether or not any metadata names it.
-func CopyReplica(ctx context.Context, admin *operator.Client, volumeID protocol.VolumeID, id protocol.TransactionID, output io.Writer) error {
-	volume, err := (&volumeSet{admin: admin}).getVolume(ctx, volumeID)
-	if err != nil {
-		return err
-	}
-	if failure := volume.failure.Load(); failure != nil {
-		return *failure
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	request := &protocol.ReadRequest{ClusterId: volume.clusterID, VolumeId: volumeID, TransactionId: id}
-	response, payload, err := protocol.MethodRead.CallWithPayload(ctx, volume.peer, request, nil)
-	if err != nil {
-		return err
-	}
-	defer payload.Release()
-	// The volume has verified the block checksums against the record's footer.
-	if err := protocol.VerifyBlocks(protocol.ComputeCRC32C(response.BlockChecksums), response.BlockChecksums, 0, payload.Bytes()); err != nil {
-		return err
-	}
-	_, err = output.Write(payload.Bytes())
-	return err
 }

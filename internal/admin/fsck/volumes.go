@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,8 @@ type volumeHandle struct {
 	clusterID protocol.ClusterID
 	peer      rpc.Peer
 	calls     *semaphore.Weighted
+	// isReplaced means that the volume is not expected to return.
+	isReplaced bool
 	// failure, once set, is the result of all later calls, so that a dead volume costs callTimeout only once.
 	failure atomic.Pointer[error]
 }
@@ -53,11 +56,21 @@ func (s *volumeSet) listVolumes(ctx context.Context) ([]*volumeHandle, error) {
 			peer: s.admin.RPC.GetPeer(volume.Volume.Address), calls: semaphore.NewWeighted(maxCallsPerVolume),
 		}
 		if !volume.IsLive {
+			handle.isReplaced = isReplaced(volume.Volume, status.Volumes)
 			handle.failure.Store(new(fmt.Errorf("volume %s is down", handle.Name)))
 		}
 		handles[index] = s.storeHandle(handle)
 	}
 	return handles, nil
+}
+
+// isReplaced reports whether a newer disk has taken the address of volume. A volume that is lost only because it is
+// silent may return.
+func isReplaced(volume *protocol.Volume, volumes []*protocol.VolumeStatus) bool {
+	return volume.State == protocol.VolumeState_VOLUME_LOST &&
+		slices.ContainsFunc(volumes, func(other *protocol.VolumeStatus) bool {
+			return other.Volume.Address == volume.Address && other.Volume.VolumeId > volume.VolumeId
+		})
 }
 
 func (s *volumeSet) storeHandle(handle *volumeHandle) *volumeHandle {
@@ -72,7 +85,7 @@ func (s *volumeSet) getVolume(ctx context.Context, id protocol.VolumeID) (*volum
 	if _, err := s.listVolumes(ctx); err != nil {
 		return nil, err
 	}
-	removed := &volumeHandle{VolumeReport: operator.VolumeReport{ID: id, Name: fmt.Sprint(id)}}
+	removed := &volumeHandle{VolumeReport: operator.VolumeReport{ID: id, Name: fmt.Sprint(id)}, isReplaced: true}
 	removed.failure.Store(new(fmt.Errorf("volume %d has been removed", id)))
 	return s.storeHandle(removed), nil
 }
@@ -102,18 +115,21 @@ func callVolume[Request, Response rpc.Message](
 	return response, err
 }
 
-// findDamaged returns those of transactionIDs whose replicas the volume lacks or knows to be corrupt.
-func (v *volumeHandle) findDamaged(
+// findFaults returns the health of those of transactionIDs whose replicas are not intact.
+func (v *volumeHandle) findFaults(
 	ctx context.Context, transactionIDs []protocol.TransactionID, verifiesPayload bool,
-) (map[protocol.TransactionID]bool, error) {
+) (map[protocol.TransactionID]Health, error) {
 	response, err := callVolume(ctx, v, protocol.MethodCheckReplicas, &protocol.CheckReplicasRequest{
 		ClusterId: v.clusterID, VolumeId: v.ID, TransactionIds: transactionIDs, VerifyPayload: verifiesPayload,
 	})
-	isDamaged := make(map[protocol.TransactionID]bool)
+	faults := make(map[protocol.TransactionID]Health)
 	for _, id := range response.GetDamagedTransactionIds() {
-		isDamaged[id] = true
+		faults[id] = HealthDamaged
 	}
-	return isDamaged, err
+	for _, id := range response.GetUnreadableTransactionIds() {
+		faults[id] = HealthReadError
+	}
+	return faults, err
 }
 
 // callCoordinator makes a linearizable read, and backs off while the coordinators are overloaded or unavailable.

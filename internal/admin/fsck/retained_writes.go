@@ -1,0 +1,229 @@
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// RetainedWrite is a transaction from before a restore, with the replicas of it that the volumes still hold.
+type RetainedWrite struct {
+	TransactionID protocol.TransactionID
+	Size          uint32
+	// Owner is nil if no replica has a readable footer.
+	Owner     *protocol.Owner
+	VolumeIDs []protocol.VolumeID
+	// HasDeadReplica means that the metadata does not account for all of the replicas.
+	HasDeadReplica bool
+}
+
+// ReplicaReader reads from the volumes without regard to the metadata. It is safe for concurrent use.
+type ReplicaReader struct {
+	volumeSet
+}
+
+// NewReplicaReader returns a reader that calls a volume no more once it has failed to answer.
+func NewReplicaReader(admin *operator.Client) *ReplicaReader {
+	return &ReplicaReader{volumeSet{admin: admin}}
+}
+
+// writeStream delivers the retained replicas of one volume in ascending transaction ID.
+type writeStream struct {
+	volume *volumeHandle
+	pages  chan []RetainedWrite
+	// err is set before pages is closed.
+	err     error
+	pending []RetainedWrite
+}
+
+// ScanRetainedWrites calls visit with batches of the retained writes, in ascending transaction ID. It returns the names
+// of the volumes that may retain replicas but could not be searched to the end.
+func (r *ReplicaReader) ScanRetainedWrites(
+	ctx context.Context, visit func([]RetainedWrite) error,
+) (unsearchedVolumes []string, err error) {
+	volumes, err := r.listVolumes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer cancel()
+	var streams []*writeStream
+	for _, volume := range volumes {
+		// A volume that the metadata considers empty may hold any number of later writes.
+		if isDown := volume.failure.Load() != nil; volume.IsRetaining || isDown && !volume.isReplaced {
+			stream := &writeStream{volume: volume, pages: make(chan []RetainedWrite)}
+			streams = append(streams, stream)
+			readers.Go(func() {
+				defer close(stream.pages)
+				stream.err = stream.readPages(ctx, r.admin)
+			})
+		}
+	}
+	for batch := mergePages(streams); len(batch) > 0; batch = mergePages(streams) {
+		if err := visit(batch); err != nil {
+			return nil, err
+		}
+	}
+	for _, stream := range streams {
+		if stream.volume.failure.Load() != nil && stream.err != nil {
+			unsearchedVolumes = append(unsearchedVolumes, stream.volume.Name)
+		} else {
+			err = cmp.Or(err, stream.err)
+		}
+	}
+	return unsearchedVolumes, cmp.Or(context.Cause(ctx), err)
+}
+
+func (s *writeStream) readPages(ctx context.Context, admin *operator.Client) error {
+	request := &protocol.ListReplicasRequest{ClusterId: s.volume.clusterID, VolumeId: s.volume.ID, Limit: maxBatchReplicas}
+	for {
+		page, err := callVolume(ctx, s.volume, protocol.MethodListReplicas, request)
+		if err != nil || len(page.RetainedSizes) == 0 {
+			return err
+		}
+		writes, err := s.describeReplicas(ctx, admin, page.RetainedSizes)
+		if err != nil {
+			return err
+		}
+		request.StartAfterTransactionId = writes[len(writes)-1].TransactionID
+		select {
+		case s.pages <- writes:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *writeStream) describeReplicas(
+	ctx context.Context, admin *operator.Client, sizes map[protocol.TransactionID]uint32,
+) ([]RetainedWrite, error) {
+	ids := slices.Sorted(maps.Keys(sizes))
+	replicas, err := s.volume.readOwners(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	deadReplicas, err := s.volume.selectDead(ctx, admin, replicas)
+	if err != nil {
+		return nil, err
+	}
+	writes, byID := make([]RetainedWrite, len(ids)), make(map[protocol.TransactionID]*RetainedWrite, len(ids))
+	for index, id := range ids {
+		writes[index] = RetainedWrite{TransactionID: id, Size: sizes[id], VolumeIDs: []protocol.VolumeID{s.volume.ID}}
+		byID[id] = &writes[index]
+	}
+	for _, replica := range replicas {
+		byID[replica.TransactionId].Owner = replica.Owner
+	}
+	for _, replica := range deadReplicas {
+		byID[replica.TransactionId].HasDeadReplica = true
+	}
+	return writes, nil
+}
+
+// mergePages returns the next writes for which every stream has delivered its replica, or nothing after the last.
+func mergePages(streams []*writeStream) (merged []RetainedWrite) {
+	lastID := protocol.TransactionID(math.MaxUint64)
+	for _, stream := range streams {
+		if len(stream.pending) == 0 {
+			stream.pending = <-stream.pages
+		}
+		if count := len(stream.pending); count > 0 {
+			lastID = min(lastID, stream.pending[count-1].TransactionID)
+		}
+	}
+	var replicas []RetainedWrite
+	for _, stream := range streams {
+		for ; len(stream.pending) > 0 && stream.pending[0].TransactionID <= lastID; stream.pending = stream.pending[1:] {
+			replicas = append(replicas, stream.pending[0])
+		}
+	}
+	slices.SortFunc(replicas, func(a, b RetainedWrite) int { return cmp.Compare(a.TransactionID, b.TransactionID) })
+	for _, replica := range replicas {
+		if len(merged) == 0 || merged[len(merged)-1].TransactionID != replica.TransactionID {
+			merged = append(merged, replica)
+			continue
+		}
+		write := &merged[len(merged)-1]
+		write.Owner, write.VolumeIDs = cmp.Or(write.Owner, replica.Owner), append(write.VolumeIDs, replica.VolumeIDs...)
+		write.HasDeadReplica = write.HasDeadReplica || replica.HasDeadReplica
+	}
+	return merged
+}
+
+// ReadReplica returns the verified content of the first of replicas that is intact.
+func (r *ReplicaReader) ReadReplica(ctx context.Context, replicas ...*protocol.Replica) ([]byte, error) {
+	var failures error
+	for _, replica := range replicas {
+		content, err := r.readReplica(ctx, replica)
+		if err == nil {
+			return content, nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("read replica %s on volume %d: %w",
+			protocol.FormatTransactionID(replica.TransactionId), replica.VolumeId, err))
+	}
+	return nil, failures
+}
+
+func (r *ReplicaReader) readReplica(ctx context.Context, replica *protocol.Replica) ([]byte, error) {
+	volume, err := r.getVolume(ctx, replica.VolumeId)
+	if err != nil {
+		return nil, err
+	}
+	if failure := volume.failure.Load(); failure != nil {
+		return nil, *failure
+	}
+	callContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request := &protocol.ReadRequest{ClusterId: volume.clusterID, VolumeId: volume.ID, TransactionId: replica.TransactionId}
+	response, payload, err := protocol.MethodRead.CallWithPayload(callContext, volume.peer, request, nil)
+	if err != nil {
+		if callContext.Err() != nil && ctx.Err() == nil {
+			volume.failure.Store(new(fmt.Errorf("volume %s gave no answer within %v", volume.Name, callTimeout)))
+		}
+		return nil, err
+	}
+	defer payload.Release()
+	// The volume has verified the block checksums against the record's footer.
+	checksums := response.BlockChecksums
+	if err := protocol.VerifyBlocks(protocol.ComputeCRC32C(checksums), checksums, 0, payload.Bytes()); err != nil {
+		return nil, err
+	}
+	return slices.Clone(payload.Bytes()), nil
+}
+
+// FindCurrentUploads returns, for the key of each of owners, the upload whose chunks are its content, or 0.
+func (r *ReplicaReader) FindCurrentUploads(ctx context.Context, owners []*protocol.Owner) ([]uint64, error) {
+	keys := make([]*protocol.Owner, len(owners))
+	for index, owner := range owners {
+		keys[index] = &protocol.Owner{Bucket: owner.Bucket, Key: owner.Key}
+	}
+	// The smallest limit still returns the first chunk.
+	entries, err := getPartialEntries(ctx, r.admin, keys, 1)
+	uploadIDs := make([]uint64, len(entries))
+	for index, entry := range entries {
+		if len(entry.Chunks) > 0 {
+			uploadIDs[index] = entry.Chunks[0].Owner.GetUploadId()
+		}
+	}
+	return uploadIDs, err
+}
+
+// ListChunks returns the chunks of a key's current version, if any.
+func (r *ReplicaReader) ListChunks(ctx context.Context, bucket, key string) ([]*protocol.Chunk, error) {
+	i := &inspector{volumeSet: volumeSet{admin: r.admin}}
+	entries, err := i.getEntries(ctx, []*protocol.Owner{{Bucket: bucket, Key: key}})
+	if err != nil {
+		return nil, err
+	}
+	return entries[0].Chunks, nil
+}

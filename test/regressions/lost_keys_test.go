@@ -1,0 +1,75 @@
+package regressions
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/admin/fsck"
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+)
+
+type lockedBuffer struct {
+	mutex   sync.Mutex
+	content bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.content.Write(data)
+}
+
+// The test follows "Dead disk or machine" and then "All replicas of a key are lost" in docs/operations.md.
+func TestLostKeysListsKeysOfReplacedDisks(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *fixture) {
+		keys := f.putKeys("photo/", 2000, 100)
+		for _, node := range f.cluster.Volumes[:3] {
+			node.Kill()
+		}
+		for _, node := range f.cluster.Volumes[:3] {
+			node.FS = disktest.New()
+			node.Start()
+		}
+		time.Sleep(2 * time.Minute)
+
+		var output lockedBuffer
+		result, err := fsck.CheckCluster(t.Context(), f.admin, fsck.Options{LostKeys: &output, OnProgress: func(string) {}})
+		require.NoError(t, err)
+		var problemKeys []string
+		for _, problem := range result.Problems {
+			problemKeys = append(problemKeys, problem.Key)
+		}
+		unreadableCount := f.countUnreadableKeys(keys)
+		t.Logf("unreadable keys %d, LostKeyCount %d, keys in the truncated problem list %d, status %q",
+			unreadableCount, result.LostKeyCount, len(slices.Compact(slices.Sorted(slices.Values(problemKeys)))), f.getReport().Problems)
+		require.Equal(t, unreadableCount, strings.Count(output.content.String(), "\n"), "lines of --lost-keys")
+	})
+}
+
+func TestKeysOfSilentVolumesAreUnreachableNotLost(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		keys := f.putKeys("photo/", 5, 100)
+		f.cluster.Volumes[0].Kill()
+		time.Sleep(2 * protocol.DefaultVolumeLostTimeout)
+		require.Equal(t, operator.StateLost, f.getVolumeReport(f.cluster.Volumes[0]).State)
+		for _, node := range f.cluster.Volumes[1:] {
+			node.Kill()
+			node.FS = disktest.New()
+			node.Start()
+		}
+		time.Sleep(time.Minute)
+		result, err := fsck.CheckCluster(t.Context(), f.admin, fsck.Options{OnProgress: ignoreProgress})
+		require.NoError(t, err)
+		require.Zero(t, result.LostKeyCount)
+		require.Equal(t, len(keys), result.UnreachableKeyCount)
+	})
+}
