@@ -19,7 +19,8 @@ and a new cluster ID. The command previews what may be lost, and erases nothing.
 const recoveryInstructions = `Created cluster %s in %s. Next:
   1. Start this coordinator, and the others on empty data directories.
   2. Restart every volume with ZALSTORE_MOVE_TO_CLUSTER=%[1]s, then the gateways.
-  3. Run 'zalstore fsck --lost-keys FILE' and 'zalstore retained list'.`
+  3. When 'zalstore status' shows no volume as down or auditing, run
+     'zalstore retained recover >recovered.json' and 'zalstore fsck --lost-keys lost.json'.`
 
 func newRestoreCommand() *cobra.Command {
 	return newRecoveryCommand(recovery.RestoreBackup, &cobra.Command{

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/admin/retained"
+)
+
+func newRetainedRecoverCommand(cluster *clusterFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Copy the objects that the restored metadata lacks into a separate bucket",
+		Long: `Copy every retained write that is provably a whole object into the bucket
+recovered-CLUSTER_ID, and print a line of JSON for each write: its key, its copy
+or why there is none. No other bucket changes. Volumes cannot tell a live object
+from one that was deleted, overwritten or refused, so all of them are copied.
+
+The exit code is 0 only if every volume was searched and every write recovered.
+A repeated command copies only what is missing, and prints all lines again.`,
+		Example: `  zalstore retained recover >recovered.json`,
+		Args:    cobra.NoArgs,
+	}
+	output := addJSONFlag(command)
+	etagsPath := command.Flags().String("etags", "",
+		"`file` with the bucket, key and etag of large objects as lines of JSON, for those that are unproven")
+	command.RunE = cluster.withRestoredCluster(func(ctx context.Context, restored retained.Cluster, _ []string) (err error) {
+		var expected []retained.Entry
+		if *etagsPath != "" {
+			if expected, err = readEntryList(*etagsPath); err != nil {
+				return err
+			}
+		}
+		summary, err := restored.Recover(ctx, expected, func(entry retained.Entry) error { return output.printJSON(entry) })
+		if err != nil {
+			return err
+		}
+		progress.finish()
+		fmt.Fprintf(os.Stderr, "Recovered %v.\n", summary)
+		return summary.GetError()
+	})
+	return command
+}
+
+func newRetainedReinstateCommand(cluster *clusterFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "reinstate LIST",
+		Short: "Move the listed recovered objects back to their keys",
+		Long: `Move recovered objects back to their keys. LIST holds those lines of
+'zalstore retained recover' that the application's records confirm. A line may
+be given other "headers".
+
+A key changes only if it still has the version of the line's current_etag, or is
+absent if the line has none. An interrupted command can be repeated.`,
+		Example: `  zalstore retained reinstate confirmed.json`,
+		Args:    expectArguments(1, 1),
+	}
+	output := addJSONFlag(command)
+	confirmation := addYesFlag(command, output)
+	command.RunE = cluster.withRestoredCluster(func(ctx context.Context, restored retained.Cluster, arguments []string) error {
+		entries, err := readEntryList(arguments[0])
+		if err != nil {
+			return err
+		}
+		plan, err := retained.NewReinstatement(entries)
+		if err != nil {
+			return fmt.Errorf("%s: %w", arguments[0], err)
+		}
+		if err := confirmation.confirmPreview(ctx, plan, plan.FormatPreview()); err != nil {
+			return err
+		}
+		movedCount, err := restored.Reinstate(ctx, plan, func(refusal error) {
+			progress.finish()
+			fmt.Fprintln(os.Stderr, refusal)
+		})
+		if err != nil {
+			return err
+		} else if movedCount < plan.ObjectCount {
+			return fmt.Errorf("only %d of %d objects were reinstated", movedCount, plan.ObjectCount)
+		}
+		return output.printLine(plan, "Reinstated %d of %d objects.", movedCount, plan.ObjectCount)
+	})
+	return command
+}
+
+func readEntryList(path string) ([]retained.Entry, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	entries, err := retained.ReadList(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return entries, nil
+}
+
+func (f *clusterFlags) withRestoredCluster(run func(context.Context, retained.Cluster, []string) error) runFunction {
+	return func(command *cobra.Command, arguments []string) error {
+		return f.withOperator(func(_ context.Context, admin *operator.Client, _ []string) error {
+			return f.withStore(func(ctx context.Context, store *client.Client, _ []string) error {
+				return run(ctx, retained.Cluster{Admin: admin, Store: store, OnProgress: progress.showMessage}, arguments)
+			})(command, arguments)
+		})(command, arguments)
+	}
+}

@@ -1,0 +1,215 @@
+package retained
+
+import (
+	"context"
+	"crypto/md5"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/fsck"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Chunks do not say which of them make up an object. Three things can: the restored metadata, a completion record and
+// an ETag from the operator. Each gives a proof, whose digests the content is checked against while it is copied.
+
+type uploadName struct {
+	objectName
+	id uint64
+}
+
+// upload holds the retained chunks of a large put or a multipart upload.
+type upload struct {
+	uploadName
+	// parts maps a part ID and a chunk index to the writes of that chunk. Part 0 holds the completion records.
+	parts             map[uint64]map[uint32][]fsck.RetainedWrite
+	lastTransactionID protocol.TransactionID
+	// isCurrent means that the key's version in the restored metadata is this upload.
+	isCurrent bool
+}
+
+// proof lists the content of an object.
+type proof struct {
+	layout
+	// chunks holds the replicas of each chunk, in the order of the content.
+	chunks [][]*protocol.Replica
+}
+
+// collectUploadChunks keeps every chunk of an upload, unless the current version of its key names all of its replicas.
+// A part that the backup contains is live in an open upload, and belongs to the object as much as a later one.
+func (r *recovery) collectUploadChunks(ctx context.Context, writes []fsck.RetainedWrite) error {
+	var owners []*protocol.Owner
+	writes = slices.DeleteFunc(slices.Clone(writes), func(write fsck.RetainedWrite) bool {
+		return write.Owner.GetUploadId() == 0
+	})
+	for _, write := range writes {
+		owners = append(owners, write.Owner)
+	}
+	currentUploadIDs, err := r.reader.FindCurrentUploads(ctx, owners)
+	if err != nil {
+		return err
+	}
+	for index, write := range writes {
+		owner := write.Owner
+		isCurrent := currentUploadIDs[index] == owner.UploadId
+		if isCurrent && !write.HasDeadReplica {
+			continue
+		}
+		name := uploadName{objectName{owner.Bucket, owner.Key}, owner.UploadId}
+		if r.uploads[name] == nil {
+			r.uploads[name] = &upload{uploadName: name, parts: map[uint64]map[uint32][]fsck.RetainedWrite{}}
+		}
+		u := r.uploads[name]
+		if u.parts[owner.PartId] == nil {
+			u.parts[owner.PartId] = map[uint32][]fsck.RetainedWrite{}
+		}
+		write.Owner = nil // The upload has the names once.
+		u.parts[owner.PartId][owner.ChunkIndex] = append(u.parts[owner.PartId][owner.ChunkIndex], write)
+		u.lastTransactionID, u.isCurrent = write.TransactionID, isCurrent
+	}
+	return nil
+}
+
+func (r *recovery) recoverUpload(ctx context.Context, u *upload) error {
+	entry := Entry{
+		Bucket: u.bucket, Key: u.key, UploadID: protocol.FormatUploadID(u.id),
+		Transaction: protocol.FormatTransactionID(u.lastTransactionID),
+	}
+	prove := r.proveByETag
+	if len(u.parts[0]) > 0 {
+		prove = r.proveByRecord
+	}
+	p, err := prove(ctx, u)
+	// The metadata comes last, because two restores of one backup assign the same upload IDs.
+	if err != nil && u.isCurrent {
+		p, err = r.proveByMetadata(ctx, u)
+	}
+	if err != nil {
+		return r.reportFailure(entry, err)
+	}
+	return r.recoverObject(ctx, entry, entry.UploadID+"-"+p.getETag(), func() (layout, io.Reader, error) {
+		return p.layout, r.newChunkReader(ctx, p.chunks), nil
+	})
+}
+
+// proveByMetadata completes the replicas that the restored metadata names with the copies that were made later.
+func (r *recovery) proveByMetadata(ctx context.Context, u *upload) (*proof, error) {
+	object, err := r.findObject(ctx, u.objectName)
+	if err != nil {
+		return nil, err
+	}
+	chunks, err := r.reader.ListChunks(ctx, u.bucket, u.key)
+	if err != nil {
+		return nil, err
+	}
+	if object == nil || len(chunks) == 0 || chunks[0].Owner.GetUploadId() != u.id {
+		return nil, newUnrecoverableError(StateUnreadable, "the key changed during the recovery")
+	}
+	p := &proof{layout: getLayout(object)}
+	for _, chunk := range chunks {
+		copies := listReplicas(u.parts[chunk.Owner.PartId][chunk.Owner.ChunkIndex]...)
+		p.chunks = append(p.chunks, append(copies, chunk.Replicas...))
+	}
+	return p, nil
+}
+
+// proveByRecord uses the last record. Earlier ones are those of completions that failed.
+func (r *recovery) proveByRecord(ctx context.Context, u *upload) (*proof, error) {
+	var last []fsck.RetainedWrite
+	for _, writes := range u.parts[0] {
+		if last == nil || writes[len(writes)-1].TransactionID > last[len(last)-1].TransactionID {
+			last = writes
+		}
+	}
+	payload, err := r.readChunk(ctx, listReplicas(last...))
+	if err != nil {
+		return nil, err
+	}
+	record, err := protocol.DecodeCompletionRecord(payload)
+	if err != nil {
+		return nil, unrecoverableError{StateUnproven, err}
+	}
+	p := &proof{layout: layout{isMultipart: record.IsMultipart, headers: map[string]string{}}}
+	for _, header := range record.Headers {
+		p.headers[header.Name] = header.Value
+	}
+	for _, part := range record.Parts {
+		chunks, size := u.listChunks(part.PartId)
+		if size != int64(part.Size) {
+			return nil, newUnrecoverableError(StateIncomplete, "part %d has %d consecutive bytes, expected %d",
+				part.Number, size, part.Size)
+		}
+		p.chunks = append(p.chunks, chunks...)
+		p.parts = append(p.parts, client.Part{Size: size, ETag: protocol.FormatETag(part.Digests.GetMd5(), 0)})
+	}
+	return p, nil
+}
+
+// listChunks returns the chunks of a part up to the first that is missing, and their size.
+func (u *upload) listChunks(partID uint64) (chunks [][]*protocol.Replica, size int64) {
+	for index := uint32(0); len(u.parts[partID][index]) > 0; index++ {
+		writes := u.parts[partID][index]
+		chunks, size = append(chunks, listReplicas(writes...)), size+int64(writes[0].Size)
+	}
+	return chunks, size
+}
+
+// proveByETag joins the last attempt of each part, and compares the result with the ETags that the operator expects.
+func (r *recovery) proveByETag(ctx context.Context, u *upload) (*proof, error) {
+	expectedETags := r.expectedETags[u.objectName]
+	if len(expectedETags) == 0 {
+		return nil, newUnrecoverableError(StateUnproven, "the upload has no completion record, so it may be unfinished; "+
+			"--etags can prove it complete")
+	}
+	p, partIDs := &proof{}, slices.Sorted(maps.Keys(u.parts))
+	for index, partID := range partIDs {
+		if index+1 < len(partIDs) && schema.GetPartNumber(partIDs[index+1]) == schema.GetPartNumber(partID) {
+			continue
+		}
+		chunks, size := u.listChunks(partID)
+		digest := md5.New()
+		if _, err := io.Copy(digest, r.newChunkReader(ctx, chunks)); err != nil {
+			return nil, err
+		}
+		p.chunks = append(p.chunks, chunks...)
+		p.parts = append(p.parts, client.Part{Size: size, ETag: protocol.FormatETag(digest.Sum(nil), 0)})
+	}
+	if len(p.parts) == 1 && slices.Contains(expectedETags, p.getETag()) {
+		return p, nil
+	}
+	if p.isMultipart = true; slices.Contains(expectedETags, p.getETag()) {
+		return p, nil
+	}
+	return nil, newUnrecoverableError(StateIncomplete, "the %d retained parts have none of the ETags %q",
+		len(p.parts), expectedETags)
+}
+
+// chunkReader concatenates chunks, and holds one at a time.
+type chunkReader struct {
+	read    func([]*protocol.Replica) ([]byte, error)
+	chunks  [][]*protocol.Replica
+	content []byte
+}
+
+func (r *recovery) newChunkReader(ctx context.Context, chunks [][]*protocol.Replica) io.Reader {
+	read := func(replicas []*protocol.Replica) ([]byte, error) { return r.readChunk(ctx, replicas) }
+	return &chunkReader{read: read, chunks: chunks}
+}
+
+func (c *chunkReader) Read(destination []byte) (byteCount int, err error) {
+	if len(c.content) == 0 {
+		if len(c.chunks) == 0 {
+			return 0, io.EOF
+		}
+		if c.content, err = c.read(c.chunks[0]); err != nil {
+			return 0, err
+		}
+		c.chunks = c.chunks[1:]
+	}
+	byteCount = copy(destination, c.content)
+	c.content = c.content[byteCount:]
+	return byteCount, nil
+}
