@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -66,5 +67,17 @@ func TestManualUsesExistingCommandsAndFlags(t *testing.T) {
 		for _, flag := range regexp.MustCompile(`--([a-z-]+)`).FindAllStringSubmatch(match[1], -1) {
 			require.NotNil(t, command.Flag(flag[1]), "flag %s in %q", flag[0], match[0])
 		}
+		// A name without arguments only mentions the command.
+		command.Flags().VisitAll(func(flag *pflag.Flag) {
+			if len(arguments) > 0 && flag.Annotations[cobra.BashCompOneRequiredFlag] != nil {
+				require.Contains(t, match[1], "--"+flag.Name, "required flag")
+			}
+		})
 	}
+}
+
+func TestReadmePutsExistingFile(t *testing.T) {
+	match := regexp.MustCompile(`zalstore put (\S+)`).FindStringSubmatch(readPage(t, "../README.md"))
+	require.NotNil(t, match)
+	require.FileExists(t, filepath.Join("..", "..", match[1]))
 }

@@ -5,6 +5,7 @@ package deployment
 import (
 	"debug/elf"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/admin/devcluster"
@@ -82,6 +84,24 @@ func verifyUnit(t *testing.T, root, unitPath string) {
 	require.NotContains(t, result.Stderr, "zalstore")
 }
 
+func requireWorkingLinks(t *testing.T, directory string) {
+	t.Helper()
+	linkPattern, linkCount := regexp.MustCompile(`\]\(([^):#]+)[)#]`), 0
+	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".md" {
+			return err
+		}
+		page, err := os.ReadFile(path)
+		for _, match := range linkPattern.FindAllStringSubmatch(string(page), -1) {
+			linkCount++
+			_, err := os.Stat(filepath.Join(filepath.Dir(path), match[1]))
+			assert.NoError(t, err, "link in %s", path)
+		}
+		return err
+	}))
+	require.Positive(t, linkCount)
+}
+
 func TestReleaseArchiveRunsInitializedCluster(t *testing.T) {
 	t.Parallel()
 	root, unpacked := t.TempDir(), t.TempDir()
@@ -90,6 +110,7 @@ func TestReleaseArchiveRunsInitializedCluster(t *testing.T) {
 	executable := filepath.Join(root, "usr/local/bin/zalstore")
 	runTool(t, "install", "-D", filepath.Join(unpacked, "zalstore"), executable)
 
+	requireWorkingLinks(t, unpacked)
 	binary, err := elf.Open(executable)
 	require.NoError(t, err)
 	defer binary.Close()
