@@ -132,7 +132,9 @@ func TestRestoreErasesNothingAndReportsLostKeys(t *testing.T) {
 	_, err := cluster.NewClient().Get(t.Context(), "photos", "deleted", nil)
 	require.ErrorIs(t, err, client.ErrUnreadable)
 	lostKeysPath := filepath.Join(t.TempDir(), "lost.json")
-	require.Contains(t, cluster.Run("fsck", "--lost-keys", lostKeysPath).Stdout, "Keys whose content is lost: 1")
+	check := cluster.Run("fsck", "--lost-keys", lostKeysPath)
+	requireFailure(t, check, exitContentLost, "content is lost")
+	require.Contains(t, check.Stdout, "Keys whose content is lost: 1")
 	require.Regexp(t, `^{.*"key":"deleted".*}\n$`, string(readFile(t, lostKeysPath)))
 
 	// The deletion queues free a new replica but no earlier one, and the scrubber frees none.
@@ -302,6 +304,8 @@ func TestRecoverFromCurrentSurvivorLosesNothing(t *testing.T) {
 	survivor.Kill()
 	load.StopAndVerify()
 	cluster.MustRun("fsck", "--deep")
+	survivor.Restart()
+	cluster.MustRun("dump", "metadata", oldDirectory) // The new coordinator locks no file of the old directory.
 	require.Equal(t, oldHashes, hashFiles(t, oldDirectory))
 }
 

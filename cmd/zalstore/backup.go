@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -15,6 +17,7 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Copy the metadata of a running cluster into a file",
 		Long: `Copy the metadata, from a follower if there is one, into a new FILE, and verify it.
+If the copy from one coordinator is damaged, the next one is used.
 The backup has every write that was acknowledged before the command started.
 
 It holds the secrets of the access keys, and no object content.`,
@@ -30,11 +33,15 @@ It holds the secrets of the access keys, and no object content.`,
 		if err != nil {
 			return err
 		}
+		progress.finish()
+		for _, failure := range summary.RejectedSources {
+			fmt.Fprintf(os.Stderr, "Warning: used another coordinator, because this failed: %s\n", failure)
+		}
 		return printBackupSummary(output, arguments[0], summary)
 	})
 	command.AddCommand(&cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check a backup's checksum and read every row in it; needs no cluster",
+		Short: "Read every row of a backup and restore it in memory; needs no cluster",
 		Args:  expectArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			summary, err := backup.VerifyFile(command.Context(), arguments[0], progress.showMessage)

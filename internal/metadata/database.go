@@ -69,6 +69,7 @@ func newPebbleOptions(options *Options, failure *failureLatch) *pebble.Options {
 		EventListener:               &pebble.EventListener{},
 	}
 	result.Experimental.CompactionScheduler = &compactionScheduler{failure: failure}
+	result.DisableAutomaticCompactions = options.DisablesCompactions
 	result.TargetFileSizes[0] = 8 << 20
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(upperBloomBitsPerKey) // Deeper levels inherit it.
 	result.Levels[len(result.Levels)-1].FilterPolicy = bloom.FilterPolicy(bottomBloomBitsPerKey)

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
@@ -25,13 +24,6 @@ type dumpedRow struct {
 }
 
 type dumpedFields map[string]any
-
-// dumpedMessage makes package json use the protobuf JSON mapping.
-type dumpedMessage struct{ proto.Message }
-
-func (d dumpedMessage) MarshalJSON() ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(d.Message)
-}
 
 // Dump writes the flushed rows of the store in directory, which must not be open, as one JSON object per line. It omits
 // the secrets of access keys.
@@ -65,7 +57,7 @@ func (r *reader) describeRows(emit func(dumpedRow)) {
 		emit(dumpedRow{"volume_counters", dumpedFields{"volume_id": id}, describeCounters(replayed.Counters[id])})
 	}
 	for _, prepare := range replayed.ListInDoubt() {
-		emit(dumpedRow{"in_doubt", nil, dumpedMessage{prepare}})
+		emit(dumpedRow{"in_doubt", nil, protocol.JSONMessage{Message: prepare}})
 	}
 }
 
@@ -73,9 +65,9 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 	decode := func(result interface {
 		schema.Record
 		proto.Message
-	}) dumpedMessage {
+	}) protocol.JSONMessage {
 		schema.CheckRow(r, key, result.UnmarshalVT(value))
-		return dumpedMessage{result}
+		return protocol.JSONMessage{Message: result}
 	}
 	switch key[0] {
 	case schema.TableState:
@@ -92,19 +84,20 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 		return dumpedRow{"bucket", nil, decode(&metadatapb.Bucket{})}
 	case schema.TableChunk:
 		chunk, _ := schema.DecodeChunk(r, key, value)
-		return dumpedRow{"chunk", describeOwner(key), dumpedMessage{chunk.ToMessage()}}
+		return dumpedRow{"chunk", describeOwner(key), protocol.JSONMessage{Message: chunk.ToMessage()}}
 	case schema.TableDamaged:
 		return dumpedRow{"damaged", describeReplica(key), describeOwner(value)}
 	case schema.TableGeneration:
 		return dumpedRow{"generation", nil, decode(&metadatapb.Generation{})}
 	case schema.TableUploadListing:
 		fields := dumpedFields{"bucket_id": schema.ParseFirstUint64(key), "key": schema.ParseUploadListingKey(key),
-			"upload_id": schema.ParseLastUint64(key)}
+			"upload_id": protocol.FormatUploadID(schema.ParseLastUint64(key))}
 		return dumpedRow{"upload_listing", fields, nil}
 	case schema.TableObject:
 		return dumpedRow{"object", describeOwner(key), r.describeObject(key, value)}
 	case schema.TablePart:
-		return dumpedRow{"part", dumpedFields{"upload_id": schema.ParseFirstUint64(key)}, decode(&metadatapb.Part{})}
+		fields := dumpedFields{"upload_id": protocol.FormatUploadID(schema.ParseFirstUint64(key))}
+		return dumpedRow{"part", fields, decode(&metadatapb.Part{})}
 	case schema.TableDeletionQueue:
 		return r.describeQueueRow(key, value)
 	case schema.TableOutcome:
@@ -124,13 +117,13 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 }
 
 func describeOwner(ownerKey []byte) dumpedFields {
-	return dumpedFields{"owner": dumpedMessage{schema.ParseOwnerKey(ownerKey)}}
+	return dumpedFields{"owner": protocol.JSONMessage{Message: schema.ParseOwnerKey(ownerKey)}}
 }
 
 func describeReplica(key []byte) dumpedFields {
 	replica := &protocol.Replica{VolumeId: protocol.VolumeID(schema.ParseFirstUint32(key)),
 		TransactionId: protocol.TransactionID(schema.ParseLastUint64(key))}
-	return dumpedFields{"replica": dumpedMessage{replica}}
+	return dumpedFields{"replica": protocol.JSONMessage{Message: replica}}
 }
 
 func describeCounters(counters schema.VolumeCounters) dumpedFields {
@@ -149,12 +142,12 @@ func (r *reader) describeObject(key, value []byte) dumpedFields {
 	var err error
 	object.Headers, err = row.DecodeHeaders()
 	schema.CheckRow(r, key, err)
-	fields := dumpedFields{"object": dumpedMessage{object}}
+	fields := dumpedFields{"object": protocol.JSONMessage{Message: object}}
 	switch row.Kind {
 	case schema.ObjectSingleChunk:
-		fields["chunk"] = dumpedMessage{row.Chunk.ToMessage()}
+		fields["chunk"] = protocol.JSONMessage{Message: row.Chunk.ToMessage()}
 	case schema.ObjectUploaded:
-		fields["upload_id"] = row.UploadID
+		fields["upload_id"] = protocol.FormatUploadID(row.UploadID)
 	}
 	return fields
 }
@@ -167,7 +160,7 @@ func (r *reader) describeQueueRow(key, value []byte) dumpedRow {
 		dumpedFields{
 			"has_grace": schema.QueueKind(key[1+4]) == schema.QueueAfterGrace, "position": schema.ParseLastUint64(key),
 		},
-		dumpedFields{"replica": dumpedMessage{replica}, "queued_log_time": queuedLogTime},
+		dumpedFields{"replica": protocol.JSONMessage{Message: replica}, "queued_log_time": queuedLogTime},
 	}
 }
 
@@ -183,7 +176,7 @@ func (r *reader) describeOutcomeRow(key, value []byte) dumpedRow {
 	return dumpedRow{
 		"outcome",
 		dumpedFields{"generation_id": generationID, "position": position},
-		dumpedFields{"request_id": hex.EncodeToString(requestID), "outcome": dumpedMessage{outcome},
+		dumpedFields{"request_id": hex.EncodeToString(requestID), "outcome": protocol.JSONMessage{Message: outcome},
 			"expiry_log_time": expiryLogTime},
 	}
 }

@@ -28,8 +28,10 @@ type Options struct {
 	Directory string
 	// CacheBytes bounds the block cache and the row cache together, and scales the memtables.
 	CacheBytes int64
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// DisablesCompactions is for a store that is open only briefly, and must write no more than it applies.
+	DisablesCompactions bool
+	Logger              *slog.Logger
+	Registerer          prometheus.Registerer
 	// OnEffects is called at the end of Apply and RestoreCheckpoint, when their changes are visible to readers.
 	OnEffects func(*state.Effects)
 

@@ -14,18 +14,17 @@ import (
 // ID from the lost interval names no upload of the restored cluster.
 const successorIDGap = 1 << 36
 
-// VerifyCheckpoint reads every row of the checkpoint in directory, which checks the block checksums, and returns the
-// number of objects.
+// VerifyCheckpoint decodes every row of the checkpoint in directory, and returns the number of objects.
 func VerifyCheckpoint(fs vfs.FS, directory string) (objectCount uint64, err error) {
 	err = inspectDirectory(newInspectionOptions(fs, directory), directory, func(r *reader) {
 		if schema.GetState(r).AppliedIndex == 0 {
 			r.RecordError(errors.New("it has no applied state"))
 		}
-		for key := range r.ScanRange(nil, nil) {
-			if key[0] == schema.TableObject {
+		r.describeRows(func(row dumpedRow) {
+			if row.Table == "object" {
 				objectCount++
 			}
-		}
+		})
 	})
 	return objectCount, err
 }

@@ -1,3 +1,4 @@
+// Package backup copies the metadata of a running cluster into one file, and verifies such files.
 package backup
 
 import (
@@ -7,158 +8,85 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
+	"slices"
 
-	"github.com/zeebo/xxh3"
-	"golang.org/x/time/rate"
-
+	"github.com/zalvora/zalstore/internal/admin/backup/backupfile"
 	"github.com/zalvora/zalstore/internal/admin/operator"
-	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/disk"
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
-	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-const (
-	// copyBytesPerSecond leaves most of the source's disk and network to its log and its lookups.
-	copyBytesPerSecond = 128 << 20
-	// sourceTimeout bounds the search for a coordinator that provides a checkpoint, and openTimeout one attempt.
-	sourceTimeout = 2 * time.Minute
-	openTimeout   = 30 * time.Second
-	// partTimeout bounds the attempts to read one part of a file.
-	partTimeout = 15 * time.Second
-)
-
-// Create writes a backup to path, which must not exist. The file appears only once it is durable and verified.
+// Create writes a backup to path, which must not exist. The file appears only once it is durable and verified. If a
+// coordinator fails or its metadata is damaged, the next one is used.
 func Create(ctx context.Context, admin *operator.Client, path string, onProgress operator.ProgressFunc) (*Summary, error) {
 	if _, err := os.Lstat(path); err == nil {
 		return nil, fmt.Errorf("%s already exists; choose a new file name", path)
 	}
-	temporary, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+disk.TemporarySuffix)
-	if err != nil {
-		return nil, fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
-	}
-	defer os.Remove(temporary.Name())
-	defer temporary.Close()
-
-	source, err := openSource(ctx, admin, onProgress)
+	addresses, err := listSources(ctx, admin)
 	if err != nil {
 		return nil, err
 	}
-	writeContent := func(output io.Writer) error { return source.copyFiles(ctx, output, onProgress) }
-	if err := errors.Join(encodeFile(temporary, &source.header, writeContent), temporary.Sync()); err != nil {
-		return nil, fmt.Errorf("copy the metadata from %s: %w", source.address, err)
+	rejectedSources := map[string]string{}
+	var failures error
+	for len(addresses) > 0 {
+		address, summary, err := createFromFirstSource(ctx, admin, addresses, path, onProgress)
+		if err == nil {
+			summary.Source, summary.RejectedSources = address, rejectedSources
+			return summary, nil
+		}
+		failures = errors.Join(failures, err)
+		if _, isSourceError := errors.AsType[sourceError](err); !isSourceError || ctx.Err() != nil {
+			break
+		}
+		rejectedSources[address] = err.Error()
+		addresses = slices.DeleteFunc(addresses, func(other string) bool { return other == address })
 	}
-	summary, err := VerifyFile(ctx, temporary.Name(), onProgress)
-	if err != nil {
-		return nil, fmt.Errorf("verify the metadata from %s: %w", source.address, err)
-	}
-	summary.Source = source.address
-	if err := os.Rename(temporary.Name(), path); err != nil {
-		return nil, err
-	}
-	return summary, disk.SyncDirectory(disk.OS, filepath.Dir(path))
+	return nil, failures
 }
 
-// source is a checkpoint that a coordinator offers.
-type source struct {
-	address      string
-	peer         rpc.Peer
-	checkpointID uint64
-	header       Header
-}
-
-// openSource prefers the followers, to spare the leader.
-func openSource(ctx context.Context, admin *operator.Client, onProgress operator.ProgressFunc) (opened *source, err error) {
+// listSources returns the healthy coordinators, with the leader last to spare it.
+func listSources(ctx context.Context, admin *operator.Client) (addresses []string, err error) {
 	report, err := admin.GetReport(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var addresses []string
 	for _, coordinator := range report.Coordinators {
 		if coordinator.State == operator.StateFollower {
 			addresses = append(addresses, coordinator.Address)
 		}
 	}
-	addresses = append(addresses, report.Leader)
-
-	ctx, cancel := context.WithTimeoutCause(ctx, sourceTimeout, errors.New("no coordinator provided a checkpoint"))
-	defer cancel()
-	err = operator.WaitUntil(ctx, func() (err error) {
-		for _, address := range addresses {
-			onProgress("requesting a checkpoint from " + address)
-			opened = &source{address: address, peer: admin.RPC.GetPeer(address)}
-			if err = opened.openCheckpoint(ctx); err == nil {
-				break
-			}
-		}
-		return err
-	})
-	return opened, err
+	return append(addresses, report.Leader), nil
 }
 
-func (s *source) openCheckpoint(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, openTimeout)
-	defer cancel()
-	// After a linearizable read, the source has applied every write that was acknowledged before it (R8).
-	startTime := time.Now().UTC().Truncate(time.Second)
-	query := &protocol.Query{
-		SupportedVersion: protocol.SupportedClusterVersion,
-		Operation:        &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{OmitCors: true}},
-	}
-	if _, err := protocol.MethodQuery.Call(ctx, s.peer, query); err != nil {
-		return err
-	}
-	view, err := protocol.MethodGetView.Call(ctx, s.peer, &protocol.ViewRequest{})
+func createFromFirstSource(
+	ctx context.Context, admin *operator.Client, addresses []string, path string, onProgress operator.ProgressFunc,
+) (sourceAddress string, _ *Summary, _ error) {
+	temporary, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+disk.TemporarySuffix)
 	if err != nil {
-		return err
+		return "", nil, fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
 	}
-	checkpoint, err := consensuspb.MethodOpenCheckpoint.Call(ctx, s.peer, &consensuspb.OpenCheckpointRequest{ClusterId: view.ClusterId, IsBackup: true})
+	defer os.Remove(temporary.Name())
+	defer temporary.Close()
+
+	source, err := openSource(ctx, admin, addresses, onProgress)
 	if err != nil {
-		return err
+		return "", nil, err
 	}
-	s.checkpointID = checkpoint.Id
-	s.header = Header{ClusterID: view.ClusterId, Coordinators: view.CoordinatorAddresses, Created: startTime, AppliedIndex: checkpoint.Applied.GetIndex()}
-	for _, file := range checkpoint.Files {
-		s.header.Files = append(s.header.Files, FileInfo{Name: file.Name, Size: file.Size})
+	writeContent := func(output io.Writer) error { return source.copyFiles(ctx, output, onProgress) }
+	if err := errors.Join(backupfile.Encode(temporary, &source.header, writeContent), temporary.Sync()); err != nil {
+		return source.address, nil, fmt.Errorf("copy the metadata from %s: %w", source.address, err)
 	}
-	return nil
-}
-
-func (s *source) copyFiles(ctx context.Context, output io.Writer, onProgress operator.ProgressFunc) error {
-	limiter := rate.NewLimiter(copyBytesPerSecond, rpc.MaxPayloadBytes)
-	copiedBytes, totalBytes := int64(0), s.header.getContentBytes()
-	for fileIndex, file := range s.header.Files {
-		request := &consensuspb.ReadCheckpointRequest{CheckpointId: s.checkpointID, FileIndex: uint32(fileIndex)}
-		for request.Offset < file.Size {
-			part, err := s.readPart(ctx, request)
-			if err != nil {
-				return err
-			}
-			byteCount, err := output.Write(part.Bytes())
-			part.Release()
-			if err := errors.Join(err, limiter.WaitN(ctx, byteCount)); err != nil {
-				return err
-			}
-			request.Offset, copiedBytes = request.Offset+int64(byteCount), copiedBytes+int64(byteCount)
-			onProgress(formatProgress("copying from "+s.address, copiedBytes, totalBytes))
-		}
+	file, err := backupfile.Open(ctx, temporary.Name(), onProgress)
+	if err != nil {
+		return source.address, nil, err
 	}
-	return nil
-}
-
-func (s *source) readPart(ctx context.Context, request *consensuspb.ReadCheckpointRequest) (part *buffer.Buffer, err error) {
-	ctx, cancel := context.WithTimeout(ctx, partTimeout)
-	defer cancel()
-	err = operator.WaitUntil(ctx, func() error {
-		response, payload, err := consensuspb.MethodReadCheckpoint.CallWithPayload(ctx, s.peer, request, nil)
-		if err == nil && xxh3.Hash(payload.Bytes()) != response.Checksum {
-			payload.Release()
-			return fmt.Errorf("offset %d of checkpoint file %d fails its checksum", request.Offset, request.FileIndex)
-		}
-		part = payload
-		return err
-	})
-	return part, err
+	defer file.Close()
+	// The checksums of the transfer and of the file have matched, so any damage is the source's.
+	summary, err := verifyMetadata(ctx, file, onProgress)
+	if err != nil {
+		return source.address, nil, sourceError{fmt.Errorf("metadata of %s is damaged: %w", source.address, err)}
+	}
+	if err := os.Rename(temporary.Name(), path); err != nil {
+		return source.address, nil, err
+	}
+	return source.address, summary, disk.SyncDirectory(disk.OS, filepath.Dir(path))
 }

@@ -10,9 +10,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/zalvora/zalstore/internal/admin/backup"
+	"github.com/zalvora/zalstore/internal/admin/backup/backupfile"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/chunkstore"
@@ -110,7 +109,7 @@ func dumpLog(fs vfs.FS, directory string, output io.Writer) error {
 		if accessKey := command.GetMutation().GetCreateAccessKey().GetAccessKey(); accessKey != nil {
 			accessKey.Secret = ""
 		}
-		return protojson.MarshalOptions{UseProtoNames: true}.Marshal(&command)
+		return json.Marshal(protocol.JSONMessage{Message: &command})
 	})
 }
 
@@ -123,10 +122,22 @@ func dumpMetadata(fs vfs.FS, dataDirectory string, output io.Writer) error {
 }
 
 func dumpBackup(ctx context.Context, path string, output io.Writer) error {
-	file, err := backup.Open(ctx, path, func(string) {})
+	file, err := backupfile.Open(ctx, path, func(string) {})
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return file.Dump(ctx, output)
+	const directory = "/checkpoint"
+	fs := backupfile.NewOverlayFS()
+	if err := file.Extract(ctx, fs, directory); err != nil {
+		return err
+	}
+	header := struct {
+		ClusterID string `json:"cluster_id"`
+		backupfile.Header
+	}{protocol.FormatClusterID(file.ClusterID), file.Header}
+	if err := json.NewEncoder(output).Encode(header); err != nil {
+		return err
+	}
+	return metadata.DumpCheckpoint(fs, directory, output)
 }

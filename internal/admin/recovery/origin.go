@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/zalvora/zalstore/internal/admin/backup"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/consensus"
@@ -30,7 +29,9 @@ type origin struct {
 
 // openOrigin opens the store in stagingDirectory and has fill complete it.
 func openOrigin(fs vfs.FS, stagingDirectory string, fill func(*origin) error) (*origin, error) {
-	store, err := metadata.Open(metadata.Options{FS: fs, Directory: fs.PathJoin(stagingDirectory, coordinator.MetadataDirectoryName)})
+	store, err := metadata.Open(metadata.Options{
+		FS: fs, Directory: fs.PathJoin(stagingDirectory, coordinator.MetadataDirectoryName), DisablesCompactions: true,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -39,25 +40,6 @@ func openOrigin(fs vfs.FS, stagingDirectory string, fill func(*origin) error) (*
 		return nil, errors.Join(err, store.Close())
 	}
 	return opened, nil
-}
-
-// RestoreBackup creates a cluster from the backup at path.
-func RestoreBackup(ctx context.Context, config Config, path string) (*Plan, error) {
-	file, err := backup.Open(ctx, path, config.OnProgress)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return createCluster(ctx, config, func(stagingDirectory string) (*origin, error) {
-		checkpointDirectory := config.FS.PathJoin(stagingDirectory, "checkpoint")
-		if err := file.Extract(ctx, config.FS, checkpointDirectory); err != nil {
-			return nil, err
-		}
-		return openOrigin(config.FS, stagingDirectory, func(opened *origin) error {
-			opened.cluster, opened.backupTime = &consensuspb.Cluster{ClusterId: file.ClusterID, InitialMembers: file.Coordinators}, file.Created
-			return opened.store.RestoreCheckpoint(checkpointDirectory)
-		})
-	})
 }
 
 // RecoverCoordinator creates a cluster from the metadata and the whole log of the stopped coordinator in oldDirectory.
@@ -76,9 +58,11 @@ func RecoverCoordinator(ctx context.Context, config Config, oldDirectory string)
 	defer lock.Close()
 	return createCluster(ctx, config, func(stagingDirectory string) (*origin, error) {
 		config.OnProgress("copying " + oldDirectory)
-		// Hard links are safe, because neither Pebble nor the log changes the content of a file that it found.
+		// Neither Pebble nor the log changes the content of a file that it found, but a lock applies to all links.
+		skipLock := vfs.CloneSkip(func(path string) bool { return fs.PathBase(path) == "LOCK" })
 		for _, name := range []string{coordinator.MetadataDirectoryName, coordinator.ConsensusDirectoryName} {
-			if _, err := vfs.Clone(fs, fs, fs.PathJoin(oldDirectory, name), fs.PathJoin(stagingDirectory, name), vfs.CloneTryLink, vfs.CloneSync); err != nil {
+			source, destination := fs.PathJoin(oldDirectory, name), fs.PathJoin(stagingDirectory, name)
+			if _, err := vfs.Clone(fs, fs, source, destination, vfs.CloneTryLink, vfs.CloneSync, skipLock); err != nil {
 				return nil, err
 			}
 		}

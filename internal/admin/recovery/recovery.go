@@ -36,6 +36,9 @@ type Config struct {
 	// ConfirmPlan is called before anything but the staging directory changes. Its error cancels the recovery.
 	ConfirmPlan func(*Plan) error
 	OnProgress  func(message string)
+
+	// isOffline leaves Client unused. It requires SkipsFence.
+	isOffline bool
 }
 
 // createCluster makes config.DataDirectory that of a member of a new cluster, with the metadata that load provides.
@@ -87,8 +90,11 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 	if err != nil {
 		return nil, err
 	}
-	config.OnProgress("contacting the old coordinators and witnesses")
-	predecessor := successor.ProbePredecessor(ctx)
+	var predecessor restore.PredecessorStatus
+	if !config.isOffline {
+		config.OnProgress("contacting the old coordinators and witnesses")
+		predecessor = successor.ProbePredecessor(ctx)
+	}
 	if predecessor.HasMajority {
 		return nil, fmt.Errorf("cluster %016x has not lost its majority: the coordinators %q are running", source.cluster.ClusterId, predecessor.RunningMembers)
 	}

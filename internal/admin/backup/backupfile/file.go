@@ -1,5 +1,5 @@
-// Package backup copies the metadata of a running cluster into one file, and reads such files.
-package backup
+// Package backupfile writes and reads the file that holds a backup of the metadata.
+package backupfile
 
 import (
 	"bytes"
@@ -46,15 +46,16 @@ type FileInfo struct {
 	Size int64  `json:"size"`
 }
 
-func (h *Header) getContentBytes() (totalBytes int64) {
+// GetContentBytes returns the total size of Files.
+func (h *Header) GetContentBytes() (totalBytes int64) {
 	for _, file := range h.Files {
 		totalBytes += file.Size
 	}
 	return totalBytes
 }
 
-// encodeFile writes a backup, whose files writeContent supplies, to output.
-func encodeFile(output io.Writer, header *Header, writeContent func(io.Writer) error) error {
+// Encode writes a backup, whose files writeContent supplies, to output.
+func Encode(output io.Writer, header *Header, writeContent func(io.Writer) error) error {
 	encodedHeader, err := json.Marshal(header)
 	if err != nil {
 		return err
@@ -96,6 +97,11 @@ func Open(ctx context.Context, path string, onProgress func(message string)) (*F
 	return f, nil
 }
 
+// GetSize returns the size of the file in bytes.
+func (f *File) GetSize() int64 {
+	return f.size
+}
+
 // Close releases the file.
 func (f *File) Close() error {
 	return f.file.Close()
@@ -125,7 +131,7 @@ func (f *File) readHeader() error {
 		return err
 	}
 	f.contentOffset = prefixBytes + headerBytes
-	if expected := f.contentOffset + f.getContentBytes() + sha256.Size; f.size != expected {
+	if expected := f.contentOffset + f.GetContentBytes() + sha256.Size; f.size != expected {
 		return fmt.Errorf("it is truncated or damaged: it has %d bytes, expected %d", f.size, expected)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package backup
+package backupfile
 
 import (
 	"context"
@@ -12,11 +12,12 @@ import (
 
 const progressInterval = 100 * time.Millisecond
 
-func formatProgress(activity string, doneBytes, totalBytes int64) string {
+// FormatProgress returns a line such as "copying: 1 GiB of 3 GiB".
+func FormatProgress(activity string, doneBytes, totalBytes int64) string {
 	return fmt.Sprintf("%s: %s of %s", activity, humanize.IBytes(uint64(min(doneBytes, totalBytes))), humanize.IBytes(uint64(totalBytes)))
 }
 
-// progressReader reports the reads of one pass over a backup, and fails them once ctx is done.
+// progressReader reports the reads of a backup, and fails them once ctx is done.
 type progressReader struct {
 	ctx       context.Context
 	backup    *File
@@ -33,7 +34,9 @@ func (r *progressReader) ReadAt(destination []byte, offset int64) (int, error) {
 	if err := context.Cause(r.ctx); err != nil {
 		return 0, err
 	}
-	readBytes := r.readBytes.Add(int64(len(destination)))
-	r.limiter.Do(func() { r.backup.onProgress(formatProgress(r.activity, readBytes, r.backup.size)) })
+	readBytes, size := r.readBytes.Add(int64(len(destination))), r.backup.size
+	r.limiter.Do(func() {
+		r.backup.onProgress(FormatProgress(fmt.Sprintf("%s, pass %d", r.activity, readBytes/size+1), readBytes%size, size))
+	})
 	return r.backup.file.ReadAt(destination, offset)
 }

@@ -1,0 +1,44 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/admin/backup/backupfile"
+	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Summary describes a verified backup. Its JSON form is the output of 'zalstore backup --json'.
+type Summary struct {
+	ClusterID    string    `json:"cluster_id"`
+	Created      time.Time `json:"created"`
+	AppliedIndex uint64    `json:"applied_index"`
+	ObjectCount  uint64    `json:"object_count"`
+	Size         int64     `json:"size"`
+	// Source is the coordinator from which Create copied the backup.
+	Source string `json:"source,omitempty"`
+	// RejectedSources holds the error of each coordinator whose copy failed or was damaged.
+	RejectedSources map[string]string `json:"rejected_sources,omitempty"`
+}
+
+// VerifyFile checks the checksum of the backup at path, decodes every row in it, and restores it in memory.
+func VerifyFile(ctx context.Context, path string, onProgress func(message string)) (*Summary, error) {
+	file, err := backupfile.Open(ctx, path, onProgress)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return verifyMetadata(ctx, file, onProgress)
+}
+
+func verifyMetadata(ctx context.Context, file *backupfile.File, onProgress func(message string)) (*Summary, error) {
+	objectCount, err := recovery.RehearseRestore(ctx, file, onProgress)
+	if err != nil {
+		return nil, err
+	}
+	return &Summary{
+		ClusterID: protocol.FormatClusterID(file.ClusterID), Created: file.Created, AppliedIndex: file.AppliedIndex,
+		ObjectCount: objectCount, Size: file.GetSize(),
+	}, nil
+}

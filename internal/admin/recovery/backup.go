@@ -1,0 +1,58 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/zalvora/zalstore/internal/admin/backup/backupfile"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/metadata"
+)
+
+// RestoreBackup creates a cluster from the backup at path.
+func RestoreBackup(ctx context.Context, config Config, path string) (*Plan, error) {
+	file, err := backupfile.Open(ctx, path, config.OnProgress)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return restoreFile(ctx, config, file)
+}
+
+// RehearseRestore takes every step of RestoreBackup that depends on the file, in memory and without the network. It also
+// decodes every row, which a restore leaves to later reads, and returns the number of objects.
+func RehearseRestore(ctx context.Context, file *backupfile.File, onProgress func(string)) (objectCount uint64, err error) {
+	const address, rowsDirectory = "127.0.0.1:1", "/rows"
+	fs := backupfile.NewOverlayFS()
+	if _, err := restoreFile(ctx, Config{
+		FS: fs, DataDirectory: "/rehearsal", Coordinators: []string{address}, Address: address, SkipsFence: true,
+		ConfirmPlan: func(*Plan) error { return nil }, OnProgress: onProgress, isOffline: true,
+	}, file); err != nil {
+		return 0, err
+	}
+	if err := file.Extract(ctx, fs, rowsDirectory); err != nil {
+		return 0, err
+	}
+	return metadata.VerifyCheckpoint(fs, rowsDirectory)
+}
+
+func restoreFile(ctx context.Context, config Config, file *backupfile.File) (*Plan, error) {
+	return createCluster(ctx, config, func(stagingDirectory string) (*origin, error) {
+		checkpointDirectory := config.FS.PathJoin(stagingDirectory, "checkpoint")
+		if err := file.Extract(ctx, config.FS, checkpointDirectory); err != nil {
+			return nil, err
+		}
+		return openOrigin(config.FS, stagingDirectory, func(opened *origin) error {
+			opened.cluster = &consensuspb.Cluster{ClusterId: file.ClusterID, InitialMembers: file.Coordinators}
+			opened.backupTime = file.Created
+			if err := opened.store.RestoreCheckpoint(checkpointDirectory); err != nil {
+				return err
+			}
+			// Pebble takes a damaged end of its manifest for a torn write, and opens an earlier state.
+			if index := opened.store.GetAppliedState().Index; index != file.AppliedIndex {
+				return fmt.Errorf("metadata ends at log index %d, expected %d", index, file.AppliedIndex)
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,82 @@
+package regressions
+
+import (
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/admin/backup"
+	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/volume"
+)
+
+// restoreFixture is a cluster whose coordinators can be replaced from a backup.
+type restoreFixture struct {
+	*fixture
+	// restoredClusterID is the cluster to which a starting volume moves.
+	restoredClusterID protocol.ClusterID
+}
+
+func runWithRestorableCluster(t *testing.T, config clustertest.Config, test func(*testing.T, *restoreFixture)) {
+	restorable := &restoreFixture{}
+	config.ConfigureVolume = func(config *volume.Config) { config.MoveToClusterID = restorable.restoredClusterID }
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		restorable.fixture = f
+		test(t, restorable)
+	})
+}
+
+func ignoreProgress(string) {}
+
+func (f *restoreFixture) createBackup() (path string, summary *backup.Summary) {
+	// A coordinator refuses a backup for 5 s after the previous one.
+	time.Sleep(6 * time.Second)
+	path = filepath.Join(f.t.TempDir(), "metadata.zbak")
+	summary, err := backup.Create(f.t.Context(), f.admin, path, ignoreProgress)
+	require.NoError(f.t, err)
+	return path, summary
+}
+
+// restoreCoordinators empties the disks of the coordinators, and starts them from the backup at path.
+func (f *restoreFixture) restoreCoordinators(path string) {
+	for _, node := range f.cluster.Coordinators {
+		node.Kill()
+		node.FS = disktest.New()
+	}
+	time.Sleep(5 * time.Second)
+	first := f.cluster.Coordinators[0]
+	plan, err := recovery.RestoreBackup(f.t.Context(), recovery.Config{
+		FS: first.FS, DataDirectory: first.DataDirectory, Coordinators: f.cluster.CoordinatorAddresses,
+		Address: first.Address, Client: f.admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil },
+		OnProgress: ignoreProgress,
+	}, path)
+	require.NoError(f.t, err)
+	clusterID, err := strconv.ParseUint(plan.ClusterID, 16, 64)
+	require.NoError(f.t, err)
+	f.restoredClusterID = protocol.ClusterID(clusterID)
+	for _, node := range f.cluster.Coordinators {
+		node.Start()
+	}
+}
+
+// moveVolumes restarts nodes in the restored cluster, and waits until their audits have ended.
+func (f *restoreFixture) moveVolumes(nodes ...*clustertest.Node) {
+	for _, node := range nodes {
+		_ = node.Stop() // It has exited if it has met the new cluster.
+		node.Start()
+	}
+	require.NoError(f.t, f.cluster.WaitUntilWritable(len(nodes)))
+	f.store, f.admin = f.connectClient("restarted-client", 0), f.cluster.NewOperator()
+	f.t.Cleanup(f.admin.Close)
+}
+
+func (f *restoreFixture) restoreCluster(path string) {
+	f.restoreCoordinators(path)
+	f.moveVolumes(f.cluster.Volumes...)
+}
