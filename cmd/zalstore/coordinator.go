@@ -59,6 +59,7 @@ leadership first. The status page is at / on --metrics-listen.`,
 		})
 	}
 	command.AddCommand(newCoordinatorAddCommand(node.cluster), newCoordinatorRemoveCommand(node.cluster),
-		newCoordinatorReplaceCommand(node.cluster), newTransferLeadershipCommand(node.cluster))
+		newCoordinatorReplaceCommand(node.cluster), newTransferLeadershipCommand(node.cluster),
+		newCoordinatorResumeCommand(node.cluster))
 	return command
 }

@@ -48,6 +48,13 @@ groups:
         annotations:
           summary: No coordinator is the leader, so all requests are refused.
           action: Restart or reconnect the coordinators that 'zalstore status' lists as down.
+      - alert: ZalstoreWitnessMajorityLost
+        expr: max(zalstore_raft_witness_majority_lost) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Most witnesses do not answer, so service stops if a coordinator is down or most restart.
+          action: Start the volumes that 'zalstore status' names, or see "Most witnesses are lost" in the manual.
       - alert: ZalstoreFrequentElections
         expr: max(delta(zalstore_raft_term[10m]) and zalstore_raft_term offset 10m > 0) > 5
         labels: {severity: warning}

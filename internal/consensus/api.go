@@ -6,6 +6,7 @@ package consensus
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,7 +42,7 @@ type Entry struct {
 	// LogTime is the number of milliseconds for which the cluster has had a leader (R5), without the time between
 	// the last command of a term and its end. It never falls.
 	LogTime int64
-	// UnixMillis is the proposing leader's wall clock. It is 0 in an entry without commands.
+	// UnixMillis is the time of the proposal by the wall clocks of a majority of the voters. It can fall, and is 0 in an entry without commands.
 	UnixMillis int64
 	// ClusterVersion is the version in force for this entry (R18). It never falls. The first entry of a version has no
 	// commands.
@@ -56,7 +57,8 @@ type Entry struct {
 type DecodedCommands interface {
 	// VisitWriteScopes calls visit with each scope that the committed commands can change. It omits commands that
 	// affect only reads of WholeState. It is called in log order, before the entry's Apply and concurrently with earlier
-	// ones, except for the entries that a node applies while it catches up. It must not wait for I/O.
+	// ones, except for the entries that a node applies while it catches up. While the leader cannot commit, it is also
+	// called in advance for entries that may never commit. It must not wait for I/O.
 	VisitWriteScopes(visit func(Scope))
 }
 
@@ -134,6 +136,8 @@ type Config struct {
 	// rises. Its error stops the node. It may be nil.
 	PrepareClusterVersion func(version protocol.ClusterVersion) error
 	Versions              VersionLimits
+	// GetWallTime replaces time.Now as the source of dates, in tests.
+	GetWallTime func() time.Time
 	// LogRetentionBytes is the minimum size of the log that is kept for lagging members. 0 means 512 MiB.
 	LogRetentionBytes int64
 	Logger            *slog.Logger

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,20 @@ type process struct {
 	shutDown func() error
 	host     *rpctest.Host
 	listener net.Listener
+	// From the next start, listenAddress replaces name if it is set, and dial replaces the host's Dial.
+	listenAddress string
+	dial          func(ctx context.Context, address string) (net.Conn, error)
+}
+
+func (p *process) Listen(string) (net.Listener, error) {
+	return p.host.Listen(cmp.Or(p.listenAddress, p.name))
+}
+
+func (p *process) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if p.dial != nil {
+		return p.dial(ctx, address)
+	}
+	return p.host.Dial(ctx, address)
 }
 
 // incarnation is one run of a coordinator.
@@ -139,10 +154,10 @@ func (c *cluster) newLogger(name string) *slog.Logger {
 
 func (c *cluster) startProcess(p *process, open func(*rpc.Client, *rpc.Server) (run func(context.Context) error)) {
 	p.host = c.fabric.NewHost(p.name)
-	listener, err := p.host.Listen(p.name)
+	listener, err := p.Listen(p.name)
 	require.NoError(c.t, err)
 	p.listener = listener
-	client, server := rpc.NewClient(p.host), rpc.NewServer(c.newLogger(p.name))
+	client, server := rpc.NewClient(new(*p)), rpc.NewServer(c.newLogger(p.name))
 	run := open(client, server)
 	ctx, cancel := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup

@@ -51,11 +51,13 @@ func newCommitGate(termStartIndex uint64, wakeLoop func()) commitGate {
 	}
 }
 
-func (g *commitGate) getUnanimousIndex(active configurations) uint64 {
+func (g *commitGate) getUnanimousIndex(active configurations, waiver *waiver) uint64 {
 	index := uint64(math.MaxUint64)
 	for _, configuration := range active {
 		for _, address := range configuration.Voters {
-			index = min(index, g.durableIndexes[getMemberID(address)])
+			if !waiver.isAbandoned(address) {
+				index = min(index, g.durableIndexes[getMemberID(address)])
+			}
 		}
 	}
 	return index
@@ -94,12 +96,12 @@ func (r *raftLoop) stepThroughGate(message *raftpb.Message) {
 // releaseAcknowledgments passes the acknowledgments up to safeIndex to Raft, and starts a witness write for the rest.
 func (l *leaderState) releaseAcknowledgments() {
 	gate := &l.gate
-	unanimousIndex := gate.getUnanimousIndex(l.configurations)
+	unanimousIndex := gate.getUnanimousIndex(l.configurations, l.node.getWaiver())
 	gate.safeIndex = max(gate.safeIndex, unanimousIndex)
 	for memberID, durableIndex := range gate.durableIndexes {
 		if index := min(durableIndex, gate.safeIndex); index > gate.releasedIndexes[memberID] {
 			gate.releasedIndexes[memberID] = index
-			l.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(memberID), Term: new(l.state.term), Index: new(index)})
+			l.step(newAcknowledgment(memberID, l.state.term, index))
 		}
 	}
 	majorityIndex := gate.getMajorityIndex(l.configurations)

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zalvora/zalstore/internal/consensus/witness"
@@ -86,8 +85,7 @@ func (r *raftLoop) tickElection() {
 
 // raiseTerm makes the Raft loop a follower in term, unless it has reached that term.
 func (r *raftLoop) raiseTerm(term uint64) {
-	// Any message with a higher term has this effect, and this one has no other.
-	r.step(&raftpb.Message{Type: raftpb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+	r.step(newTermMessage(term))
 }
 
 // requestVotes sends a candidate's vote requests once its term is recorded, so that a voter which then loses its disk
@@ -120,7 +118,9 @@ func (n *Node) recordTerm(ctx context.Context, active configurations, term uint6
 	defer cancel()
 	isOnAllVoters := make(chan bool)
 	go func() {
-		_, ok := n.raiseMemberTerms(ctx, active.listMembers(), term, active.holdsForAllVoters)
+		_, ok := n.raiseMemberTerms(ctx, active.listMembers(), term, func(hasTerm func(address string) bool) bool {
+			return active.holdsForAllVoters(n.getWaiver().extendPredicate(hasTerm))
+		})
 		if ok {
 			cancel()
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/quorum"
+	"github.com/zalvora/zalstore/internal/consensus/witness"
 )
 
 // witnessStartDelay gives witnesses that restart together with the coordinators time to come up.
@@ -44,22 +45,16 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 	floor.addReports(firstReports)
 	floor.addReports(received)
 
-	hasAllVoters := active.holdsForAllVoters(func(address string) bool {
-		return address == j.config.Address || firstReports[address] != nil && received[address] != nil
-	})
-	if !hasAllVoters {
+	voters := j.countVoters(active, firstReports, received)
+	if !voters.hasAll {
 		if err := j.checkWitnessesCanSubstitute(active, firstReports, received); err != nil {
 			return 0, err
 		}
 	}
-	if !hasAllVoters || floor.leaderTerm != floor.term {
+	if !voters.hasAll || !voters.hasRunningMajority || floor.leaderTerm != floor.term {
 		outcome := j.witnesses.Read(ctx, active, 0)
-		if j.witnesses.IsSuperseded() {
-			return 0, errSuperseded
-		}
-		if !outcome.HasMajority && (!hasAllVoters || j.mustConsultWitnesses()) {
-			return 0, newRetryableError("most of the witnesses %q are unreachable, and so is a coordinator or the leader",
-				active.listWitnessAddresses())
+		if err := j.checkWitnesses(outcome, voters); err != nil {
+			return 0, err
 		}
 		floor.raise(outcome.Term, outcome.Position)
 	}
@@ -67,17 +62,63 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 		return 0, err
 	}
 	// The leader of the highest term has every entry whose acknowledgment still counts.
-	if hasAllVoters || floor.leaderTerm == floor.term {
+	if voters.hasAll || floor.leaderTerm == floor.term {
 		return floor.term, nil
 	}
 	return floor.term + 1, j.fenceTerms(ctx, active, floor.term+1)
 }
 
-// mustConsultWitnesses applies when every voter has reported but none leads. R16 then needs no witness, but only they
-// can show that a majority has lost its disks. A node with a log waits for them only briefly, so that the loss of the
-// witnesses does not keep the cluster from restarting.
-func (j *joiner) mustConsultWitnesses() bool {
-	return j.wasEmpty || time.Since(j.startTime) < witnessStartDelay
+// voterCount tells what the voters that reported can prove without the witnesses.
+type voterCount struct {
+	// hasAll means that every voter reported in both rounds, or that isWaived holds.
+	hasAll bool
+	// isWaived means that every voter that an operator has not abandoned reported, and that a majority of the voters
+	// has lost no state, so that the reports cover every committed entry.
+	isWaived bool
+	// hasRunningMajority means that a majority has completed R16 and has run since.
+	hasRunningMajority bool
+}
+
+func (j *joiner) countVoters(active configurations, firstReports, lastReports reports) voterCount {
+	ownReport, waiver := j.newReport(), j.getWaiver()
+	getReport := func(address string) *consensuspb.Report {
+		if address == j.config.Address {
+			return ownReport
+		}
+		return lastReports[address]
+	}
+	hasReported := func(address string) bool {
+		return address == j.config.Address || firstReports[address] != nil && lastReports[address] != nil
+	}
+	hasJoined := func(address string) bool { return getReport(address).GetHasJoined() }
+	isIntact := func(address string) bool { return hasJoined(address) || getReport(address).GetIsDiskAsserted() }
+	isWaived := waiver != nil &&
+		active.holdsForAllVoters(waiver.extendPredicate(hasReported)) && active.holdsForVoterMajorities(isIntact)
+	return voterCount{
+		hasAll: isWaived || active.holdsForAllVoters(hasReported), isWaived: isWaived,
+		hasRunningMajority: active.holdsForVoterMajorities(hasJoined),
+	}
+}
+
+// checkWitnesses returns nil if enough witnesses have answered for the node to join with voters.
+func (j *joiner) checkWitnesses(outcome witness.Outcome, voters voterCount) error {
+	var reason string
+	switch {
+	case j.witnesses.IsSuperseded():
+		return errSuperseded
+	case outcome.HasMajority || voters.isWaived:
+		return nil
+	case !voters.hasAll:
+		reason = "and so is a coordinator"
+	case !voters.hasRunningMajority && !outcome.IsUnfenced && j.getWaiver() == nil:
+		reason = "and only they know whether a restored cluster has replaced this one"
+	case j.wasEmptyAtStart && !j.hasJoined.Load() || time.Since(j.startTime) < witnessStartDelay:
+		// R16 needs no witness now, so a node with a log waits for their registers only briefly.
+		reason = "and only they know whether most coordinators have lost their disks"
+	default:
+		return nil
+	}
+	return newRetryableError("most witnesses are unreachable, %s: %s", reason, witness.FormatList(outcome.Missing))
 }
 
 func (j *joiner) checkWitnessesCanSubstitute(active configurations, rounds ...reports) error {

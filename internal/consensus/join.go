@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -41,7 +42,6 @@ var errNotMember = newRetryableError("this coordinator is not a member of the cl
 type joiner struct {
 	*Node
 	startTime time.Time
-	wasEmpty  bool
 	// addresses holds every coordinator that the node has heard of.
 	addresses []string
 	limiter   *rate.Limiter
@@ -49,11 +49,13 @@ type joiner struct {
 	checkpointID uint64
 	// reportError tells the operator why coordinators did not answer the last attempt.
 	reportError error
+
+	isAddressChecked, hasSeenDuplicate bool
 }
 
 // join returns nil once the node may take part in Raft.
 func (n *Node) join(ctx context.Context) error {
-	j := &joiner{Node: n, startTime: time.Now(), wasEmpty: n.log.GetState().LastIndex == 0, addresses: n.config.Peers, limiter: newCopyLimiter()}
+	j := &joiner{Node: n, startTime: time.Now(), addresses: n.config.Peers, limiter: newCopyLimiter()}
 	if err := j.replayLog(ctx); err != nil {
 		return err
 	}
@@ -78,6 +80,9 @@ func (n *Node) join(ctx context.Context) error {
 func (j *joiner) attemptJoin(ctx context.Context) error {
 	if j.witnesses.IsSuperseded() {
 		return errSuperseded
+	}
+	if err := j.checkOwnAddress(ctx); err != nil {
+		return err
 	}
 	firstReports, err := j.findCluster(ctx)
 	if err != nil {
@@ -107,6 +112,28 @@ func (j *joiner) attemptJoin(ctx context.Context) error {
 		}
 		return j.log.Append(state, nil)
 	})
+}
+
+// checkOwnAddress fails while another process of the same name answers at the node's address, as the original of a cloned
+// directory does. Two processes would give one member two votes. Some networks do not let a host reach its own address.
+func (j *joiner) checkOwnAddress(ctx context.Context) error {
+	if j.isAddressChecked {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorum.QueryTimeout)
+	defer cancel()
+	address := j.config.Address
+	report, err := consensuspb.MethodReport.Call(ctx, j.config.Client.GetPeer(address), &consensuspb.ReportRequest{})
+	if err == nil && report.StartId != j.startID && (report.Address == address || report.Address == "") {
+		j.hasSeenDuplicate = true
+		return newRetryableError("another process is running as coordinator %s", address)
+	}
+	if err != nil && j.hasSeenDuplicate {
+		return newRetryableError("another process was running as coordinator %s, and this one is not reached there: %w",
+			address, err)
+	}
+	j.isAddressChecked = true
+	return nil
 }
 
 func (j *joiner) refreshConfigurations() (configurations, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
@@ -25,8 +26,19 @@ func TestPowerLossOfAllNodes(t *testing.T) {
 				c.write(20)
 				c.kill(c.members...)
 				c.killProcesses(c.witnesses...)
-				// With all coordinators up, neither the start nor the election needs a witness.
+				// Only a majority of the witnesses can tell that no restore has replaced the cluster meanwhile.
 				c.start(c.members...)
+				c.startWitness(c.witnesses[0])
+				c.requireUnavailable(c.members...)
+				// With all coordinators up, neither the start nor the election needs their registers.
+				c.witnesses[1].fs = disktest.New()
+				c.startWitness(c.witnesses[1])
+				c.waitForConvergence()
+
+				c.kill(c.members...)
+				c.killProcesses(c.witnesses...)
+				c.start(c.members...)
+				c.waive(c.members, &consensuspb.Waiver{})
 				c.waitForConvergence()
 			})
 		})
@@ -188,7 +200,15 @@ func TestCommitNeedsEveryVoterOrTheWitnesses(t *testing.T) {
 		c.kill(followers[0])
 		waitForOutcome := c.startWrite(leader)
 		require.ErrorIs(t, waitForOutcome(10*time.Second), errNoOutcome)
-		require.NoError(t, c.readWithin(followers[1], time.Second))
+		// Reads continue, except for those that the overdue entry can change.
+		writtenScope := consensus.Scope(fmt.Sprint(c.commandCount.Load())[0])
+		for _, m := range []*member{leader, followers[1]} {
+			measureRead(t, m, writtenScope+1)
+			result := make(chan error, 1)
+			m.getNode().StartRead(writtenScope, func(err error) { result <- err })
+			require.ErrorIs(t, <-result, consensus.ErrUnavailable)
+			require.ErrorIs(t, c.readWithin(m, time.Second), consensus.ErrUnavailable)
+		}
 		c.startWitness(c.witnesses[0])
 		require.NoError(t, waitForOutcome(time.Second))
 	})

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -67,7 +66,7 @@ func (l *leaderState) continueTransfer() {
 }
 
 func (l *leaderState) requestCampaign(memberID uint64) {
-	l.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(l.id), To: &memberID, Term: new(l.state.term)})
+	l.sendMessage(newCampaignRequest(l.id, memberID, l.state.term))
 }
 
 // selectSuccessor returns the responsive voter with the longest log, or of those the one that was heard from last.

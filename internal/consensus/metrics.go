@@ -34,6 +34,14 @@ func newMetrics(node *Node) *metrics {
 		}
 		return 0
 	})
+	addGauge("witness_majority_lost", "1 if the coordinator follows no leader and reaches no majority of the witnesses.",
+		func() uint64 {
+			if status := node.GetStatus(); node.witnesses.IsMajorityLost() &&
+				(status.LeaderAddress == "" || status.LeaderAddress == node.config.Address) {
+				return 1
+			}
+			return 0
+		})
 	addGauge("applied_index", "Last applied log index.", func() uint64 { return node.GetStatus().AppliedIndex })
 	addGauge("term", "Current Raft term.", func() uint64 { return node.GetStatus().Term })
 	addGauge("log_bytes", "Disk space of the log's entries.", func() uint64 { return uint64(node.log.GetBytesAfter(0)) })

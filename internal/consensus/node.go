@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,6 +30,14 @@ type Node struct {
 	witnesses *witness.Client
 	source    *catchUpSource
 
+	// startID tells this start of the process from others that have the same address.
+	startID uint64
+	// wasEmptyAtStart also holds if an earlier start without a log never joined.
+	wasEmptyAtStart bool
+	// hasJoined is set once the node has completed R16, and stays set while it catches up again.
+	hasJoined atomic.Bool
+	waiver    atomic.Pointer[waiver]
+
 	membership atomic.Pointer[membership]
 	lastSender atomic.Pointer[string]
 	// raftState is nil while no Raft loop is running.
@@ -50,9 +59,13 @@ func Open(config Config) (node *Node, err error) {
 		return nil, err
 	}
 	node = &Node{
+		startID: consensuspb.GenerateID(),
 		storage: stored, source: &catchUpSource{storage: stored},
 		witnesses: witness.NewClient(config.Client, stored.getClusterID),
 		inbox:     make(chan incomingMessage, maxQueuedMessages), wakeup: async.NewSignal(), actions: make(chan func(*raftLoop)),
+	}
+	if node.wasEmptyAtStart, err = stored.markIfEmpty(); err != nil {
+		return nil, err
 	}
 	if err := node.source.removeCheckpoint(); err != nil {
 		return nil, err
@@ -67,6 +80,8 @@ func Open(config Config) (node *Node, err error) {
 	node.source.serve(config.Server)
 	consensuspb.MethodRaft.HandleInline(config.Server, node.handleRaftMessage)
 	consensuspb.MethodReport.Handle(config.Server, node.handleReport)
+	consensuspb.MethodDiagnose.Handle(config.Server, node.handleDiagnose)
+	consensuspb.MethodWaive.Handle(config.Server, node.handleWaive)
 	return node, nil
 }
 
@@ -85,6 +100,9 @@ func NormalizePeers(address string, peers []string) ([]string, error) {
 func (c Config) withDefaults() Config {
 	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, defaultLogRetentionBytes)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.GetWallTime == nil {
+		c.GetWallTime = time.Now
+	}
 	if c.OnLeadership == nil {
 		c.OnLeadership = func(uint64, bool) {}
 	}
@@ -122,6 +140,11 @@ func (n *Node) joinAndReplicate(ctx context.Context) error {
 	for {
 		if err := n.join(ctx); err != nil {
 			return err
+		}
+		if !n.hasJoined.Swap(true) && n.wasEmptyAtStart {
+			if err := n.removeIncompleteMarker(); err != nil {
+				return err
+			}
 		}
 		err := n.logLock.run(ctx, func() error { return n.runRaftLoop(ctx) })
 		if !isRetryable(err) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -87,10 +89,16 @@ func (l *leaderState) proposeCommands() {
 	if !l.canPropose() || l.appends.isBusy || l.appends.next.needsWrite || l.hasBacklog() {
 		return
 	}
+	// Later commands wait outside the log, where their deadlines still apply, and make no further read fail.
+	if len(l.proposed) > 0 && time.Since(l.proposed[0].time) > protocol.OverdueEntryTimeout {
+		return
+	}
 	for i, batch := range l.node.proposals.takeBatches(l.state.term) {
 		version, logTime := l.configurations.getLatest().ClusterVersion, l.node.applier.clock.Load().getLogTime()
-		data := finishEntry(batch.data, version, logTime, time.Now().UnixMilli())
-		l.proposed = append(l.proposed, proposedEntry{index: l.state.lastIndex + uint64(i) + 1, proposals: batch.proposals})
+		data := finishEntry(batch.data, version, logTime, l.getUnixMillis())
+		l.proposed = append(l.proposed, proposedEntry{
+			index: l.state.lastIndex + uint64(i) + 1, time: time.Now(), proposals: batch.proposals,
+		})
 		l.stop(l.raft.Propose(data))
 	}
 }

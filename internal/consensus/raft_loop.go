@@ -106,16 +106,10 @@ func (r *raftLoop) loadState() (err error) {
 	logState := r.node.log.GetState()
 	r.state = raftState{term: logState.Term, lastIndex: logState.LastIndex, lastTerm: logState.LastTerm}
 	r.appliedIndex = r.node.applier.getState().index
-	r.reads = r.node.reads.NewRounds(r.appliedIndex)
+	r.reads = r.node.reads.NewRounds(r.appliedIndex, r.listUncommittedScopes)
 	r.appends.hardState = r.tail.initialHardState
 	r.election = newElectionTimer()
-	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID: r.id, Storage: r.tail, Applied: r.appliedIndex, Logger: newRaftLogger(r.node.config.Logger),
-		ElectionTick: checkQuorumTicks, HeartbeatTick: heartbeatTicks,
-		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
-		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
-		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
-	})
+	r.raft, err = raft.NewRawNode(newRaftConfig(r.id, r.tail, r.appliedIndex, r.node.config.Logger))
 	return err
 }
 
@@ -191,6 +185,7 @@ func (r *raftLoop) advance() {
 		if r.leader != nil {
 			r.leader.releaseAcknowledgments()
 			r.leader.proposeCommands()
+			r.leader.publishUncommitted()
 		}
 		r.advanceReads()
 		r.startApply()

@@ -78,3 +78,30 @@ func (r *raftLoop) addUnappliedWrites(entries []Entry) {
 	}
 	r.reads.SetCommittedIndex(index)
 }
+
+// publishUncommitted leaves the last values in place once all proposals have committed, when they have no effect.
+func (l *leaderState) publishUncommitted() {
+	if count := len(l.proposed); count > 0 {
+		l.node.reads.PublishUncommitted(l.proposed[count-1].index, l.proposed[0].time)
+	}
+}
+
+// listUncommittedScopes is a readindex.ScopeLister.
+func (r *raftLoop) listUncommittedScopes(last *consensuspb.Position) (map[Scope]bool, bool) {
+	if term, err := r.tail.Term(last.Index); err != nil || term != last.Term {
+		return nil, false
+	}
+	scopes := map[Scope]bool{}
+	addScope := func(scope Scope) { scopes[scope] = true }
+	for _, logEntry := range r.tail.entries[:last.Index-r.tail.baseIndex] {
+		if logEntry.GetIndex() <= r.reads.GetCommittedIndex() || !hasCommands(logEntry) {
+			continue
+		}
+		if entry, ok := r.node.applier.upcoming.peek(logEntry.GetIndex(), logEntry.GetTerm()); ok {
+			entry.Decoded.VisitWriteScopes(addScope)
+		} else {
+			addScope(WholeState)
+		}
+	}
+	return scopes, true
+}

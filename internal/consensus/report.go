@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"time"
 
@@ -17,15 +18,19 @@ type reports = map[string]*consensuspb.Report
 
 func (n *Node) handleReport(ctx context.Context, request *consensuspb.ReportRequest) (*consensuspb.Report, error) {
 	n.noteSender(request.ClusterId, request.Sender)
-	cluster := n.cluster.Load()
-	if cluster.ClusterId != 0 && request.ClusterId == cluster.ClusterId {
+	if request.ClusterId != 0 && request.ClusterId == n.getClusterID() {
 		if err := n.RaiseTerm(ctx, request.MinTerm); err != nil {
 			return nil, err
 		}
 	}
+	return n.newReport(), nil
+}
+
+func (n *Node) newReport() *consensuspb.Report {
 	report := &consensuspb.Report{
-		Cluster: cluster, VolumeClusterId: n.config.GetVolumeClusterID(), Members: n.membership.Load().activeAddresses,
-		SupportedVersion: n.config.Versions.getSupported(),
+		Cluster: n.cluster.Load(), VolumeClusterId: n.config.GetVolumeClusterID(),
+		Members: n.membership.Load().activeAddresses, SupportedVersion: n.config.Versions.getSupported(),
+		Address: n.config.Address, StartId: n.startID, HasJoined: n.hasJoined.Load(), IsDiskAsserted: n.isDiskAsserted(),
 	}
 	if state := n.raftState.Load(); state != nil {
 		report.Term, report.Last = state.term, &consensuspb.Position{Term: state.lastTerm, Index: state.lastIndex}
@@ -34,7 +39,7 @@ func (n *Node) handleReport(ctx context.Context, request *consensuspb.ReportRequ
 		state := n.log.GetState()
 		report.Term, report.Last = state.Term, getLastPosition(state)
 	}
-	return report, nil
+	return report
 }
 
 func getLastPosition(state raftlog.State) *consensuspb.Position {
@@ -80,7 +85,14 @@ func (n *Node) requestReports(
 ) (reports, error) {
 	request := &consensuspb.ReportRequest{ClusterId: n.getClusterID(), MinTerm: minTerm, Sender: n.config.Address}
 	start := func(address string, callback func(*consensuspb.Report, *buffer.Buffer, error)) rpc.Call {
-		return consensuspb.MethodReport.Start(n.config.Client.GetPeer(address), request, nil, callback)
+		checkSender := func(report *consensuspb.Report, payload *buffer.Buffer, err error) {
+			// One member must not count for two. A member that supports only cluster version 0 names no address.
+			if err == nil && report.Address != address && report.Address != "" {
+				err = fmt.Errorf("coordinator %s answers at the address %s", report.Address, address)
+			}
+			callback(report, payload, err)
+		}
+		return consensuspb.MethodReport.Start(n.config.Client.GetPeer(address), request, nil, checkSender)
 	}
 	return quorum.Gather(ctx, timeout, removeAddress(addresses, n.config.Address), start, isEnough)
 }

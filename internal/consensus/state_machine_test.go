@@ -72,7 +72,8 @@ type listMachine struct {
 	// commandDuration is the time that Apply takes for each command.
 	commandDuration time.Duration
 	// stateBytes is the size that the machine reports.
-	stateBytes atomic.Int64
+	stateBytes             atomic.Int64
+	invalidCheckpointCount atomic.Int64
 
 	mutex        sync.Mutex
 	state        listState
@@ -197,6 +198,7 @@ func (m *listMachine) RestoreCheckpoint(directory string) (err error) {
 	var state listState
 	for _, name := range checkpointFileNames {
 		if state, err = readListState(m.fs, m.fs.PathJoin(directory, name)); err != nil {
+			m.invalidCheckpointCount.Add(1)
 			return fmt.Errorf("%w: %w", consensus.ErrInvalidCheckpoint, err)
 		}
 	}

@@ -15,15 +15,16 @@ type raftState struct {
 
 // membership is the published view of the active configurations.
 type membership struct {
-	members   []Member
-	witnesses []Witness
+	configurations configurations
+	members        []Member
+	witnesses      []Witness
 	// activeAddresses also holds the members of configurations that have not been applied.
 	activeAddresses []string
 }
 
 // publishMembership has addProgress, unless it is nil, fill in the fields that only the leader reports.
 func (n *Node) publishMembership(active configurations, addProgress func(*Member)) {
-	published, applied := &membership{activeAddresses: active.listMembers()}, active.getApplied()
+	published, applied := &membership{configurations: active, activeAddresses: active.listMembers()}, active.getApplied()
 	for _, address := range active[:1].listMembers() {
 		member := Member{Address: address, IsLearner: slices.Contains(applied.Learners, address)}
 		if addProgress != nil {
@@ -35,6 +36,7 @@ func (n *Node) publishMembership(active configurations, addProgress func(*Member
 		published.witnesses = append(published.witnesses, Witness{VolumeID: witness.VolumeId, Address: witness.Address})
 	}
 	n.membership.Store(published)
+	n.restrictWaiver(published.activeAddresses)
 }
 
 // GetStatus returns the node's state without locking or allocating.

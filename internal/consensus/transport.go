@@ -17,6 +17,7 @@ import (
 type incomingMessage struct {
 	sender           string
 	supportedVersion protocol.ClusterVersion
+	unixMillis       int64
 	message          *raftpb.Message
 }
 
@@ -32,7 +33,9 @@ func (n *Node) handleRaftMessage(_ context.Context, request *consensuspb.RaftMes
 		n.config.Logger.Warn("dropped a malformed Raft message", "sender", request.Sender, "error", err)
 		return
 	}
-	async.TrySend(n.inbox, incomingMessage{sender: request.Sender, supportedVersion: request.SupportedVersion, message: message})
+	async.TrySend(n.inbox, incomingMessage{
+		sender: request.Sender, supportedVersion: request.SupportedVersion, unixMillis: request.UnixMs, message: message,
+	})
 }
 
 func (r *raftLoop) receiveMessage(incoming incomingMessage) {
@@ -47,6 +50,9 @@ func (r *raftLoop) receiveMessage(incoming incomingMessage) {
 	if r.leader != nil {
 		r.leader.contactTicks[message.GetFrom()] = r.leader.tickCount
 		r.leader.supportedVersions[message.GetFrom()] = incoming.supportedVersion
+		if incoming.unixMillis != 0 {
+			r.leader.clocks.addSample(message.GetFrom(), incoming.unixMillis, r.leader.tickCount)
+		}
 		if kind == raftpb.MsgHeartbeatResp && message.GetTerm() == r.state.term && r.leader.isProbing(message.GetFrom()) {
 			r.leader.probeTriggers[message.GetFrom()] = message
 			return
@@ -108,6 +114,9 @@ func (r *raftLoop) sendMessage(message *raftpb.Message) {
 	request := &consensuspb.RaftMessage{
 		ClusterId: r.node.getClusterID(), Sender: config.Address, Message: encoded,
 		SupportedVersion: config.Versions.getSupported(),
+	}
+	if r.leader == nil {
+		request.UnixMs = config.GetWallTime().UnixMilli()
 	}
 	if err := consensuspb.MethodRaft.Send(config.Client.GetPeer(r.addresses[message.GetTo()]), request, nil); err != nil {
 		r.raft.ReportUnreachable(message.GetTo())

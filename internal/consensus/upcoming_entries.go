@@ -37,6 +37,14 @@ func (u *upcomingEntries) add(entry Entry) {
 	}
 }
 
+// peek is take that leaves the entry in place.
+func (u *upcomingEntries) peek(index, term uint64) (entry Entry, ok bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	entry, ok = u.byIndex[index]
+	return entry, ok && entry.Term == term
+}
+
 // take removes the entry at index. An entry of another term has been overwritten in the log, and is not returned.
 func (u *upcomingEntries) take(index, term uint64) (entry Entry, ok bool) {
 	u.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 )
@@ -15,7 +16,7 @@ const registerRenewalTicks = 5 * ticksPerSecond
 var errSuperseded = newRetryableError("this cluster has been superseded: most of its witnesses belong to a restored cluster")
 
 // SetWitnesses logs a new witness set (R17) and returns once it is in effect. Every witness that is not in the current
-// set must be reachable. Only the leader accepts it.
+// set must be reachable, and so must a majority of the new set. Only the leader accepts it.
 func (n *Node) SetWitnesses(ctx context.Context, witnesses []Witness) error {
 	enrolled, err := n.enrollWitnesses(ctx, witnesses)
 	if err != nil {
@@ -57,7 +58,17 @@ func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*con
 		}
 		enrolled = append(enrolled, &consensuspb.Witness{VolumeId: witness.VolumeID, Address: witness.Address, RegisterId: registerID})
 	}
+	// Commits need a majority of a set as soon as it is in the log, whenever a voter is down.
+	if len(witnesses) > 0 && len(registers) <= len(witnesses)/2 {
+		return nil, fmt.Errorf("only %d of the witnesses %q are reachable", len(registers), addresses)
+	}
 	return enrolled, nil
+}
+
+// GetWitnessFailure reports whether the volume at address has recently failed to answer this node as a witness or as a
+// candidate of SetWitnesses, and for how long. A leader calls its witnesses every few seconds.
+func (n *Node) GetWitnessFailure(address string) (duration time.Duration, isFailing bool) {
+	return n.witnesses.GetFailureDuration(address)
 }
 
 // ClaimWitness enrolls the register of the volume at address in this cluster, so that it counts for no other.

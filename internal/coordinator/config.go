@@ -37,8 +37,9 @@ type Config struct {
 	Registerer        prometheus.Registerer
 	// SetReady reports whether the coordinator can serve linearizable reads.
 	SetReady func(isReady bool)
-	// Versions is for tests.
-	Versions consensus.VersionLimits
+	// Versions and GetWallTime are for tests.
+	Versions    consensus.VersionLimits
+	GetWallTime func() time.Time
 	// InspectStore, if not nil, is called after each change of the metadata and before the next. It is for tests.
 	InspectStore func(*metadata.Store)
 }

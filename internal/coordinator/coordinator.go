@@ -129,6 +129,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 			return disk.RaiseDirectoryVersion(c.config.FS, c.config.DataDirectory, uint32(version))
 		},
 		Versions:          c.config.Versions,
+		GetWallTime:       c.config.GetWallTime,
 		LogRetentionBytes: c.config.LogRetentionBytes,
 		Logger:            c.config.Logger,
 		Registerer:        c.config.Registerer,

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	fullWitnessCount     = 5
 	smallWitnessCount    = 3
+	fullWitnessCount     = 5
+	maxWitnessCount      = 9
 	witnessCheckInterval = 250 * time.Millisecond
 	witnessChangeTimeout = 5 * time.Second
 )
@@ -32,7 +33,7 @@ const (
 type witnessCandidate struct {
 	volume *liveness.Volume
 	rank   witnessRank
-	// domainUseCount is the number of selected witnesses in the candidate's failure domain.
+	// domainUseCount is the number of witnesses in the candidate's failure domain that were selected before it.
 	domainUseCount int
 }
 
@@ -40,7 +41,7 @@ type witnessCandidate struct {
 func (l *leadership) maintainWitnesses(ctx context.Context) {
 	async.RunPeriodically(ctx, witnessCheckInterval, func() {
 		current := l.node.GetStatus().Witnesses
-		selected := selectWitnesses(current, l.liveness.GetSnapshot(), l.liveness.GetDownDuration)
+		selected := selectWitnesses(current, l.liveness.GetSnapshot(), l.liveness.GetDownDuration, l.node.GetWitnessFailure)
 		if selected == nil {
 			return
 		}
@@ -58,23 +59,45 @@ func (l *leadership) maintainWitnesses(ctx context.Context) {
 // evenly over failure domains as possible, and otherwise keeps as much of current as possible.
 func selectWitnesses(
 	current []consensus.Witness, volumes *liveness.Snapshot, getDownDuration func(protocol.VolumeID) time.Duration,
+	getFailure func(address string) (duration time.Duration, isFailing bool),
 ) []consensus.Witness {
-	candidates := listWitnessCandidates(current, volumes, getDownDuration)
-	count := fullWitnessCount
-	if len(candidates) < fullWitnessCount {
-		count = smallWitnessCount
+	var candidates []*witnessCandidate
+	for _, volume := range volumes.Volumes {
+		isWitness := volume.State == protocol.VolumeState_VOLUME_ACTIVE && slices.Contains(current, newWitness(volume))
+		downDuration, isFailing := getFailure(volume.Address)
+		if isWitness && !volume.IsLive {
+			downDuration, isFailing = max(downDuration, getDownDuration(volume.VolumeId)), true
+		}
+		switch {
+		case isWitness && !isFailing:
+			candidates = append(candidates, &witnessCandidate{volume: volume, rank: rankLiveWitness})
+		case isWitness && downDuration < protocol.WitnessDownTimeout:
+			candidates = append(candidates, &witnessCandidate{volume: volume, rank: rankDownWitness})
+		case volume.IsPreferred && !isFailing:
+			candidates = append(candidates, &witnessCandidate{volume: volume, rank: rankNewWitness})
+		}
 	}
-	if len(candidates) < count {
+	ordered := orderWitnessCandidates(candidates)
+	ordered = ordered[:getWitnessCount(ordered)]
+	isNew := func(candidate *witnessCandidate) bool { return candidate.rank == rankNewWitness }
+	if len(ordered) == len(current) && !slices.ContainsFunc(ordered, isNew) {
 		return nil
 	}
 	var selected []consensus.Witness
-	hasChanged := count != len(current)
-	for range count {
+	for _, candidate := range ordered {
+		selected = append(selected, newWitness(candidate.volume))
+	}
+	return selected
+}
+
+// orderWitnessCandidates returns up to maxWitnessCount of candidates, which it consumes, so that each prefix is the best
+// set of its size.
+func orderWitnessCandidates(candidates []*witnessCandidate) (ordered []*witnessCandidate) {
+	for len(candidates) > 0 && len(ordered) < maxWitnessCount {
 		best := slices.MinFunc(candidates, func(a, b *witnessCandidate) int {
 			return cmp.Or(cmp.Compare(a.domainUseCount, b.domainUseCount), cmp.Compare(a.rank, b.rank))
 		})
-		selected = append(selected, newWitness(best.volume))
-		hasChanged = hasChanged || best.rank == rankNewWitness
+		ordered = append(ordered, best)
 		candidates = slices.DeleteFunc(candidates, func(candidate *witnessCandidate) bool { return candidate == best })
 		for _, candidate := range candidates {
 			if candidate.volume.SharesFailureDomain(best.volume) {
@@ -82,28 +105,24 @@ func selectWitnesses(
 			}
 		}
 	}
-	if !hasChanged {
-		return nil
-	}
-	return selected
+	return ordered
 }
 
-func listWitnessCandidates(
-	current []consensus.Witness, volumes *liveness.Snapshot, getDownDuration func(protocol.VolumeID) time.Duration,
-) []*witnessCandidate {
-	var candidates []*witnessCandidate
-	for _, volume := range volumes.Volumes {
-		isWitness := volume.State == protocol.VolumeState_VOLUME_ACTIVE && slices.Contains(current, newWitness(volume))
-		switch {
-		case isWitness && volume.IsLive:
-			candidates = append(candidates, &witnessCandidate{volume: volume, rank: rankLiveWitness})
-		case isWitness && getDownDuration(volume.VolumeId) < protocol.WitnessDownTimeout:
-			candidates = append(candidates, &witnessCandidate{volume: volume, rank: rankDownWitness})
-		case volume.IsPreferred:
-			candidates = append(candidates, &witnessCandidate{volume: volume, rank: rankNewWitness})
+// getWitnessCount returns the length of the shortest prefix of ordered that keeps its majority after the loss of any
+// failure domain and of one more volume (R17). If none does, a longer prefix would only cost more writes.
+func getWitnessCount(ordered []*witnessCandidate) int {
+	for count := fullWitnessCount; count <= len(ordered); count += 2 {
+		// No domain has more witnesses than that of the last one.
+		if lostCount := ordered[count-1].domainUseCount + 2; count-lostCount > count/2 {
+			return count
 		}
 	}
-	return candidates
+	for _, count := range []int{fullWitnessCount, smallWitnessCount} {
+		if count <= len(ordered) {
+			return count
+		}
+	}
+	return 0
 }
 
 func newWitness(volume *liveness.Volume) consensus.Witness {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
@@ -140,7 +141,16 @@ func (r *request) setValidatorHeaders(object *client.ObjectInfo) {
 }
 
 func (r *request) setLastModifiedHeader(object *client.ObjectInfo) {
-	r.setHeader("Last-Modified", object.Modified.UTC().Format(http.TimeFormat))
+	r.setHeader("Last-Modified", formatLastModified(object.Modified))
+}
+
+// formatLastModified returns no date in the future (RFC 9110, 8.8.2.1), with which a cache would take later versions for
+// unmodified.
+func formatLastModified(modified time.Time) string {
+	if now := time.Now(); modified.After(now) {
+		modified = now
+	}
+	return modified.UTC().Format(http.TimeFormat)
 }
 
 func (r *request) sendObjectHeaders(object *client.Object, isPartial, selectsPart bool) {

@@ -25,10 +25,17 @@ func getKeyScope(key string) consensus.Scope {
 	return consensus.Scope(xxh3.HashString(key))
 }
 
+// accessKeyScope is changed only by the commands that write consensus.WholeState. A gateway needs the access keys for
+// every get, so they must stay readable while writes of objects cannot commit.
+const accessKeyScope consensus.Scope = 1
+
 // GetReadScope returns the part of the state on which the answer to request depends.
 func GetReadScope(request any) consensus.Scope {
 	if lookup, isLookup := request.(*protocol.LookupRequest); isLookup {
 		return getKeyScope(lookup.Key)
+	}
+	if query, isQuery := request.(*protocol.Query); isQuery && query.GetListAccessKeys() != nil {
+		return accessKeyScope
 	}
 	return consensus.WholeState
 }

@@ -28,6 +28,8 @@ const (
 	// CheckQuorumTimeout is the election timeout of etcd/raft. A leader steps down within twice this time of losing
 	// its majority, and abandons a leadership transfer after it.
 	CheckQuorumTimeout = time.Second
+	// OverdueEntryTimeout is the age at which an uncommitted entry makes the reads that it can change fail (R5).
+	OverdueEntryTimeout = 5 * time.Second
 	// LeadershipTransferTimeout bounds the wait for a leadership transfer.
 	LeadershipTransferTimeout = 2 * time.Second
 )

@@ -53,12 +53,17 @@ func (c *Client) GetLeaderStatus(ctx context.Context) (*protocol.ClusterStatus, 
 	}
 	lines := []string{"no leader answered; a majority of the coordinators must be running and connected"}
 	_, probeErrs := c.probeCoordinators(ctx, c.coordinators, 0)
+	var downAddresses []string
 	for index, address := range c.coordinators {
 		if probeErrs[index] == nil {
 			lines = append(lines, address+" is running")
 		} else {
 			lines = append(lines, fmt.Sprintf("%s is down: %v", address, errors.Unwrap(probeErrs[index])))
+			downAddresses = append(downAddresses, address)
 		}
+	}
+	if reason := c.diagnoseOutage(ctx, downAddresses).describeLostWitnesses(); reason != "" {
+		lines[0] = "no leader answered: " + reason
 	}
 	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "%s", strings.Join(lines, "\n  "))
 }

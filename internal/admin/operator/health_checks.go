@@ -27,6 +27,8 @@ var HealthChecks = []HealthCheck{
 	{SeverityProblem, describeCoordinatorsIn(StateDown), "ZalstoreNodeDown", "A coordinator fails"},
 	{SeverityProblem, describeCoordinatorsIn(StateLagging), "ZalstoreCoordinatorLagging", "A coordinator fails"},
 
+	{SeverityProblem, describeLostWitnesses, "ZalstoreWitnessMajorityLost", "Most witnesses are lost"},
+
 	{SeverityProblem, describeVolumesIn(StateLost), "ZalstoreNodeDown", "A volume fails"},
 	{SeverityProblem, describeVolumesIn(StateDown), "ZalstoreNodeDown", "A volume fails"},
 	{SeverityProblem, describeVolumesIn(StateAuditing), "ZalstoreNodeDown", "A volume fails"},

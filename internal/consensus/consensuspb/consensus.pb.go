@@ -444,8 +444,10 @@ type RaftMessage struct {
 	// An encoded raftpb.Message.
 	Message          []byte                  `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	SupportedVersion protocol.ClusterVersion `protobuf:"varint,4,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender's wall clock, or 0 if it is the leader.
+	UnixMs        int64 `protobuf:"fixed64,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -502,6 +504,13 @@ func (x *RaftMessage) GetMessage() []byte {
 func (x *RaftMessage) GetSupportedVersion() protocol.ClusterVersion {
 	if x != nil {
 		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
 	}
 	return 0
 }
@@ -584,8 +593,16 @@ type Report struct {
 	// The members of all active configurations.
 	Members          []string                `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	SupportedVersion protocol.ClusterVersion `protobuf:"varint,8,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The member's own address, which differs from the dialed one if that now leads to another member.
+	Address string `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`
+	// Random, and new at each start of the member's process.
+	StartId uint64 `protobuf:"fixed64,10,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	// The member has completed R16 since that start.
+	HasJoined bool `protobuf:"varint,11,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
+	// The member has a log, and holds a waiver which says that its disk is not an old copy.
+	IsDiskAsserted bool `protobuf:"varint,12,opt,name=is_disk_asserted,json=isDiskAsserted,proto3" json:"is_disk_asserted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -674,6 +691,186 @@ func (x *Report) GetSupportedVersion() protocol.ClusterVersion {
 	return 0
 }
 
+func (x *Report) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Report) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
+	}
+	return 0
+}
+
+func (x *Report) GetHasJoined() bool {
+	if x != nil {
+		return x.HasJoined
+	}
+	return false
+}
+
+func (x *Report) GetIsDiskAsserted() bool {
+	if x != nil {
+		return x.IsDiskAsserted
+	}
+	return false
+}
+
+// Diagnosis is what an operator needs to know of a member whose cluster elects no leader or commits nothing.
+type Diagnosis struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	// The active configurations, the applied one first.
+	Configurations []*Configuration `protobuf:"bytes,2,rep,name=configurations,proto3" json:"configurations,omitempty"`
+	// The witnesses that do not answer the member with their logged register.
+	MissingWitnesses   []*Witness `protobuf:"bytes,3,rep,name=missing_witnesses,json=missingWitnesses,proto3" json:"missing_witnesses,omitempty"`
+	HasWitnessMajority bool       `protobuf:"varint,4,opt,name=has_witness_majority,json=hasWitnessMajority,proto3" json:"has_witness_majority,omitempty"`
+	IsSuperseded       bool       `protobuf:"varint,5,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// The member started without a log.
+	WasEmpty      bool `protobuf:"varint,6,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Diagnosis) Reset() {
+	*x = Diagnosis{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Diagnosis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Diagnosis) ProtoMessage() {}
+
+func (x *Diagnosis) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
+func (*Diagnosis) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Diagnosis) GetReport() *Report {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *Diagnosis) GetConfigurations() []*Configuration {
+	if x != nil {
+		return x.Configurations
+	}
+	return nil
+}
+
+func (x *Diagnosis) GetMissingWitnesses() []*Witness {
+	if x != nil {
+		return x.MissingWitnesses
+	}
+	return nil
+}
+
+func (x *Diagnosis) GetHasWitnessMajority() bool {
+	if x != nil {
+		return x.HasWitnessMajority
+	}
+	return false
+}
+
+func (x *Diagnosis) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
+}
+
+func (x *Diagnosis) GetWasEmpty() bool {
+	if x != nil {
+		return x.WasEmpty
+	}
+	return false
+}
+
+// Waiver holds an operator's assertions (R17). It always asserts that no restored cluster has replaced this one.
+type Waiver struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of the member for which they were made.
+	StartId uint64 `protobuf:"fixed64,1,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	// Voters that will not return.
+	Abandoned []string `protobuf:"bytes,2,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// The member's disk is not an old copy.
+	IsDiskCurrent bool `protobuf:"varint,3,opt,name=is_disk_current,json=isDiskCurrent,proto3" json:"is_disk_current,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waiver) Reset() {
+	*x = Waiver{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waiver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waiver) ProtoMessage() {}
+
+func (x *Waiver) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
+func (*Waiver) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Waiver) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
+	}
+	return 0
+}
+
+func (x *Waiver) GetAbandoned() []string {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+func (x *Waiver) GetIsDiskCurrent() bool {
+	if x != nil {
+		return x.IsDiskCurrent
+	}
+	return false
+}
+
 type FetchEntriesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -687,7 +884,7 @@ type FetchEntriesRequest struct {
 
 func (x *FetchEntriesRequest) Reset() {
 	*x = FetchEntriesRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +896,7 @@ func (x *FetchEntriesRequest) String() string {
 func (*FetchEntriesRequest) ProtoMessage() {}
 
 func (x *FetchEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +909,7 @@ func (x *FetchEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchEntriesRequest.ProtoReflect.Descriptor instead.
 func (*FetchEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FetchEntriesRequest) GetClusterId() protocol.ClusterID {
@@ -749,7 +946,7 @@ type FetchEntriesResponse struct {
 
 func (x *FetchEntriesResponse) Reset() {
 	*x = FetchEntriesResponse{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +958,7 @@ func (x *FetchEntriesResponse) String() string {
 func (*FetchEntriesResponse) ProtoMessage() {}
 
 func (x *FetchEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +971,7 @@ func (x *FetchEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchEntriesResponse.ProtoReflect.Descriptor instead.
 func (*FetchEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchEntriesResponse) GetIsCompacted() bool {
@@ -811,7 +1008,7 @@ type OpenCheckpointRequest struct {
 
 func (x *OpenCheckpointRequest) Reset() {
 	*x = OpenCheckpointRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1020,7 @@ func (x *OpenCheckpointRequest) String() string {
 func (*OpenCheckpointRequest) ProtoMessage() {}
 
 func (x *OpenCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1033,7 @@ func (x *OpenCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*OpenCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenCheckpointRequest) GetClusterId() protocol.ClusterID {
@@ -870,7 +1067,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1079,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1092,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -923,7 +1120,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1132,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1145,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -985,7 +1182,7 @@ type ReadCheckpointRequest struct {
 
 func (x *ReadCheckpointRequest) Reset() {
 	*x = ReadCheckpointRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1194,7 @@ func (x *ReadCheckpointRequest) String() string {
 func (*ReadCheckpointRequest) ProtoMessage() {}
 
 func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1207,7 @@ func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadCheckpointRequest) GetCheckpointId() uint64 {
@@ -1052,7 +1249,7 @@ type ReadCheckpointResponse struct {
 
 func (x *ReadCheckpointResponse) Reset() {
 	*x = ReadCheckpointResponse{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1261,7 @@ func (x *ReadCheckpointResponse) String() string {
 func (*ReadCheckpointResponse) ProtoMessage() {}
 
 func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1274,7 @@ func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadCheckpointResponse) GetChecksum() uint64 {
@@ -1096,7 +1293,7 @@ type EnrollWitnessRequest struct {
 
 func (x *EnrollWitnessRequest) Reset() {
 	*x = EnrollWitnessRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1305,7 @@ func (x *EnrollWitnessRequest) String() string {
 func (*EnrollWitnessRequest) ProtoMessage() {}
 
 func (x *EnrollWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1318,7 @@ func (x *EnrollWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollWitnessRequest.ProtoReflect.Descriptor instead.
 func (*EnrollWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EnrollWitnessRequest) GetClusterId() protocol.ClusterID {
@@ -1145,7 +1342,7 @@ type WitnessRegister struct {
 
 func (x *WitnessRegister) Reset() {
 	*x = WitnessRegister{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1354,7 @@ func (x *WitnessRegister) String() string {
 func (*WitnessRegister) ProtoMessage() {}
 
 func (x *WitnessRegister) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1367,7 @@ func (x *WitnessRegister) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRegister.ProtoReflect.Descriptor instead.
 func (*WitnessRegister) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WitnessRegister) GetRegisterId() uint64 {
@@ -1215,7 +1412,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1424,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1437,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadIndexRequest) GetClusterId() protocol.ClusterID {
@@ -1283,7 +1480,7 @@ type ReadIndexReply struct {
 
 func (x *ReadIndexReply) Reset() {
 	*x = ReadIndexReply{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1492,7 @@ func (x *ReadIndexReply) String() string {
 func (*ReadIndexReply) ProtoMessage() {}
 
 func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1505,7 @@ func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
 func (*ReadIndexReply) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadIndexReply) GetNonce() uint64 {
@@ -1337,15 +1534,17 @@ type MemberState struct {
 	MemberId uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The remaining fields are set only by a leader that has committed an entry of its term.
-	CommitIndex   uint64   `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	VoterIds      []uint64 `protobuf:"fixed64,4,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	CommitIndex uint64   `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	VoterIds    []uint64 `protobuf:"fixed64,4,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	// If above commit_index, the end of entries that the leader has long failed to commit.
+	OverdueIndex  uint64 `protobuf:"varint,5,opt,name=overdue_index,json=overdueIndex,proto3" json:"overdue_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1556,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1569,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MemberState) GetMemberId() uint64 {
@@ -1399,6 +1598,13 @@ func (x *MemberState) GetVoterIds() []uint64 {
 		return x.VoterIds
 	}
 	return nil
+}
+
+func (x *MemberState) GetOverdueIndex() uint64 {
+	if x != nil {
+		return x.OverdueIndex
+	}
+	return 0
 }
 
 var File_internal_consensus_consensuspb_consensus_proto protoreflect.FileDescriptor
@@ -1434,18 +1640,19 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\rconfiguration\x18\x02 \x01(\v2$.zalstore.consensus.v1.ConfigurationR\rconfiguration\x12\x19\n" +
 	"\blog_time\x18\x03 \x01(\x03R\alogTime\x12'\n" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\a\n" +
-	"\x05Empty\"\x8b\x01\n" +
+	"\x05Empty\"\xa4\x01\n" +
 	"\vRaftMessage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12+\n" +
-	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\"a\n" +
+	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\x12\x17\n" +
+	"\aunix_ms\x18\x05 \x01(\x10R\x06unixMs\"a\n" +
 	"\rReportRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x12\x16\n" +
-	"\x06sender\x18\x03 \x01(\tR\x06sender\"\xbe\x02\n" +
+	"\x06sender\x18\x03 \x01(\tR\x06sender\"\xbc\x03\n" +
 	"\x06Report\x128\n" +
 	"\acluster\x18\x01 \x01(\v2\x1e.zalstore.consensus.v1.ClusterR\acluster\x12*\n" +
 	"\x11volume_cluster_id\x18\x02 \x01(\x06R\x0fvolumeClusterId\x12\x12\n" +
@@ -1454,7 +1661,24 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x12!\n" +
 	"\fis_following\x18\x06 \x01(\bR\visFollowing\x12\x18\n" +
 	"\amembers\x18\a \x03(\tR\amembers\x12+\n" +
-	"\x11supported_version\x18\b \x01(\rR\x10supportedVersion\"\x96\x01\n" +
+	"\x11supported_version\x18\b \x01(\rR\x10supportedVersion\x12\x18\n" +
+	"\aaddress\x18\t \x01(\tR\aaddress\x12\x19\n" +
+	"\bstart_id\x18\n" +
+	" \x01(\x06R\astartId\x12\x1d\n" +
+	"\n" +
+	"has_joined\x18\v \x01(\bR\thasJoined\x12(\n" +
+	"\x10is_disk_asserted\x18\f \x01(\bR\x0eisDiskAsserted\"\xd1\x02\n" +
+	"\tDiagnosis\x125\n" +
+	"\x06report\x18\x01 \x01(\v2\x1d.zalstore.consensus.v1.ReportR\x06report\x12L\n" +
+	"\x0econfigurations\x18\x02 \x03(\v2$.zalstore.consensus.v1.ConfigurationR\x0econfigurations\x12K\n" +
+	"\x11missing_witnesses\x18\x03 \x03(\v2\x1e.zalstore.consensus.v1.WitnessR\x10missingWitnesses\x120\n" +
+	"\x14has_witness_majority\x18\x04 \x01(\bR\x12hasWitnessMajority\x12#\n" +
+	"\ris_superseded\x18\x05 \x01(\bR\fisSuperseded\x12\x1b\n" +
+	"\twas_empty\x18\x06 \x01(\bR\bwasEmpty\"i\n" +
+	"\x06Waiver\x12\x19\n" +
+	"\bstart_id\x18\x01 \x01(\x06R\astartId\x12\x1c\n" +
+	"\tabandoned\x18\x02 \x03(\tR\tabandoned\x12&\n" +
+	"\x0fis_disk_current\x18\x03 \x01(\bR\risDiskCurrent\"\x96\x01\n" +
 	"\x13FetchEntriesRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12;\n" +
@@ -1505,12 +1729,13 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x0eReadIndexReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x128\n" +
-	"\x05state\x18\x03 \x01(\v2\".zalstore.consensus.v1.MemberStateR\x05state\"~\n" +
+	"\x05state\x18\x03 \x01(\v2\".zalstore.consensus.v1.MemberStateR\x05state\"\xa3\x01\n" +
 	"\vMemberState\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12\x1b\n" +
-	"\tvoter_ids\x18\x04 \x03(\x06R\bvoterIdsB<Z:github.com/zalvora/zalstore/internal/consensus/consensuspbb\x06proto3"
+	"\tvoter_ids\x18\x04 \x03(\x06R\bvoterIds\x12#\n" +
+	"\roverdue_index\x18\x05 \x01(\x04R\foverdueIndexB<Z:github.com/zalvora/zalstore/internal/consensus/consensuspbb\x06proto3"
 
 var (
 	file_internal_consensus_consensuspb_consensus_proto_rawDescOnce sync.Once
@@ -1524,7 +1749,7 @@ func file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Position)(nil),               // 0: zalstore.consensus.v1.Position
 	(*Cluster)(nil),                // 1: zalstore.consensus.v1.Cluster
@@ -1536,18 +1761,20 @@ var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*RaftMessage)(nil),            // 7: zalstore.consensus.v1.RaftMessage
 	(*ReportRequest)(nil),          // 8: zalstore.consensus.v1.ReportRequest
 	(*Report)(nil),                 // 9: zalstore.consensus.v1.Report
-	(*FetchEntriesRequest)(nil),    // 10: zalstore.consensus.v1.FetchEntriesRequest
-	(*FetchEntriesResponse)(nil),   // 11: zalstore.consensus.v1.FetchEntriesResponse
-	(*OpenCheckpointRequest)(nil),  // 12: zalstore.consensus.v1.OpenCheckpointRequest
-	(*CheckpointFile)(nil),         // 13: zalstore.consensus.v1.CheckpointFile
-	(*Checkpoint)(nil),             // 14: zalstore.consensus.v1.Checkpoint
-	(*ReadCheckpointRequest)(nil),  // 15: zalstore.consensus.v1.ReadCheckpointRequest
-	(*ReadCheckpointResponse)(nil), // 16: zalstore.consensus.v1.ReadCheckpointResponse
-	(*EnrollWitnessRequest)(nil),   // 17: zalstore.consensus.v1.EnrollWitnessRequest
-	(*WitnessRegister)(nil),        // 18: zalstore.consensus.v1.WitnessRegister
-	(*ReadIndexRequest)(nil),       // 19: zalstore.consensus.v1.ReadIndexRequest
-	(*ReadIndexReply)(nil),         // 20: zalstore.consensus.v1.ReadIndexReply
-	(*MemberState)(nil),            // 21: zalstore.consensus.v1.MemberState
+	(*Diagnosis)(nil),              // 10: zalstore.consensus.v1.Diagnosis
+	(*Waiver)(nil),                 // 11: zalstore.consensus.v1.Waiver
+	(*FetchEntriesRequest)(nil),    // 12: zalstore.consensus.v1.FetchEntriesRequest
+	(*FetchEntriesResponse)(nil),   // 13: zalstore.consensus.v1.FetchEntriesResponse
+	(*OpenCheckpointRequest)(nil),  // 14: zalstore.consensus.v1.OpenCheckpointRequest
+	(*CheckpointFile)(nil),         // 15: zalstore.consensus.v1.CheckpointFile
+	(*Checkpoint)(nil),             // 16: zalstore.consensus.v1.Checkpoint
+	(*ReadCheckpointRequest)(nil),  // 17: zalstore.consensus.v1.ReadCheckpointRequest
+	(*ReadCheckpointResponse)(nil), // 18: zalstore.consensus.v1.ReadCheckpointResponse
+	(*EnrollWitnessRequest)(nil),   // 19: zalstore.consensus.v1.EnrollWitnessRequest
+	(*WitnessRegister)(nil),        // 20: zalstore.consensus.v1.WitnessRegister
+	(*ReadIndexRequest)(nil),       // 21: zalstore.consensus.v1.ReadIndexRequest
+	(*ReadIndexReply)(nil),         // 22: zalstore.consensus.v1.ReadIndexReply
+	(*MemberState)(nil),            // 23: zalstore.consensus.v1.MemberState
 }
 var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 0: zalstore.consensus.v1.Identity.cluster:type_name -> zalstore.consensus.v1.Cluster
@@ -1555,17 +1782,20 @@ var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	4,  // 2: zalstore.consensus.v1.GroupState.configuration:type_name -> zalstore.consensus.v1.Configuration
 	1,  // 3: zalstore.consensus.v1.Report.cluster:type_name -> zalstore.consensus.v1.Cluster
 	0,  // 4: zalstore.consensus.v1.Report.last:type_name -> zalstore.consensus.v1.Position
-	0,  // 5: zalstore.consensus.v1.FetchEntriesRequest.previous:type_name -> zalstore.consensus.v1.Position
-	0,  // 6: zalstore.consensus.v1.FetchEntriesResponse.last:type_name -> zalstore.consensus.v1.Position
-	0,  // 7: zalstore.consensus.v1.Checkpoint.applied:type_name -> zalstore.consensus.v1.Position
-	13, // 8: zalstore.consensus.v1.Checkpoint.files:type_name -> zalstore.consensus.v1.CheckpointFile
-	0,  // 9: zalstore.consensus.v1.WitnessRegister.position:type_name -> zalstore.consensus.v1.Position
-	21, // 10: zalstore.consensus.v1.ReadIndexReply.state:type_name -> zalstore.consensus.v1.MemberState
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 5: zalstore.consensus.v1.Diagnosis.report:type_name -> zalstore.consensus.v1.Report
+	4,  // 6: zalstore.consensus.v1.Diagnosis.configurations:type_name -> zalstore.consensus.v1.Configuration
+	3,  // 7: zalstore.consensus.v1.Diagnosis.missing_witnesses:type_name -> zalstore.consensus.v1.Witness
+	0,  // 8: zalstore.consensus.v1.FetchEntriesRequest.previous:type_name -> zalstore.consensus.v1.Position
+	0,  // 9: zalstore.consensus.v1.FetchEntriesResponse.last:type_name -> zalstore.consensus.v1.Position
+	0,  // 10: zalstore.consensus.v1.Checkpoint.applied:type_name -> zalstore.consensus.v1.Position
+	15, // 11: zalstore.consensus.v1.Checkpoint.files:type_name -> zalstore.consensus.v1.CheckpointFile
+	0,  // 12: zalstore.consensus.v1.WitnessRegister.position:type_name -> zalstore.consensus.v1.Position
+	23, // 13: zalstore.consensus.v1.ReadIndexReply.state:type_name -> zalstore.consensus.v1.MemberState
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_consensuspb_consensus_proto_init() }
@@ -1579,7 +1809,7 @@ func file_internal_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

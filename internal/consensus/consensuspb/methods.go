@@ -1,7 +1,11 @@
 // Package consensuspb holds the messages and methods of package consensus and its witnesses.
 package consensuspb
 
-import "github.com/zalvora/zalstore/internal/rpc"
+import (
+	"time"
+
+	"github.com/zalvora/zalstore/internal/rpc"
+)
 
 // Methods that every coordinator serves, also while it is starting.
 var (
@@ -12,7 +16,13 @@ var (
 	MethodReadCheckpoint = rpc.NewMethod[ReadCheckpointRequest, ReadCheckpointResponse](100, "ReadCheckpoint", rpc.Bulk)
 	MethodReadIndex      = rpc.NewMethod[ReadIndexRequest, Empty](108, "ReadIndex", rpc.Control)
 	MethodReadIndexReply = rpc.NewMethod[ReadIndexReply, Empty](109, "ReadIndexReply", rpc.Control)
+	MethodDiagnose       = rpc.NewMethod[Empty, Diagnosis](110, "Diagnose", rpc.Control)
+	// MethodWaive replaces the member's waiver, which it keeps in memory for WaiverDuration.
+	MethodWaive = rpc.NewMethod[Waiver, Empty](111, "Waive", rpc.Control)
 )
+
+// WaiverDuration is how long a waiver holds unless it is sent again.
+const WaiverDuration = 10 * time.Second
 
 // Methods that every volume serves. Both reply with the durable register.
 var (

@@ -43,9 +43,11 @@ type Rounds struct {
 	// pending and confirmed are ordered from oldest to newest.
 	pending, confirmed []readBatch
 	// isRoundSent describes the newest pending round.
-	isRoundSent  bool
-	appliedIndex uint64
-	unapplied    unappliedWrites
+	isRoundSent           bool
+	appliedIndex          uint64
+	unapplied             unappliedWrites
+	overdue               overdueWrites
+	listUncommittedScopes ScopeLister
 	// isLagging holds until the member has applied lagIndex and whatever has committed since.
 	isLagging bool
 	lagIndex  uint64
@@ -53,9 +55,9 @@ type Rounds struct {
 }
 
 // NewRounds starts a run of the Raft loop at appliedIndex. The previous run has been stopped.
-func (s *Service) NewRounds(appliedIndex uint64) *Rounds {
+func (s *Service) NewRounds(appliedIndex uint64, listUncommittedScopes ScopeLister) *Rounds {
 	return &Rounds{
-		service: s, nonce: rand.Uint64(), appliedIndex: appliedIndex,
+		service: s, nonce: rand.Uint64(), appliedIndex: appliedIndex, listUncommittedScopes: listUncommittedScopes,
 		unapplied: unappliedWrites{lastIndex: appliedIndex, indexes: map[Scope]uint64{}},
 	}
 }
@@ -108,7 +110,7 @@ func (r *Rounds) SendRound(addresses []string, isNeeded func(address string) boo
 			_ = consensuspb.MethodReadIndex.Send(config.Client.GetPeer(address), request, nil) // Tick repeats a lost request.
 		}
 	}
-	r.ReceiveReply(&consensuspb.ReadIndexReply{Nonce: r.nonce, Sequence: r.sequence, State: r.service.state.Load()})
+	r.ReceiveReply(&consensuspb.ReadIndexReply{Nonce: r.nonce, Sequence: r.sequence, State: r.service.getState()})
 }
 
 // RepeatRound makes SendRound due again for the newest pending round.
@@ -124,11 +126,18 @@ func (r *Rounds) ReceiveReply(reply *consensuspb.ReadIndexReply) {
 	}
 	round := &r.pending[roundIndex]
 	round.states = append(round.states, reply.State)
-	readIndex := findReadIndex(round.states)
-	if readIndex == 0 {
+	leader := findConfirmedLeader(round.states)
+	if leader == nil {
 		return
 	}
 	for _, batch := range r.pending[:roundIndex+1] {
+		readIndex := leader.CommitIndex
+		if leader.OverdueIndex > 0 {
+			// The overdue entries that have committed since the leader's reply are applied first.
+			if readIndex = max(readIndex, r.unapplied.lastIndex); readIndex < leader.OverdueIndex {
+				batch.reads = r.removeOverdueReads(batch.reads, leader)
+			}
+		}
 		r.service.config.RoundSeconds.Observe(time.Since(batch.startTime).Seconds())
 		r.confirmed = append(r.confirmed, readBatch{reads: batch.reads, index: readIndex, startTime: time.Now()})
 	}
@@ -136,9 +145,9 @@ func (r *Rounds) ReceiveReply(reply *consensuspb.ReadIndexReply) {
 	r.releaseReads()
 }
 
-// findReadIndex returns the read index that states prove, or 0 if more of them are needed. Only a leader that has
-// committed an entry of its term reports voters, so no other state can have a majority.
-func findReadIndex(states []*consensuspb.MemberState) uint64 {
+// findConfirmedLeader returns the state whose commit index states prove to be a read index, or nil if more of them are
+// needed. Only a leader that has committed an entry of its term reports voters, so no other state can have a majority.
+func findConfirmedLeader(states []*consensuspb.MemberState) *consensuspb.MemberState {
 	for _, leader := range states {
 		isInLeaderTerm := func(voterID uint64) bool {
 			return slices.ContainsFunc(states, func(state *consensuspb.MemberState) bool {
@@ -146,10 +155,10 @@ func findReadIndex(states []*consensuspb.MemberState) uint64 {
 			})
 		}
 		if quorum.HoldsForMajority(leader.VoterIds, isInLeaderTerm) {
-			return leader.CommitIndex
+			return leader
 		}
 	}
-	return 0
+	return nil
 }
 
 // AddWrite records that the committed entry at index can change scope. Calls are in log order.
@@ -161,6 +170,11 @@ func (r *Rounds) AddWrite(index uint64, scope Scope) {
 func (r *Rounds) SetCommittedIndex(index uint64) {
 	r.unapplied.lastIndex = index
 	r.releaseReads()
+}
+
+// GetCommittedIndex returns the argument of the last SetCommittedIndex, or else of NewRounds.
+func (r *Rounds) GetCommittedIndex() uint64 {
+	return r.unapplied.lastIndex
 }
 
 // SetAppliedIndex reports that readers see the effect of the entries up to index.

@@ -11,7 +11,7 @@ import (
 
 func newTestRounds(appliedIndex uint64) *Rounds {
 	durations := prometheus.NewHistogram(prometheus.HistogramOpts{})
-	return NewService(Config{RoundSeconds: durations, WaitSeconds: durations}).NewRounds(appliedIndex)
+	return NewService(Config{RoundSeconds: durations, WaitSeconds: durations}).NewRounds(appliedIndex, nil)
 }
 
 func TestReadIndexNeedsAMajorityOfVotersInTheLeadersTerm(t *testing.T) {
@@ -30,7 +30,7 @@ func TestReadIndexNeedsAMajorityOfVotersInTheLeadersTerm(t *testing.T) {
 		"later term":     {states{leader, {MemberId: 2, Term: 7}, {MemberId: 3, Term: 8}}, 0},
 		"two leaders":    {states{leader, successor, {MemberId: 2, Term: 8}, {MemberId: 3, Term: 8}}, 200},
 	} {
-		require.Equal(t, testCase.expected, findReadIndex(testCase.states), name)
+		require.Equal(t, testCase.expected, findConfirmedLeader(testCase.states).GetCommitIndex(), name)
 	}
 }
 

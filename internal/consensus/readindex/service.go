@@ -8,6 +8,7 @@ package readindex
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -37,12 +38,15 @@ type Service struct {
 	// state is nil while the member is outside Raft.
 	state   atomic.Pointer[consensuspb.MemberState]
 	replies chan *consensuspb.ReadIndexReply
+
+	startTime   time.Time
+	uncommitted uncommittedEntries
 }
 
 // NewService returns a service that refuses reads until a Rounds accepts them.
 func NewService(config Config) *Service {
 	return &Service{
-		config: config, queue: readQueue{refusal: errJoining},
+		config: config, queue: readQueue{refusal: errJoining}, startTime: time.Now(),
 		replies: make(chan *consensuspb.ReadIndexReply, maxPendingRounds*config.MaxMemberCount),
 	}
 }
@@ -73,7 +77,7 @@ func (s *Service) handleRequest(
 	_ context.Context, request *consensuspb.ReadIndexRequest, _ *buffer.Buffer, reply rpc.Reply[*consensuspb.Empty],
 ) {
 	defer reply.Send(nil, nil)
-	if state := s.state.Load(); state != nil && request.ClusterId == s.config.GetClusterID() {
+	if state := s.getState(); state != nil && request.ClusterId == s.config.GetClusterID() {
 		response := &consensuspb.ReadIndexReply{Nonce: request.Nonce, Sequence: request.Sequence, State: state}
 		_ = consensuspb.MethodReadIndexReply.Send(s.config.Client.GetPeer(request.Sender), response, nil)
 	}

@@ -2,6 +2,9 @@ package witness
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +24,11 @@ type (
 type Outcome struct {
 	// HasMajority means that a majority of each configuration's witnesses replied with the logged register.
 	HasMajority bool
-	ReplyCount  int
+	// IsUnfenced means that a majority of the applied configuration's witnesses replied and belong to no other cluster.
+	IsUnfenced bool
+	ReplyCount int
+	// Missing holds the witnesses without such a reply. Write does not wait for all, and leaves it empty.
+	Missing []*consensuspb.Witness
 	// Term and Position are the highest ones in any such reply.
 	Term     uint64
 	Position *consensuspb.Position
@@ -54,6 +61,9 @@ type Client struct {
 	rpc          *rpc.Client
 	getClusterID func() protocol.ClusterID
 	isSuperseded atomic.Bool
+	// isMajorityLost describes the last Write, Read or Probe that was not canceled.
+	isMajorityLost atomic.Bool
+	failures       enrollmentFailures
 }
 
 // NewClient returns a client for the cluster that getClusterID names at the time of each call.
@@ -64,6 +74,11 @@ func NewClient(client *rpc.Client, getClusterID func() protocol.ClusterID) *Clie
 // IsSuperseded reports whether any call has found most witnesses enrolled in another cluster, which replaces this one.
 func (c *Client) IsSuperseded() bool {
 	return c.isSuperseded.Load()
+}
+
+// IsMajorityLost reports whether the last call of the witnesses reached no majority of them.
+func (c *Client) IsMajorityLost() bool {
+	return c.isMajorityLost.Load()
 }
 
 // Write sends term and position to all witnesses and waits for a majority.
@@ -103,13 +118,43 @@ func (c *Client) update(
 		return consensuspb.MethodUpdateWitness.Start(c.rpc.GetPeer(witness.Address), request, nil, onReply)
 	}
 	received, _ := quorum.Gather(ctx, timeout, witnesses, start, isEnough)
-	if quorum.HoldsForMajority(active[0].Witnesses, func(witness *consensuspb.Witness) bool {
+	isForeign := func(witness *consensuspb.Witness) bool {
 		clusterID := received[witness].GetClusterId()
 		return clusterID != 0 && clusterID != c.getClusterID()
-	}) {
+	}
+	applied := active[0].Witnesses
+	if quorum.HoldsForMajority(applied, isForeign) {
 		c.isSuperseded.Store(true)
 	}
-	return summarizeReplies(active, received)
+	outcome := summarizeReplies(active, received)
+	outcome.IsUnfenced = len(applied) == 0 || quorum.HoldsForMajority(applied, func(witness *consensuspb.Witness) bool {
+		return received[witness] != nil && !isForeign(witness)
+	})
+	if isEnough == nil {
+		outcome.Missing = listMissing(witnesses, received)
+	}
+	if ctx.Err() == nil {
+		c.isMajorityLost.Store(!outcome.HasMajority)
+	}
+	return outcome
+}
+
+func listMissing(witnesses []*consensuspb.Witness, received replies) (missing []*consensuspb.Witness) {
+	for _, witness := range witnesses {
+		if received[witness].GetRegisterId() != witness.RegisterId && !slices.ContainsFunc(missing, witness.EqualVT) {
+			missing = append(missing, witness)
+		}
+	}
+	return missing
+}
+
+// FormatList names witnesses for an operator.
+func FormatList(witnesses []*consensuspb.Witness) string {
+	names := make([]string, len(witnesses))
+	for i, witness := range witnesses {
+		names[i] = fmt.Sprintf("volume %d at %s", witness.VolumeId, witness.Address)
+	}
+	return strings.Join(names, ", ")
 }
 
 // Enroll returns those registers of the volumes at addresses that now belong to the client's cluster, by address.
@@ -119,5 +164,8 @@ func (c *Client) Enroll(ctx context.Context, addresses []string) map[string]*con
 		return consensuspb.MethodEnrollWitness.Start(c.rpc.GetPeer(address), request, nil, onReply)
 	}
 	registers, _ := quorum.Gather(ctx, quorum.SyncTimeout, addresses, start, nil)
+	if ctx.Err() == nil {
+		c.failures.recordCalls(addresses, func(address string) bool { return registers[address] != nil })
+	}
 	return registers
 }

@@ -39,6 +39,10 @@ func (m *Machine) replaceObject(
 	case object.Kind == schema.ObjectAbsent:
 		m.buckets.setObjectCount(b, b.objectCount-1)
 	}
+	if m.state.ClusterVersion >= protocol.ClusterVersion1 && object.Kind != schema.ObjectAbsent {
+		// A date that fell would let If-Modified-Since pass the new version off as one that a cache holds.
+		object.RaiseDate(&previous)
+	}
 	m.objects.set(name, object)
 	switch previous.Kind {
 	case schema.ObjectSingleChunk:
@@ -75,9 +79,9 @@ func (m *Machine) putSingleChunkObject(prepare *protocol.Prepare) *protocol.Outc
 		return refusal
 	}
 	if write.DescribesObject {
-		return newContentOutcome(uint64(write.Size), m.unixMillis, write.Digests)
+		return newContentOutcome(uint64(write.Size), object.GetModifiedUnixMillis(), write.Digests)
 	}
-	return &protocol.Outcome{ModifiedUnixMs: m.unixMillis}
+	return &protocol.Outcome{ModifiedUnixMs: object.GetModifiedUnixMillis()}
 }
 
 func (m *Machine) putEmptyObject(put *protocol.PutEmptyObject) *protocol.Outcome {
@@ -87,7 +91,7 @@ func (m *Machine) putEmptyObject(put *protocol.PutEmptyObject) *protocol.Outcome
 		afterAllTransactions); refusal != nil {
 		return refusal
 	}
-	return newContentOutcome(0, m.unixMillis, put.Digests)
+	return newContentOutcome(0, object.GetModifiedUnixMillis(), put.Digests)
 }
 
 // newContentOutcome returns an outcome that tells a repeated request which content the first one stored.

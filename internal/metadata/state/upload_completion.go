@@ -40,7 +40,7 @@ func (m *Machine) completeUpload(completion *protocol.CompleteUpload) *protocol.
 	upload.Phase, upload.PartIds, upload.PartSizes = metadatapb.UploadPhase_COMPLETED, completion.PartIds, partSizes
 	// A repeat gets the first result for this long even if the object is replaced.
 	upload.ExpiryLogTime = m.logTime + protocol.IdempotencyRetention.Milliseconds()
-	upload.Completion = &protocol.Outcome{ModifiedUnixMs: m.unixMillis, Object: object.ToMessage()}
+	upload.Completion = &protocol.Outcome{ModifiedUnixMs: object.GetModifiedUnixMillis(), Object: object.ToMessage()}
 	m.writeUpload(upload)
 	return upload.Completion
 }

@@ -11,6 +11,7 @@ tests:
       - {series: zalstore_cluster_version_supported, values: 1+0x150}
       - {series: zalstore_raft_is_leader, values: 1+0x150}
       - {series: zalstore_raft_term, values: 2+0x150}
+      - {series: zalstore_raft_witness_majority_lost, values: 0+0x150}
       - {series: 'zalstore_raft_applied_index{instance="a"}', values: 1000+9000x150}
       - {series: 'zalstore_raft_applied_index{instance="b"}', values: 0+9000x150}
       - {series: zalstore_txns_in_doubt, values: 500+0x150}
@@ -39,6 +40,7 @@ tests:
       - {series: zalstore_cluster_version_supported, values: 1+0x150}
       - {series: zalstore_raft_is_leader, values: 1+0x100 0+0x50}
       - {series: zalstore_raft_term, values: 2+1x150}
+      - {series: zalstore_raft_witness_majority_lost, values: 1+0x150}
       - {series: 'zalstore_raft_applied_index{instance="a"}', values: 0+9000x150}
       - {series: 'zalstore_raft_applied_index{instance="b"}', values: 0+0x150}
       - {series: zalstore_txns_in_doubt, values: 500+0x150}
@@ -66,6 +68,7 @@ tests:
           - {labels: '{alertname="ZalstoreClusterVersionNotRaised"}', value: 1}
           - {labels: '{alertname="ZalstoreNodeDown"}', value: 1}
           - {labels: '{alertname="ZalstoreNoLeader"}', value: 1}
+          - {labels: '{alertname="ZalstoreWitnessMajorityLost"}', value: 1}
           - {labels: '{alertname="ZalstoreFrequentElections"}', value: 1}
           - {labels: '{alertname="ZalstoreTooFewWritableVolumes"}', value: 1}
           - {labels: '{alertname="ZalstoreVolumesUnreachable"}', value: 1}

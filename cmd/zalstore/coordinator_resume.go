@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/admin/operator"
+)
+
+func newCoordinatorResumeCommand(cluster *clusterFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resume [ADDRESS...]",
+		Short: "Resume service after the loss of most witnesses",
+		Long: `Resume service when most witnesses are gone, and a coordinator is gone too or all
+of them have restarted. Name each coordinator that will not return; it is removed.
+The others must be running, and be a majority. They continue from the most
+advanced of their logs, and choose new witnesses.
+
+` + updateManifestHelp,
+		Example: "  zalstore coordinator resume meta-3.example.com:7100",
+	}
+	var areDisksCurrent bool
+	command.Flags().BoolVar(&areDisksCurrent, "disks-are-current", false,
+		"assert that no coordinator has restarted on an old copy of its data directory")
+	output := addJSONFlag(command)
+	confirmation := addYesFlag(command, output)
+	resume := func(ctx context.Context, admin *operator.Client, addresses []string) error {
+		plan, err := admin.PlanResumption(ctx, addresses, areDisksCurrent)
+		if err != nil {
+			return err
+		}
+		if err := confirmation.confirmPreview(ctx, plan, plan.FormatPreview()); err != nil {
+			return err
+		}
+		return admin.ResumeService(ctx, plan, progress.showMessage)
+	}
+	command.RunE = withGroupChange(cluster, output, resume)
+	return command
+}

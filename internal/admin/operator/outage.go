@@ -1,0 +1,94 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
+	"github.com/zalvora/zalstore/internal/consensus/witness"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const diagnosisTimeout = 2 * time.Second
+
+// outage is what the coordinators that answer say of their cluster. It needs no leader.
+type outage struct {
+	diagnoses map[string]*consensuspb.Diagnosis
+	// latest is the diagnosis with the most advanced log, or nil.
+	latest *consensuspb.Diagnosis
+}
+
+// diagnoseOutage asks the configured coordinators, and then the voters that the most advanced log names, except for
+// those at downAddresses.
+func (c *Client) diagnoseOutage(ctx context.Context, downAddresses []string) outage {
+	start := func(address string, callback func(*consensuspb.Diagnosis, *buffer.Buffer, error)) rpc.Call {
+		return consensuspb.MethodDiagnose.Start(c.RPC.GetPeer(address).WithAlias(), &consensuspb.Empty{}, nil, callback)
+	}
+	result, skipped := outage{diagnoses: map[string]*consensuspb.Diagnosis{}}, slices.Clone(downAddresses)
+	for addresses := slices.Clone(c.coordinators); ; addresses = result.listMissingVoters() {
+		addresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(skipped, address) })
+		if len(addresses) == 0 {
+			return result
+		}
+		received, _ := quorum.Gather(ctx, diagnosisTimeout, addresses, start, nil)
+		for _, address := range addresses {
+			if report := received[address].GetReport(); report != nil {
+				result.diagnoses[report.Address] = received[address]
+				if result.latest == nil || result.latest.Report.Last.IsBehind(report.Last) {
+					result.latest = received[address]
+				}
+			}
+		}
+		skipped = append(skipped, addresses...)
+	}
+}
+
+func (o outage) listVoters() []string {
+	var voters []string
+	for _, configuration := range o.latest.GetConfigurations() {
+		voters = append(voters, configuration.Voters...)
+	}
+	slices.Sort(voters)
+	return slices.Compact(voters)
+}
+
+func (o outage) listMissingVoters() []string {
+	return slices.DeleteFunc(o.listVoters(), func(address string) bool { return o.diagnoses[address] != nil })
+}
+
+func (o outage) holdsForVoterMajorities(predicate func(*consensuspb.Report) bool) bool {
+	return quorum.HoldsForAll(o.latest.Configurations, func(configuration *consensuspb.Configuration) bool {
+		return quorum.HoldsForMajority(configuration.Voters, func(address string) bool {
+			return o.diagnoses[address] != nil && predicate(o.diagnoses[address].Report)
+		})
+	})
+}
+
+func hasLog(report *consensuspb.Report) bool {
+	return report.Last.GetIndex() > 0
+}
+
+// describeLostWitnesses returns why a running majority has no leader, or "" if the witnesses are not the reason.
+func (o outage) describeLostWitnesses() string {
+	switch {
+	case o.latest.GetIsSuperseded():
+		return "a restored cluster has replaced this one"
+	case o.latest == nil || o.latest.HasWitnessMajority || !o.holdsForVoterMajorities(hasLog):
+		return ""
+	}
+	return formatLostWitnesses(witness.FormatList(o.latest.MissingWitnesses), o.listMissingVoters())
+}
+
+func formatLostWitnesses(witnessNames string, missingVoters []string) string {
+	subject := "most witnesses are gone (" + witnessNames + ")"
+	if len(missingVoters) > 0 {
+		subject += ", and so is coordinator " + strings.Join(missingVoters, " and ")
+	}
+	return fmt.Sprintf("%s; start them or, if they will not return, run '%s'",
+		subject, strings.Join(append([]string{"zalstore coordinator resume"}, missingVoters...), " "))
+}
