@@ -6,6 +6,10 @@ import (
 	"github.com/zalvora/zalstore/internal/base/buffer"
 )
 
+// Erasing a small record moves its whole chain (shared_pages.go). A batch therefore starts a new page whenever the
+// padding is at most 1/chainPaddingDivisor of the chain so far, which ends every chain after about 128 KiB.
+const chainPaddingDivisor = 32
+
 // pageRun is the content of consecutive pages of a segment.
 type pageRun struct {
 	extent
@@ -31,16 +35,27 @@ type batch struct {
 	sequence, durableSequence uint64
 }
 
-func sumRecordBytes(writes []*pendingWrite) (recordBytes int64) {
-	for _, write := range writes {
-		recordBytes += write.getRecordBytes()
+// packSmallWrites calls visit with each small write's offset from the start of the batch, and returns the bytes of
+// their pages.
+func (b *batch) packSmallWrites(visit func(write *pendingWrite, offset int64)) int64 {
+	var chainStart, offset int64
+	for _, write := range b.small {
+		if pageEnd := roundUpToPage(offset); (pageEnd-offset)*chainPaddingDivisor <= offset-chainStart {
+			chainStart, offset = pageEnd, pageEnd
+		}
+		visit(write, offset)
+		offset += write.getRecordBytes()
 	}
-	return recordBytes
+	return roundUpToPage(offset)
+}
+
+func (b *batch) computeSmallBytes() int64 {
+	return b.packSmallWrites(func(*pendingWrite, int64) {})
 }
 
 // computeRequiredBytes returns the space that layOut will claim.
 func (b *batch) computeRequiredBytes() int64 {
-	requiredBytes := roundUpToPage(sumRecordBytes(b.small))
+	requiredBytes := b.computeSmallBytes()
 	for _, write := range b.large {
 		requiredBytes += roundUpToPage(write.getRecordBytes())
 	}
@@ -68,17 +83,21 @@ func (b *batch) rejectWrites(err error, isSelected func(*pendingWrite) bool) {
 
 // layOut turns the writes into runs. budgetBytes applies to the large writes, and only the last one may exceed it.
 func (b *batch) layOut(budgetBytes int64) {
+	if b.endOffset != roundDownToPage(b.endOffset) {
+		panicf("batch starts at offset %d of segment %d, inside a synced page", b.endOffset, b.codec.segmentID)
+	}
 	if write := b.unfinished; write != nil {
 		b.unfinished = nil
 		budgetBytes -= b.addLargeWrite(write, budgetBytes)
 	}
 	if len(b.small) > 0 {
 		startOffset := b.endOffset
-		content := b.allocateScratch(sumRecordBytes(b.small))
-		for _, write := range b.small {
-			write.entry = write.newEntry(b.codec.segmentID, startOffset+int64(len(content)))
-			content = b.appendRecordEnd(content, write)
-		}
+		content := b.allocateScratch(b.computeSmallBytes())
+		b.packSmallWrites(func(write *pendingWrite, offset int64) {
+			clear(content[len(content):offset])
+			write.entry = write.newEntry(b.codec.segmentID, startOffset+offset)
+			content = b.appendRecordEnd(content[:offset], write)
+		})
 		b.addPaddedPages(startOffset, content)
 		b.endOffset += roundUpToPage(int64(len(content)))
 	}

@@ -13,11 +13,16 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const checkpointInterval = 5 * time.Second
+const (
+	checkpointInterval = 5 * time.Second
+	unscannedFlag      = 1 << 30
+)
 
 // logState is saved atomically with the index. A checkpoint's metadata has this little-endian layout:
 //
-//	logState | ID uint32 of each segment that awaits reclamation
+//	logState | ID uint32 of each segment that awaits reclamation | unscannedFlag + ID uint32 of each to scan again
+//
+// A reader ignores a number that is no segment's ID.
 type logState struct {
 	// Epoch and Sequence are the volume's position under R12.
 	Epoch    uint64
@@ -33,24 +38,31 @@ type logState struct {
 // encodeMetadata requires the mutex.
 func (s *Store) encodeMetadata() ([]byte, error) {
 	metadata, err := binary.Append(nil, binary.LittleEndian, s.state)
-	for _, target := range s.listReclaimableSegments() {
+	for _, target := range s.listSegments((*segment).needsReclamation) {
 		metadata = binary.LittleEndian.AppendUint32(metadata, target.segmentID)
+	}
+	for _, target := range s.listSegments(func(g *segment) bool { return len(g.unscanned) > 0 }) {
+		metadata = binary.LittleEndian.AppendUint32(metadata, unscannedFlag+target.segmentID)
 	}
 	return metadata, err
 }
 
-func (s *Store) decodeMetadata(metadata []byte) error {
+// decodeMetadata returns the segments that the last start could not scan completely.
+func (s *Store) decodeMetadata(metadata []byte) (unscanned []*segment, err error) {
 	const segmentIDBytes = 4
 	stateBytes, err := binary.Decode(metadata, binary.LittleEndian, &s.state)
 	if err != nil || (len(metadata)-stateBytes)%segmentIDBytes != 0 {
-		return fmt.Errorf("%w: checkpoint metadata has %d bytes", disk.ErrCorrupt, len(metadata))
+		return nil, fmt.Errorf("%w: checkpoint metadata has %d bytes", disk.ErrCorrupt, len(metadata))
 	}
-	for encodedID := range slices.Chunk(metadata[stateBytes:], segmentIDBytes) {
-		if target := s.segments[binary.LittleEndian.Uint32(encodedID)]; target != nil {
+	for encoded := range slices.Chunk(metadata[stateBytes:], segmentIDBytes) {
+		number := binary.LittleEndian.Uint32(encoded)
+		if target := s.segments[number]; target != nil {
 			target.markAllAsGarbage()
+		} else if target := s.segments[number^unscannedFlag]; target != nil && number >= unscannedFlag {
+			unscanned = append(unscanned, target)
 		}
 	}
-	return nil
+	return unscanned, nil
 }
 
 // GetScrubCursor returns the last argument of SetScrubCursor, or an earlier one after a crash.
@@ -115,6 +127,9 @@ func (s *Store) runCheckpoints(ctx context.Context) error {
 func (s *Store) writeCheckpoint() error {
 	checkpoint, metadata, err := s.beginCheckpoint()
 	if checkpoint == nil {
+		return err
+	}
+	if err := s.directoryLink.Check(); err != nil {
 		return err
 	}
 	if err := s.space.retryWithReserve(checkpoint.Write); err != nil {

@@ -25,8 +25,8 @@ const (
 
 	compactionBytesPerSecond = 32 << 20
 	compactionRoundBytes     = 512 << 10
-	// maxCompactionPassBytes bounds how long compaction delays hole punching.
-	maxCompactionPassBytes = 256 << 20
+	// maxMovedBytesPerPass bounds how long moving records delays hole punching.
+	maxMovedBytesPerPass = 256 << 20
 )
 
 type compactionCandidate struct {
@@ -45,13 +45,19 @@ func (u *segmentUsage) needsCompaction() bool {
 		!u.wasActive && occupiedBytes < u.segment.size.Load()/sparseDivisor
 }
 
-// compactSegments appends the live records of some candidates to the log again, which turns the originals into garbage.
-func (s *Store) compactSegments(ctx context.Context, candidates []compactionCandidate) (copiedBytes int64, err error) {
-	// On a full disk the copies fit in half of the reserve, and the other half holds the checkpoint that frees their
-	// sources.
-	budgetBytes := min(max(s.space.freeBytes.Load(), s.space.reserveTargetBytes.Load())/2, maxCompactionPassBytes)
+// compactSegments moves up to about budgetBytes of the live records of candidates, oldest segment first.
+func (s *Store) compactSegments(
+	ctx context.Context, candidates []compactionCandidate, budgetBytes int64,
+) (int64, error) {
+	slices.SortFunc(candidates, func(left, right compactionCandidate) int {
+		return cmp.Compare(left.segment.segmentID, right.segment.segmentID)
+	})
 	entries := s.listMovableEntries(candidates, budgetBytes)
-	entries = entries[:countEntriesWithin(entries, budgetBytes)]
+	return s.moveRecords(ctx, entries[:countEntriesWithin(entries, budgetBytes)])
+}
+
+// moveRecords appends the records of entries to the log again, which turns the originals into garbage.
+func (s *Store) moveRecords(ctx context.Context, entries []index.Entry) (copiedBytes int64, err error) {
 	for len(entries) > 0 {
 		count := countEntriesWithin(entries, compactionRoundBytes)
 		roundBytes := s.copyRecords(entries[:count])
@@ -66,7 +72,7 @@ func (s *Store) compactSegments(ctx context.Context, candidates []compactionCand
 
 // listMovableEntries returns, in the order of the log, the records of enough sealed candidates to use up budgetBytes.
 func (s *Store) listMovableEntries(candidates []compactionCandidate, budgetBytes int64) []index.Entry {
-	var segmentIDs []uint32
+	var targets []*segment
 	for _, candidate := range candidates {
 		switch target := candidate.segment; {
 		case target.isActive.Load():
@@ -76,17 +82,16 @@ func (s *Store) listMovableEntries(candidates []compactionCandidate, budgetBytes
 				s.queue.wakeSignal.Notify()
 			}
 		case budgetBytes > 0:
-			segmentIDs = append(segmentIDs, target.segmentID)
+			targets = append(targets, target)
 			budgetBytes -= candidate.movableBytes
 		}
 	}
-	if len(segmentIDs) == 0 {
+	if len(targets) == 0 {
 		return nil
 	}
 	var entries []index.Entry
-	for entry := range s.IterateReplicas(0) {
-		if _, isSelected := slices.BinarySearch(segmentIDs, entry.SegmentID); isSelected &&
-			entry.State != index.Damaged {
+	for _, entry := range s.iterateSegmentEntries(targets) {
+		if entry.State != index.Damaged {
 			entries = append(entries, entry)
 		}
 	}
@@ -129,7 +134,7 @@ func (s *Store) copyRecords(entries []index.Entry) int64 {
 			source: record.entry, done: done,
 		})
 	}
-	// Queued together, the copies share a batch and are packed without padding.
+	// Queued together, the copies share a batch and are packed.
 	pending.Add(len(writes))
 	s.queue.push(writes...)
 	pending.Wait()

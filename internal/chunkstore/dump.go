@@ -55,7 +55,8 @@ func dumpSegment(fs vfs.FS, directory string, codec footerCodec, output *bufio.W
 	if err != nil {
 		return err
 	}
-	return scanRecords(file, codec, extent{start: 0, end: info.Size()},
+	reader := tolerantReader{file: file}
+	return reader.scanRecords(codec, extent{start: 0, end: info.Size()},
 		func(entry index.Entry, f *footer, isIntact bool) {
 			description, err := f.describe()
 			_ = json.NewEncoder(output).Encode(dumpedRecord{ // Flush reports a write error.
@@ -74,8 +75,8 @@ func DumpIndex(fs vfs.FS, directory string, output io.Writer) error {
 		_, err := binary.Decode(metadata, binary.LittleEndian, &state)
 		return map[string]any{
 			"epoch": state.Epoch, "sequence": state.Sequence, "unaudited_loss_count": state.UnauditedLossCount,
-			"scrub_cursor": protocol.FormatTransactionID(state.ScrubCursor), "tail_segment": state.TailSegmentID,
-			"tail_offset": state.TailOffset,
+			"tail_segment": state.TailSegmentID,
+			"tail_offset":  state.TailOffset,
 		}, err
 	})
 }

@@ -12,6 +12,24 @@ const pagesPerWord = 64
 // pageSet is a bitmap of the pages of a segment.
 type pageSet []uint64
 
+func newPageSet(extents []extent) (pages pageSet) {
+	for _, added := range extents {
+		pages.addExtent(added)
+	}
+	return pages
+}
+
+// intersects reports whether s holds a page that target touches.
+func (s pageSet) intersects(target extent) bool {
+	endPage := min(roundUpToPage(target.end)/disk.PageBytes, int64(len(s))*pagesPerWord)
+	for page := target.start / disk.PageBytes; page < endPage; page++ {
+		if s[page/pagesPerWord]>>(page%pagesPerWord)&1 != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // addExtent adds every page that target touches.
 func (s *pageSet) addExtent(target extent) {
 	endPage := roundUpToPage(target.end) / disk.PageBytes

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
@@ -28,7 +29,7 @@ func (s *Store) Read(
 			return payload, blockChecksums, nil
 		}
 	}
-	record, err := s.readReplica(id, selection)
+	record, err := s.readReplica(id, selection, readCached)
 	if err == nil && record.payload.Len() == 0 {
 		record.payload.Release()
 		return nil, nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
@@ -40,7 +41,7 @@ func (s *Store) Read(
 
 // Describe reads a replica's footer.
 func (s *Store) Describe(id protocol.TransactionID) (Description, error) {
-	record, err := s.readReplica(id, noPayload)
+	record, err := s.readReplica(id, noPayload, readCached)
 	defer record.payload.Release()
 	if err != nil {
 		s.markUnreadable(record.entry, err)
@@ -49,12 +50,12 @@ func (s *Store) Describe(id protocol.TransactionID) (Description, error) {
 	return record.describe()
 }
 
-// Verify reads a whole replica and records whether it is damaged. If only its payload is, the description is valid
-// although there is an error.
+// Verify reads a whole replica from the disk, not from a cache, and records whether it is damaged. If only its payload
+// is, the description is valid although there is an error.
 func (s *Store) Verify(id protocol.TransactionID) (Description, error) {
 	record, verifyErr := s.readVerified(id)
 	defer record.payload.Release()
-	if record.payload == nil {
+	if record.transactionID == 0 {
 		return Description{}, verifyErr
 	}
 	description, err := record.describe()
@@ -98,10 +99,10 @@ func (s *Store) locateReplica(id protocol.TransactionID) (index.Entry, *segment)
 // readReplica takes no lock against reclamation. A record is punched only after the index has stopped naming its
 // location, which it never names again, so a read is valid if the location is unchanged afterwards. After an error
 // only the result's entry is set.
-func (s *Store) readReplica(id protocol.TransactionID, selection extent) (loadedRecord, error) {
+func (s *Store) readReplica(id protocol.TransactionID, selection extent, mode readMode) (loadedRecord, error) {
 	entry, source := s.locateReplica(id)
 	for entry.State != index.Absent {
-		record, err := source.readRecord(entry, selection)
+		record, err := source.readRecord(entry, selection, mode)
 		readLocation := entry.Location
 		if entry, source = s.locateReplica(id); entry.Location == readLocation {
 			record.entry = entry
@@ -114,19 +115,19 @@ func (s *Store) readReplica(id protocol.TransactionID, selection extent) (loaded
 }
 
 // readRecord makes one disk read if selection reaches the end of the payload, else a second one for the footer.
-func (g *segment) readRecord(entry index.Entry, selection extent) (loadedRecord, error) {
+func (g *segment) readRecord(entry index.Entry, selection extent, mode readMode) (loadedRecord, error) {
 	footerOffset := entry.GetFooterOffset()
 	start, end := min(int64(entry.Offset)+selection.start, footerOffset),
 		min(int64(entry.Offset)+selection.end, footerOffset)
 	if end < footerOffset {
-		record, err := g.readRecord(entry, noPayload)
+		record, err := g.readRecord(entry, noPayload, mode)
 		record.payload.Release()
 		if err == nil {
-			record.payload, err = g.readExtent(extent{start: start, end: end})
+			record.payload, err = g.readExtent(extent{start: start, end: end}, mode)
 		}
 		return record, err
 	}
-	content, err := g.readExtent(extent{start: start, end: entry.GetEndOffset()})
+	content, err := g.readExtent(extent{start: start, end: entry.GetEndOffset()}, mode)
 	if err != nil {
 		return loadedRecord{}, err
 	}
@@ -143,14 +144,24 @@ func (g *segment) readRecord(entry index.Entry, selection extent) (loadedRecord,
 	return loadedRecord{footer: f, payload: content}, nil
 }
 
-// readVerified reads a whole replica and updates its state. The payload is set, even after an error, if the footer is.
+// readVerified reads a whole replica and updates its state. The footer is set, even after an error, if it is intact.
 func (s *Store) readVerified(id protocol.TransactionID) (loadedRecord, error) {
-	record, err := s.readReplica(id, wholePayload)
-	if err != nil {
+	record, err := s.readReplica(id, wholePayload, readUncached)
+	if errors.Is(err, ErrReadFailed) {
+		// The footer names the owner, so a bad sector elsewhere is repaired without an audit.
+		described, footerErr := s.readReplica(id, noPayload, readUncached)
+		described.payload.Release()
+		if footerErr == nil {
+			record.footer = described.footer
+		}
+	}
+	if record.transactionID == 0 {
 		s.markUnreadable(record.entry, err)
 		return record, err
 	}
-	err = record.verifyPayload(record.payload.Bytes())
+	if err == nil {
+		err = record.verifyPayload(record.payload.Bytes())
+	}
 	if err != nil || record.entry.State == index.Damaged {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -165,6 +176,7 @@ func (s *Store) markUnreadable(entry index.Entry, cause error) {
 	isNew := s.setDamaged(entry, true)
 	if isNew {
 		s.state.UnauditedLossCount++
+		s.segments[entry.SegmentID].needsFooterCheck.Store(true)
 	}
 	s.mutex.Unlock()
 	if isNew {

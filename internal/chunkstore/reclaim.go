@@ -5,10 +5,15 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	"github.com/zalvora/zalstore/internal/chunkstore/index"
 )
 
+// The bytes of a removed record pass through up to three backlogs of its segment:
+//
+//	garbage  the next visit punches every page that no live record uses
+//	shared   the other pages wait for sharedPageDelay
+//	dirty    their live records are moved, which makes the pages garbage again
+//
+// Each backlog is served oldest first, so the time until a record is erased does not depend on later removals.
 const (
 	spaceRefreshInterval = time.Second
 	// reclaimInterval spaces the passes, each of which scans the index. A full store does not wait for it.
@@ -18,47 +23,36 @@ const (
 	maxPassDuration = 30 * time.Second
 	// maxSegmentsPerScan bounds the memory of one scan to 32 MiB of bitmaps.
 	maxSegmentsPerScan = 1024
+	// Once in inspectionPeriod, all bytes of a segment outside its live records are treated as garbage. That erases
+	// what no backlog names: the remains of earlier releases, and what an older copy of the file has brought back.
+	inspectionPeriod = 7 * 24 * time.Hour
 )
-
-// addGarbage records that entry has left the index. The caller holds the mutex.
-func (s *Store) addGarbage(entry index.Entry) {
-	target := s.segments[entry.SegmentID]
-	target.garbage = append(target.garbage, getExtent(entry))
-}
-
-// markAllAsGarbage makes the next pass free every page that no replica uses. The segment must not be active.
-func (g *segment) markAllAsGarbage() {
-	g.garbage = []extent{{start: 0, end: g.size.Load()}}
-}
-
-// listReclaimableSegments returns segments in ascending order. The caller holds the mutex.
-func (s *Store) listReclaimableSegments() []*segment {
-	var targets []*segment
-	for _, candidate := range s.segments {
-		if len(candidate.garbage) > 0 || candidate.isSparse {
-			targets = append(targets, candidate)
-		}
-	}
-	slices.SortFunc(targets, func(left, right *segment) int { return cmp.Compare(left.segmentID, right.segmentID) })
-	return targets
-}
 
 func (s *Store) runReclamation(ctx context.Context) error {
 	ticker := time.NewTicker(spaceRefreshInterval)
 	defer ticker.Stop()
-	for lastPassTime, hasMoreWork := time.Now(), false; ; {
+	lastPassTime, lastCheckTime, hasMoreWork := time.Now(), time.Now(), false
+	for {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return nil
 		}
 		s.writeCache.removeExpired()
+		if now := time.Now(); now.Sub(lastCheckTime) >= segmentCheckInterval {
+			if err := s.checkSegments(ctx); err != nil {
+				return err
+			}
+			s.scheduleInspections(lastCheckTime, now)
+			lastCheckTime = now
+		}
 		if hasMoreWork || s.space.isFull() || time.Since(lastPassTime) >= reclaimInterval {
 			isUnfinished, err := s.reclaimSpace(ctx)
 			if ignoreFullDisk(err) != nil && ctx.Err() == nil {
 				return err
 			}
 			lastPassTime, hasMoreWork = time.Now(), isUnfinished
+			s.updateOldestGarbageTime()
 		}
 		if err := s.refreshSpace(); err != nil {
 			return err
@@ -66,40 +60,40 @@ func (s *Store) runReclamation(ctx context.Context) error {
 	}
 }
 
-// reclaimSpace frees the pages that hold only garbage, and compacts some segments whose garbage shares pages with live
-// records. The next pass frees what compaction has copied.
+// reclaimSpace frees the pages that hold only garbage, and moves some live records that share pages with garbage. The
+// next pass frees what it has moved.
 func (s *Store) reclaimSpace(ctx context.Context) (isUnfinished bool, err error) {
 	deadline := time.Now().Add(maxPassDuration)
 	candidates, err := s.freeGarbage(ctx, deadline)
 	if err != nil {
 		return false, err
 	}
-	slices.Reverse(candidates)
-	copiedBytes, err := s.compactSegments(ctx, candidates)
-	return copiedBytes > 0 || time.Now().After(deadline), err
+	// On a full disk the copies fit in half of the reserve, and the other half holds the checkpoint that frees their
+	// sources. Erasure goes first, and leaves a quarter of the budget for compaction.
+	budgetBytes := min(max(s.space.freeBytes.Load(), s.space.reserveTargetBytes.Load())/2, maxMovedBytesPerPass)
+	movedBytes, hasDirtyPages, err := s.vacateDirtyPages(ctx, budgetBytes*3/4)
+	if err != nil {
+		return false, err
+	}
+	compactedBytes, err := s.compactSegments(ctx, candidates, budgetBytes-movedBytes)
+	return hasDirtyPages || compactedBytes > 0 || time.Now().After(deadline), err
 }
 
-// freeGarbage visits segments in descending order until deadline, because aborted writes are in the newest ones. It
-// returns those that need compaction.
+// freeGarbage visits segments until deadline, and returns those that need compaction.
 func (s *Store) freeGarbage(ctx context.Context, deadline time.Time) (candidates []compactionCandidate, err error) {
-	s.mutex.RLock()
-	targets := s.listReclaimableSegments()
-	s.mutex.RUnlock()
-	slices.Reverse(targets)
-
-	for group := range slices.Chunk(targets, maxSegmentsPerScan) {
+	for group := range slices.Chunk(s.orderSegmentVisits(), maxSegmentsPerScan) {
 		usages := s.computeSegmentUsages(group)
 		// Every removal and move that the usages reflect must be durable before its bytes are freed (R11).
 		if err := s.Sync(ctx); err != nil {
 			return nil, err
 		}
-		for _, result := range usages {
-			if err := cmp.Or(ctx.Err(), s.freeDeadPages(ctx, result)); err != nil {
+		for _, usage := range usages {
+			if err := cmp.Or(ctx.Err(), s.freeDeadPages(ctx, usage)); err != nil {
 				return nil, err
 			}
-			if result.needsCompaction() {
+			if usage.needsCompaction() {
 				candidates = append(candidates,
-					compactionCandidate{segment: result.segment, movableBytes: result.movableBytes})
+					compactionCandidate{segment: usage.segment, movableBytes: usage.movableBytes})
 			}
 			if time.Now().After(deadline) {
 				return candidates, nil
@@ -109,76 +103,86 @@ func (s *Store) freeGarbage(ctx context.Context, deadline time.Time) (candidates
 	return candidates, nil
 }
 
-// segmentUsage describes the live records of a segment. Computing it from the index, instead of maintaining reference
-// counts for shared pages, costs no memory between passes and cannot drift.
-type segmentUsage struct {
-	segment *segment
-	// wasActive and garbage are as of the start of the scan.
-	wasActive bool
-	garbage   []extent
-	livePages pageSet
-	// movableBytes counts the undamaged records, and pinnedBytes the pages of the damaged ones.
-	movableBytes, pinnedBytes int64
-}
-
-func (s *Store) computeSegmentUsages(targets []*segment) []*segmentUsage {
-	usages := make([]*segmentUsage, len(targets))
-	usagesByID := make(map[uint32]*segmentUsage, len(targets))
+// orderSegmentVisits alternates between the newest segment, because aborted writes have the shorter deadline, and the
+// segment that has waited longest.
+func (s *Store) orderSegmentVisits() []*segment {
 	s.mutex.RLock()
-	for targetIndex, target := range targets {
-		usages[targetIndex] = &segmentUsage{segment: target, wasActive: target.isActive.Load(), garbage: target.garbage}
-		usagesByID[target.segmentID] = usages[targetIndex]
-	}
-	s.mutex.RUnlock()
-
-	// The scan may miss records that are appended meanwhile, but those share no page with earlier garbage.
-	var current *segmentUsage
-	var currentID uint32
-	for entry := range s.IterateReplicas(0) {
-		if entry.SegmentID != currentID {
-			current, currentID = usagesByID[entry.SegmentID], entry.SegmentID
-		}
-		if current == nil {
-			continue
-		}
-		record := getExtent(entry)
-		current.livePages.addExtent(record)
-		if entry.State == index.Damaged {
-			current.pinnedBytes += roundUpToPage(record.end) - roundDownToPage(record.start)
-		} else {
-			current.movableBytes += entry.GetRecordBytes()
+	defer s.mutex.RUnlock()
+	byID := s.listSegments(func(g *segment) bool { return !g.garbage.isEmpty() || g.isSparse })
+	byAge := slices.SortedStableFunc(slices.Values(byID), func(left, right *segment) int {
+		return left.garbage.startTime.Compare(right.garbage.startTime)
+	})
+	order, isListed := make([]*segment, 0, len(byID)), make(map[*segment]bool, len(byID))
+	for rank := range byID {
+		for _, target := range []*segment{byID[len(byID)-1-rank], byAge[rank]} {
+			if !isListed[target] {
+				order, isListed[target] = append(order, target), true
+			}
 		}
 	}
-	return usages
+	return order
 }
 
-func (s *Store) freeDeadPages(ctx context.Context, result *segmentUsage) error {
-	target := result.segment
-	if len(result.livePages) == 0 && !result.wasActive {
+func (s *Store) freeDeadPages(ctx context.Context, usage *segmentUsage) error {
+	target := usage.segment
+	if len(usage.livePages) == 0 && !usage.wasActive {
+		s.assertUnused(target)
 		// Unlinking would free all remaining pages at once.
-		if err := s.punchHoles(ctx, target,
-			[]extent{{start: 0, end: roundUpToPage(target.size.Load())}}); ignoreFullDisk(err) != nil {
+		whole := extent{start: 0, end: roundUpToPage(target.size.Load())}
+		if err := s.punchHoles(ctx, target, []extent{whole}); ignoreFullDisk(err) != nil {
 			return err
 		}
 		return s.removeSegment(target)
 	}
-	var garbagePages pageSet
-	for _, dead := range result.garbage {
-		garbagePages.addExtent(dead)
-	}
-	holes := garbagePages.subtract(result.livePages)
+	garbagePages := newPageSet(usage.garbage.extents)
+	holes := garbagePages.subtract(usage.livePages)
 	if err := s.punchHoles(ctx, target, holes); err != nil {
 		return err
 	}
 	// Only the writer syncs the active segment, because the kernel reports a write error to just one caller.
-	if len(holes) > 0 && !target.isActive.Load() {
+	if len(holes) > 0 && target.isActive.Load() {
+		target.hasUnsyncedHoles.Store(true)
+		s.queue.wakeSignal.Notify()
+	} else if len(holes) > 0 {
 		if err := target.file.Sync(); err != nil {
 			return err
 		}
 	}
-	isSparse := result.needsCompaction()
+	var sharedPages []extent
+	if usage.smallRecordCount > 0 {
+		sharedPages = garbagePages.subtract(newPageSet(holes))
+	}
+	isSparse := usage.needsCompaction()
 	s.mutex.Lock()
-	target.garbage, target.isSparse = append([]extent(nil), target.garbage[len(result.garbage):]...), isSparse
+	laterGarbage := slices.Clone(target.garbage.extents[len(usage.garbage.extents):])
+	target.garbage = backlog{extents: laterGarbage, startTime: usage.scanTime}
+	target.shared.add(usage.garbage.startTime, sharedPages...)
+	target.isSparse, target.smallRecordCount = isSparse, usage.smallRecordCount
 	s.mutex.Unlock()
 	return s.measureSegment(target)
+}
+
+// scheduleInspections marks the segments whose turn came after startTime, up to endTime. A turn is a minute of the
+// wall clock, so restarts do not reset the schedule.
+func (s *Store) scheduleInspections(startTime, endTime time.Time) {
+	const turnCount = int64(inspectionPeriod / time.Minute)
+	startTurn, endTurn := startTime.Unix()/60, endTime.Unix()/60
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, target := range s.segments {
+		turnsSinceDue := (endTurn + turnCount - int64(target.segmentID)%turnCount) % turnCount
+		if turnsSinceDue < endTurn-startTurn && !target.isActive.Load() {
+			target.markAllAsGarbage()
+		}
+	}
+}
+
+// assertUnused compares the scan of the index with the segment's own count, before all of its bytes are freed.
+func (s *Store) assertUnused(target *segment) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if target.recordCount != 0 || target.isActive.Load() {
+		panicf("segment %d is about to be removed with %d records, active: %t",
+			target.segmentID, target.recordCount, target.isActive.Load())
+	}
 }

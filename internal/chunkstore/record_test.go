@@ -30,7 +30,8 @@ func TestRecordLayoutIsStable(t *testing.T) {
 }
 
 func scanIntactRecords(t *testing.T, content []byte) (count int) {
-	require.NoError(t, scanRecords(bytes.NewReader(content), testCodec, extent{end: int64(len(content))},
+	reader := tolerantReader{file: bytes.NewReader(content)}
+	require.NoError(t, reader.scanRecords(testCodec, extent{end: int64(len(content))},
 		func(entry index.Entry, f *footer, isIntact bool) {
 			require.Equal(t, content[entry.GetFooterOffset():entry.GetEndOffset()],
 				testCodec.appendFooter(nil, f, entry.GetFooterOffset()))

@@ -3,31 +3,19 @@ package chunkstore
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/chunkstore/index"
 )
 
 const (
-	// markerFileName is a state file that holds the marker. Its format version is that of the whole store.
-	markerFileName     = "marker"
 	indexDirectoryName = "index"
 	// recentSegmentCount is the number of segments whose last replica is read at every start.
 	recentSegmentCount = 4
 )
-
-// scannedRecord is a record that recovery has found in a segment.
-type scannedRecord struct {
-	entry                     index.Entry
-	sequence, durableSequence uint64
-}
 
 // recoverFromDisk appends nothing and never raises the position, so it may be interrupted and repeated any number of
 // times before the volume registers (R12).
@@ -36,10 +24,11 @@ func (s *Store) recoverFromDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	switch err = s.loadIndex(); {
+	var unscanned []*segment
+	switch unscanned, err = s.loadIndex(); {
 	case err == nil:
-		err = s.replayTail(segmentIDs)
-	case errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt):
+		err = cmp.Or(s.replayTail(segmentIDs), s.rescanSegments(ctx, unscanned))
+	case errors.Is(err, os.ErrNotExist) || disk.IsDamaged(err):
 		err = s.rebuildIndex(ctx, segmentIDs, err)
 	}
 	if err != nil {
@@ -71,17 +60,17 @@ func (s *Store) openFiles() ([]uint32, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.marker, err = readMarker(s.fs, s.directory)
-	if errors.Is(err, os.ErrNotExist) && len(segmentIDs) == 0 {
-		_, _ = rand.Read(s.marker[:]) // It never fails.
-		s.marker[0] |= 1              // A search skips zeros fastest if the first byte differs.
-		err = disk.WriteStateFile(s.fs, s.fs.PathJoin(s.directory, markerFileName), formatVersion, s.marker[:])
+	if s.directoryLink, err = disk.NewLink(s.fs, s.directory); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	if s.marker, err = loadMarker(s.fs, s.directory, len(segmentIDs) > 0); err != nil {
 		return nil, err
 	}
 	for _, segmentID := range segmentIDs {
-		if _, err := s.openSegment(segmentID); err != nil {
+		if _, err := s.openSegment(segmentID, false); disk.IsDamaged(err) && s.segments[segmentID] == nil {
+			s.logger.Error("segment cannot be opened", "segment", segmentID, "error", err)
+			s.addSegment(segmentID, unreadableFile{openErr: err}, nil, false)
+		} else if err != nil {
 			return nil, err
 		}
 	}
@@ -91,26 +80,14 @@ func (s *Store) openFiles() ([]uint32, error) {
 	return segmentIDs, disk.SyncDirectory(s.fs, s.directory)
 }
 
-func readMarker(fs vfs.FS, directory string) (marker, error) {
-	content, err := disk.ReadStateFile(fs, fs.PathJoin(directory, markerFileName), formatVersion)
-	if err != nil {
-		return marker{}, err
-	}
-	if len(content) != markerBytes {
-		return marker{}, fmt.Errorf("%w: marker has %d bytes, expected %d", disk.ErrCorrupt, len(content), markerBytes)
-	}
-	return marker(content), nil
-}
-
-func (s *Store) loadIndex() (err error) {
+func (s *Store) loadIndex() (unscanned []*segment, err error) {
 	if s.index, s.savedMetadata, err = index.Load(s.fs, s.fs.PathJoin(s.directory, indexDirectoryName)); err != nil {
-		return err
+		return nil, err
 	}
 	return s.decodeMetadata(s.savedMetadata)
 }
 
-// replayTail adds the records that were staged after the checkpoint. It ignores compaction's copies, whose sources
-// are freed only after a checkpoint.
+// replayTail adds the records that were staged after the checkpoint.
 func (s *Store) replayTail(segmentIDs []uint32) error {
 	var tail []scannedRecord
 	for segmentIndex, segmentID := range segmentIDs {
@@ -121,13 +98,14 @@ func (s *Store) replayTail(segmentIDs []uint32) error {
 		if segmentID == s.state.TailSegmentID {
 			startOffset = int64(s.state.TailOffset)
 		}
-		records, err := s.segments[segmentID].recoverRecords(startOffset, segmentIndex == len(segmentIDs)-1)
+		records, err := s.recoverRecords(s.segments[segmentID], startOffset, segmentIndex == len(segmentIDs)-1)
 		if err != nil {
 			return err
 		}
 		tail = append(tail, records...)
 	}
 	durableSequence := findDurableSequence(tail)
+	copies := slices.DeleteFunc(slices.Clone(tail), func(record scannedRecord) bool { return record.sequence != 0 })
 	tail = slices.DeleteFunc(tail, func(record scannedRecord) bool { return record.sequence <= s.state.Sequence })
 	slices.SortFunc(tail, func(left, right scannedRecord) int { return cmp.Compare(left.sequence, right.sequence) })
 	for _, record := range tail {
@@ -135,8 +113,8 @@ func (s *Store) replayTail(segmentIDs []uint32) error {
 		if isIntact && record.sequence == s.state.Sequence+1 {
 			s.state.Sequence++
 		}
-		if (isIntact || record.sequence <= durableSequence) &&
-			s.index.Get(record.entry.TransactionID).State == index.Absent {
+		mayBeVoted := isIntact || record.hasReadError || record.sequence <= durableSequence
+		if mayBeVoted && s.index.Get(record.entry.TransactionID).State == index.Absent {
 			s.index.Set(record.entry)
 		}
 	}
@@ -146,6 +124,41 @@ func (s *Store) replayTail(segmentIDs []uint32) error {
 		s.logger.Error("log is damaged before its tail", "first_lost_sequence", s.state.Sequence+1,
 			"synced_sequence", durableSequence)
 		s.state.UnauditedLossCount++
+	}
+	s.adoptCopies(copies, s.state.Sequence < durableSequence)
+	return nil
+}
+
+// adoptCopies keeps the moved records of the tail whose sources are gone. A source is freed only after a checkpoint
+// names its copy, so this matters if that checkpoint was lost. hasGap means that some source may not be in the index.
+func (s *Store) adoptCopies(copies []scannedRecord, hasGap bool) {
+	for _, record := range copies {
+		current := s.index.Get(record.entry.TransactionID)
+		isNeeded := current.State == index.Absent && hasGap || current.State != index.Absent && !s.isIntact(current)
+		if isNeeded && (record.entry.State == index.Staged || record.hasReadError) {
+			s.index.Set(record.entry)
+		}
+	}
+}
+
+func (s *Store) isIntact(entry index.Entry) bool {
+	source := s.segments[entry.SegmentID]
+	if source == nil {
+		return false
+	}
+	record, err := source.readRecord(entry, wholePayload, readCached)
+	defer record.payload.Release()
+	return err == nil && record.verifyPayload(record.payload.Bytes()) == nil
+}
+
+// rescanSegments adds the records that read errors hid from an earlier start. It may bring back removed ones.
+func (s *Store) rescanSegments(ctx context.Context, targets []*segment) error {
+	for _, target := range targets {
+		records, err := s.recoverRecords(target, 0, false)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		s.adoptCopies(records, true)
 	}
 	return nil
 }
@@ -161,7 +174,7 @@ func (s *Store) rebuildIndex(ctx context.Context, segmentIDs []uint32, cause err
 		return err
 	}
 	for segmentIndex, segmentID := range segmentIDs {
-		records, err := s.segments[segmentID].recoverRecords(0, segmentIndex == len(segmentIDs)-1)
+		records, err := s.recoverRecords(s.segments[segmentID], 0, segmentIndex == len(segmentIDs)-1)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
@@ -174,97 +187,60 @@ func (s *Store) rebuildIndex(ctx context.Context, segmentIDs []uint32, cause err
 	return nil
 }
 
-func findDurableSequence(records []scannedRecord) (durableSequence uint64) {
-	for _, record := range records {
-		durableSequence = max(durableSequence, record.durableSequence)
-	}
-	return durableSequence
-}
-
-// recoverRecords returns the records from startOffset on, as staged or damaged, and makes them durable.
-func (g *segment) recoverRecords(startOffset int64, isLastSegment bool) ([]scannedRecord, error) {
-	g.markAllAsGarbage()
-	var records []scannedRecord
-	err := scanRecords(g.file, g.footerCodec, extent{start: startOffset, end: g.size.Load()},
-		func(entry index.Entry, f *footer, isIntact bool) {
-			if !isIntact {
-				entry.State = index.Damaged
-			}
-			records = append(records, scannedRecord{entry: entry, sequence: f.sequence, durableSequence: f.durableSequence})
-		})
-	if err != nil || !isLastSegment {
-		return records, err
-	}
-	return records, g.rewriteLastBatch(records)
-}
-
-// rewriteLastBatch writes and syncs the records that no footer proves durable. Syncing alone would not do: after a
-// failed sync the page cache holds them as clean pages that the disk has never received (R11).
-func (g *segment) rewriteLastBatch(records []scannedRecord) error {
-	durableSequence := findDurableSequence(records)
-	first := slices.IndexFunc(records, func(record scannedRecord) bool { return record.sequence > durableSequence })
-	if first < 0 {
-		return nil
-	}
-	start, end := roundDownToPage(int64(records[first].entry.Offset)), records[len(records)-1].entry.GetEndOffset()
-	pages := make([]byte, roundUpToPage(end)-start)
-	if _, err := g.file.ReadAt(pages[:min(roundUpToPage(end), g.size.Load())-start], start); err != nil {
-		return err
-	}
-	if err := g.file.WritePages(start, pages); err != nil {
-		return err
-	}
-	return g.file.Sync()
-}
-
 // checkIndexAgainstSegments finds segments that are missing, truncated or older than the index, as in a copy of the
 // directory that was made file by file while the volume ran. It also queues segments without replicas for removal.
 func (s *Store) checkIndexAgainstSegments() error {
-	lastEntries := s.findLastEntries()
+	summaries := s.summarizeSegments()
 	for segmentID, target := range s.segments {
-		if lastEntries[segmentID] == nil {
+		if summaries[segmentID] == nil {
 			target.markAllAsGarbage()
 		}
 	}
-	needsVerification := map[uint32]bool{}
-	for segmentID, last := range lastEntries {
+	var damaged []*segment
+	for segmentID, summary := range summaries {
 		if s.segments[segmentID] == nil {
-			if _, err := s.openSegment(segmentID); err != nil {
+			if _, err := s.openSegment(segmentID, false); err != nil {
 				return err
 			}
 		}
+		target, last := s.segments[segmentID], summary.lastEntry
+		target.recordCount = summary.recordCount
 		isRecent := segmentID+recentSegmentCount > s.state.TailSegmentID
-		if last.State != index.Damaged && (isRecent || last.GetEndOffset() > s.segments[segmentID].size.Load()) {
+		if last.State != index.Damaged && (isRecent || last.GetEndOffset() > target.size.Load()) {
 			if _, err := s.Describe(last.TransactionID); err != nil {
-				needsVerification[segmentID] = true
+				damaged = append(damaged, target)
 			}
 		}
 	}
-	if len(needsVerification) > 0 {
-		for entry := range s.IterateReplicas(0) {
-			if needsVerification[entry.SegmentID] {
-				_, _ = s.Verify(entry.TransactionID) // It records its result in the index.
-			}
+	if len(damaged) > 0 {
+		for _, entry := range s.iterateSegmentEntries(damaged) {
+			_, _ = s.Verify(entry.TransactionID) // It records its result in the index.
 		}
 	}
 	return nil
 }
 
-// findLastEntries returns the entry with the highest offset in each segment.
-func (s *Store) findLastEntries() map[uint32]*index.Entry {
-	lastEntries := map[uint32]*index.Entry{}
-	var last *index.Entry
+type segmentSummary struct {
+	// lastEntry has the highest offset.
+	lastEntry   index.Entry
+	recordCount int
+}
+
+// summarizeSegments returns a summary of each segment that the index names.
+func (s *Store) summarizeSegments() map[uint32]*segmentSummary {
+	summaries := map[uint32]*segmentSummary{}
+	var summary *segmentSummary
 	for entry := range s.IterateReplicas(0) {
 		// Consecutive replicas nearly always share a segment, which saves most map lookups.
-		if last == nil || last.SegmentID != entry.SegmentID {
-			if lastEntries[entry.SegmentID] == nil {
-				lastEntries[entry.SegmentID] = new(entry)
+		if summary == nil || summary.lastEntry.SegmentID != entry.SegmentID {
+			if summaries[entry.SegmentID] == nil {
+				summaries[entry.SegmentID] = &segmentSummary{lastEntry: entry}
 			}
-			last = lastEntries[entry.SegmentID]
+			summary = summaries[entry.SegmentID]
 		}
-		if entry.Offset > last.Offset {
-			*last = entry
+		if summary.recordCount++; entry.Offset > summary.lastEntry.Offset {
+			summary.lastEntry = entry
 		}
 	}
-	return lastEntries
+	return summaries
 }

@@ -24,7 +24,7 @@ func (s *Store) Publish(ids []protocol.TransactionID) {
 }
 
 // Remove drops the replicas among ids that exist. It is durable after the next checkpoint, which Sync forces. Their
-// space is freed within seconds.
+// bytes are erased within seconds, or after sharedPageDelay where they share a page with other replicas.
 func (s *Store) Remove(ids []protocol.TransactionID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -40,6 +40,27 @@ func (s *Store) Remove(ids []protocol.TransactionID) {
 // throughout the iteration.
 func (s *Store) IterateReplicas(firstID protocol.TransactionID) iter.Seq[index.Entry] {
 	return s.iterateEntries(firstID, s.index.AppendEntries)
+}
+
+// IterateDamagedReplicas is IterateReplicas for all damaged replicas. It scans the index only if there is one.
+func (s *Store) IterateDamagedReplicas() iter.Seq[index.Entry] {
+	return func(yield func(index.Entry) bool) {
+		if s.GetUsage().DamagedReplicaCount == 0 {
+			return
+		}
+		for entry := range s.IterateReplicas(0) {
+			if entry.State == index.Damaged && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// GetLastID returns the highest ID of a replica, or 0.
+func (s *Store) GetLastID() protocol.TransactionID {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.index.GetLastID()
 }
 
 // IterateStagedReplicas is IterateReplicas for all staged replicas.

@@ -12,7 +12,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -43,15 +46,16 @@ type Options struct {
 
 // Store is safe for concurrent use. Its errors carry a protocol.Code.
 type Store struct {
-	fs         disk.FS
-	directory  string
-	logger     *slog.Logger
-	metrics    metrics
-	marker     marker
-	space      space
-	queue      writeQueue
-	writer     writer
-	writeCache writeCache
+	fs            disk.FS
+	directory     string
+	directoryLink disk.Link
+	logger        *slog.Logger
+	metrics       metrics
+	marker        marker
+	space         space
+	queue         writeQueue
+	writer        writer
+	writeCache    writeCache
 
 	// syncRequests carries the channel for the result of each waiting Sync.
 	syncRequests chan chan<- error
@@ -59,6 +63,9 @@ type Store struct {
 	longTailSignal                async.Signal
 	writeStalls, checkpointStalls stallDetector
 	stopped                       chan struct{}
+
+	// oldestGarbageTime is nil if the last pass of the reclamation left nothing to erase.
+	oldestGarbageTime atomic.Pointer[time.Time]
 
 	// mutex guards the following fields. It is never held during I/O.
 	mutex    sync.RWMutex
@@ -94,14 +101,17 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 }
 
 // Run writes records, checkpoints the index and reclaims space until ctx is done. It returns an error if a write or a
-// sync fails for any reason but a full disk; nothing is acknowledged after that (R11). It must be called at most once.
+// sync fails for any reason but a full disk; nothing is acknowledged after that (R11). If the error wraps
+// disk.ErrUnlinked, all replicas stay readable until Close, which may destroy them. Run must be called at most once.
 func (s *Store) Run(ctx context.Context) error {
 	defer close(s.stopped)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.writer.run(ctx) })
 	group.Go(func() error { return s.runCheckpoints(ctx) })
 	group.Go(func() error { return s.runReclamation(ctx) })
-	if err := group.Wait(); err != nil {
+	if err := group.Wait(); errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("chunk store %s: %w: %w", s.directory, disk.ErrUnlinked, err)
+	} else if err != nil {
 		return fmt.Errorf("chunk store %s: %w", s.directory, err)
 	}
 	return ignoreFullDisk(s.writeCheckpoint())
@@ -127,6 +137,8 @@ type Usage struct {
 	IsFull bool
 	// IsStalled means that a write or a sync has been in progress for too long.
 	IsStalled bool
+	// GarbageAge is the time since the oldest removal whose bytes are still on the disk.
+	GarbageAge time.Duration
 }
 
 // GetUsage does not wait for the disk.
@@ -140,6 +152,7 @@ func (s *Store) GetUsage() Usage {
 		DamagedReplicaCount: s.index.GetTotal(index.Damaged).ReplicaCount,
 		CapacityBytes:       s.space.capacityBytes.Load(),
 		FreeBytes:           s.space.freeBytes.Load(),
+		GarbageAge:          s.getGarbageAge(),
 		IsFull:              s.space.isFull(),
 		IsStalled:           s.writeStalls.isStalled() || s.checkpointStalls.isStalled(),
 	}

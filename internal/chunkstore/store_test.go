@@ -180,8 +180,10 @@ func TestIdleStoreDoesNotWriteOrPreallocate(t *testing.T) {
 		require.Less(t, fs.GetAllocatedBytes(), int64(50*400_000*1.02))
 
 		var operationCount atomic.Int64
-		fs.SetInjector(func(disktest.Operation) error {
-			operationCount.Add(1)
+		fs.SetInjector(func(operation disktest.Operation) error {
+			if operation.Kind != disktest.Open { // The check for unlinked segments only calls Stat.
+				operationCount.Add(1)
+			}
 			return nil
 		})
 		time.Sleep(time.Hour)

@@ -71,7 +71,7 @@ func (w *writer) failPendingWrites() {
 	}
 }
 
-// writeNextBatch holds the durability order: allocate, write, sync, update the index, acknowledge.
+// writeNextBatch holds the durability order: allocate, write, sync, check the link, update the index, acknowledge.
 func (w *writer) writeNextBatch() error {
 	startTime, budgetBytes := time.Now(), w.store.queue.selectLargeBudget(w.segmentBytes)
 	if err := w.fillBatch(budgetBytes); err != nil {
@@ -83,10 +83,16 @@ func (w *writer) writeNextBatch() error {
 			return err
 		}
 	}
-	if len(w.batch.finished) > 0 {
+	hasUnsyncedHoles := w.active != nil && w.active.hasUnsyncedHoles.Swap(false)
+	if len(w.batch.finished) > 0 || hasUnsyncedHoles {
 		if faulthook.IsPlanted(faulthook.VoteBeforeSync) {
 			defer func() { _ = w.active.file.Sync() }()
 		} else if err := w.active.file.Sync(); err != nil {
+			return err
+		}
+	}
+	if len(w.batch.finished) > 0 {
+		if err := w.active.link.Check(); err != nil {
 			return err
 		}
 		w.store.metrics.batchSeconds.Observe(time.Since(startTime).Seconds())
@@ -161,7 +167,7 @@ func (w *writer) allocateSpace(mayUseHeadroom bool) error {
 		}
 		return allocateErr
 	}
-	w.preallocationBytes = min(2*length, maxPreallocationBytes)
+	w.preallocationBytes = min(2*length, maxPreallocationBytes, w.segmentBytes)
 	w.preallocationTimer.Reset(preallocationLifetime)
 	return w.store.measureSegment(w.active)
 }
@@ -179,11 +185,13 @@ func (w *writer) writeRun(run pageRun) error {
 }
 
 func (w *writer) createSegment() error {
-	created, err := w.store.openSegment(w.nextSegmentID)
+	if err := w.store.directoryLink.Check(); err != nil {
+		return err
+	}
+	created, err := w.store.openSegment(w.nextSegmentID, true)
 	if err != nil {
 		return err
 	}
-	created.isActive.Store(true)
 	w.active, w.batch.codec, w.batch.endOffset = created, created.footerCodec, 0
 	w.nextSegmentID++
 	if err := disk.SyncDirectory(w.store.fs, w.store.directory); err != nil {
@@ -228,7 +236,13 @@ func (w *writer) sealSegment() error {
 func (s *Store) indexBatch(b *batch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.segments[b.codec.segmentID].recordCount += len(b.finished)
 	for _, write := range b.finished {
+		if !write.isCopy() {
+			if s.state.Sequence++; write.sequence != s.state.Sequence {
+				panicf("durable record has sequence %d, expected %d", write.sequence, s.state.Sequence)
+			}
+		}
 		switch current := s.index.Get(write.transactionID); {
 		case current.Location != write.source.Location:
 			// A concurrent Stage of the same replica came first, or the replica was removed while it was copied.
@@ -242,7 +256,7 @@ func (s *Store) indexBatch(b *batch) {
 			s.index.Set(write.entry)
 		}
 	}
-	s.state.Sequence, s.state.TailSegmentID, s.state.TailOffset = b.sequence, b.codec.segmentID, uint32(b.endOffset)
+	s.state.TailSegmentID, s.state.TailOffset = b.codec.segmentID, uint32(b.endOffset)
 	if b.unfinished != nil {
 		s.state.TailOffset = b.unfinished.entry.Offset
 	}

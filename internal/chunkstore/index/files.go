@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,10 +15,16 @@ import (
 
 // A checkpoint file is a state file whose content has this little-endian layout:
 //
-//	fileHeader | metadata | changed entries | snapshot entries in ascending order
+//	fileHeader | metadata | number stamp uint32 | changed entries | snapshot entries in ascending order
+//
+// The stamp is stampFlag plus the low bits of the file's number, and exposes an older file under a newer name. It
+// counts towards MetadataBytes, and is absent if the word in its place lacks stampFlag, which metadata must not end
+// with.
 const (
 	formatVersion = 1
 	fileSuffix    = ".checkpoint"
+	stampFlag     = 1 << 31
+	stampBytes    = 4
 )
 
 type fileHeader struct {
@@ -51,6 +58,7 @@ func (s fileSet) listFiles() ([]uint64, error) {
 }
 
 func (s fileSet) writeFile(number uint64, header fileHeader, metadata []byte, changes, snapshot []Entry) error {
+	metadata = binary.LittleEndian.AppendUint32(slices.Clip(metadata), stampFlag|uint32(number))
 	header.MetadataBytes, header.ChangeCount = uint32(len(metadata)), uint32(len(changes))
 	content := make([]byte, 0, binary.Size(header)+len(metadata)+(len(changes)+len(snapshot))*EntryBytes)
 	content, err := binary.Append(content, binary.LittleEndian, header)
@@ -76,6 +84,15 @@ func (s fileSet) readFile(number uint64) (file checkpointFile, err error) {
 	}
 	file.metadata, file.changes, file.snapshot = content[metadataOffset:changesOffset],
 		content[changesOffset:snapshotOffset], content[snapshotOffset:]
+	if stampOffset := len(file.metadata) - stampBytes; stampOffset >= 0 {
+		switch stamp := binary.LittleEndian.Uint32(file.metadata[stampOffset:]); {
+		case stamp == stampFlag|uint32(number):
+			file.metadata = file.metadata[:stampOffset]
+		case stamp >= stampFlag:
+			return file, fmt.Errorf("read %s: %w: content is that of file %d", s.getPath(number), disk.ErrCorrupt,
+				stamp-stampFlag)
+		}
+	}
 	return file, nil
 }
 

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 
@@ -67,6 +68,15 @@ func (t *table) CountEntries() int64 {
 	return t.totals[Staged].ReplicaCount + t.totals[Published].ReplicaCount + t.totals[Damaged].ReplicaCount
 }
 
+// GetLastID returns the highest ID, or 0 if the table is empty. Only the first leaf can be empty.
+func (t *table) GetLastID() protocol.TransactionID {
+	entries := t.leaves[len(t.leaves)-1].entries
+	if len(entries) == 0 {
+		return 0
+	}
+	return entries[len(entries)-1].TransactionID
+}
+
 // AppendEntries fills the capacity of destination with the entries from firstID on, in ascending order.
 func (t *table) AppendEntries(destination []Entry, firstID protocol.TransactionID) []Entry {
 	leafIndex, entryIndex, _ := t.findEntry(firstID)
@@ -126,6 +136,9 @@ func (t *table) addToTotals(target *leaf, entry Entry, sign int64) {
 	t.totals[entry.State].PayloadBytes += sign * int64(entry.PayloadBytes)
 	if entry.State == Staged {
 		target.stagedCount += sign
+	}
+	if total := t.totals[entry.State]; total.ReplicaCount < 0 || total.PayloadBytes < 0 || target.stagedCount < 0 {
+		panic(fmt.Sprintf("index: total is %+v and staged count %d after entry %+v", total, target.stagedCount, entry))
 	}
 }
 

@@ -1,0 +1,40 @@
+package chunkstore
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/base/disk"
+)
+
+// markerFileName is a mirrored state file that holds the marker. Its format version is that of the whole store.
+const markerFileName = "marker"
+
+// loadMarker gives both copies of the file the store's marker, which is new if there is no segment to match.
+func loadMarker(fs vfs.FS, directory string, hasSegments bool) (marker, error) {
+	loaded, err := readMarker(fs, directory)
+	if !hasSegments && (errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt)) {
+		_, _ = rand.Read(loaded[:]) // It never fails.
+		loaded[0] |= 1              // A search skips zeros fastest if the first byte differs.
+		return loaded, disk.WriteMirroredFile(fs, fs.PathJoin(directory, markerFileName), formatVersion, loaded[:])
+	} else if err != nil {
+		return marker{}, err
+	}
+	return loaded, disk.RepairMirroredFile(fs, fs.PathJoin(directory, markerFileName), formatVersion, loaded[:])
+}
+
+func readMarker(fs vfs.FS, directory string) (marker, error) {
+	contents, err := disk.ReadMirroredFile(fs, fs.PathJoin(directory, markerFileName), formatVersion)
+	if err != nil {
+		return marker{}, err
+	}
+	if len(contents[0]) != markerBytes {
+		return marker{}, fmt.Errorf("%w: marker has %d bytes, expected %d", disk.ErrCorrupt, len(contents[0]),
+			markerBytes)
+	}
+	return marker(contents[0]), nil
+}
