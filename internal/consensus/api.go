@@ -126,6 +126,9 @@ type Config struct {
 	Client       *rpc.Client
 	Server       *rpc.Server
 	StateMachine StateMachine
+	// IsStateDamaged means that StateMachine is an empty placeholder. The node takes no part in Raft, and forms no
+	// cluster, until it has installed another member's checkpoint (R19).
+	IsStateDamaged bool
 	// OnLeadership is called with true after an entry of the node's own term has been applied, and with false when
 	// that term's leadership has ended. Calls alternate and are serialized with the finish of Apply.
 	// It may be nil.

@@ -76,7 +76,7 @@ func (j *joiner) removeIncomingCheckpoint() error {
 func (j *joiner) openCheckpoint(ctx context.Context, source string) (*consensuspb.Checkpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, openCheckpointTimeout)
 	defer cancel()
-	request := &consensuspb.OpenCheckpointRequest{ClusterId: j.getClusterID(), AppliedIndex: j.applier.getState().index}
+	request := &consensuspb.OpenCheckpointRequest{ClusterId: j.getClusterID(), AppliedIndex: j.getUselessCheckpointIndex()}
 	checkpoint, err := consensuspb.MethodOpenCheckpoint.Call(ctx, j.config.Client.GetPeer(source), request)
 	if err != nil {
 		return nil, retryableError{err}
@@ -167,6 +167,7 @@ func (j *joiner) restoreCheckpoint(ctx context.Context, directory string) error 
 		return fmt.Errorf("restore checkpoint: %w", restoreError)
 	}
 	j.metrics.restoredCheckpoints.Inc()
+	j.needsCheckpoint = false
 	if err := j.applier.loadState(); err != nil {
 		return err
 	}

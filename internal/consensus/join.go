@@ -84,6 +84,11 @@ func (j *joiner) attemptJoin(ctx context.Context) error {
 	if err := j.checkOwnAddress(ctx); err != nil {
 		return err
 	}
+	if j.needsCheckpoint {
+		if err := j.replaceDamagedState(ctx); err != nil {
+			return err
+		}
+	}
 	firstReports, err := j.findCluster(ctx)
 	if err != nil {
 		return err

@@ -77,11 +77,11 @@ func (j *joiner) listSources(received reports) []string {
 	return sources
 }
 
-// copyFromAnyMember copies the bulk of what is missing. It prefers followers, to spare the leader, and tries them in a
-// fixed order, so that an interrupted checkpoint resumes from the same source.
-func (j *joiner) copyFromAnyMember(ctx context.Context, received reports) (err error) {
+// preferFollowers orders sources so as to spare the leader. The order of the followers is fixed, so that an interrupted
+// checkpoint resumes from the same source.
+func preferFollowers(sources []string, received reports) []string {
 	var followers, others []string
-	for _, source := range j.listSources(received) {
+	for _, source := range sources {
 		if received[source].IsFollowing {
 			followers = append(followers, source)
 		} else {
@@ -89,7 +89,12 @@ func (j *joiner) copyFromAnyMember(ctx context.Context, received reports) (err e
 		}
 	}
 	slices.Sort(followers)
-	for _, source := range append(followers, others...) {
+	return append(followers, others...)
+}
+
+// copyFromAnyMember copies the bulk of what is missing.
+func (j *joiner) copyFromAnyMember(ctx context.Context, received reports) (err error) {
+	for _, source := range preferFollowers(j.listSources(received), received) {
 		if err = j.copyLog(ctx, source); !isRetryable(err) {
 			break
 		}

@@ -10,6 +10,9 @@ import (
 
 // replayLog applies the log up to its commit index. A log that a restored checkpoint has overtaken is emptied first.
 func (j *joiner) replayLog(ctx context.Context) error {
+	if j.needsCheckpoint {
+		return nil
+	}
 	applied := j.applier.getState()
 	if !j.log.HasEntry(applied.index, applied.term) {
 		return j.logLock.run(ctx, func() error {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -27,6 +26,8 @@ type storage struct {
 	cluster atomic.Pointer[consensuspb.Cluster]
 	log     *raftlog.Log
 	applier *applier
+	// needsCheckpoint belongs to the goroutine that joins.
+	needsCheckpoint bool
 
 	// logLock is held for a write to log. A Raft loop holds it for as long as it runs.
 	logLock lock
@@ -40,24 +41,23 @@ type storage struct {
 func openStorage(config Config) (s *storage, err error) {
 	s = &storage{config: config, logLock: newLock(), storeLock: newLock(), failures: make(chan error, 1)}
 	if err := s.loadIdentity(); err != nil {
-		return nil, err
+		return nil, classifyDamage(err)
 	}
 	if s.applier, err = s.newApplier(); err != nil {
 		return nil, err
 	}
 	s.log, err = raftlog.Open(config.FS, s.getPath(logDirectoryName), config.LogRetentionBytes/segmentsPerRetention)
-	if errors.Is(err, raftlog.ErrCorrupt) {
-		return nil, fmt.Errorf("%w; if the other coordinators are healthy, restart this one on an empty data directory", err)
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, classifyDamage(err)
 	}
 	state, applied := s.log.GetState(), s.applier.getState()
 	if s.getClusterID() == 0 && (state.Term > 0 || applied.index > 0) {
-		return nil, fmt.Errorf("%s is missing from a data directory that holds data", s.getPath(identityFileName))
+		return nil, fmt.Errorf("%w: %s is missing from a data directory that holds data",
+			ErrDamagedDirectory, s.getPath(identityFileName))
 	}
-	if applied.index+1 < state.FirstIndex {
-		return nil, fmt.Errorf("the log in %s starts at index %d, but the state ends at index %d",
-			config.Directory, state.FirstIndex, applied.index)
+	if s.needsCheckpoint = config.IsStateDamaged; applied.index+1 < state.FirstIndex && !s.needsCheckpoint {
+		return nil, fmt.Errorf("%w: the log in %s starts at index %d, but the state ends at index %d",
+			ErrStateBehindLog, config.Directory, state.FirstIndex, applied.index)
 	}
 	return s, nil
 }

@@ -83,6 +83,8 @@ func (d *database) endBatch(applied consensus.AppliedState) executedBatch {
 func (d *database) commitBatch(executed executedBatch) error {
 	// A reader that sees a row of this batch must also see its version.
 	d.clusterVersion.Store(uint32(executed.change.State.ClusterVersion))
+	d.pebble.beginCommit(new(executed.batch.ended))
+	d.sumChanges.add(executed.change)
 	byteCount, err := executed.batch.commit(d.failure.get())
 	if err != nil {
 		return err

@@ -84,7 +84,7 @@ func (b *batch) commit(storeError error) (byteCount int, err error) {
 	defer close(b.ended)
 	defer b.writes.Close()
 	b.RecordError(b.overwritten.close())
-	if err := cmp.Or(storeError, b.close()); err != nil {
+	if err := cmp.Or(storeError, classifyDamage(b.close())); err != nil {
 		return 0, err
 	}
 	byteCount = b.writes.Len()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/metadata/state"
 )
@@ -67,6 +68,9 @@ func (s *Store) GetStateBytes() int64 {
 // error but a full disk fails the store, because the copy shares its files.
 func (s *Store) CreateCheckpoint(directory string) (consensus.AppliedState, error) {
 	var applied consensus.AppliedState
+	if damage := s.GetDamage(); damage != nil {
+		return applied, fmt.Errorf("create checkpoint %s: %w", directory, damage)
+	}
 	err := s.useDatabase(func(d *database) error {
 		if err := d.flush(); err != nil {
 			return err
@@ -116,7 +120,8 @@ func (s *Store) RestoreCheckpoint(directory string) error {
 func (s *Store) installCheckpoint(directory string) error {
 	fs := s.options.FS
 	oldPath, newPath := s.options.getDatabasePath(s.directoryNumber), s.options.getDatabasePath(s.directoryNumber+1)
-	if err := syncFiles(fs, directory); err != nil {
+	unverified := new(metadatapb.StoreRecord)
+	if err := cmp.Or(syncFiles(fs, directory), writeRecord(fs, directory, unverified)); err != nil {
 		return err
 	}
 	if err := fs.Rename(directory, newPath); err != nil {
@@ -125,7 +130,7 @@ func (s *Store) installCheckpoint(directory string) error {
 	if err := disk.SyncDirectory(fs, s.options.Directory); err != nil {
 		return err
 	}
-	restored, err := openDatabase(&s.options, newPath, s.failure)
+	restored, err := openDatabase(&s.options, newPath, unverified, s.failure)
 	if err != nil {
 		return err
 	}
@@ -133,7 +138,7 @@ func (s *Store) installCheckpoint(directory string) error {
 	s.mutex.Lock()
 	replaced := s.current.Swap(restored)
 	s.mutex.Unlock()
-	return errors.Join(replaced.close(), fs.RemoveAll(oldPath))
+	return errors.Join(replaced.close(), s.removeReplaced(replaced, oldPath))
 }
 
 // syncFiles makes the flat directory and its files durable.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
 	"github.com/zalvora/zalstore/internal/metadata/state"
 )
 
@@ -29,10 +31,16 @@ const (
 
 // database is one open Pebble directory with everything that is derived from it. RestoreCheckpoint replaces it whole.
 type database struct {
-	pebble   *pebble.DB
-	failure  *failureLatch
-	summary  *summary
-	rowCache *rowCache
+	// id is random.
+	id     uint64
+	pebble *guardedPebble
+	record *recordFile
+	// damage is set only in a placeholder.
+	damage     error
+	sumChanges sumChangeQueue
+	failure    *failureLatch
+	summary    *summary
+	rowCache   *rowCache
 
 	// machine and lastBatch belong to the caller of StartApply.
 	machine   *state.Machine
@@ -103,8 +111,12 @@ func removeUnusedLogs(fs vfs.FS, directory string) error {
 	return err
 }
 
-func openDatabase(options *Options, directory string, failure *failureLatch) (*database, error) {
+func openDatabase(
+	options *Options, directory string, record *metadatapb.StoreRecord, failure *failureLatch,
+) (*database, error) {
 	d := &database{
+		id:               rand.Uint64(),
+		pebble:           new(guardedPebble),
 		failure:          failure,
 		rowCache:         newRowCache(options.getRowCacheBytes()),
 		flushEnded:       async.NewSignal(),
@@ -113,13 +125,14 @@ func openDatabase(options *Options, directory string, failure *failureLatch) (*d
 		compactionQueue:  make(chan keyRange, 1),
 	}
 	pebbleOptions := newPebbleOptions(options, failure)
+	pebbleOptions.EventListener.FlushBegin = d.pebble.beginFlush
 	pebbleOptions.EventListener.FlushEnd = func(pebble.FlushInfo) { d.flushEnded.Notify() }
 	d.throttle.memtableBytes = int(pebbleOptions.MemTableSize)
 	err := removeUnusedLogs(options.FS, directory)
 	if err != nil {
 		return nil, fmt.Errorf("open metadata in %s: %w", directory, err)
 	}
-	if d.pebble, err = openPebble(directory, pebbleOptions, failure); err != nil {
+	if d.pebble.DB, err = openPebble(directory, pebbleOptions, failure); err != nil {
 		return nil, err
 	}
 	// The first flush writes a new manifest. The old one may be readable without being durable.
@@ -129,11 +142,16 @@ func openDatabase(options *Options, directory string, failure *failureLatch) (*d
 	r := reader{source: d.pebble}
 	d.machine = state.Load(&r, options.limits)
 	if err := r.close(); err != nil {
-		return nil, errors.Join(fmt.Errorf("load metadata from %s: %w", directory, err), d.pebble.Close())
+		return nil, errors.Join(fmt.Errorf("load metadata from %s: %w", directory, classifyDamage(err)),
+			d.pebble.Close())
 	}
 	d.summary = newSummary(d.machine.DescribeState())
 	d.clusterVersion.Store(uint32(d.summary.state.ClusterVersion))
 	d.flushedIndex.Store(d.summary.state.AppliedIndex)
+	record.FlushedIndex = d.summary.state.AppliedIndex
+	if d.record, err = createRecordFile(options.FS, directory, record); err != nil {
+		return nil, errors.Join(err, d.pebble.Close())
+	}
 	d.startWorkers()
 	return d, nil
 }
@@ -171,7 +189,9 @@ func inspectDirectory(options *Options, directory string, inspect func(*reader))
 		return err
 	}
 	r := reader{source: db}
-	inspect(&r)
+	if r.RecordError(checkSequenceNumbers(db)); r.err == nil {
+		inspect(&r)
+	}
 	if err := errors.Join(r.close(), db.Close()); err != nil {
 		return fmt.Errorf("read metadata in %s: %w", directory, err)
 	}

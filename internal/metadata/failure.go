@@ -44,7 +44,7 @@ func (l *failureLatch) get() error {
 func (l *failureLatch) attach(options *pebble.Options, logger *slog.Logger) {
 	options.Logger = pebbleLogger{logger, l}
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
-		_ = l.set(fmt.Errorf("%s is corrupt: %w", info.Path, info.Details))
+		_ = l.set(classifyDamage(fmt.Errorf("%s is corrupt: %w", info.Path, info.Details)))
 	}
 	pacer := new(retryPacer)
 	options.EventListener.BackgroundError = func(err error) {

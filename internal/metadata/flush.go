@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 )
 
@@ -36,9 +37,10 @@ func (d *database) flush() error {
 	if err := d.failure.get(); err != nil || index <= d.flushedIndex.Load() {
 		return err
 	}
-	err := d.flushMemtables()
-	d.raiseFlushedIndex(index)
-	return err
+	if err := d.flushMemtables(); err != nil {
+		return err
+	}
+	return d.raiseFlushedIndex(index)
 }
 
 func (d *database) flushMemtables() error {
@@ -64,20 +66,27 @@ func (d *database) trackFlushes(ctx context.Context) {
 		r := reader{source: d.pebble, skipsMemtables: true}
 		index := schema.GetState(&r).AppliedIndex
 		if err := r.close(); err != nil {
-			_ = d.failure.set(err)
+			_ = d.failure.set(classifyDamage(err))
 		}
-		d.raiseFlushedIndex(index)
+		_ = d.raiseFlushedIndex(index)
 	}
 }
 
-// raiseFlushedIndex does nothing once the store has failed, because no later sync can be trusted (R11).
-func (d *database) raiseFlushedIndex(index uint64) {
+// raiseFlushedIndex writes the record first, so the log is never truncated beyond what the start check demands (R19).
+// It does nothing once the store has failed, because no later sync can be trusted (R11).
+func (d *database) raiseFlushedIndex(index uint64) error {
+	if d.failure.get() == nil {
+		_ = d.updateRecord(func(record *metadatapb.StoreRecord) {
+			record.FlushedIndex = max(record.FlushedIndex, index)
+		})
+	}
 	for d.failure.get() == nil {
 		if previous := d.flushedIndex.Load(); index <= previous || d.flushedIndex.CompareAndSwap(previous, index) {
 			d.flushedIndexRose.Notify()
-			return
+			return nil
 		}
 	}
+	return d.failure.get()
 }
 
 // throttleWrites accounts for a batch of byteCount bytes, and waits while the disk is too far behind.

@@ -23,7 +23,9 @@ func TestRandomHistories(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h := newHistory(t)
 		t.Repeat(h.listActions())
+		require.Zero(t, h.computeDifference())
 		h.reclaimEverything()
+		require.Zero(t, h.computeDifference())
 		h.checkState(t)
 		for name, replica := range h.replicas {
 			require.True(t, replica.isRemoved, "replica %v leaked", name)
@@ -97,8 +99,9 @@ type history struct {
 	requestCodes map[string]protocol.Code
 	replicas     map[schema.ReplicaName]*stagedReplica
 	// outcomes and digests are by log index.
-	outcomes map[uint64]*protocol.Outcome
-	digests  map[uint64]Digest
+	outcomes     map[uint64]*protocol.Outcome
+	digests      map[uint64]Digest
+	fingerprints map[uint64]uint64
 }
 
 type stagedReplica struct {
@@ -116,7 +119,7 @@ func newHistory(t *rapid.T) *history {
 		replicas:     map[schema.ReplicaName]*stagedReplica{},
 		outcomes:     map[uint64]*protocol.Outcome{},
 	}
-	h.digests = map[uint64]Digest{0: h.getDigest()}
+	h.digests, h.fingerprints = map[uint64]Digest{0: h.getDigest()}, map[uint64]uint64{}
 	for _, command := range h.newSetupCommands(testVolumeCount) {
 		h.mustSucceed(h.run(command))
 	}
@@ -127,6 +130,7 @@ func (h *history) run(command *protocol.Command) *protocol.Outcome {
 	outcome := h.applyWithinScope(command)
 	index := uint64(len(h.log))
 	h.outcomes[index], h.digests[index] = outcome, h.getDigest()
+	h.fingerprints[index] = h.getFingerprint()
 	for _, prepare := range h.effects.Prepared {
 		for _, name := range newModelChunk(prepare).replicas {
 			h.replicas[name] = &stagedReplica{owner: prepare.Write.Owner}
@@ -180,6 +184,9 @@ func (h *history) reclaimEverything() {
 
 func (h *history) checkDigest(follower *fixture) {
 	require.Equal(h.t, h.digests[follower.GetAppliedState().Index], follower.getDigest())
+	for _, sample := range follower.GetStateReport().Samples {
+		require.Equal(h.t, h.fingerprints[sample.Index], sample.Fingerprint, "index %d", sample.Index)
+	}
 }
 
 func (h *history) checkState(t *rapid.T) {

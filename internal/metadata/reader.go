@@ -19,12 +19,19 @@ type reader struct {
 	// isUnbounded is true while the iterator is ready for point lookups.
 	isUnbounded bool
 	err         error
+	// isUnreadable is true if Pebble could not read its files.
+	isUnreadable bool
 }
 
 func (r *reader) RecordError(err error) {
 	if r.err == nil {
 		r.err = err
 	}
+}
+
+func (r *reader) recordStorageError(err error) {
+	r.isUnreadable = r.isUnreadable || err != nil && r.err == nil
+	r.RecordError(err)
 }
 
 // setBounds restricts the iterator to [start, end) and reports whether it is usable.
@@ -49,12 +56,12 @@ func (r *reader) setBounds(start, end []byte) bool {
 // getValue returns the value at the iterator if isValid, the result of positioning it, is true, and otherwise nil.
 func (r *reader) getValue(isValid bool) []byte {
 	if !isValid {
-		r.RecordError(r.iterator.Error())
+		r.recordStorageError(r.iterator.Error())
 		return nil
 	}
 	value, err := r.iterator.ValueAndErr()
 	if err != nil {
-		r.RecordError(err)
+		r.recordStorageError(err)
 		return nil
 	}
 	if value == nil {

@@ -7,6 +7,7 @@ package metadata
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,10 @@ type Options struct {
 	Registerer          prometheus.Registerer
 	// OnEffects is called at the end of Apply and RestoreCheckpoint, when their changes are visible to readers.
 	OnEffects func(*state.Effects)
+
+	// EvidencePath, unless it is empty, makes Open return an empty placeholder for a damaged store instead of an error
+	// that wraps ErrDamaged. RestoreCheckpoint then moves the damaged files there.
+	EvidencePath string
 
 	limits state.Limits
 }
@@ -83,7 +88,15 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{options: options, failure: newFailureLatch(), directoryNumber: number}
-	d, err := openDatabase(&options, options.getDatabasePath(number), s.failure)
+	var d *database
+	record, err := checkDirectory(&options, options.getDatabasePath(number))
+	if err == nil {
+		d, err = openDatabase(&options, options.getDatabasePath(number), record, s.failure)
+	}
+	if errors.Is(err, ErrDamaged) && options.EvidencePath != "" {
+		s.failure = newFailureLatch()
+		d, err = openPlaceholder(err, s.failure)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +128,11 @@ func (s *Store) WaitForFailure(ctx context.Context) error {
 	return s.failure.get()
 }
 
+// GetFailure returns what WaitForFailure would, or nil while the store works.
+func (s *Store) GetFailure() error {
+	return s.failure.get()
+}
+
 // useDatabase keeps the current database open while use runs.
 func (s *Store) useDatabase(use func(*database) error) error {
 	s.mutex.RLock()
@@ -137,6 +155,9 @@ func readStore[T any](s *Store, compute func(*database, *reader) (T, error)) (T,
 		r := reader{source: d.pebble}
 		computed, err := compute(d, &r)
 		if storageErr := r.close(); storageErr != nil {
+			if damage := classifyDamage(storageErr); r.isUnreadable && errors.Is(damage, ErrDamaged) {
+				_ = d.failure.set(damage)
+			}
 			return protocol.Errorf(protocol.Code_UNAVAILABLE, "read metadata: %v", storageErr)
 		}
 		result = computed

@@ -50,17 +50,21 @@ func decodeSegmentHeader(data []byte) (segmentHeader, error) {
 	if len(data) < segmentHeaderBytes || string(data[:4]) != segmentMagic {
 		return segmentHeader{}, fmt.Errorf("%w: segment has no header", ErrCorrupt)
 	}
-	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion {
-		return segmentHeader{}, fmt.Errorf("format version is %d, this release reads %d", version, formatVersion)
-	}
-	if binary.LittleEndian.Uint64(data[32:]) != xxh3.Hash(data[:32]) {
-		return segmentHeader{}, fmt.Errorf("%w: segment header fails its checksum", ErrCorrupt)
-	}
-	return segmentHeader{
+	header := segmentHeader{
 		sequence:       binary.LittleEndian.Uint64(data[8:]),
 		salt:           binary.LittleEndian.Uint64(data[16:]),
 		previousLength: int64(binary.LittleEndian.Uint64(data[24:])),
-	}, nil
+	}
+	expected := header.encode()
+	// If the checksum is that of this format, another version number is damage and not another release.
+	hasChecksum := bytes.Equal(data[32:segmentHeaderBytes], expected[32:])
+	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion && !hasChecksum {
+		return segmentHeader{}, fmt.Errorf("format version is %d, this release reads %d", version, formatVersion)
+	}
+	if !bytes.Equal(data[:segmentHeaderBytes], expected) {
+		return segmentHeader{}, fmt.Errorf("%w: segment header fails its checksum", ErrCorrupt)
+	}
+	return header, nil
 }
 
 // record replaces the hard state and the entries after previousIndex.

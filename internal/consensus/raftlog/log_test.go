@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
@@ -150,8 +152,6 @@ func TestDamageBeforeTheLastRecordIsReported(t *testing.T) {
 			require.NoError(t, damaged.FlipBit(log.getSegmentPath(sequence), offset))
 			recovered, err := Open(damaged, testDirectory, testSegmentBytes)
 			switch {
-			case offset >= 4 && offset < 8:
-				require.ErrorContains(t, err, "format version")
 			case sequence == 1 || offset < lastRecordOffset:
 				require.ErrorIs(t, err, ErrCorrupt, "segment %d, offset %d", sequence, offset)
 			default:
@@ -210,4 +210,11 @@ func TestCompactionRecyclesSegments(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, info.Size(), log.copyLastSegment().length)
 	require.Equal(t, log.GetState(), openLog(t, fs.Crash(nil)).GetState())
+}
+
+func TestLaterFormatVersionIsNotDamage(t *testing.T) {
+	header := segmentHeader{sequence: 1}.encode()[:32]
+	header[4]++
+	_, err := decodeSegmentHeader(binary.LittleEndian.AppendUint64(header, xxh3.Hash(header)))
+	require.EqualError(t, err, "format version is 2, this release reads 1")
 }

@@ -1,0 +1,68 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// checkDirectory proves that a Pebble directory has lost nothing that was flushed (R19), and returns its record. Pebble
+// takes a damaged end of its manifest for a torn write, and a missing manifest for a new database. It would then delete
+// the tables that it does not know, so the check changes nothing.
+func checkDirectory(options *Options, directory string) (*metadatapb.StoreRecord, error) {
+	record, err := readRecord(options.FS, directory)
+	if err != nil {
+		return nil, err
+	}
+	if record.GetDamage() != "" {
+		return nil, fmt.Errorf("%w, as %s says: %s",
+			ErrDamaged, options.FS.PathJoin(directory, recordFileName), record.Damage)
+	}
+	names, err := options.FS.List(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	if record == nil && !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
+		return &metadatapb.StoreRecord{IsVerified: true}, nil // The store is new, or its creation was interrupted.
+	}
+	var row *metadatapb.State
+	if err := inspectDirectory(options, directory, func(r *reader) { row = schema.GetState(r) }); err != nil {
+		return nil, classifyDamage(err)
+	}
+	if row.AppliedIndex < record.GetFlushedIndex() {
+		return nil, fmt.Errorf("%w: %s ends at index %d, but was flushed up to index %d",
+			ErrDamaged, directory, row.AppliedIndex, record.FlushedIndex)
+	}
+	if record == nil {
+		// The first release writes no record. Any later store may have been an unverified copy.
+		record = &metadatapb.StoreRecord{IsVerified: row.ClusterVersion == protocol.ClusterVersion0}
+	}
+	return record, nil
+}
+
+// checkSequenceNumbers returns an error if db would hide some of its rows, and number new writes below old ones. That
+// follows from the loss of a manifest's second record, even if that record has added no table.
+func checkSequenceNumbers(db *pebble.DB) error {
+	// Only a snapshot's metric reveals the next sequence number. Nothing is read through it.
+	snapshot := db.NewSnapshot()
+	next := db.Metrics().Snapshots.EarliestSeqNum
+	levels, err := db.SSTables()
+	if err := errors.Join(err, snapshot.Close()); err != nil {
+		return err
+	}
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= next {
+			return fmt.Errorf("table %s has sequence number %d, but the manifest continues at %d",
+				table.FileNum, table.LargestSeqNum, next)
+		}
+	}
+	return nil
+}
