@@ -6,6 +6,7 @@ linters:
     - copyloopvar
     - durationcheck
     - errorlint
+    - forbidigo
     - gocritic
     - intrange
     - misspell
@@ -13,7 +14,15 @@ linters:
     - unconvert
     - usestdlibvars
     - wastedassign
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^context\.Cause$
+          msg: a caller's cause would classify this request; use async.GetContextError
   exclusions:
+    rules:
+      - linters: [forbidigo]
+        path-except: ^(client|internal/(base/retry|gateway|routing|rpc))/
     presets:
       - std-error-handling
 formatters:

@@ -115,16 +115,22 @@ type sourceRefusalError struct {
 
 func (e sourceRefusalError) Unwrap() error { return e.error }
 
+// isFromCaller reports whether err comes from the caller's reader or callback. It may then wrap any error of another
+// request, so neither its class nor its code describes this one.
+func isFromCaller(err error) bool {
+	_, isFromCallback := errors.AsType[callbackError](err)
+	_, isFromBody := errors.AsType[*splitter.ReadError](err)
+	return isFromCallback || isFromBody
+}
+
 // exportError gives an internal error its public class. Every exported method returns its errors through it.
 func exportError(err error) error {
 	if err == nil {
 		return nil
 	}
 	_, isClassified := errors.AsType[*classifiedError](err)
-	_, isFromCallback := errors.AsType[callbackError](err)
-	_, isFromBody := errors.AsType[*splitter.ReadError](err)
 	switch {
-	case isClassified || isFromCallback || isFromBody:
+	case isClassified || isFromCaller(err):
 		return err
 	case errors.Is(err, splitter.ErrSizeMismatch):
 		return classifyError(ErrSizeMismatch, err)
@@ -133,7 +139,7 @@ func exportError(err error) error {
 	isClusterFailure := errors.Is(class, ErrUnavailable) || errors.Is(class, ErrOutcomeUnknown)
 	_, isSourceRefusal := errors.AsType[sourceRefusalError](err)
 	switch refusal, hasCode := errors.AsType[*rpc.Error](err); {
-	case errors.Is(err, rpc.ErrWrongSecret):
+	case errors.Is(err, rpc.ErrWrongSecret) && !protocol.IsOutcomeUnknown(err):
 		err = classifyError(ErrWrongSecret, err)
 	case errors.Is(err, routing.ErrClosed):
 		err = classifyError(ErrClosed, err)

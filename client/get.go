@@ -36,7 +36,7 @@ func (c *Client) Get(ctx context.Context, bucket, key string, options *GetOption
 	for {
 		var object *Object
 		object, err = c.openObject(ctx, request, selection)
-		if err = exportError(err); !errors.Is(err, errVersionReclaimed) {
+		if err = exportError(err); isFromCaller(err) || !errors.Is(err, errVersionReclaimed) {
 			return object, err
 		}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zalvora/zalstore/client/internal/splitter"
@@ -45,15 +46,21 @@ func (w *partWriter) write(ctx context.Context, first *splitter.Chunk) error {
 		return nil // An empty part has no chunk.
 	}
 
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
+	ctx, cancel := context.WithCancel(ctx)
+	var renewer sync.WaitGroup
 	// The lease outlasts several failed renewals, and its expiry fails the part's next command.
-	stopRenewal := async.StartPeriodic(ctx, protocol.LeaseRenewalInterval, func(ctx context.Context) {
-		_ = w.renewLease(ctx)
+	renewer.Go(func() { async.RunPeriodically(ctx, protocol.LeaseRenewalInterval, func() { _ = w.renewLease(ctx) }) })
+	defer renewer.Wait()
+	defer cancel()
+	var firstFailure atomic.Pointer[error]
+	w.writeChunks(ctx, first, func(err error) {
+		firstFailure.CompareAndSwap(nil, &err)
+		cancel()
 	})
-	defer stopRenewal()
-	w.writeChunks(ctx, first, fail)
-	return protocol.WithoutEffect(context.Cause(ctx))
+	if failure := firstFailure.Load(); failure != nil {
+		return protocol.WithoutEffect(*failure)
+	}
+	return nil
 }
 
 // writeChunks reads each chunk while earlier ones are being written. It passes every error to fail.

@@ -41,9 +41,15 @@ func WithCode(code Code, cause error) error {
 	return fmt.Errorf("%w%w", &rpc.Error{Code: int32(code)}, cause)
 }
 
+// IsOutcomeUnknown reports whether the call that failed with err may have taken effect, or still may.
+func IsOutcomeUnknown(err error) bool {
+	code := GetCode(err)
+	return code == Code_OUTCOME_UNKNOWN || code == Code_DEADLINE_EXCEEDED || code == Code_INTERNAL
+}
+
 // WithoutEffect reclassifies an uncertain failure as Code_UNAVAILABLE, for a step that makes nothing visible.
 func WithoutEffect(err error) error {
-	if code := GetCode(err); code == Code_OUTCOME_UNKNOWN || code == Code_DEADLINE_EXCEEDED || code == Code_INTERNAL {
+	if IsOutcomeUnknown(err) {
 		return WithCode(Code_UNAVAILABLE, err)
 	}
 	return err

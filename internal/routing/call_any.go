@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -68,5 +69,5 @@ func CallWithAffinity[Request, Response rpc.Message](
 		}
 		_ = backoff.Wait(ctx) // The loop condition checks ctx.
 	}
-	return zero, protocol.WithCode(protocol.Code_UNAVAILABLE, context.Cause(ctx))
+	return zero, protocol.WithCode(protocol.Code_UNAVAILABLE, async.GetContextError(ctx))
 }

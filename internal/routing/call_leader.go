@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -94,7 +95,7 @@ func (c *leaderCall) waitForLeader(ctx context.Context) (*leaderState, error) {
 	for {
 		switch leader := c.router.leader.Load(); {
 		case ctx.Err() != nil:
-			return nil, context.Cause(ctx)
+			return nil, async.GetContextError(ctx)
 		case leader.address != "":
 			return leader, nil
 		case leader.hasWrongSecret:
@@ -148,7 +149,7 @@ func waitWithPolls(
 			}
 			leader = successor
 		case <-ctx.Done():
-			return reply, context.Cause(ctx)
+			return reply, async.GetContextError(ctx)
 		case <-router.closed:
 			return reply, ErrClosed
 		case <-time.After(call.getRemainingTime()):
@@ -191,7 +192,7 @@ func (c *leaderCall) prepareRetry(ctx context.Context, leader *leaderState, fail
 	case c.router.isClosed():
 		return ErrClosed
 	case ctx.Err() != nil:
-		return context.Cause(ctx)
+		return async.GetContextError(ctx)
 	case c.getRemainingTime() <= 0 || time.Since(c.firstFailureTime) >= protocol.UnavailableTimeout:
 		return failure
 	case isReply && code != protocol.Code_NOT_LEADER:

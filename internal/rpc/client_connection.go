@@ -117,6 +117,7 @@ func (c *clientConnection) run(ctx context.Context, network Network, pingPhase t
 }
 
 func (c *clientConnection) failCalls(failure *connectionFailure) {
+	failure.err = hideEOF(failure.err)
 	c.failure.Store(failure)
 	c.writer.close()
 	for _, call := range c.calls.removeAll() {
@@ -131,7 +132,7 @@ func (c *clientConnection) monitorPeer(ctx context.Context, pingPhase time.Time)
 	for silentIntervals := 0; silentIntervals < maxSilentIntervals; {
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return context.Cause(ctx) //nolint:forbidigo // It is the error of this connection's reader or writer.
 		case <-time.After(pingInterval - time.Since(pingPhase)%pingInterval):
 		}
 		lastCallID := c.lastCallID.Load()
@@ -192,7 +193,7 @@ func (c *clientConnection) readReply(reader frameReader, connection net.Conn) er
 	payload, err := reader.readPayload(header)
 	c.addOutstandingBytes(-header.payloadBytes)
 	if err != nil {
-		call.fail(c.address, err)
+		call.fail(c.address, hideEOF(err))
 		return err
 	}
 	call.method.invokeCallback(call.callback, response, payload, nil)

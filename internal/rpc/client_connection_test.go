@@ -2,9 +2,12 @@ package rpc
 
 import (
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/base/buffer"
 )
 
 func TestCallThatStartsAfterFailedDialReportsItsCause(t *testing.T) {
@@ -16,4 +19,15 @@ func TestCallThatStartsAfterFailedDialReportsItsCause(t *testing.T) {
 		require.ErrorIs(t, err, ErrWrongSecret)
 		require.ErrorIs(t, err, ErrNotSent)
 	}
+}
+
+func TestEndOfAConnectionIsNotTheEndOfAStream(t *testing.T) {
+	connection := &clientConnection{writer: newFrameWriter(&callCounter{})}
+	var failure error
+	method := &untypedMethod{invokeCallback: func(_ any, _ Message, _ *buffer.Buffer, err error) { failure = err }}
+	_, err := connection.startCall(expectation{}, rawMessage{}, nil, pendingCall{method: method, callback: func() {}})
+	require.NoError(t, err)
+	connection.failCalls(&connectionFailure{err: fmt.Errorf("connection failed: %w", io.EOF)})
+	require.ErrorIs(t, failure, io.ErrUnexpectedEOF)
+	require.NotErrorIs(t, failure, io.EOF)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 )
 
 var (
@@ -12,6 +13,18 @@ var (
 	// ErrOverloaded is wrapped by the error of a call that a full queue refused before any handler ran.
 	ErrOverloaded = errors.New("call queue is full")
 )
+
+// hideEOF keeps the end of a connection from matching io.EOF, which would tell the reader of a download that it is
+// complete.
+func hideEOF(err error) error {
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	if errors.Is(err, ErrNotSent) {
+		return fmt.Errorf("%w: %w during the handshake", ErrNotSent, io.ErrUnexpectedEOF)
+	}
+	return fmt.Errorf("connection failed: %w", io.ErrUnexpectedEOF)
+}
 
 // Error is an error that a handler returned. A handler's error that wraps no *Error is sent with CodeInternal.
 type Error struct {

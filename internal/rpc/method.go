@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 )
 
@@ -126,7 +127,7 @@ func (m Method[Request, Response]) CallWithPayload(
 	case <-ctx.Done():
 		if !result.isClaimed.Swap(true) {
 			call.Cancel()
-			return result.response, nil, m.wrapError(peer.endpoint.address, context.Cause(ctx))
+			return result.response, nil, m.wrapError(peer.endpoint.address, async.GetContextError(ctx))
 		}
 		<-done
 	}

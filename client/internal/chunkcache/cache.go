@@ -10,6 +10,7 @@ import (
 	"github.com/VictoriaMetrics/fastcache"
 	"github.com/maypok86/otter/v2"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -130,7 +131,7 @@ func (c *Cache) GetOrLoad(
 		select {
 		case <-earlier.(chan struct{}):
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return nil, async.GetContextError(ctx)
 		}
 		if payload := c.Get(chunk); payload != nil {
 			return payload, nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/faulthook"
 	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -69,7 +70,7 @@ func (s *staging) collectVotes(ctx context.Context, waiter *retry.Waiter) (err e
 		case hasReply:
 			err = s.recordReply(reply)
 		case ctx.Err() != nil:
-			err = context.Cause(ctx)
+			err = async.GetContextError(ctx)
 		case len(waiter.Replies) == 0:
 			if faulthook.IsPlanted(faulthook.CommitWithTwoVotes) && len(s.votes) == 2 {
 				return nil

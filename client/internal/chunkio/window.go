@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zalvora/zalstore/client/internal/memory"
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -34,7 +35,7 @@ func (w *window) runWrite(ctx context.Context, size int, write func() error) err
 	}
 	earlierOutage := w.outage.Load()
 	if w.bytes.Acquire(ctx, int64(size)) != nil {
-		return protocol.WithCode(protocol.Code_UNAVAILABLE, context.Cause(ctx))
+		return protocol.WithCode(protocol.Code_UNAVAILABLE, async.GetContextError(ctx))
 	}
 	defer w.bytes.Release(int64(size))
 	if outage := w.outage.Load(); outage != nil && outage != earlierOutage {

@@ -2,12 +2,14 @@
 package memory
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -63,11 +65,11 @@ func (b *Budget) Reserve(ctx context.Context, size int) (Reservation, error) {
 	if reservation, ok := b.TryReserve(size, 1); ok {
 		return reservation, nil
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, waitTimeout,
-		protocol.Errorf(protocol.Code_OVERLOADED, "all %d bytes of buffer memory are in use", b.capacity))
+	waitContext, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
-	if b.semaphore.Acquire(ctx, int64(size)) != nil {
-		return Reservation{}, context.Cause(ctx)
+	if b.semaphore.Acquire(waitContext, int64(size)) != nil {
+		return Reservation{}, cmp.Or(async.GetContextError(ctx),
+			protocol.Errorf(protocol.Code_OVERLOADED, "all %d bytes of buffer memory are in use", b.capacity))
 	}
 	return b.newReservation(size), nil
 }

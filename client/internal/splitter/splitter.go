@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -141,7 +142,7 @@ func (s *Splitter) fillBuffer(ctx context.Context, chunk *Chunk) error {
 	}
 	for isDone := false; !isDone; {
 		if ctx.Err() != nil {
-			return context.Cause(ctx)
+			return async.GetContextError(ctx)
 		}
 		chunk.filledBytes += s.read(data[chunk.filledBytes:min(digestedBytes+segmentBytes, len(data))])
 		isDone = chunk.filledBytes == len(data) || s.bodyError != nil ||

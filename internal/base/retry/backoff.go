@@ -20,9 +20,9 @@ type Backoff struct {
 	delay time.Duration
 }
 
-// Wait sleeps for a randomized delay that doubles with each call. It returns the cause of ctx if that ends first.
+// Wait sleeps for a randomized delay that doubles with each call. It returns an error if ctx ends first.
 func (b *Backoff) Wait(ctx context.Context) error {
 	b.delay = min(max(2*b.delay, minBackoffDelay), maxBackoffDelay)
 	async.Sleep(ctx, b.delay/2+rand.N(b.delay/2))
-	return context.Cause(ctx)
+	return async.GetContextError(ctx)
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -84,7 +85,7 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 			attempts.recordFailure(reply.TargetIndex, err, c.IsPermanent != nil && c.IsPermanent(err))
 			c.startAttempt(attempts, attempts.findUncalled(), waiter)
 		case ctx.Err() != nil:
-			return Reply[Response]{}, context.Cause(ctx)
+			return Reply[Response]{}, async.GetContextError(ctx)
 		default:
 			if err := c.checkTimeouts(attempts, time.Since(startTime)); err != nil {
 				return Reply[Response]{}, appendError(attempts.joinFailures(), err)
