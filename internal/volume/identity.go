@@ -8,10 +8,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-var identityFile = stateFile[identity]{name: "identity", formatVersion: 1}
+var identityFile = stateFile[identity]{name: "identity", formatVersion: 1, merge: mergeIdentities}
 
 // identity is the content of identityFile.
 type identity struct {
@@ -21,15 +22,25 @@ type identity struct {
 	VolumeID  protocol.VolumeID
 }
 
+// mergeIdentities prefers the copy that has registered. If first predates a move, the old cluster's ID keeps the volume
+// out of the new one until the move is repeated.
+func mergeIdentities(first, second identity) identity {
+	if first.VolumeID == 0 && first.DiskID == second.DiskID {
+		return second
+	}
+	return first
+}
+
 // ensureIdentity creates the identity file if directory is new.
 func ensureIdentity(fs vfs.FS, directory string) error {
 	_, err := identityFile.read(fs, directory)
-	if !errors.Is(err, os.ErrNotExist) {
+	if !errors.Is(err, os.ErrNotExist) && !errors.Is(err, disk.ErrCorrupt) {
 		return err
 	}
 	// Under a new volume ID, all existing replicas would resolve as dead (R7).
 	if _, statErr := fs.Stat(fs.PathJoin(directory, StoreDirectoryName)); !errors.Is(statErr, os.ErrNotExist) {
-		return fmt.Errorf("data directory %s has a chunk store but no identity; restore that file or empty the directory: %w", directory, err)
+		return fmt.Errorf("data directory %s has a chunk store but no identity; restore that file or empty the "+
+			"directory: %w", directory, err)
 	}
 	var created identity
 	_, _ = rand.Read(created.DiskID[:]) // It never fails.

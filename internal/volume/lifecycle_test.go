@@ -104,6 +104,7 @@ func TestUnusableDataDirectoryIsRefused(t *testing.T) {
 
 		withoutIdentity := v.fs.Clone()
 		require.NoError(t, withoutIdentity.Remove(dataDirectory+"/identity"))
+		require.NoError(t, withoutIdentity.Remove(dataDirectory+"/identity.copy"))
 		require.ErrorContains(t, coordinator.startVolume(1, withoutIdentity).stop(),
 			"has a chunk store but no identity")
 

@@ -13,20 +13,40 @@ import (
 type stateFile[Value any] struct {
 	name          string
 	formatVersion uint32
+	// merge, if not nil, makes the file mirrored. It returns the value to use if both copies are intact. Either may be
+	// the older one.
+	merge func(first, second Value) Value
 }
 
 func (f stateFile[Value]) read(fs vfs.FS, directory string) (value Value, err error) {
-	content, err := disk.ReadStateFile(fs, fs.PathJoin(directory, f.name), f.formatVersion)
-	if err == nil {
-		_, err = binary.Decode(content, binary.LittleEndian, &value)
+	path, contents := fs.PathJoin(directory, f.name), make([][]byte, 1)
+	if f.merge == nil {
+		contents[0], err = disk.ReadStateFile(fs, path, f.formatVersion)
+	} else {
+		contents, err = disk.ReadMirroredFile(fs, path, f.formatVersion)
 	}
-	return value, err
+	values := make([]Value, len(contents))
+	for index := 0; err == nil && index < len(contents); index++ {
+		_, err = binary.Decode(contents[index], binary.LittleEndian, &values[index])
+	}
+	switch {
+	case err != nil:
+		return value, err
+	case len(values) == 1:
+		return values[0], nil
+	default:
+		return f.merge(values[0], values[1]), nil
+	}
 }
 
 func (f stateFile[Value]) write(fs vfs.FS, directory string, value Value) error {
+	writeFile := disk.WriteStateFile
+	if f.merge != nil {
+		writeFile = disk.WriteMirroredFile
+	}
 	content, err := binary.Append(nil, binary.LittleEndian, value)
 	if err != nil {
 		return err
 	}
-	return disk.WriteStateFile(fs, fs.PathJoin(directory, f.name), f.formatVersion, content)
+	return writeFile(fs, fs.PathJoin(directory, f.name), f.formatVersion, content)
 }

@@ -41,3 +41,23 @@ func TestLinkDetectsFileThatARestartWouldNotFind(t *testing.T) {
 		})
 	}
 }
+
+func TestGuardProtectsTheDirectoryThatTookThePath(t *testing.T) {
+	fs := disktest.New()
+	_, err := disk.LockDataDirectory(fs, "/data", "volume")
+	require.NoError(t, err)
+	guarded, err := disk.GuardDirectory(fs, "/data")
+	require.NoError(t, err)
+	require.NoError(t, disk.WriteStateFile(guarded, "/data/identity", 1, []byte("first")))
+
+	require.NoError(t, fs.Rename("/data", "/hidden"))
+	_, err = disk.LockDataDirectory(fs, "/data", "volume")
+	require.NoError(t, err)
+	require.NoError(t, disk.WriteStateFile(fs, "/data/identity", 1, []byte("second")))
+	require.ErrorIs(t, disk.WriteStateFile(guarded, "/data/identity", 1, []byte("first")), disk.ErrUnlinked)
+	require.ErrorIs(t, guarded.Remove("/data/identity"), disk.ErrUnlinked)
+	require.ErrorIs(t, guarded.RemoveAll("/data"), disk.ErrUnlinked)
+	content, err := disk.ReadStateFile(fs, "/data/identity", 1)
+	require.NoError(t, err)
+	require.Equal(t, "second", string(content))
+}

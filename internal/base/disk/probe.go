@@ -18,15 +18,14 @@ const probeFileName = "probe"
 type Probe struct {
 	fs   FS
 	path string
-	lock Link
 	// waitStartTime is nil unless a step is in progress or the last round has failed.
 	waitStartTime atomic.Pointer[time.Time]
 }
 
 // NewProbe returns a probe of directory, which the caller has locked with LockDataDirectory.
 func NewProbe(fs FS, directory string) (*Probe, error) {
-	lock, err := NewLink(fs, fs.PathJoin(directory, lockFileName))
-	return &Probe{fs: fs, path: fs.PathJoin(directory, probeFileName), lock: lock}, err
+	guarded, err := GuardDirectory(fs, directory)
+	return &Probe{fs: guarded, path: fs.PathJoin(directory, probeFileName)}, err
 }
 
 // GetStallDuration returns for how long the disk has completed no step of the probe. It does not wait for the disk.
@@ -56,9 +55,6 @@ func (p *Probe) Run(ctx context.Context, interval time.Duration, onFailure func(
 
 func (p *Probe) runRound() error {
 	isRetry := !p.waitStartTime.CompareAndSwap(nil, new(time.Now()))
-	if err := p.lock.Check(); err != nil {
-		return err
-	}
 	file, err := p.fs.OpenSparseFile(p.path)
 	if err != nil {
 		return err

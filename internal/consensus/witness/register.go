@@ -10,8 +10,8 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// The register file, version 1, has two slots, slotSpacing bytes apart, that are written alternately so that a torn
-// write leaves the previous state. Integers are little-endian. A slot is
+// The register file, version 1, has two slots, slotSpacing bytes apart, that are written alternately. A slot lies
+// within one sector, so a power loss does not tear it. Integers are little-endian. A slot is
 //
 //	XXH3 of the rest uint64 | version uint64 | sequence uint64 | cluster ID uint64 | register ID uint64 |
 //	term uint64 | position term uint64 | position index uint64
@@ -57,7 +57,10 @@ func (r *register) update(request *consensuspb.WitnessRegister) {
 
 func encodeSlot(sequence uint64, state register) []byte {
 	slot := make([]byte, 8, slotBytes)
-	for _, field := range []uint64{formatVersion, sequence, uint64(state.clusterID), state.registerID, state.term, state.positionTerm, state.positionIndex} {
+	for _, field := range []uint64{
+		formatVersion, sequence, uint64(state.clusterID), state.registerID, state.term, state.positionTerm,
+		state.positionIndex,
+	} {
 		slot = binary.LittleEndian.AppendUint64(slot, field)
 	}
 	binary.LittleEndian.PutUint64(slot, xxh3.Hash(slot[8:]))
@@ -74,6 +77,7 @@ func decodeSlot(slot [slotBytes]byte) (sequence uint64, state register, err erro
 		return 0, register{}, fmt.Errorf("format version is %d, this release reads %d", version, formatVersion)
 	}
 	return getField(2), register{
-		clusterID: protocol.ClusterID(getField(3)), registerID: getField(4), term: getField(5), positionTerm: getField(6), positionIndex: getField(7),
+		clusterID: protocol.ClusterID(getField(3)), registerID: getField(4), term: getField(5),
+		positionTerm: getField(6), positionIndex: getField(7),
 	}, nil
 }

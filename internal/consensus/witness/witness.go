@@ -36,15 +36,22 @@ type Witness struct {
 	directory string
 	requests  chan request
 
-	// Run owns sequence and state.
+	// Run owns the remaining fields.
+	link     disk.Link
 	sequence uint64
 	state    register
 }
 
-// Open loads the register from directory, which must exist. A missing or unreadable register is empty.
+// Open loads the register from directory, which must exist. A missing or damaged register is empty, and so gets a new
+// ID: its other slot may predate an acknowledged update.
 func Open(fs vfs.FS, directory string) (*Witness, error) {
 	witness := &Witness{fs: fs, directory: directory, requests: make(chan request, maxQueuedRequests)}
-	if err := witness.loadState(); err != nil && !errors.Is(err, os.ErrNotExist) {
+	err := witness.loadState()
+	if disk.IsDamaged(err) {
+		// A write to a part of an unreadable page would fail.
+		witness.sequence, witness.state, err = 0, register{}, fs.Remove(witness.getPath())
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("read witness register %s: %w", witness.getPath(), err)
 	}
 	return witness, nil
@@ -69,7 +76,9 @@ func (w *Witness) loadState() error {
 		if err != nil {
 			return err
 		}
-		if sequence > w.sequence {
+		if sequence == 0 {
+			return fmt.Errorf("%w: slot at offset %d fails its checksum", disk.ErrCorrupt, offset)
+		} else if sequence > w.sequence {
 			w.sequence, w.state = sequence, state
 		}
 	}
@@ -102,7 +111,8 @@ func (w *Witness) enqueueRequest(request request) {
 	}
 }
 
-// Run answers calls, with one sync per batch, until ctx is done. It returns an error only if a write fails (R11).
+// Run answers calls, with one sync per batch, until ctx is done. It returns an error only if a write fails (R11), or
+// one that wraps disk.ErrUnlinked.
 func (w *Witness) Run(ctx context.Context) error {
 	if err := w.serveRequests(ctx); err != nil {
 		return fmt.Errorf("write witness register %s: %w", w.getPath(), err)
@@ -116,6 +126,9 @@ func (w *Witness) serveRequests(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
+	if w.link, err = disk.NewLink(w.fs, w.getPath()); err != nil {
+		return err
+	}
 	// The state may have come from the page cache (R11). Writing both slots also allocates them, so that a full disk
 	// cannot fail an update.
 	for range 2 {
@@ -163,5 +176,8 @@ func (w *Witness) writeState(file vfs.File) error {
 	if _, err := file.WriteAt(encodeSlot(w.sequence, w.state), int64(w.sequence%2)*slotSpacing); err != nil {
 		return err
 	}
-	return file.SyncData()
+	if err := file.SyncData(); err != nil {
+		return err
+	}
+	return w.link.Check()
 }
