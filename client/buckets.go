@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -17,6 +19,14 @@ type BucketInfo struct {
 
 // CreateBucket creates an empty bucket, or fails with [ErrBucketExists]. The name follows S3's rules.
 func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
+	if strings.Contains(bucket, ".-") || strings.Contains(bucket, "-.") {
+		// The first release accepted such names, so only their creation is refused.
+		if _, err := c.GetBucket(ctx, bucket); errors.Is(err, ErrBucketNotFound) {
+			return newErrorf(ErrInvalidBucketName, "bucket name %q has a hyphen next to a period", bucket)
+		} else if err != nil {
+			return err
+		}
+	}
 	return c.mutateBucket(ctx, bucket, identity{"CreateBucket"},
 		&protocol.Mutation{Operation: &protocol.Mutation_CreateBucket{
 			CreateBucket: &protocol.CreateBucket{Bucket: bucket},

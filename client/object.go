@@ -11,6 +11,8 @@ type Object struct {
 	Offset, Length int64
 	// Parts holds all parts of a multipart object, in order, if GetOptions.IncludeParts is set.
 	Parts []Part
+	// PartChecksum is that of the part of a multipart object that GetOptions.PartNumber selects, if it has one.
+	PartChecksum Checksum
 
 	// download is the zero value if there is nothing to read.
 	download download

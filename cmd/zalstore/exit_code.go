@@ -23,7 +23,7 @@ const (
 const exitCodeHelp = `Exit codes:
   0  success
   1  failure, or a problem that 'status' or 'fsck' found
-  2  invalid command line
+  2  invalid command line or setting; also a crash of the program
   3  bucket, key, access key or volume not found
   4  cluster unavailable; the request had no effect
   5  outcome unknown; the write takes effect completely or not at all

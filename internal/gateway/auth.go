@@ -69,6 +69,7 @@ func (h *handler) authenticateV2(r *request) (err error) {
 	} else if r.bucket != "" && r.key == "" {
 		resource = "/" + r.bucket + "/"
 	}
+	delete(r.Header, sigv4.CDNHeader)
 	if err := r.copyQueryToHeaders(); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 )
 
@@ -40,7 +41,9 @@ func (h *handler) createBucket(r *request) error {
 	if err := cmp.Or(err, rejectElements(configuration.Unsupported)); err != nil {
 		return err
 	}
-	if err := h.client.CreateBucket(r.ctx, r.bucket); err != nil {
+	// S3 refuses to create a bucket of the caller's again in every region but its first.
+	err = h.client.CreateBucket(r.ctx, r.bucket)
+	if err != nil && (!errors.Is(err, client.ErrBucketExists) || h.region != DefaultRegion) {
 		return err
 	}
 	r.setHeader("Location", "/"+r.bucket)

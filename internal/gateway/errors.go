@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/xml"
 	"errors"
 	"net/http"
@@ -90,13 +89,13 @@ func (h *handler) reportError(r *request, err error) {
 		return
 	}
 	s3Err := translateError(err)
-	requestID := rand.Text()
 	isServerError := s3Err.Code.IsServerError()
 	codeLabel := s3Err.Code.Name
 	if errors.Is(err, socket.ErrWriteFailed) || errors.Is(err, disconnect.ErrDisconnected) {
 		codeLabel = "ClientDisconnected"
 	} else if isServerError && h.errorLogLimiter.Allow() {
-		h.logger.Warn("S3 request failed", "operation", r.operation.name, "bucket", r.bucket, "key", r.key, "request_id", requestID, "error", err)
+		h.logger.Warn("S3 request failed", "operation", r.operation.name, "bucket", r.bucket, "key", r.key,
+			"request_id", r.id, "error", err)
 	}
 	h.metrics.errors.WithLabelValues(r.operation.name, codeLabel).Inc()
 
@@ -104,8 +103,9 @@ func (h *handler) reportError(r *request, err error) {
 		// Only a broken connection can now tell the client that the content is incomplete (R10).
 		panic(http.ErrAbortHandler)
 	}
-	r.setHeader("X-Amz-Request-Id", requestID)
-	document := errorDocument{Code: s3Err.Code.Name, Message: s3Err.Message, BucketName: r.bucket, Key: echoedKey(r.key), RequestID: requestID}
+	document := errorDocument{
+		Code: s3Err.Code.Name, Message: s3Err.Message, BucketName: r.bucket, Key: echoedKey(r.key), RequestID: r.id,
+	}
 	// A failed write means that the client has disconnected.
 	_ = r.sendXML(s3Err.Code.Status, xml.Name{Local: "Error"}, document)
 }

@@ -72,6 +72,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	handler := newHandler(&config)
 	defer handler.corsCache.StopAllGoroutines()
+	defer handler.seenBuckets.StopAllGoroutines()
 	server := &http1.Server{
 		Handler: handler,
 		// Longer than the idle timeouts of common connection pools, so that the client is the side that closes.

@@ -21,6 +21,7 @@ type handler struct {
 	hostSuffix      string
 	accessKeys      *accessKeyCache
 	corsCache       *otter.Cache[string, *cors.Configuration]
+	seenBuckets     *otter.Cache[string, struct{}]
 	metrics         *metrics
 	logger          *slog.Logger
 	errorLogLimiter *rate.Limiter
@@ -33,6 +34,7 @@ func newHandler(config *Config) *handler {
 		hostSuffix:      "." + normalizeHost(config.Domain),
 		accessKeys:      newAccessKeyCache(config.Client.ListAccessKeys),
 		corsCache:       newCORSCache(),
+		seenBuckets:     newSeenBuckets(),
 		metrics:         newMetrics(config.Registerer),
 		logger:          config.Logger,
 		errorLogLimiter: rate.NewLimiter(maxErrorLogsPerSecond, maxErrorLogsPerSecond),
@@ -44,6 +46,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	defer r.release()
 	h.metrics.activeRequests.Inc()
 	defer h.metrics.finishRequest(r)
+	r.setHeader("X-Amz-Request-Id", r.id)
 	if err := h.serveRequest(r); err != nil {
 		h.reportError(r, err)
 	}

@@ -75,7 +75,7 @@ func (h *handler) copyObject(r *request) error {
 		return err
 	}
 	var contentDigests digests
-	if err := contentDigests.selectAlgorithm(r.Header.Get(checksumAlgorithmHeader)); err != nil {
+	if err := h.selectCopyChecksum(r, source, &contentDigests); err != nil {
 		return err
 	}
 	options := contentDigests.newPutOptions()
@@ -84,6 +84,11 @@ func (h *handler) copyObject(r *request) error {
 	}
 	switch directive := r.Header.Get("X-Amz-Metadata-Directive"); strings.ToUpper(directive) {
 	case "", "COPY":
+		hasOtherChange := r.Header.Get(checksumAlgorithmHeader) != "" || r.Header.Get("X-Amz-Storage-Class") != ""
+		if source.Bucket == r.bucket && source.Key == r.key && !hasOtherChange {
+			return s3error.InvalidRequest.Errorf("a copy of a key onto itself must change something; " +
+				"set x-amz-metadata-directive to REPLACE")
+		}
 	case "REPLACE":
 		if options.Headers, err = parseObjectHeaders(r.Header); err != nil {
 			return err
@@ -100,6 +105,23 @@ func (h *handler) copyObject(r *request) error {
 	return r.sendResult("CopyObjectResult", copyResult{
 		ETag: quoteETag(object.ETag), LastModified: formatXMLTime(object.Modified), checksumElements: newChecksumElements(object.Checksum, 0),
 	})
+}
+
+// selectCopyChecksum selects the requested algorithm, or that of a composite checksum of the source, which does not
+// describe the copy. Package client keeps any other checksum.
+func (h *handler) selectCopyChecksum(r *request, source client.CopySource, contentDigests *digests) error {
+	if name := r.Header.Get(checksumAlgorithmHeader); name != "" {
+		return contentDigests.selectAlgorithm(name)
+	}
+	object, err := h.client.Head(r.ctx, source.Bucket, source.Key)
+	if errors.Is(err, client.ErrUnavailable) {
+		return err
+	}
+	// The copy reports any other error, unless it is the repetition of one that has succeeded.
+	if object.Checksum.IsComposite && getStoredAlgorithm(object.Checksum) != nil {
+		return contentDigests.selectAlgorithm(object.Checksum.Algorithm)
+	}
+	return nil
 }
 
 func (h *handler) copyPart(r *request) error {

@@ -161,14 +161,18 @@ func (r *request) sendObjectHeaders(object *client.Object, isPartial, selectsPar
 	if selectsPart && object.PartCount > 0 {
 		r.setHeader("X-Amz-Mp-Parts-Count", strconv.Itoa(object.PartCount))
 	}
+	// The SDKs compare a checksum with the content that they receive, even with an empty part.
+	if strings.EqualFold(joinHeader(r.Header, "X-Amz-Checksum-Mode"), "ENABLED") {
+		if selectsPart && object.PartCount > 0 {
+			r.setChecksumHeaders(object.PartChecksum, 0)
+		} else if selectsPart || !isPartial {
+			r.setChecksumHeaders(object.Checksum, object.PartCount)
+		}
+	}
 	if isPartial {
 		r.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", object.Offset, object.Offset+object.Length-1, object.Size))
 		r.sendStatus(http.StatusPartialContent)
 		return
-	}
-	// The SDKs would compare the object's checksum with the content of a range or a part, even an empty one.
-	if object.Length == object.Size && strings.EqualFold(joinHeader(r.Header, "X-Amz-Checksum-Mode"), "ENABLED") {
-		r.setChecksumHeaders(object.Checksum, object.PartCount)
 	}
 	r.sendStatus(http.StatusOK)
 }

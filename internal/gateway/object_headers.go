@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
+	"golang.org/x/text/encoding/charmap"
 
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -51,7 +52,7 @@ func parseObjectHeaders(header http.Header) (map[string]string, error) {
 	userMetadataBytes := 0
 	for name := range header {
 		if suffix, ok := strings.CutPrefix(name, userMetadataPrefix); ok {
-			value := joinHeader(header, name)
+			value := decodeHeaderValue(joinHeader(header, name))
 			stored[strings.ToLower(name)] = value
 			userMetadataBytes += len(suffix) + len(value)
 		}
@@ -60,7 +61,7 @@ func parseObjectHeaders(header http.Header) (map[string]string, error) {
 		return nil, s3error.MetadataTooLarge.Errorf("the user metadata has %d bytes, and the limit is %d", userMetadataBytes, maxUserMetadataBytes)
 	}
 	for _, contentHeader := range contentHeaders {
-		value := joinHeader(header, contentHeader.name)
+		value := decodeHeaderValue(joinHeader(header, contentHeader.name))
 		if contentHeader.name == "Content-Encoding" {
 			value = removeChunkedEncoding(value)
 		}
@@ -71,12 +72,17 @@ func parseObjectHeaders(header http.Header) (map[string]string, error) {
 	return stored, validateObjectHeaders(stored)
 }
 
+// decodeHeaderValue converts a value that is not UTF-8 from ISO 8859-1, in which fetch() and Python send headers.
+func decodeHeaderValue(value string) string {
+	if !utf8.ValidString(value) {
+		value, _ = charmap.ISO8859_1.NewDecoder().String(value) // Every byte is a character.
+	}
+	return value
+}
+
 func validateObjectHeaders(stored map[string]string) error {
 	totalBytes := 0
 	for name, value := range stored {
-		if !utf8.ValidString(value) {
-			return s3error.InvalidArgument.Errorf("the value of the header %s is not valid UTF-8", name)
-		}
 		totalBytes += len(name) + len(value)
 	}
 	if totalBytes > protocol.MaxHeaderBytes {

@@ -14,6 +14,9 @@ func (h *handler) putObject(r *request) error {
 	if options.Condition, err = parseWriteCondition(r.Header); err != nil {
 		return err
 	}
+	if err := h.checkBucketBeforeContinue(r); err != nil {
+		return err
+	}
 	object, err := h.client.Put(r.ctx, r.bucket, r.key, content.reader, options)
 	if err != nil {
 		return err

@@ -42,9 +42,11 @@ var operations = []*operation{
 	newOperation("ListParts", "GET /bucket/key?uploadId", accessRead, (*handler).listParts, "max-parts", "part-number-marker"),
 	newOperation("GetObjectAttributes", "GET /bucket/key?attributes", accessRead, (*handler).getObjectAttributes, "versionId"),
 	newOperation("GetObjectTagging", "GET /bucket/key?tagging", accessRead, (*handler).getObjectTagging, "versionId"),
+	newOperation("GetObjectAcl", "GET /bucket/key?acl", accessRead, (*handler).getACL, "versionId"),
 	newOperation("GetObject", "GET /bucket/key", accessRead, (*handler).getObject, getObjectParameters...),
 	newOperation("HeadObject", "HEAD /bucket/key", accessRead, (*handler).getObject, getObjectParameters...),
 	newOperation("UploadPart", "PUT /bucket/key?uploadId", accessWrite, (*handler).uploadPart, "partNumber"),
+	newOperation("PutObjectAcl", "PUT /bucket/key?acl", accessWrite, (*handler).putACL, "versionId"),
 	newOperation("PutObject", "PUT /bucket/key", accessWrite, (*handler).putObject),
 	newOperation("AbortMultipartUpload", "DELETE /bucket/key?uploadId", accessWrite, (*handler).abortUpload),
 	newOperation("DeleteObject", "DELETE /bucket/key", accessWrite, (*handler).deleteObject, "versionId"),
@@ -55,7 +57,8 @@ var operations = []*operation{
 	newOperation("Preflight", "OPTIONS /bucket/key", accessUnsigned, (*handler).answerPreflight),
 
 	newOperation("ListObjectsV2", "GET /bucket?list-type", accessRead, (*handler).listObjectsV2,
-		"prefix", "delimiter", "encoding-type", "max-keys", "start-after", "continuation-token", "fetch-owner"),
+		"prefix", "delimiter", "encoding-type", "max-keys", "start-after", "continuation-token", "fetch-owner",
+		"metadata"), // An extension of MinIO, which S3 ignores too.
 	newOperation("ListObjectVersions", "GET /bucket?versions", accessRead, (*handler).listObjectVersions,
 		"prefix", "delimiter", "encoding-type", "max-keys", "key-marker", "version-id-marker"),
 	newOperation("ListMultipartUploads", "GET /bucket?uploads", accessRead, (*handler).listUploads,
@@ -63,10 +66,19 @@ var operations = []*operation{
 	newOperation("GetBucketLocation", "GET /bucket?location", accessRead, (*handler).getBucketLocation),
 	newOperation("GetBucketVersioning", "GET /bucket?versioning", accessRead, (*handler).getBucketVersioning),
 	newOperation("GetBucketCors", "GET /bucket?cors", accessRead, (*handler).getBucketCORS),
+	newOperation("GetBucketAcl", "GET /bucket?acl", accessRead, (*handler).getACL),
+	newAbsentConfiguration("GetBucketPolicy", "policy", "NoSuchBucketPolicy"),
+	newAbsentConfiguration("GetBucketLifecycleConfiguration", "lifecycle", "NoSuchLifecycleConfiguration"),
+	newAbsentConfiguration("GetBucketTagging", "tagging", "NoSuchTagSet"),
+	newAbsentConfiguration("GetBucketEncryption", "encryption", "ServerSideEncryptionConfigurationNotFoundError"),
+	newAbsentConfiguration("GetObjectLockConfiguration", "object-lock", "ObjectLockConfigurationNotFoundError"),
+	newAbsentConfiguration("GetBucketReplication", "replication", "ReplicationConfigurationNotFoundError"),
+	newAbsentConfiguration("GetBucketWebsite", "website", "NoSuchWebsiteConfiguration"),
 	newOperation("ListObjects", "GET /bucket", accessRead, (*handler).listObjectsV1,
 		"prefix", "delimiter", "encoding-type", "max-keys", "marker"),
 	newOperation("HeadBucket", "HEAD /bucket", accessRead, (*handler).headBucket),
 	newOperation("PutBucketCors", "PUT /bucket?cors", accessWrite, (*handler).putBucketCORS),
+	newOperation("PutBucketAcl", "PUT /bucket?acl", accessWrite, (*handler).putACL),
 	newOperation("CreateBucket", "PUT /bucket", accessWrite, (*handler).createBucket),
 	newOperation("DeleteBucketCors", "DELETE /bucket?cors", accessWrite, (*handler).deleteBucketCORS),
 	newOperation("DeleteBucket", "DELETE /bucket", accessWrite, (*handler).deleteBucket),
@@ -105,7 +117,18 @@ func findOperation(r *request) (*operation, error) {
 	if err := unknownOperation.rejectUnknownParameters(r); err != nil {
 		return nil, err
 	}
+	r.setHeader("Allow", strings.Join(listMethods(target), ", "))
 	return nil, s3error.MethodNotAllowed.Errorf("the method %s is not allowed on a resource of the form %s", method, target)
+}
+
+// listMethods returns the HTTP methods of the operations on target.
+func listMethods(target string) (methods []string) {
+	for _, o := range operations {
+		if o.target == target && o.method != copyMethod && !slices.Contains(methods, o.method) {
+			methods = append(methods, o.method)
+		}
+	}
+	return methods
 }
 
 // rejectUnknownParameters keeps a request for another subresource, such as "PUT ?tagging", from being executed as o.

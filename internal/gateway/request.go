@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -19,7 +20,9 @@ import (
 // request is one S3 request and its response.
 type request struct {
 	*http.Request
-	ctx       context.Context
+	ctx context.Context
+	// id relates a response to the gateway's log.
+	id        string
 	startTime time.Time
 	body      bodyReader
 
@@ -48,6 +51,7 @@ func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request 
 	r := requestPool.Get().(*request)
 	r.Request, r.ctx, r.body.source = httpRequest, httpRequest.Context(), httpRequest.Body
 	r.startTime, r.operation, r.writer = time.Now(), unknownOperation, writer
+	r.id = strconv.FormatUint(rand.Uint64()|1<<63, 16)
 	return r
 }
 

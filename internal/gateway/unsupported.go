@@ -33,6 +33,8 @@ var supportedHeaders = func() map[string][]string {
 		"Copy-Source-If-Modified-Since", "Copy-Source-If-Unmodified-Since", "Metadata-Directive",
 		// These have no effect: objects have no tags or annotations to copy, and requests are not billed.
 		"Tagging-Directive", "Object-Annotation-Directive", "Request-Payer", "Api-Version", "Cf-Id", "Checksum-Mode", "User-Agent",
+		// No object is locked, and the cluster's one owner has no account ID to compare.
+		"Bypass-Governance-Retention", "Expected-Bucket-Owner", "Source-Expected-Bucket-Owner",
 	} {
 		headers[amzHeaderPrefix+name] = nil
 	}
@@ -78,7 +80,7 @@ func isSupportedInWrite(name, value string) bool {
 }
 
 func isSupportedInRead(name, _ string) bool {
-	return !strings.HasPrefix(name, "X-Amz-Server-Side-Encryption") && name != "X-Amz-Expected-Bucket-Owner" && name != "X-Amz-Security-Token"
+	return !strings.HasPrefix(name, "X-Amz-Server-Side-Encryption") && name != "X-Amz-Security-Token"
 }
 
 // checkVersionID takes a version ID that the request has stated. An empty one is the result of a caller's mistake, and

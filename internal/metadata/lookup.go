@@ -144,10 +144,30 @@ func (r *reader) lookUpUploadedObject(
 			response.Parts = append(response.Parts, part.Description)
 		}
 	}
+	if err == nil && request.PartNumber != 0 && request.PartNumber <= object.PartCount {
+		response.PartDigests = r.findPartDigests(object, request.PartNumber)
+	}
 	if err == nil && !request.OmitChunks && response.RangeLength > 0 {
 		r.addUploadChunks(response, upload, cmp.Or(int(request.MaxResponseBytes), math.MaxInt))
 	}
 	return response, err
+}
+
+// findPartDigests returns the digests of a multipart object's part, counted from 1 without the gaps of its upload.
+func (r *reader) findPartDigests(object *schema.ObjectRow, ordinal uint32) *protocol.Digests {
+	// Without gaps, no part has a number above the count, and the ordinal is the number.
+	firstNumber, skippedCount := ordinal, uint32(0)
+	for range schema.ScanParts(r, object.UploadID, object.PartCount+1, protocol.MaxPartCount) {
+		firstNumber, skippedCount = 1, ordinal-1
+		break
+	}
+	for part := range schema.ScanParts(r, object.UploadID, firstNumber, protocol.MaxPartCount) {
+		if skippedCount == 0 {
+			return part.Description.GetDigests()
+		}
+		skippedCount--
+	}
+	return nil
 }
 
 // addUploadChunks adds the chunks that overlap the range of response, which is not empty. After the first one, it stops

@@ -144,7 +144,9 @@ type LookupResponse struct {
 	Chunks           []*Chunk `protobuf:"bytes,4,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	FirstChunkOffset uint64   `protobuf:"varint,5,opt,name=first_chunk_offset,json=firstChunkOffset,proto3" json:"first_chunk_offset,omitempty"`
 	// The parts of a multipart object, if the request has include_parts.
-	Parts         []*Part `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*Part `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Those of the part of a multipart object that part_number selects. The first release omits them.
+	PartDigests   *Digests `protobuf:"bytes,7,opt,name=part_digests,json=partDigests,proto3" json:"part_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *LookupResponse) GetFirstChunkOffset() uint64 {
 func (x *LookupResponse) GetParts() []*Part {
 	if x != nil {
 		return x.Parts
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetPartDigests() *Digests {
+	if x != nil {
+		return x.PartDigests
 	}
 	return nil
 }
@@ -1135,14 +1144,15 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"partNumber\x12#\n" +
 	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\x12,\n" +
 	"\x12max_response_bytes\x18\b \x01(\rR\x10maxResponseBytes\x12+\n" +
-	"\x11supported_version\x18\t \x01(\rR\x10supportedVersion\"\x86\x02\n" +
+	"\x11supported_version\x18\t \x01(\rR\x10supportedVersion\"\xbf\x02\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\x06object\x18\x01 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12!\n" +
 	"\frange_offset\x18\x02 \x01(\x04R\vrangeOffset\x12!\n" +
 	"\frange_length\x18\x03 \x01(\x04R\vrangeLength\x12*\n" +
 	"\x06chunks\x18\x04 \x03(\v2\x12.zalstore.v1.ChunkR\x06chunks\x12,\n" +
 	"\x12first_chunk_offset\x18\x05 \x01(\x04R\x10firstChunkOffset\x12'\n" +
-	"\x05parts\x18\x06 \x03(\v2\x11.zalstore.v1.PartR\x05parts\"\xb9\x03\n" +
+	"\x05parts\x18\x06 \x03(\v2\x11.zalstore.v1.PartR\x05parts\x127\n" +
+	"\fpart_digests\x18\a \x01(\v2\x14.zalstore.v1.DigestsR\vpartDigests\"\xb9\x03\n" +
 	"\x05Query\x127\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\v2\x16.zalstore.v1.GetBucketH\x00R\tgetBucket\x12=\n" +
@@ -1240,43 +1250,45 @@ var file_internal_protocol_queries_proto_goTypes = []any{
 	(*Object)(nil),               // 15: zalstore.v1.Object
 	(*Chunk)(nil),                // 16: zalstore.v1.Chunk
 	(*Part)(nil),                 // 17: zalstore.v1.Part
-	(*Bucket)(nil),               // 18: zalstore.v1.Bucket
-	(*Upload)(nil),               // 19: zalstore.v1.Upload
-	(*AccessKey)(nil),            // 20: zalstore.v1.AccessKey
-	(*UploadReference)(nil),      // 21: zalstore.v1.UploadReference
-	(*Owner)(nil),                // 22: zalstore.v1.Owner
+	(*Digests)(nil),              // 18: zalstore.v1.Digests
+	(*Bucket)(nil),               // 19: zalstore.v1.Bucket
+	(*Upload)(nil),               // 20: zalstore.v1.Upload
+	(*AccessKey)(nil),            // 21: zalstore.v1.AccessKey
+	(*UploadReference)(nil),      // 22: zalstore.v1.UploadReference
+	(*Owner)(nil),                // 23: zalstore.v1.Owner
 }
 var file_internal_protocol_queries_proto_depIdxs = []int32{
 	15, // 0: zalstore.v1.LookupResponse.object:type_name -> zalstore.v1.Object
 	16, // 1: zalstore.v1.LookupResponse.chunks:type_name -> zalstore.v1.Chunk
 	17, // 2: zalstore.v1.LookupResponse.parts:type_name -> zalstore.v1.Part
-	4,  // 3: zalstore.v1.Query.get_bucket:type_name -> zalstore.v1.GetBucket
-	6,  // 4: zalstore.v1.Query.list_buckets:type_name -> zalstore.v1.ListBuckets
-	7,  // 5: zalstore.v1.Query.list_objects:type_name -> zalstore.v1.ListObjects
-	8,  // 6: zalstore.v1.Query.list_uploads:type_name -> zalstore.v1.ListUploads
-	9,  // 7: zalstore.v1.Query.list_parts:type_name -> zalstore.v1.ListParts
-	10, // 8: zalstore.v1.Query.list_access_keys:type_name -> zalstore.v1.ListAccessKeys
-	18, // 9: zalstore.v1.QueryResult.buckets:type_name -> zalstore.v1.Bucket
-	15, // 10: zalstore.v1.QueryResult.objects:type_name -> zalstore.v1.Object
-	19, // 11: zalstore.v1.QueryResult.uploads:type_name -> zalstore.v1.Upload
-	17, // 12: zalstore.v1.QueryResult.parts:type_name -> zalstore.v1.Part
-	20, // 13: zalstore.v1.QueryResult.access_keys:type_name -> zalstore.v1.AccessKey
-	5,  // 14: zalstore.v1.ListBuckets.page:type_name -> zalstore.v1.Page
-	7,  // 15: zalstore.v1.ListUploads.range:type_name -> zalstore.v1.ListObjects
-	21, // 16: zalstore.v1.ListParts.upload:type_name -> zalstore.v1.UploadReference
-	5,  // 17: zalstore.v1.ListAccessKeys.page:type_name -> zalstore.v1.Page
-	22, // 18: zalstore.v1.ListInventoryRequest.start_after:type_name -> zalstore.v1.Owner
-	22, // 19: zalstore.v1.GetInventoryRequest.owners:type_name -> zalstore.v1.Owner
-	14, // 20: zalstore.v1.Inventory.entries:type_name -> zalstore.v1.InventoryEntry
-	22, // 21: zalstore.v1.InventoryEntry.owner:type_name -> zalstore.v1.Owner
-	15, // 22: zalstore.v1.InventoryEntry.object:type_name -> zalstore.v1.Object
-	16, // 23: zalstore.v1.InventoryEntry.chunks:type_name -> zalstore.v1.Chunk
-	16, // 24: zalstore.v1.InventoryEntry.completion_record:type_name -> zalstore.v1.Chunk
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 3: zalstore.v1.LookupResponse.part_digests:type_name -> zalstore.v1.Digests
+	4,  // 4: zalstore.v1.Query.get_bucket:type_name -> zalstore.v1.GetBucket
+	6,  // 5: zalstore.v1.Query.list_buckets:type_name -> zalstore.v1.ListBuckets
+	7,  // 6: zalstore.v1.Query.list_objects:type_name -> zalstore.v1.ListObjects
+	8,  // 7: zalstore.v1.Query.list_uploads:type_name -> zalstore.v1.ListUploads
+	9,  // 8: zalstore.v1.Query.list_parts:type_name -> zalstore.v1.ListParts
+	10, // 9: zalstore.v1.Query.list_access_keys:type_name -> zalstore.v1.ListAccessKeys
+	19, // 10: zalstore.v1.QueryResult.buckets:type_name -> zalstore.v1.Bucket
+	15, // 11: zalstore.v1.QueryResult.objects:type_name -> zalstore.v1.Object
+	20, // 12: zalstore.v1.QueryResult.uploads:type_name -> zalstore.v1.Upload
+	17, // 13: zalstore.v1.QueryResult.parts:type_name -> zalstore.v1.Part
+	21, // 14: zalstore.v1.QueryResult.access_keys:type_name -> zalstore.v1.AccessKey
+	5,  // 15: zalstore.v1.ListBuckets.page:type_name -> zalstore.v1.Page
+	7,  // 16: zalstore.v1.ListUploads.range:type_name -> zalstore.v1.ListObjects
+	22, // 17: zalstore.v1.ListParts.upload:type_name -> zalstore.v1.UploadReference
+	5,  // 18: zalstore.v1.ListAccessKeys.page:type_name -> zalstore.v1.Page
+	23, // 19: zalstore.v1.ListInventoryRequest.start_after:type_name -> zalstore.v1.Owner
+	23, // 20: zalstore.v1.GetInventoryRequest.owners:type_name -> zalstore.v1.Owner
+	14, // 21: zalstore.v1.Inventory.entries:type_name -> zalstore.v1.InventoryEntry
+	23, // 22: zalstore.v1.InventoryEntry.owner:type_name -> zalstore.v1.Owner
+	15, // 23: zalstore.v1.InventoryEntry.object:type_name -> zalstore.v1.Object
+	16, // 24: zalstore.v1.InventoryEntry.chunks:type_name -> zalstore.v1.Chunk
+	16, // 25: zalstore.v1.InventoryEntry.completion_record:type_name -> zalstore.v1.Chunk
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_queries_proto_init() }

@@ -12,9 +12,13 @@ import (
 
 func (s *s3Suite) TestBucketLifecycle() {
 	_, err := s.sdk.CreateBucket(s.ctx, &s3.CreateBucketInput{Bucket: &s.bucket})
+	s.NoError(err)
+	_, err = s.newSDKClient(s.secure.url).CreateBucket(s.ctx, &s3.CreateBucketInput{Bucket: &s.bucket})
 	s.requireErrorCode("BucketAlreadyOwnedByYou", err)
-	_, err = s.sdk.CreateBucket(s.ctx, &s3.CreateBucketInput{Bucket: new("Not_Valid")})
-	s.requireErrorCode("InvalidBucketName", err)
+	for _, name := range []string{"Not_Valid", "foo.-bar", "foo-.bar"} {
+		request := s.signRequest(s.newRequest(http.MethodPut, s.plain.url+"/"+name, "", nil))
+		s.requireFailure("400 InvalidBucketName", s.sendRequest(request), name)
+	}
 	versioning, err := s.sdk.GetBucketVersioning(s.ctx, &s3.GetBucketVersioningInput{Bucket: &s.bucket})
 	s.NoError(err)
 	s.Empty(versioning.Status)

@@ -280,6 +280,7 @@ func (s *s3Suite) TestEveryPartInObjectAttributesIsReadableByItsNumber() {
 	for index, part := range parts {
 		actual := s.sendSigned(http.MethodGet, fmt.Sprint("video?partNumber=", *part.PartNumber), "", headers{"X-Amz-Checksum-Mode": "ENABLED"})
 		s.Equal(computeETag(contents[index]), computeETag([]byte(actual.body)), "part %d", *part.PartNumber)
-		s.Empty(actual.header.Get("X-Amz-Checksum-Crc32"), "an SDK compares the checksum with the part")
+		s.Equal(s.encodeChecksum("CRC32", contents[index]), actual.header.Get("X-Amz-Checksum-Crc32"),
+			"an SDK compares the checksum with the part")
 	}
 }

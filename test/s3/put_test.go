@@ -146,7 +146,6 @@ func (s *s3Suite) TestKeyAndMetadataLimits() {
 
 	s.requireFailure("400 MetadataTooLarge", s.sendSigned(http.MethodPut, "key", "content", headers{"X-Amz-Meta-A": strings.Repeat("a", 2048)}))
 	s.requireFailure("400 MetadataTooLarge", s.sendSigned(http.MethodPut, "key", "content", headers{"Cache-Control": strings.Repeat("a", 8192)}))
-	s.requireFailure("400 InvalidArgument", s.sendSigned(http.MethodPut, "key", "content", headers{"X-Amz-Meta-A": "\xe9"}))
 	s.requireAbsent("key")
 	s.requireStatus(200, s.sendSigned(http.MethodPut, "key", "content", headers{"X-Amz-Meta-A": strings.Repeat("a", 2047)}))
 }

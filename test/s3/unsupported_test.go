@@ -4,7 +4,10 @@ import "net/http"
 
 func (s *s3Suite) TestUnsupportedSubresourcesChangeNothing() {
 	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
-		for _, target := range []string{"?acl", "?policy", "?lifecycle=", "?encryption", "?object-lock", "?tagging", "?website", "?future"} {
+		for _, target := range []string{"?policy", "?lifecycle=", "?encryption", "?tagging", "?website", "?future"} {
+			if method == http.MethodGet && target != "?future" {
+				continue
+			}
 			s.requireFailure("501 NotImplemented", s.sendSigned(method, target, "", nil), method, target)
 		}
 	}
@@ -12,7 +15,9 @@ func (s *s3Suite) TestUnsupportedSubresourcesChangeNothing() {
 
 	s.putObject("key", []byte("original"))
 	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
-		for _, target := range []string{"key?acl", "key?retention", "key?legal-hold", "key?restore", "key?renameObject", "key?versionId=1"} {
+		for _, target := range []string{
+			"key?retention", "key?legal-hold", "key?restore", "key?renameObject", "key?versionId=1",
+		} {
 			s.requireFailure("501 NotImplemented", s.sendSigned(method, target, "", nil), method, target)
 		}
 	}

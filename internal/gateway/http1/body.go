@@ -8,7 +8,7 @@ import (
 )
 
 // maxDiscardedBytes is the most of an unread body that is consumed to keep its connection.
-const maxDiscardedBytes = 256 << 10
+const maxDiscardedBytes = 8 << 20
 
 // requestBody sends "100 Continue" at the first read, and records whether the body was read to its end.
 type requestBody struct {
@@ -51,12 +51,21 @@ func (b *requestBody) Close() error {
 	return nil
 }
 
-// discardRemainder reports whether the connection is now at the start of the next request.
-func (b *requestBody) discardRemainder() bool {
-	if b.readError == nil && !b.needsContinue && b.remainingBytes <= maxDiscardedBytes {
-		b.connection.input.setTotalTimeout(lingerTimeout)
-		_, _ = io.CopyN(io.Discard, b, maxDiscardedBytes+1)
-	}
+// endReading precedes the response, and reports whether discardRemainder may find the end of the body.
+func (b *requestBody) endReading() bool {
+	isDiscardable := b.readError == nil && !b.needsContinue && b.remainingBytes <= maxDiscardedBytes
 	b.needsContinue = false
+	return isDiscardable || b.isComplete()
+}
+
+// discardRemainder follows the response, and reports whether the connection is now at the start of the next request.
+func (b *requestBody) discardRemainder() bool {
+	if b.readError == nil {
+		discardInput(&b.connection.input, b, maxDiscardedBytes+1)
+	}
+	return b.isComplete()
+}
+
+func (b *requestBody) isComplete() bool {
 	return b.readError == io.EOF //nolint:errorlint // A wrapped io.EOF is a failure, not the end.
 }

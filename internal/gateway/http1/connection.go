@@ -20,9 +20,12 @@ import (
 	"github.com/zalvora/zalstore/internal/base/disconnect"
 )
 
-// lingerTimeout is how long a closing connection accepts input. Unread input makes the kernel reset the connection,
-// which can destroy the response before the client has read it.
-const lingerTimeout = 500 * time.Millisecond
+// After a response, input that nobody needs is read until it pauses for lingerTimeout, for at most maxLingerDuration.
+// Unread input makes the kernel reset the connection, and a client that is still sending then never reads the response.
+const (
+	lingerTimeout     = 2 * time.Second
+	maxLingerDuration = 30 * time.Second
+)
 
 type connection struct {
 	server   *Server
@@ -152,8 +155,6 @@ func (c *connection) readRequest(plain *plainRequest) (*http.Request, error) {
 		return nil, &requestError{http.StatusHTTPVersionNotSupported, "protocol is " + request.Proto + ", expected HTTP/1.1"}
 	case request.Host == "" && request.ProtoMinor > 0 || !httpguts.ValidHostHeader(request.Host):
 		return nil, &requestError{http.StatusBadRequest, "Host header is missing or malformed"}
-	case len(request.Header["Expect"]) > 0 && request.ProtoMinor > 0 && !expectsContinue(request):
-		return nil, &requestError{http.StatusExpectationFailed, "Expect header must be 100-continue"}
 	}
 	c.limiter.N = math.MaxInt64
 	if session, ok := c.socket.(*tls.Conn); ok && c.tlsState == nil {
@@ -189,7 +190,14 @@ func sendRefusal(socket net.Conn, refusal *requestError) {
 
 func closeGracefully(socket net.Conn) {
 	if closer, ok := socket.(interface{ CloseWrite() error }); ok && closer.CloseWrite() == nil {
-		_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, socket)
+		input := &timedReader{socket: socket}
+		discardInput(input, input, math.MaxInt64)
 	}
+}
+
+// discardInput reads up to maxBytes of source, which reads from input, for as long as they keep arriving.
+func discardInput(input *timedReader, source io.Reader, maxBytes int64) {
+	defer time.AfterFunc(maxLingerDuration, func() { _ = input.socket.Close() }).Stop()
+	input.setIdleTimeout(lingerTimeout)
+	_, _ = io.CopyN(io.Discard, source, maxBytes)
 }

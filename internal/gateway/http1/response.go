@@ -25,7 +25,7 @@ type response struct {
 	body       requestBody
 	header     http.Header
 	// headerValues is the storage of the first values of SetHeader.
-	headerValues     [10]string
+	headerValues     [12]string
 	headerValueCount int
 	statusCode       int
 	// content is nil until the header has been sent.
@@ -84,7 +84,7 @@ func (r *response) finish() bool {
 		_ = r.chunkedWriter.Close() // The flush repeats any error.
 		_, _ = io.WriteString(&r.connection.output, lineEnd)
 	}
-	return r.connection.output.flush() == nil && r.isReusable && r.remainingBytes <= 0
+	return r.connection.output.flush() == nil && r.isReusable && r.remainingBytes <= 0 && r.body.discardRemainder()
 }
 
 func (r *response) sendHeader(mayHaveContent bool) {
@@ -92,7 +92,7 @@ func (r *response) sendHeader(mayHaveContent bool) {
 		return
 	}
 	r.WriteHeader(http.StatusOK)
-	r.isReusable = r.body.discardRemainder() && !r.request.Close && r.request.ProtoMinor > 0 &&
+	r.isReusable = r.body.endReading() && !r.request.Close && r.request.ProtoMinor > 0 &&
 		!r.connection.isStopping.Load() && !httpguts.HeaderValuesContainsToken(r.header["Connection"], "close")
 	if !r.isReusable {
 		r.header.Set("Connection", "close")

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +17,10 @@ import (
 
 // exemptFields need no condition, because the signer cannot know them before it has written the policy.
 var exemptFields = []string{"Policy", "X-Amz-Signature", "Signature", "Awsaccesskeyid"}
+
+// trailingCommaPattern matches a comma at the end of a list or an object, which S3 accepts. It also matches strings, to
+// skip their content.
+var trailingCommaPattern = regexp.MustCompile(`("(?:[^"\\]|\\.)*")|,(\s*[\]}])`)
 
 // Policy states what a signed form may upload.
 type Policy struct {
@@ -43,7 +48,7 @@ func Parse(encoded string) (*Policy, error) {
 		Expiration time.Time
 		Conditions []any
 	}
-	if err := json.Unmarshal(text, &document); err != nil {
+	if err := json.Unmarshal(trailingCommaPattern.ReplaceAll(text, []byte("$1$2")), &document); err != nil {
 		return nil, s3error.InvalidPolicyDocument.Errorf("the policy is malformed: %v", err)
 	}
 	if document.Expiration.IsZero() {

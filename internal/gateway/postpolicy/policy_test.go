@@ -72,3 +72,9 @@ func FuzzPolicyRejectsUnlistedField(f *testing.F) {
 		require.ErrorIs(t, policy.CheckFields(fields, expiration), s3error.AccessDenied)
 	})
 }
+
+func TestTrailingCommaIsIgnoredOutsideStrings(t *testing.T) {
+	policy, err := parseConditions(`["eq", "$key", "a\",]",], {"bucket": "b, }", },`)
+	require.NoError(t, err)
+	require.NoError(t, policy.CheckFields(http.Header{"Key": {`a",]`}, "Bucket": {"b, }"}}, expiration))
+}

@@ -3,6 +3,7 @@ package sigv4
 import (
 	"cmp"
 	"net/http"
+	"net/mail"
 	"net/url"
 	"strconv"
 	"strings"
@@ -60,8 +61,13 @@ func ParseHeader(request *http.Request, now time.Time) (Authorization, error) {
 		return Authorization{}, s3error.InvalidRequest.Errorf("the x-amz-content-sha256 header is required")
 	}
 	if a.timestamp == "" {
-		if date, err := http.ParseTime(request.Header.Get("Date")); err == nil {
-			a.timestamp = date.Format(timestampLayout)
+		// botocore writes the zone as -0000, which only the syntax of mail allows.
+		date, err := http.ParseTime(request.Header.Get("Date"))
+		if err != nil {
+			date, err = mail.ParseDate(request.Header.Get("Date"))
+		}
+		if err == nil {
+			a.timestamp = date.UTC().Format(timestampLayout)
 		}
 	}
 	signingTime, err := a.setCredential(credential, code)

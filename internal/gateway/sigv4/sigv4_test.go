@@ -188,3 +188,15 @@ func BenchmarkVerifyRequest(b *testing.B) {
 		})
 	}
 }
+
+func TestDateHeaderGivesTheSigningTime(t *testing.T) {
+	for _, layout := range []string{http.TimeFormat, "Mon, 02 Jan 2006 15:04:05 -0000", time.RFC1123Z} {
+		request := newSignedRequest(t)
+		expected := request.Header.Get(dateHeader)
+		request.Header.Del(dateHeader)
+		request.Header.Set("Date", signingTime.UTC().Format(layout))
+		authorization, err := ParseHeader(request, signingTime)
+		require.NoError(t, err, layout)
+		require.Equal(t, expected, authorization.timestamp)
+	}
+}

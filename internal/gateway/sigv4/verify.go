@@ -10,6 +10,9 @@ import (
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 )
 
+// CDNHeader is added to a request by CloudFront, and changes nothing about it. It need not be signed.
+const CDNHeader = "X-Amz-Cf-Id"
+
 // maxSignedHeaderCount bounds the work of checkSignedHeaders, which runs before the client is authenticated.
 const maxSignedHeaderCount = 512
 
@@ -25,7 +28,17 @@ func (a *Authorization) VerifyRequest(secret *Secret, request *http.Request, que
 	}
 	// The AWS SDKs sign whatever encoding they send. Both encodings denote the same bucket and key.
 	canonical.usesRawPath = true
-	return key.signRequest(a.timestamp, canonical.appendTo).verify(a.signature, "request")
+	err := key.signRequest(a.timestamp, canonical.appendTo).verify(a.signature, "request")
+	if err == nil {
+		return nil
+	}
+	for name := range strings.SplitSeq(a.signedHeaders, ";") {
+		if request.Header.Values(name) == nil && len(appendHeaderValues(nil, request, name)) == 0 {
+			return s3error.SignatureDoesNotMatch.Errorf(
+				"the header %s is signed, but missing from the request; a proxy may have removed it", name)
+		}
+	}
+	return err
 }
 
 // checkSignedHeaders requires that the signature covers every header that can change the meaning of the request.
@@ -43,7 +56,8 @@ func (a *Authorization) checkSignedHeaders(header http.Header) error {
 	}
 	for name := range header {
 		// The payload hash is a line of the canonical request.
-		if strings.HasPrefix(name, amzHeaderPrefix) && name != payloadHashHeader && !slices.ContainsFunc(names, matchFold(name)) {
+		needsSignature := strings.HasPrefix(name, amzHeaderPrefix) && name != payloadHashHeader && name != CDNHeader
+		if needsSignature && !slices.ContainsFunc(names, matchFold(name)) {
 			return s3error.AccessDenied.Errorf("the %s header must be signed", strings.ToLower(name))
 		}
 	}
