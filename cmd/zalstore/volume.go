@@ -54,6 +54,7 @@ at once, and of existing ones after 'zalstore rebalance'.`,
 			return volume.Run(ctx, config)
 		})
 	}
-	command.AddCommand(newVolumeListCommand(node.cluster), newVolumeDrainCommand(node.cluster), newVolumeRemoveCommand(node.cluster))
+	command.AddCommand(newVolumeListCommand(node.cluster), newVolumeDrainCommand(node.cluster),
+		newVolumeRemoveCommand(node.cluster), newVolumeDismissCommand(node.cluster))
 	return command
 }

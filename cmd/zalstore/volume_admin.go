@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
@@ -68,7 +69,7 @@ The drain continues if this command is interrupted.`,
 func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove VOLUME",
-		Short: "Remove a drained or lost volume that holds no replica",
+		Short: "Remove a drained or lost volume, and erase its disk",
 		Args:  expectArguments(1, 1),
 	}
 	command.ValidArgsFunction = cluster.completeFromStatus(listVolumeNames)
@@ -83,8 +84,9 @@ func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
 			return fmt.Errorf("volume %s is %s and holds %d replicas; run 'zalstore volume drain %d' first",
 				volume.Name, volume.State, volume.ReplicaCount, volume.ID)
 		}
-		preview := fmt.Sprintf("This permanently removes the %s volume %s (ID %d, %s), which holds no replica.\n"+
-			"Its data directory cannot join the cluster again.", volume.State, volume.Name, volume.ID, volume.Address)
+		preview := fmt.Sprintf("This permanently removes the %s volume %s (ID %d, %s), on which no key has a replica.\n"+
+			"Its data directory cannot join the cluster again.\n%s",
+			volume.State, volume.Name, volume.ID, volume.Address, describeRemovedDisk(volume))
 		if err := confirmation.confirmPreview(ctx, volume, preview); err != nil {
 			return err
 		}
@@ -95,4 +97,17 @@ func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
 		return output.printLine(volume, "Removed volume %s (ID %d)", volume.Name, volume.ID)
 	})
 	return command
+}
+
+// describeRemovedDisk says what becomes of the replicas that a retired volume has not freed yet.
+func describeRemovedDisk(volume operator.VolumeReport) string {
+	switch {
+	case volume.IsRetaining || volume.IsAhead:
+		return "Its disk keeps its content, because it may hold writes that the metadata lacks."
+	case volume.IsLive:
+		return fmt.Sprintf("Once a majority of the coordinators confirms the removal, it erases the %s still on its disk, "+
+			"and exits.", humanize.IBytes(volume.LiveBytes+volume.StagedBytes))
+	default:
+		return "It is not running, so its disk keeps its content until the volume is started again. Otherwise wipe the disk."
+	}
 }

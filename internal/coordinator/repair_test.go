@@ -114,9 +114,7 @@ func TestReportedDamageIsRepaired(t *testing.T) {
 		c.putPhotos(1)
 		status, replica := c.getStatus(), c.listReplicas(c.keys[0])[0]
 		c.waitUntilReclaimed()
-		_, err := protocol.MethodDeleteReplicas.Call(t.Context(), c.admin.RPC.GetPeer(status.Volumes[replica.VolumeId-1].Volume.Address),
-			&protocol.DeleteReplicasRequest{ClusterId: status.ClusterId, VolumeId: replica.VolumeId, TransactionIds: []protocol.TransactionID{replica.TransactionId}})
-		require.NoError(t, err)
+		require.NoError(t, c.LoseReplicas(status.Volumes[replica.VolumeId-1].Volume.Address, replica.TransactionId))
 		callLeader(c, protocol.MethodReportDamage, &protocol.MarkDamaged{
 			VolumeId: replica.VolumeId,
 			Replicas: []*protocol.OwnedReplica{{TransactionId: replica.TransactionId, Owner: &protocol.Owner{Bucket: testBucket, Key: c.keys[0]}}},

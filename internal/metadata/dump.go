@@ -87,6 +87,8 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 		return dumpedRow{"chunk", describeOwner(key), protocol.JSONMessage{Message: chunk.ToMessage()}}
 	case schema.TableDamaged:
 		return dumpedRow{"damaged", describeReplica(key), describeOwner(value)}
+	case schema.TableTerm:
+		return dumpedRow{"term", nil, decode(&metadatapb.Term{})}
 	case schema.TableGeneration:
 		return dumpedRow{"generation", nil, decode(&metadatapb.Generation{})}
 	case schema.TableUploadListing:

@@ -30,13 +30,21 @@ func VerifyCheckpoint(fs vfs.FS, directory string) (objectCount uint64, err erro
 }
 
 // BeginSuccessor durably applies the first entry of a restored cluster to a store that no coordinator is running. The
-// entry aborts the in-doubt transactions, whose real outcome is lost.
+// entry aborts the in-doubt transactions, whose real outcome is lost, and dismisses the volumes that are ahead.
 func (s *Store) BeginSuccessor(entry consensus.Entry, applied consensus.AppliedState) error {
+	var commands []*protocol.Command
 	for _, prepare := range s.ListInDoubt() {
-		abort := &protocol.Command{
-			Operation: &protocol.Command_Abort{Abort: &protocol.Abort{TransactionId: prepare.TransactionId}},
+		abort := &protocol.Command_Abort{Abort: &protocol.Abort{TransactionId: prepare.TransactionId}}
+		commands = append(commands, &protocol.Command{Operation: abort})
+	}
+	for _, volume := range s.ListVolumes() {
+		if volume.IsAhead() {
+			dismissal := &protocol.Command_DismissMark{DismissMark: &protocol.DismissMark{VolumeId: volume.VolumeId}}
+			commands = append(commands, &protocol.Command{Operation: dismissal})
 		}
-		encoded, err := abort.MarshalVT()
+	}
+	for _, command := range commands {
+		encoded, err := command.MarshalVT()
 		if err != nil {
 			return err
 		}

@@ -335,13 +335,14 @@ func (x *PollVotesResponse) GetVotes() map[TransactionID]*Vote {
 	return nil
 }
 
-// DecisionsRequest delivers applied outcomes.
+// DecisionsRequest delivers applied commits.
 type DecisionsRequest struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId             ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	VolumeId              VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	PublishTransactionIds []TransactionID        `protobuf:"fixed64,3,rep,packed,name=publish_transaction_ids,json=publishTransactionIds,proto3" json:"publish_transaction_ids,omitempty"`
-	DiscardTransactionIds []TransactionID        `protobuf:"fixed64,4,rep,packed,name=discard_transaction_ids,json=discardTransactionIds,proto3" json:"discard_transaction_ids,omitempty"`
+	// Only a leader of the first release sends these, and they only make the volume call Resolve (R20).
+	DiscardTransactionIds []TransactionID `protobuf:"fixed64,4,rep,packed,name=discard_transaction_ids,json=discardTransactionIds,proto3" json:"discard_transaction_ids,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }

@@ -60,3 +60,13 @@ func (v *volume) recordDeletions(ctx context.Context, request *protocol.DeleteRe
 	}
 	return nil
 }
+
+// resetDeletions forgets the progress, because the queues of metadata that was rolled back use positions again.
+func (v *volume) resetDeletions(ctx context.Context) error {
+	if err := v.deletionsLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer v.deletionsLock.Release(1)
+	v.deletions = deletionProgress{}
+	return deletionsFile.write(v.config.FS, v.config.DataDirectory, v.deletions)
+}

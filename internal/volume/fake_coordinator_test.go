@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -41,6 +42,9 @@ type coordinatorState struct {
 	resolveClusterID protocol.ClusterID
 	resolvedIDs      []protocol.TransactionID
 	damagedKeys      map[string]protocol.VolumeID
+	// heartbeatAdditions is merged into every response to a heartbeat.
+	heartbeatAdditions   *protocol.HeartbeatResponse
+	refusesRegistrations bool
 }
 
 func startCoordinator(t *testing.T) *fakeCoordinator {
@@ -125,6 +129,7 @@ func (s *coordinatorState) receiveHeartbeat(heartbeat *protocol.Heartbeat) (*pro
 	}
 	view, err := s.getView(nil)
 	response := &protocol.HeartbeatResponse{View: view}
+	proto.Merge(response, s.heartbeatAdditions)
 	for _, logged := range s.volumes {
 		if logged.VolumeId == heartbeat.VolumeId {
 			response.Volume = logged.CloneVT()
@@ -136,6 +141,9 @@ func (s *coordinatorState) receiveHeartbeat(heartbeat *protocol.Heartbeat) (*pro
 func (s *coordinatorState) registerVolume(request *protocol.RegisterVolume) (*protocol.RegisterResponse, error) {
 	if err := s.checkCluster(request.ClusterId); err != nil {
 		return nil, err
+	}
+	if s.refusesRegistrations {
+		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "registrations are refused")
 	}
 	s.lastRegistration = request
 	logged := s.volumes[string(request.DiskId)]

@@ -20,8 +20,10 @@ const (
 )
 
 type heartbeatReply struct {
-	response *protocol.HeartbeatResponse
-	err      error
+	heartbeatExchange
+	// history is where the heartbeat's mark came from.
+	history *knownHistory
+	err     error
 }
 
 // sendHeartbeats reports to the configured coordinators and to the current members, periodically and on request.
@@ -49,13 +51,13 @@ func (v *volume) sendHeartbeats(ctx context.Context) {
 			switch {
 			case reply.err == nil:
 				nextLogTime = time.Now().Add(failureLogInterval)
-				latestView = v.observeHeartbeatResponse(reply.response, latestView)
+				latestView = v.observeHeartbeatReply(reply, latestView)
 				if leader := reply.response.View.GetLeaderAddress(); leader != "" && leader == latestView.LeaderAddress {
 					agreedCount++
 				}
 			case protocol.GetCode(reply.err) == protocol.Code_WRONG_CLUSTER && v.status.Load().epoch == 0:
 				// A registration turns this into a permanent error, if the leader agrees.
-				async.TrySend(v.heartbeatResponses, nil)
+				async.TrySend(v.heartbeatExchanges, heartbeatExchange{})
 			case time.Now().After(nextLogTime):
 				nextLogTime = time.Now().Add(failureLogInterval)
 				v.logger.Warn("no coordinator accepts heartbeats", "error", reply.err)
@@ -83,7 +85,9 @@ func (v *volume) startHeartbeats(previousCalls []rpc.Call, addresses []string, r
 		call.Cancel()
 	}
 	current, usage := v.status.Load(), v.getUsage()
+	history := v.history.Load()
 	heartbeat := &protocol.Heartbeat{
+		Mark: history.mark, Sequence: v.heartbeatSequence.Add(1),
 		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Epoch: current.epoch,
 		SupportedVersion: protocol.SupportedClusterVersion,
 		IsRetaining:      v.getLastRetainedID() != 0,
@@ -95,15 +99,16 @@ func (v *volume) startHeartbeats(previousCalls []rpc.Call, addresses []string, r
 	for _, address := range addresses {
 		calls = append(calls, protocol.MethodHeartbeat.Start(v.router.GetCoordinatorPeer(address), heartbeat, nil,
 			func(response *protocol.HeartbeatResponse, _ *buffer.Buffer, err error) {
-				async.TrySend(replies, heartbeatReply{response: response, err: err})
+				exchange := heartbeatExchange{heartbeat, response, response.GetView().GetLeaderAddress() == address}
+				async.TrySend(replies, heartbeatReply{exchange, history, err})
 			}))
 	}
 	return calls
 }
 
-// observeHeartbeatResponse returns the newer of latestView and the response's view.
-func (v *volume) observeHeartbeatResponse(response *protocol.HeartbeatResponse, latestView *protocol.View) *protocol.View {
-	view, current := response.View, v.status.Load()
+// observeHeartbeatReply returns the newer of latestView and the response's view.
+func (v *volume) observeHeartbeatReply(reply heartbeatReply, latestView *protocol.View) *protocol.View {
+	view, current := reply.response.View, v.status.Load()
 	if view.GetLeaderAddress() == "" || current.ClusterID != 0 && view.ClusterId != current.ClusterID {
 		return latestView
 	}
@@ -112,7 +117,12 @@ func (v *volume) observeHeartbeatResponse(response *protocol.HeartbeatResponse, 
 	}
 	v.router.ObserveView(view)
 	v.leaderHeardTime.Store(new(time.Now()))
-	async.TrySend(v.heartbeatResponses, response)
+	if view.ClusterVersion > protocol.ClusterVersion0 {
+		v.isClusterRaised.Store(true)
+	}
+	v.lastKnownTerm.Store(max(view.Term, latestView.Term))
+	v.advanceHistory(reply.history, reply.response)
+	async.TrySend(v.heartbeatExchanges, reply.heartbeatExchange)
 	if view.Term < latestView.Term {
 		return latestView
 	}

@@ -10,11 +10,12 @@ import (
 const metricPrefix = "zalstore_volume_"
 
 type metrics struct {
-	votes            prometheus.Counter
-	refusedStages    *prometheus.CounterVec
-	reads            prometheus.Counter
-	readBytes        prometheus.Counter
-	scrubbedReplicas prometheus.Counter
+	votes               prometheus.Counter
+	refusedStages       *prometheus.CounterVec
+	reads               prometheus.Counter
+	readBytes           prometheus.Counter
+	scrubbedReplicas    prometheus.Counter
+	unconfirmedErasures prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, getUsage func() chunkstore.Usage) metrics {
@@ -40,8 +41,10 @@ func newMetrics(registerer prometheus.Registerer, getUsage func() chunkstore.Usa
 		refusedStages: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "refused_stages_total", Help: "Stage requests that got no vote, by error code.",
 		}, []string{"code"}),
-		reads:            newCounter("reads_total", "Read requests served."),
-		readBytes:        newCounter("read_bytes_total", "Payload bytes served."),
+		reads:     newCounter("reads_total", "Read requests served."),
+		readBytes: newCounter("read_bytes_total", "Payload bytes served."),
+		unconfirmedErasures: newCounter("unconfirmed_erasures_total",
+			"Times that a replica was kept because no majority of the coordinators confirmed its erasure."),
 		scrubbedReplicas: newCounter("scrubbed_replicas_total", "Replicas that the scrubber has verified."),
 	}
 }

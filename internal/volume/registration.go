@@ -21,20 +21,33 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 	store := v.store.Load()
 	var lastAuditTime time.Time
 	for mustRegister := true; ; {
-		var response *protocol.HeartbeatResponse
+		var exchange heartbeatExchange
 		select {
-		case response = <-v.heartbeatResponses:
+		case exchange = <-v.heartbeatExchanges:
 		case <-ctx.Done():
 			return nil
 		}
-		logged := response.GetVolume()
+		logged := exchange.response.GetVolume()
+		if logged.GetState() == protocol.VolumeState_VOLUME_REMOVED {
+			if err := v.confirmRemoval(ctx); err != nil {
+				return err
+			}
+			continue
+		}
+		if v.isReverted(exchange) {
+			v.logger.Error("the volume has been reverted to an earlier state while it was running")
+			store.RequestAudit()
+			mustRegister = true
+		}
 		isAuditDue := store.GetPosition().UnauditedLossCount > 0 && time.Since(lastAuditTime) >= minAuditInterval
-		if mustRegister || isAuditDue || logged.GetEpoch() > v.status.Load().epoch {
+		if mustRegister || isAuditDue || v.hasStaleEpoch(exchange) {
 			isRegistered, err := v.register(ctx)
 			if err != nil {
 				return err
 			}
-			if mustRegister = !isRegistered; mustRegister {
+			// A dismissed volume learns that from one registration, and joins with the next.
+			isDismissed := v.status.Load().markState == protocol.MarkState_MARK_DISMISSED
+			if mustRegister = !isRegistered || isDismissed; mustRegister {
 				continue
 			}
 		}
@@ -45,7 +58,7 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 				v.logger.Info("audit finished", "epoch", next.epoch)
 			}
 		}
-		v.adoptClusterVersion(&next, response.GetView())
+		v.adoptClusterVersion(&next, exchange.response.GetView())
 		// Sync can fail only temporarily, on a full disk. Any other failure stops the store.
 		next.isEpochDurable = next.isEpochDurable || store.Sync(ctx) == nil
 		v.setStatus(next)
@@ -61,8 +74,15 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 	store := v.store.Load()
 	position := store.GetPosition()
 	var lastID protocol.TransactionID
-	if next.isMoving() {
+	isDismissed := next.markState == protocol.MarkState_MARK_DISMISSED
+	if next.isMoving() || isDismissed {
 		lastID = v.findLastTransactionID()
+	}
+	if isDismissed {
+		if err := v.forgetHistory(ctx, lastID); err != nil {
+			v.logger.Warn("dismissal was not recorded", "error", err)
+			return false, nil
+		}
 	}
 
 	callContext, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
@@ -71,7 +91,8 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 		ClusterId: next.ClusterID, DiskId: next.DiskID[:], Address: v.config.AdvertiseAddress,
 		Name: v.config.Name, FailureDomain: v.config.FailureDomain, Weight: v.config.Weight,
 		StoredEpoch: position.Epoch, LogPosition: position.Sequence, RequestsAudit: position.UnauditedLossCount > 0,
-		IsMoving: next.isMoving(), LastTransactionId: lastID, SupportedVersion: protocol.SupportedClusterVersion,
+		IsMoving: next.isMoving() || isDismissed, LastTransactionId: lastID,
+		SupportedVersion: protocol.SupportedClusterVersion,
 	})
 	switch protocol.GetCode(err) {
 	case protocol.Code_OK:
@@ -95,6 +116,7 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 		return false, err
 	}
 	next.identity, next.epoch, next.needsAudit = assigned, response.Volume.GetEpoch(), response.Volume.GetNeedsAudit()
+	next.markState = response.Volume.GetMarkState()
 	if next.needsAudit {
 		v.requestSweep(ctx)
 	}

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -95,16 +94,13 @@ func (v *volume) scrubReplicas(ctx context.Context, ids []protocol.TransactionID
 		}
 	}
 	v.metrics.scrubbedReplicas.Add(float64(len(ids)))
-	resolved, err := v.resolveReplicas(ctx, replicas)
-	damaged = slices.DeleteFunc(damaged, func(replica *protocol.OwnedReplica) bool {
-		return slices.Contains(resolved[protocol.Resolution_RESOLUTION_DEAD], replica.TransactionId)
-	})
-	if err != nil || len(damaged) == 0 {
-		return err
+	v.submitForResolution(ctx, replicas)
+	if len(damaged) == 0 {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
 	defer cancel()
-	_, err = routing.CallLeader(ctx, v.router, protocol.MethodReportDamage,
+	_, err := routing.CallLeader(ctx, v.router, protocol.MethodReportDamage,
 		&protocol.MarkDamaged{VolumeId: v.status.Load().VolumeID, Replicas: damaged})
 	return err
 }

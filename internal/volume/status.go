@@ -13,9 +13,10 @@ const (
 	accessNone access = iota
 	// accessMaintain allows decisions, deletions and checks, while the disk may be an old copy.
 	accessMaintain
-	// accessRead allows client reads. It is never revoked, because a disk cannot be swapped under a running process.
+	// accessRead allows client reads. It is never revoked, because a replica that is missing only fails its read.
 	accessRead
-	// accessVote requires that the epoch is current and durable, and that no audit is pending.
+	// accessVote requires that the epoch is current and durable, that no audit is pending, and that the volume is not
+	// ahead (R20).
 	accessVote
 )
 
@@ -27,6 +28,7 @@ type status struct {
 	epoch          uint64
 	isEpochDurable bool
 	needsAudit     bool
+	markState      protocol.MarkState
 	// clusterVersion is the highest version of its cluster to which this process has raised the data directory.
 	clusterVersion protocol.ClusterVersion
 }
@@ -38,7 +40,7 @@ func (v *volume) setStatus(next status) {
 		next.access = accessNone
 	case next.needsAudit && next.access < accessRead:
 		next.access = accessMaintain
-	case next.needsAudit || !next.isEpochDurable:
+	case next.needsAudit || !next.isEpochDurable || next.markState != protocol.MarkState_MARK_CONTAINED:
 		next.access = accessRead
 	default:
 		next.access = accessVote
@@ -81,6 +83,8 @@ func (s *status) checkAccess(required access) error {
 	switch {
 	case s.access >= required:
 		return nil
+	case s.markState != protocol.MarkState_MARK_CONTAINED:
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d has seen changes that the metadata lacks", s.VolumeID)
 	case s.needsAudit:
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d is being audited", s.VolumeID)
 	default:

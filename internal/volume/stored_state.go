@@ -13,6 +13,7 @@ type storedState struct {
 	identity       identity
 	lastRetainedID protocol.TransactionID
 	deletions      deletionProgress
+	mark           storedMark
 }
 
 // loadStoredState is readStoredState that first gives a new directory its identity.
@@ -30,6 +31,9 @@ func readStoredState(fs vfs.FS, directory string) (stored storedState, err error
 	if stored.lastRetainedID, err = readRetention(fs, directory); err != nil {
 		return stored, err
 	}
+	if stored.mark, err = readMark(fs, directory); err != nil {
+		return stored, err
+	}
 	stored.deletions, err = readDeletionProgress(fs, directory)
 	return stored, err
 }
@@ -43,6 +47,9 @@ type State struct {
 	LastRetainedTransaction string `json:"last_retained_transaction"`
 	// DeletionQueuePositions counts the confirmed entries of each deletion queue.
 	DeletionQueuePositions []uint64 `json:"deletion_queue_positions"`
+	// MarkIndex is 0 if the volume has no mark of its cluster.
+	MarkTermID string `json:"mark_term_id"`
+	MarkIndex  uint64 `json:"mark_index"`
 }
 
 // ReadState reads the state files in dataDirectory.
@@ -51,11 +58,14 @@ func ReadState(fs vfs.FS, dataDirectory string) (State, error) {
 	if err != nil {
 		return State{}, err
 	}
+	mark := newKnownHistory(stored.mark, stored.identity.ClusterID).mark
 	return State{
 		ClusterID:               protocol.FormatClusterID(stored.identity.ClusterID),
 		VolumeID:                stored.identity.VolumeID,
 		DiskID:                  fmt.Sprintf("%x", stored.identity.DiskID),
 		LastRetainedTransaction: protocol.FormatTransactionID(stored.lastRetainedID),
 		DeletionQueuePositions:  stored.deletions.QueuePositions[:],
+		MarkTermID:              fmt.Sprintf("%016x", mark.GetTermId()),
+		MarkIndex:               mark.GetIndex(),
 	}, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -52,45 +51,44 @@ func (v *volume) removeSweepFile(ctx context.Context) {
 	}
 }
 
-func (v *volume) runSweeper(ctx context.Context) {
+func (v *volume) loadSweepRequest() {
 	if _, err := v.config.FS.Stat(v.getSweepPath()); err == nil {
 		v.isSweepDue.Store(true)
 	}
-	async.RunPeriodically(ctx, sweepPollInterval, func() {
-		if !v.canCallCoordinators() || !v.isSweepDue.Swap(false) {
-			return
-		}
-		orphanCount := v.sweepReplicas(ctx)
-		if ctx.Err() == nil && v.store.Load().Sync(ctx) == nil {
-			v.removeSweepFile(ctx)
-			v.logger.Info("sweep finished", "orphan_count", orphanCount)
-		}
-	})
 }
 
-// sweepReplicas resolves all replicas that are not retained, unless ctx ends first. After a restore every volume
-// sweeps, and resolving what none of them may free would occupy the coordinators' disks during the audit.
-func (v *volume) sweepReplicas(ctx context.Context) (orphanCount int) {
-	firstID := v.getLastRetainedID() + 1
-	for delay := sweepBatchPause; async.Sleep(ctx, delay); {
-		var ids []protocol.TransactionID
-		for entry := range v.store.Load().IterateReplicas(firstID) {
-			if ids = append(ids, entry.TransactionID); len(ids) == sweepBatchReplicas {
-				break
-			}
-		}
-		replicas, err := v.readOwners(ctx, ids)
-		if err != nil || len(ids) == 0 {
+// sweep is the progress of one sweep. Its zero value means that none is running.
+type sweep struct {
+	nextID      protocol.TransactionID
+	orphanCount int
+}
+
+// continueSweep resolves one batch of the running or a due sweep, and returns the delay until the next call.
+func (v *volume) continueSweep(ctx context.Context, current *sweep) (time.Duration, error) {
+	if !v.canResolve() || current.nextID == 0 && !v.isSweepDue.Swap(false) {
+		return sweepPollInterval, nil
+	}
+	// After a restore every volume sweeps, and resolving what none of them may free would occupy the coordinators' disks
+	// during the audit.
+	current.nextID = max(current.nextID, v.getLastRetainedID()+1)
+	var ids []protocol.TransactionID
+	for entry := range v.store.Load().IterateReplicas(current.nextID) {
+		if ids = append(ids, entry.TransactionID); len(ids) == sweepBatchReplicas {
 			break
 		}
-		resolved, err := v.resolveReplicas(ctx, replicas)
-		if err != nil {
-			v.logger.Warn("sweeping failed", "error", err)
-			delay = sweepPollInterval
-			continue
-		}
-		orphanCount += len(resolved[protocol.Resolution_RESOLUTION_DEAD])
-		firstID, delay = ids[len(ids)-1]+1, sweepBatchPause
 	}
-	return orphanCount
+	erasedCount, err := v.resolveStoredReplicas(ctx, ids)
+	if current.orphanCount += erasedCount; err != nil {
+		return sweepPollInterval, err
+	}
+	if len(ids) == sweepBatchReplicas {
+		current.nextID = ids[len(ids)-1] + 1
+		return sweepBatchPause, nil
+	}
+	if v.store.Load().Sync(ctx) == nil {
+		v.removeSweepFile(ctx)
+		v.logger.Info("sweep finished", "orphan_count", current.orphanCount)
+	}
+	*current = sweep{}
+	return sweepPollInterval, nil
 }

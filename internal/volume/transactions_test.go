@@ -27,7 +27,9 @@ func TestDecisionsSettleStagedReplicas(t *testing.T) {
 		require.NoError(t, v.tryRead(1), "a staged replica is readable (R9)")
 		v.requireReplicaCounts(2, 0)
 
-		v.applyDecisions([]protocol.TransactionID{1}, []protocol.TransactionID{2})
+		coordinator.setResolution(2, protocol.Resolution_RESOLUTION_DEAD)
+		v.applyDecisions([]protocol.TransactionID{1}, []protocol.TransactionID{1, 2})
+		synctest.Wait()
 		v.requireReplicaCounts(0, 1)
 		requireCode(t, protocol.Code_REPLICA_NOT_FOUND, v.tryRead(2))
 

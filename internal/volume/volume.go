@@ -46,12 +46,24 @@ type volume struct {
 	// deletionsLock guards deletions and their file.
 	deletionsLock *semaphore.Weighted
 	deletions     deletionProgress
+	// discards and scrubbedReplicas are work for the resolver.
+	discards         chan []protocol.TransactionID
+	scrubbedReplicas chan []*protocol.OwnedReplica
+
+	// isClusterRaised means that a coordinator has named a cluster version above 0.
+	isClusterRaised atomic.Bool
+	history         atomic.Pointer[knownHistory]
+	markChanges     async.Signal
+	// markLock guards durableMark and its file.
+	markLock    *semaphore.Weighted
+	durableMark storedMark
 
 	// leaderHeardTime is when a coordinator last named a leader.
-	leaderHeardTime   atomic.Pointer[time.Time]
-	heartbeatRequests async.Signal
-	// heartbeatResponses carries each reply that names a leader, and nil for a refusal by another cluster.
-	heartbeatResponses chan *protocol.HeartbeatResponse
+	leaderHeardTime    atomic.Pointer[time.Time]
+	heartbeatRequests  async.Signal
+	heartbeatSequence  atomic.Uint64
+	lastKnownTerm      atomic.Uint64
+	heartbeatExchanges chan heartbeatExchange
 	readJobs           chan func()
 	copyBytes          *semaphore.Weighted
 }
@@ -81,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	v := newVolume(config, stored)
-	return errors.Join(v.runServices(ctx, listener, register), v.close())
+	return v.eraseIfRemoved(errors.Join(v.runServices(ctx, listener, register), v.close()))
 }
 
 func (v *volume) runServices(ctx context.Context, listener net.Listener, register *witness.Witness) error {
@@ -118,12 +130,18 @@ func newVolume(config Config, stored storedState) *volume {
 		deletionsLock:      semaphore.NewWeighted(1),
 		deletions:          stored.deletions,
 		heartbeatRequests:  async.NewSignal(),
-		heartbeatResponses: make(chan *protocol.HeartbeatResponse, maxQueuedHeartbeatReplies),
+		discards:           make(chan []protocol.TransactionID, maxQueuedDiscards),
+		scrubbedReplicas:   make(chan []*protocol.OwnedReplica),
+		markChanges:        async.NewSignal(),
+		markLock:           semaphore.NewWeighted(1),
+		durableMark:        stored.mark,
+		heartbeatExchanges: make(chan heartbeatExchange, maxQueuedHeartbeatReplies),
 		readJobs:           make(chan func(), maxQueuedReads),
 		copyBytes:          semaphore.NewWeighted(maxCopyBytes),
 	}
 	v.router = routing.New(v.rpcClient, config.Coordinators)
 	v.status.Store(&status{identity: stored.identity.withMove(config.MoveToClusterID)})
+	v.history.Store(newKnownHistory(stored.mark, v.status.Load().ClusterID))
 	v.lastRetainedID.Store(uint64(stored.lastRetainedID))
 	v.leaderHeardTime.Store(&time.Time{})
 	v.metrics = newMetrics(config.Registerer, v.getUsage)
@@ -164,7 +182,7 @@ func (v *volume) runStore(ctx context.Context) error {
 	services.Go(func() error { return store.Run(ctx) })
 	services.Go(func() error { return v.maintainRegistration(ctx) })
 	startService(ctx, services, v.runResolver)
-	startService(ctx, services, v.runSweeper)
+	startService(ctx, services, v.runMarkWriter)
 	startService(ctx, services, func(ctx context.Context) { v.runScrubber(ctx, recoveredUsage) })
 	for range readWorkerCount {
 		startService(ctx, services, v.runReadWorker)

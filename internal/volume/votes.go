@@ -26,6 +26,9 @@ func (v *volume) handleStage(_ context.Context, request *protocol.StageRequest, 
 // stageReplica does not block. It calls done with a vote once the replica is durable.
 func (v *volume) stageReplica(request *protocol.StageRequest, payload *buffer.Buffer, hints chunkstore.StageHints, done func(*protocol.Vote, error)) {
 	store, err := v.admitRequest(request, accessVote)
+	if err == nil {
+		err = v.checkTerm(request.TransactionId)
+	}
 	if err != nil {
 		done(nil, err)
 		return
@@ -42,6 +45,15 @@ func (v *volume) stageReplica(request *protocol.StageRequest, payload *buffer.Bu
 			done(nil, err)
 		}
 	})
+}
+
+// checkTerm refuses a replica that would stay pending for ever, and keep the volume from moving to a restored cluster.
+func (v *volume) checkTerm(id protocol.TransactionID) error {
+	term, _ := protocol.SplitTransactionID(id)
+	if limit := v.lastKnownTerm.Load() + protocol.MaxTermDistance/2; term > limit {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "transaction has term %d, expected at most %d", term, limit)
+	}
+	return nil
 }
 
 // castVote votes for a replica that is durable.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -66,10 +65,7 @@ func (f *fixture) checkCluster(options Options) *Result {
 
 // dropReplica removes a replica from its volume without the knowledge of the coordinators.
 func (f *fixture) dropReplica(replica *ReplicaReport) {
-	_, err := protocol.MethodDeleteReplicas.Call(f.t.Context(), replica.volume.peer, &protocol.DeleteReplicasRequest{
-		ClusterId: replica.volume.clusterID, VolumeId: replica.VolumeID, TransactionIds: []protocol.TransactionID{replica.transactionID},
-	})
-	require.NoError(f.t, err)
+	require.NoError(f.t, f.LoseReplicas(replica.volume.Address, replica.transactionID))
 }
 
 func TestEveryPageOfKeysAndReplicasIsChecked(t *testing.T) {
@@ -163,23 +159,25 @@ func TestDeadReplicaIsOrphanUnlessVolumeDiscardsIt(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		f.putObject("a", 1)
 		volume, payload := f.getReplicas("a")[0].volume, []byte("payload")
-		for id, key := range map[protocol.TransactionID]string{1: "kept", 2: "discarded"} {
+		stageDeadReplica := func(id protocol.TransactionID, key string) {
 			_, _, err := protocol.MethodStage.CallWithPayload(t.Context(), volume.peer, &protocol.StageRequest{
 				ClusterId: volume.clusterID, VolumeId: volume.ID, TransactionId: id,
 				Owner: &protocol.Owner{Bucket: "photos", Key: key}, Checksum: protocol.ComputeChunkChecksum(payload),
 			}, buffer.Wrap(payload))
 			require.NoError(t, err)
+			// Without replies, the volume cannot find the dead replica.
+			f.Fabric.Block("coordinator-1", volume.Name)
 		}
-		// Without replies, the volume cannot find the dead replicas by itself.
-		f.Fabric.Block("coordinator-1", volume.Name)
-		time.AfterFunc(discardTimeout/2, func() {
-			_, err := protocol.MethodApplyDecisions.Call(t.Context(), volume.peer,
-				&protocol.DecisionsRequest{ClusterId: volume.clusterID, VolumeId: volume.ID, DiscardTransactionIds: []protocol.TransactionID{2}})
-			assert.NoError(t, err)
-		})
+		stageDeadReplica(1, "discarded")
+		time.AfterFunc(discardTimeout/3, func() { f.Fabric.Unblock("coordinator-1", volume.Name) })
+		result := f.checkCluster(Options{})
+		require.Empty(t, result.Problems)
+		require.Equal(t, protocol.ReplicaCount+1, result.StoredReplicaCount)
 
+		require.NoError(t, f.WaitUntilWritable(len(f.Volumes)))
+		stageDeadReplica(2, "kept")
 		require.Equal(t, []Problem{
-			{Kind: ProblemOrphan, Bucket: "photos", Key: "kept", Volume: volume.Name, Detail: "transaction 0.1"},
+			{Kind: ProblemOrphan, Bucket: "photos", Key: "kept", Volume: volume.Name, Detail: "transaction 0.2"},
 		}, f.checkCluster(Options{}).Problems)
 	})
 }

@@ -22,6 +22,7 @@ type HealthCheck struct {
 
 // HealthChecks lists every check in the order of the output.
 var HealthChecks = []HealthCheck{
+	{SeverityProblem, describeAheadVolumes, "ZalstoreVolumesAhead", "The coordinators were rolled back"},
 	{SeverityProblem, describeRefusedPuts, "ZalstoreTooFewWritableVolumes", "Requests fail"},
 
 	{SeverityProblem, describeCoordinatorsIn(StateDown), "ZalstoreNodeDown", "A coordinator fails"},

@@ -51,6 +51,10 @@ type VolumeReport struct {
 	IsWitness     bool              `json:"witness"`
 	// IsRetaining means that the volume frees none of the replicas that it held before a restore.
 	IsRetaining bool `json:"retaining"`
+	// IsLive means that the volume sends heartbeats.
+	IsLive bool `json:"live"`
+	// IsAhead means that the volume has seen changes that the metadata lacks.
+	IsAhead bool `json:"ahead"`
 	// ProbeError is the cause of StateUnreachable.
 	ProbeError string `json:"probe_error,omitempty"`
 	Usage
@@ -155,6 +159,7 @@ func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 		ID: volume.VolumeId, Name: quoteLineBreaks(volume.Name), Address: volume.Address,
 		FailureDomain: quoteLineBreaks(volume.FailureDomain), Weight: volume.Weight,
 		State: getVolumeState(status), IsWitness: status.IsWitness, IsRetaining: status.IsRetaining,
+		IsLive: status.IsLive, IsAhead: status.IsAhead,
 		Usage: Usage{
 			CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, LiveBytes: status.LiveBytes,
 			StagedBytes: status.StagedBytes, ReplicaCount: status.ReplicaCount,

@@ -1,0 +1,40 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+// ListAheadVolumes returns the volumes that have seen changes that the metadata lacks (R20).
+func (r *Report) ListAheadVolumes() []VolumeReport {
+	return slices.DeleteFunc(slices.Clone(r.Volumes), func(volume VolumeReport) bool { return !volume.IsAhead })
+}
+
+func describeAheadVolumes(r *Report) string {
+	volumes := r.ListAheadVolumes()
+	if len(volumes) == 0 {
+		return ""
+	}
+	consequence := fmt.Sprintf("%s frees nothing and takes no writes", volumes[0].Name)
+	if len(volumes) >= protocol.RollbackVolumeCount {
+		consequence = "the coordinators were rolled back, so nothing is freed and requests are refused"
+	}
+	return fmt.Sprintf("%s changes that the metadata lacks: %s; restore the metadata or run 'zalstore volume dismiss'",
+		english.Plural(len(volumes), "volume has seen", "volumes have seen"), consequence)
+}
+
+// DismissVolumes makes the volumes that are ahead follow the present metadata. They retain all their replicas.
+func (c *Client) DismissVolumes(ctx context.Context, volumes []VolumeReport) error {
+	request := &protocol.DismissVolumesRequest{}
+	for _, volume := range volumes {
+		request.VolumeIds = append(request.VolumeIds, volume.ID)
+	}
+	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodDismissVolumes, request)
+	return err
+}

@@ -1,0 +1,103 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+var markFile = stateFile[storedMark]{name: "mark", formatVersion: 1}
+
+// storedMark is the content of markFile. Its zero value means no mark.
+type storedMark struct {
+	ClusterID     protocol.ClusterID
+	TermID, Index uint64
+}
+
+// knownHistory is what the volume has last heard from a leader whose state contained its mark (R20). It is immutable.
+type knownHistory struct {
+	// mark is nil until the volume has one of its own cluster.
+	mark   *protocol.Mark
+	voters []string
+}
+
+func newKnownHistory(stored storedMark, clusterID protocol.ClusterID) *knownHistory {
+	if stored.ClusterID != clusterID || stored.TermID == 0 {
+		return &knownHistory{}
+	}
+	return &knownHistory{mark: &protocol.Mark{ClusterId: clusterID, TermId: stored.TermID, Index: stored.Index}}
+}
+
+// readMark returns no mark if the file is missing or damaged. The other volumes' marks still reveal a rollback.
+func readMark(fs vfs.FS, directory string) (storedMark, error) {
+	mark, err := markFile.read(fs, directory)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
+		return storedMark{}, nil
+	}
+	return mark, err
+}
+
+// advanceHistory takes the mark and the voters from the response to a heartbeat that carried the mark of sent. The
+// leader has checked only that mark, so the response is ignored if another has replaced it since.
+func (v *volume) advanceHistory(sent *knownHistory, response *protocol.HeartbeatResponse) {
+	if len(response.VoterAddresses) == 0 {
+		return
+	}
+	next := &knownHistory{mark: cmp.Or(response.Mark, sent.mark), voters: response.VoterAddresses}
+	if v.history.CompareAndSwap(sent, next) && response.Mark != nil {
+		v.markChanges.Notify()
+	}
+}
+
+// runMarkWriter keeps the mark durable. It is apart from the heartbeats, which a slow disk must not delay.
+func (v *volume) runMarkWriter(ctx context.Context) {
+	for isFailing := false; ; {
+		select {
+		case <-v.markChanges:
+		case <-ctx.Done():
+			return
+		}
+		err := v.writeMark(ctx)
+		if err != nil && !isFailing && ctx.Err() == nil {
+			v.logger.Warn("mark was not recorded", "error", err)
+		}
+		isFailing = err != nil
+	}
+}
+
+// writeMark makes the current mark durable.
+func (v *volume) writeMark(ctx context.Context) error {
+	if err := v.markLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer v.markLock.Release(1)
+	mark := v.history.Load().mark
+	next := storedMark{ClusterID: mark.GetClusterId(), TermID: mark.GetTermId(), Index: mark.GetIndex()}
+	if next == v.durableMark {
+		return nil
+	}
+	err := markFile.write(v.config.FS, v.config.DataDirectory, next)
+	if err == nil {
+		v.durableMark = next
+	}
+	return err
+}
+
+// forgetHistory lets a dismissed volume follow metadata that lacks what the volume has seen. That metadata calls the
+// newer replicas dead, so all replicas are retained first, as in a move to a restored cluster.
+func (v *volume) forgetHistory(ctx context.Context, lastID protocol.TransactionID) error {
+	if err := v.setRetention(lastID); err != nil {
+		return err
+	}
+	if err := v.resetDeletions(ctx); err != nil {
+		return err
+	}
+	v.history.Store(&knownHistory{})
+	return v.writeMark(ctx)
+}

@@ -1,0 +1,155 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+)
+
+const (
+	resolveBatchReplicas = 1024
+	// maxQueuedDiscards bounds the batches of discards that wait. The replicas of a dropped one are soon overdue.
+	maxQueuedDiscards = 16
+)
+
+// runResolver is the only loop that asks about replicas (R6). It serves staged replicas whose decision was an abort or
+// was lost, the sweep, the discards of an old leader, and the scrubber.
+func (v *volume) runResolver(ctx context.Context) {
+	v.loadSweepRequest()
+	var currentSweep sweep
+	// IDs rise with time, so the replicas up to the last one that was staged a round ago are overdue.
+	var lastOverdueID protocol.TransactionID = math.MaxUint64
+	stagedTicker, sweepTimer := time.NewTicker(protocol.ResolveInterval), time.NewTimer(sweepPollInterval)
+	defer stagedTicker.Stop()
+	defer sweepTimer.Stop()
+	for {
+		var err error
+		select {
+		case <-stagedTicker.C:
+			if v.canResolve() {
+				lastOverdueID, err = v.resolveStagedReplicas(ctx, lastOverdueID)
+			}
+		case <-sweepTimer.C:
+			var delay time.Duration
+			delay, err = v.continueSweep(ctx, &currentSweep)
+			sweepTimer.Reset(delay)
+		case ids := <-v.discards:
+			_, err = v.resolveStoredReplicas(ctx, ids)
+		case replicas := <-v.scrubbedReplicas:
+			_, err = v.resolveReplicas(ctx, replicas)
+		case <-ctx.Done():
+			return
+		}
+		if err != nil && ctx.Err() == nil {
+			v.logger.Warn("resolving replicas failed", "error", err)
+		}
+	}
+}
+
+// canResolve is false for a volume that is ahead, because no answer about its replicas can be trusted (R20).
+func (v *volume) canResolve() bool {
+	return v.canCallCoordinators() && v.status.Load().markState == protocol.MarkState_MARK_CONTAINED
+}
+
+// submitForResolution waits until the resolver takes replicas, which it then asks about once.
+func (v *volume) submitForResolution(ctx context.Context, replicas []*protocol.OwnedReplica) {
+	if len(replicas) == 0 || !v.canResolve() {
+		return
+	}
+	select {
+	case v.scrubbedReplicas <- replicas:
+	case <-ctx.Done():
+	}
+}
+
+// resolveStagedReplicas resolves the staged replicas up to lastID, and returns the ID of the last one that remains.
+func (v *volume) resolveStagedReplicas(
+	ctx context.Context, lastID protocol.TransactionID,
+) (lastStagedID protocol.TransactionID, err error) {
+	var ids []protocol.TransactionID
+	for entry := range v.store.Load().IterateStagedReplicas() {
+		if entry.TransactionID > lastID {
+			break
+		}
+		ids = append(ids, entry.TransactionID)
+	}
+	for batch := range slices.Chunk(ids, resolveBatchReplicas) {
+		// Publishing needs no majority, so the lack of one does not end the round.
+		if _, err = v.resolveStoredReplicas(ctx, batch); err != nil && !errors.Is(err, errNoMajority) {
+			break
+		}
+	}
+	for entry := range v.store.Load().IterateStagedReplicas() {
+		lastStagedID = entry.TransactionID
+	}
+	return lastStagedID, err
+}
+
+// resolveStoredReplicas is resolveReplicas for the owners in the footers of ids.
+func (v *volume) resolveStoredReplicas(ctx context.Context, ids []protocol.TransactionID) (erasedCount int, err error) {
+	replicas, err := v.readOwners(ctx, ids)
+	if err != nil {
+		return 0, err
+	}
+	return v.resolveReplicas(ctx, replicas)
+}
+
+// resolveReplicas asks any one coordinator, publishes the live replicas and has the dead ones erased.
+func (v *volume) resolveReplicas(ctx context.Context, replicas []*protocol.OwnedReplica) (erasedCount int, err error) {
+	if len(replicas) == 0 {
+		return 0, nil
+	}
+	resolutions, err := v.requestResolutions(ctx, replicas)
+	if err != nil {
+		return 0, err
+	}
+	var liveIDs []protocol.TransactionID
+	var dead []*protocol.OwnedReplica
+	for index, resolution := range resolutions {
+		switch resolution {
+		case protocol.Resolution_RESOLUTION_LIVE:
+			liveIDs = append(liveIDs, replicas[index].TransactionId)
+		case protocol.Resolution_RESOLUTION_DEAD:
+			dead = append(dead, replicas[index])
+		default:
+		}
+	}
+	v.store.Load().Publish(liveIDs)
+	return v.eraseDeadReplicas(ctx, dead)
+}
+
+func (v *volume) requestResolutions(ctx context.Context, replicas []*protocol.OwnedReplica) ([]protocol.Resolution, error) {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
+	defer cancel()
+	current := v.status.Load()
+	response, err := routing.CallAny(ctx, v.router, protocol.MethodResolve, &protocol.ResolveRequest{
+		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Replicas: replicas,
+	})
+	if err == nil && (response.ClusterId != current.ClusterID || len(response.Resolutions) != len(replicas)) {
+		return nil, fmt.Errorf("cluster %016x returned %d resolutions, expected %d from cluster %016x",
+			response.ClusterId, len(response.Resolutions), len(replicas), current.ClusterID)
+	}
+	return response.GetResolutions(), err
+}
+
+// eraseDeadReplicas has the voters look up the owners of replicas.
+func (v *volume) eraseDeadReplicas(ctx context.Context, replicas []*protocol.OwnedReplica) (erasedCount int, err error) {
+	ids := make([]protocol.TransactionID, len(replicas))
+	for index, replica := range replicas {
+		ids[index] = replica.TransactionId
+	}
+	erasedIDs, err := v.eraseReplicas(ctx, ids, &protocol.ConfirmErasureRequest{Replicas: replicas})
+	for _, replica := range replicas {
+		if replica.IsAuditedWithoutOwner && slices.Contains(erasedIDs, replica.TransactionId) {
+			// If the payload was damaged first, the loss of the footer caused no audit, and a row may still name it.
+			v.store.Load().RequestAudit()
+		}
+	}
+	return len(erasedIDs), err
+}
