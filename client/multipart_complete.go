@@ -27,7 +27,8 @@ func (c *Client) CompleteUpload(
 	return decodeObject(upload.Key, outcome.Object), nil
 }
 
-// newCompleteCommand names the parts by ID, so the command fails if one is replaced after its digests were read.
+// newCompleteCommand names the parts by ID, so the command fails if one is replaced after its digests were read. It
+// stores their completion record.
 func (c *Client) newCompleteCommand(
 	ctx context.Context, upload Upload, parts []Part, options CompleteOptions,
 ) (*protocol.CompleteUpload, error) {
@@ -38,10 +39,11 @@ func (c *Client) newCompleteCommand(
 	if err := validatePartOrder(parts); err != nil {
 		return nil, err
 	}
-	info, storedParts, err := c.readAllParts(ctx, reference)
+	description, storedParts, err := c.readAllParts(ctx, reference)
 	if err != nil {
 		return nil, err
 	}
+	info, recordedParts := decodeUpload(description), make([]*protocol.Part, len(parts))
 	command := &protocol.CompleteUpload{
 		Upload: reference, Condition: encodeCondition(cmp.Or(options.Condition, info.Condition)),
 	}
@@ -52,6 +54,7 @@ func (c *Client) newCompleteCommand(
 			return nil, newErrorf(ErrInvalidPart, "the upload has no part %d with ETag %q", requested.Number,
 				requested.ETag)
 		}
+		recordedParts[index] = stored
 		digest.Write(stored.Digests.GetMd5())
 		command.PartIds, selectedParts[index] = append(command.PartIds, stored.PartId), decodePart(stored)
 	}
@@ -62,7 +65,7 @@ func (c *Client) newCompleteCommand(
 		}
 	}
 	command.Digests = encodeDigests(digest.Sum(nil), checksum)
-	return command, nil
+	return command, c.writeCompletionRecord(ctx, description, recordedParts)
 }
 
 func validatePartOrder(parts []Part) error {
@@ -80,19 +83,19 @@ func validatePartOrder(parts []Part) error {
 // readAllParts returns an open or recently completed upload and its parts by number.
 func (c *Client) readAllParts(
 	ctx context.Context, upload *protocol.UploadReference,
-) (UploadInfo, map[int]*protocol.Part, error) {
+) (*protocol.Upload, map[int]*protocol.Part, error) {
 	parts := map[int]*protocol.Part{}
 	request := &protocol.ListParts{Upload: upload, Limit: MaxListEntries, IncludeCompleted: true}
 	for {
 		result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListParts{ListParts: request}})
 		if err != nil {
-			return UploadInfo{}, nil, err
+			return nil, nil, err
 		}
 		for _, part := range result.Parts {
 			parts[int(part.Number)], request.StartAfterNumber = part, part.Number
 		}
 		if !result.IsTruncated {
-			return decodeUpload(result.Uploads[0]), parts, nil
+			return result.Uploads[0], parts, nil
 		}
 	}
 }

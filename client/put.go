@@ -109,6 +109,12 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 	if err = part.write(ctx, first); err == nil {
 		_, err = part.finish(ctx, nil)
 	}
+	if err == nil {
+		description := &protocol.Upload{Bucket: p.bucket, Key: p.key, UploadId: upload.UploadId, Headers: p.headers}
+		err = p.client.writeCompletionRecord(ctx, description, []*protocol.Part{
+			{Number: part.number, PartId: part.partID, Size: uint64(p.body.size), Digests: p.body.digests},
+		})
+	}
 	if err = protocol.WithoutEffect(err); err == nil {
 		outcome, err = part.mutateUnderLease(ctx, p.getIdentity(),
 			&protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{

@@ -49,3 +49,14 @@ of 340, and the series was cut off before its other three runs, so only the orde
 | pages and bits | 3.4 | 6.1 | 4.0 |
 
 At that rate 3 billion keys would take 5 hours. This extrapolation includes start-up and ignores disk reads.
+
+## Lost or unreachable
+
+**Problem.** "Lost" meant that all 3 volumes had answered "damaged". A replaced disk never answers, so after 3 replacements
+none of 524 unreadable keys was listed. A volume also answered "damaged" for an I/O error, so passing errors listed all 1,000
+intact keys, and the manual said to delete them.
+
+A replica now counts as gone only if a read has just found it missing or failing its checksum, or a newer disk has taken
+its volume's address. Counting every volume in the state "lost" was rejected: a rack that is off for 6 minutes has that state.
+The volume's index is not enough either, because it calls a replica damaged after one failed read. A chunk that appears lost
+is therefore read again, also without `--deep`. A sector that fails for good stays "unreachable" until the operator replaces the disk.

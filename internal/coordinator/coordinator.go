@@ -53,8 +53,10 @@ type coordinator struct {
 	leadership atomic.Pointer[leadership]
 	// volumeClusterID is a cluster ID that some volume's heartbeat named, or 0.
 	volumeClusterID atomic.Uint64
-	isReady         atomic.Bool
-	goroutines      sync.WaitGroup
+	// completionCheckCount is the number of completions whose chunk rows are being read.
+	completionCheckCount atomic.Int64
+	isReady              atomic.Bool
+	goroutines           sync.WaitGroup
 }
 
 // Run serves until the coordinator fails or ctx is done. In the second case it transfers leadership, finishes the

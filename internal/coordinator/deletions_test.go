@@ -15,6 +15,9 @@ func TestOldDiskThatLacksOnlyDeletionsIsSwept(t *testing.T) {
 		const videoBytes = 80 << 20 // The scrubber needs 7 s to pass it.
 		_, err := c.client.Put(t.Context(), testBucket, "video", bytes.NewReader(make([]byte, videoBytes)), nil)
 		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		storedBytes := findVolume(c.getStatus(), c.Volumes[0]).LiveBytes // With the video's completion record.
+		require.Greater(t, storedBytes, uint64(videoBytes))
 		c.putPhotos(1)
 		time.Sleep(10 * time.Second) // A checkpoint makes the publications durable.
 		node := c.Volumes[0]
@@ -22,7 +25,7 @@ func TestOldDiskThatLacksOnlyDeletionsIsSwept(t *testing.T) {
 		require.NoError(t, c.client.Delete(t.Context(), testBucket, c.keys[0], nil))
 		time.Sleep(2 * deletionGrace)
 		before := findVolume(c.getStatus(), node)
-		require.EqualValues(t, videoBytes, before.LiveBytes)
+		require.Equal(t, storedBytes, before.LiveBytes)
 
 		node.Kill()
 		node.FS = oldDisk
@@ -32,6 +35,6 @@ func TestOldDiskThatLacksOnlyDeletionsIsSwept(t *testing.T) {
 		after := findVolume(c.getStatus(), node)
 		require.True(t, after.IsLive)
 		require.Greater(t, after.Volume.Epoch, before.Volume.Epoch)
-		require.EqualValues(t, videoBytes, after.LiveBytes+after.StagedBytes)
+		require.Equal(t, storedBytes, after.LiveBytes+after.StagedBytes)
 	})
 }

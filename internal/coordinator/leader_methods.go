@@ -87,10 +87,11 @@ func (l *leadership) serveKeepalive(request *protocol.KeepaliveRequest, reply rp
 
 func (l *leadership) serveMutation(mutation *protocol.Mutation, reply rpc.Reply[*protocol.Outcome]) {
 	arrivalTime := time.Now()
-	l.transactions.Mutate(mutation, func(outcome *protocol.Outcome, err error) {
+	callback := func(outcome *protocol.Outcome, err error) {
 		sendReply(reply, outcome, err)
 		l.mutationDuration.Observe(time.Since(arrivalTime).Seconds())
-	})
+	}
+	l.checkCompletion(mutation, callback, func() { l.transactions.Mutate(mutation, callback) })
 }
 
 func (l *leadership) serveRegistration(request *protocol.RegisterVolume, reply rpc.Reply[*protocol.RegisterResponse]) {

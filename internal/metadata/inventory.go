@@ -82,7 +82,7 @@ func (r *reader) listOpenParts(page *inventoryPage, request *protocol.ListInvent
 	start := schema.MakeUploadListingKey(bucketID, after.GetKey(), after.GetUploadId())
 	for key := range r.scanWithReads(schema.MakeUploadListingPrefix(bucketID, request.Prefix), start) {
 		name, uploadID := schema.ParseUploadListingKey(key), schema.ParseLastUint64(key)
-		// Part 0 has no chunks. Its entry bounds the uploads that one page reads.
+		// Part 0 has no content. Its entry bounds the uploads that one page reads.
 		partIDs := []uint64{0}
 		for part := range schema.ScanParts(r, uploadID, 1, protocol.MaxPartCount) {
 			if part.IsFinished {
@@ -131,6 +131,9 @@ func (r *reader) scanWithReads(prefix, start []byte) iter.Seq2[[]byte, []byte] {
 
 func (r *reader) getPartEntry(owner *protocol.Owner) *protocol.InventoryEntry {
 	entry := &protocol.InventoryEntry{Owner: owner, PartNumber: schema.GetPartNumber(owner.PartId)}
+	if owner.IsCompletionRecord() {
+		return entry
+	}
 	for key, value := range schema.ScanPrefix(r, schema.MakeChunkPrefix(owner.UploadId, owner.PartId)) {
 		chunk, _ := schema.DecodeChunk(r, key, value)
 		entry.Chunks = append(entry.Chunks, chunk.ToOwnedMessage(key))
@@ -149,6 +152,12 @@ func (r *reader) newObjectEntry(
 			whole := &protocol.LookupResponse{RangeLength: object.Size}
 			r.addUploadChunks(whole, upload, cmp.Or(int(maxEntryBytes), math.MaxInt))
 			entry.Chunks = whole.Chunks
+		}
+	}
+	if object.Kind == schema.ObjectUploaded {
+		if key, value := schema.FindCompletionRecord(r, object.UploadID); key != nil {
+			chunk, _ := schema.DecodeChunk(r, key, value)
+			entry.CompletionRecord = chunk.ToOwnedMessage(key)
 		}
 	}
 	return entry

@@ -106,7 +106,7 @@ func (c *checker) checkEntries(ctx context.Context, entries []*protocol.Inventor
 	c.updateResult(func(result *Result) {
 		for _, report := range reports {
 			result.addObject(report)
-			for _, chunk := range report.entry.Chunks {
+			for _, chunk := range listEntryChunks(report.entry) {
 				c.namedWrites.addChunk(chunk)
 			}
 		}

@@ -150,7 +150,7 @@ func TestHealthyKeysNeedNoLookupAndNoResolve(t *testing.T) {
 		expected := f.countRequests()
 		expected["query"] += 2 // The buckets and one page.
 
-		require.Equal(t, 3*22, f.checkCluster(Options{}).StoredReplicaCount)
+		require.Equal(t, 3*23, f.checkCluster(Options{}).StoredReplicaCount)
 		require.Equal(t, expected, f.countRequests())
 	})
 }

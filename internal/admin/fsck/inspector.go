@@ -79,7 +79,7 @@ func (i *inspector) inspectEntries(ctx context.Context, entries []*protocol.Inve
 	}
 	var changed []*protocol.InventoryEntry
 	for index, later := range laterEntries {
-		if slices.EqualFunc(suspects[index].entry.Chunks, later.Chunks, (*protocol.Chunk).EqualVT) {
+		if slices.EqualFunc(listEntryChunks(suspects[index].entry), listEntryChunks(later), (*protocol.Chunk).EqualVT) {
 			confirmed = append(confirmed, suspects[index])
 		} else {
 			changed = append(changed, later)
@@ -89,6 +89,14 @@ func (i *inspector) inspectEntries(ctx context.Context, entries []*protocol.Inve
 	return append(confirmed, repeated...), err
 }
 
+// listEntryChunks returns the chunks of entry, followed by any completion record.
+func listEntryChunks(entry *protocol.InventoryEntry) []*protocol.Chunk {
+	if entry.CompletionRecord == nil {
+		return entry.Chunks
+	}
+	return append(slices.Clip(entry.Chunks), entry.CompletionRecord)
+}
+
 // newReports returns reports without health for those of entries that exist.
 func (i *inspector) newReports(ctx context.Context, entries []*protocol.InventoryEntry) ([]*ObjectReport, error) {
 	reports := make([]*ObjectReport, 0, len(entries))
@@ -96,13 +104,17 @@ func (i *inspector) newReports(ctx context.Context, entries []*protocol.Inventor
 		if entry.Object == nil && len(entry.Chunks) == 0 {
 			continue
 		}
-		report := &ObjectReport{entry: entry, Chunks: make([]ChunkReport, len(entry.Chunks))}
-		for index, chunk := range entry.Chunks {
+		report := &ObjectReport{entry: entry, Chunks: make([]ChunkReport, 0, len(entry.Chunks))}
+		for _, chunk := range listEntryChunks(entry) {
 			replicas, err := i.newReplicaReports(ctx, entry.Owner, chunk)
 			if err != nil {
 				return nil, err
 			}
-			report.Chunks[index] = ChunkReport{Size: chunk.Size, Replicas: replicas}
+			if described := (ChunkReport{Size: chunk.Size, Replicas: replicas}); chunk != entry.CompletionRecord {
+				report.Chunks = append(report.Chunks, described)
+			} else {
+				report.CompletionRecord = new(described)
+			}
 		}
 		reports = append(reports, report)
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -53,6 +54,8 @@ type ObjectReport struct {
 	// Availability is that of the worst chunk.
 	Availability Availability  `json:"availability"`
 	Chunks       []ChunkReport `json:"chunks"`
+	// CompletionRecord counts for IsHealthy, but is no part of the content.
+	CompletionRecord *ChunkReport `json:"completion_record,omitempty"`
 
 	entry *protocol.InventoryEntry
 }
@@ -109,8 +112,10 @@ func (c ChunkReport) getAvailability() Availability {
 // summarizeHealth derives IsHealthy and Availability from the replicas.
 func (r *ObjectReport) summarizeHealth() {
 	r.IsHealthy, r.Availability = true, AvailabilityReadable
-	for _, chunk := range r.Chunks {
+	for _, chunk := range r.listChunks() {
 		r.IsHealthy = r.IsHealthy && chunk.countIntactVolumes() >= protocol.ReplicaCount
+	}
+	for _, chunk := range r.Chunks {
 		availability := chunk.getAvailability()
 		if availability != AvailabilityReadable && r.Availability != AvailabilityLost {
 			r.Availability = availability
@@ -118,9 +123,25 @@ func (r *ObjectReport) summarizeHealth() {
 	}
 }
 
+// listChunks returns Chunks, followed by any completion record.
+func (r *ObjectReport) listChunks() []ChunkReport {
+	if r.CompletionRecord == nil {
+		return r.Chunks
+	}
+	return append(slices.Clip(r.Chunks), *r.CompletionRecord)
+}
+
+// formatChunkIndex names an element of listChunks.
+func (r *ObjectReport) formatChunkIndex(index int) string {
+	if index == len(r.Chunks) {
+		return "completion-record"
+	}
+	return strconv.Itoa(index)
+}
+
 func (r *ObjectReport) listReplicas() []*ReplicaReport {
 	var replicas []*ReplicaReport
-	for _, chunk := range r.Chunks {
+	for _, chunk := range r.listChunks() {
 		replicas = append(replicas, chunk.Replicas...)
 	}
 	return replicas
@@ -144,7 +165,7 @@ func (r *ObjectReport) addDescription() {
 func groupReplicasByVolume(reports []*ObjectReport, isSelected func(ChunkReport) bool) map[*volumeHandle][]*ReplicaReport {
 	groups := make(map[*volumeHandle][]*ReplicaReport)
 	for _, report := range reports {
-		for _, chunk := range report.Chunks {
+		for _, chunk := range report.listChunks() {
 			if !isSelected(chunk) {
 				continue
 			}
@@ -171,10 +192,10 @@ func (r *ObjectReport) WriteText(table io.Writer) {
 	if len(r.Chunks) > 0 {
 		fmt.Fprintln(table, "\nCHUNK\tBYTES\tVOLUME\tADDRESS\tDOMAIN\tTRANSACTION\tHEALTH")
 	}
-	for index, chunk := range r.Chunks {
+	for index, chunk := range r.listChunks() {
 		for _, replica := range chunk.Replicas {
-			fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%s\t%s\n",
-				index, chunk.Size, replica.VolumeName, replica.Address, replica.FailureDomain, replica.Transaction, replica.Health)
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", r.formatChunkIndex(index), chunk.Size,
+				replica.VolumeName, replica.Address, replica.FailureDomain, replica.Transaction, replica.Health)
 		}
 	}
 }

@@ -94,22 +94,27 @@ func (r *Result) addObject(report *ObjectReport) {
 	case report.Availability == AvailabilityUnreachable:
 		r.UnreachableKeyCount++
 	}
-	for index := range report.Chunks {
+	for index := range report.listChunks() {
 		r.addChunkProblems(report, index)
 	}
 }
 
 func (r *Result) addChunkProblems(report *ObjectReport, chunkIndex int) {
-	chunk, owner := report.Chunks[chunkIndex], report.entry.Owner
+	chunk, owner := report.listChunks()[chunkIndex], report.entry.Owner
 	intactCount, earlierCount := chunk.countIntactVolumes(), r.ProblemCount
 	if intactCount >= protocol.ReplicaCount {
 		return
 	}
 	problem := Problem{
 		Kind: ProblemTooFewReplicas, Bucket: owner.Bucket, Key: owner.Key,
-		Detail: fmt.Sprintf("chunk %d has %d of %d replicas", chunkIndex, intactCount, protocol.ReplicaCount),
+		Detail: fmt.Sprintf("chunk %s has %d of %d replicas",
+			report.formatChunkIndex(chunkIndex), intactCount, protocol.ReplicaCount),
 	}
-	if availability := chunk.getAvailability(); availability != AvailabilityReadable {
+	switch availability := chunk.getAvailability(); {
+	case availability == AvailabilityReadable:
+	case chunkIndex == len(report.Chunks):
+		problem.Detail += "; it is no content, and a copy of the key onto itself replaces it"
+	default:
 		problem.Detail += ", and is " + string(availability)
 		if r.UnreadableChunkCount++; availability == AvailabilityLost {
 			r.LostChunkCount++

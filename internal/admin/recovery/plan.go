@@ -56,7 +56,8 @@ func (p *Plan) FormatPreview() string {
 	}
 	lines = append(lines, "No replica is erased: the volumes keep all that they hold until 'zalstore retained release'.")
 	if p.IsFenced {
-		lines = append(lines, "The old coordinators will be fenced, so they refuse to serve if they return.")
+		lines = append(lines, "The old coordinators will be fenced: they refuse to serve after a restart,",
+			"and running ones stop once they reach the witnesses.")
 	} else {
 		lines = append(lines, "The old coordinators will NOT be fenced: if they return, they serve the old cluster.")
 	}

@@ -48,3 +48,9 @@ func ScanParts(r Reader, uploadID uint64, firstNumber, lastNumber uint32) iter.S
 	start, end := MakePartKey(uploadID, MakePartID(firstNumber, 0)), MakePartKey(uploadID, MakePartID(lastNumber+1, 0))
 	return DecodeRecords[metadatapb.Part](r, r.ScanRange(start, end))
 }
+
+// FindCompletionRecord returns the chunk row of the upload's protocol.CompletionRecord, or nil.
+func FindCompletionRecord(r Reader, uploadID uint64) (key, value []byte) {
+	prefix := MakeChunkPrefix(uploadID, 0)
+	return FindFirstRow(r, prefix, MakePrefixEnd(prefix))
+}

@@ -93,6 +93,9 @@ func (m *Machine) renewLease(renewal *protocol.RenewLease) *protocol.Outcome {
 func (m *Machine) putUploadChunk(prepare *protocol.Prepare) *protocol.Outcome {
 	owner := prepare.Write.Owner
 	reference := &protocol.UploadReference{Bucket: owner.Bucket, Key: owner.Key, UploadId: owner.UploadId}
+	if m.isCompletionRecord(owner) {
+		return m.putCompletionRecord(reference, prepare)
+	}
 	upload, part, refusal := m.findPart(reference, owner.PartId)
 	if refusal != nil {
 		return refusal

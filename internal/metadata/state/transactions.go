@@ -43,7 +43,7 @@ func (m *Machine) prepareTransaction(prepare *protocol.Prepare) *protocol.Outcom
 			protocol.FormatTransactionID(id), protocol.FormatTransactionID(watermark))
 	}
 	m.state.Watermark = id
-	if err := validatePrepare(prepare); err != nil {
+	if err := m.validatePrepare(prepare); err != nil {
 		refusal := toRefusal(err)
 		m.effects.Decided = append(m.effects.Decided, Decision{Prepare: prepare, Outcome: refusal})
 		return refusal
@@ -106,7 +106,7 @@ func (m *Machine) decideWrite(
 	return outcome, outcome.Code == protocol.Code_OK
 }
 
-func validatePrepare(prepare *protocol.Prepare) error {
+func (m *Machine) validatePrepare(prepare *protocol.Prepare) error {
 	write := prepare.Write
 	if write.GetOwner() == nil {
 		return errors.New("transaction has no owner")
@@ -117,11 +117,15 @@ func validatePrepare(prepare *protocol.Prepare) error {
 	if prepare.Replaces != nil {
 		return validateVolumeIDs(prepare.VolumeIds, 1)
 	}
+	chunkIndex := write.Owner.ChunkIndex
+	if m.isCompletionRecord(write.Owner) {
+		chunkIndex = 0 // The index of a record is a checksum.
+	}
 	return cmp.Or(
 		validateVolumeIDs(prepare.VolumeIds, protocol.ReplicaCount),
 		validateRequest(write.Request),
 		protocol.ValidateKey(write.Owner.Key),
-		validateRange("chunk index", write.Owner.ChunkIndex, 0, maxChunksPerPart-1),
+		validateRange("chunk index", chunkIndex, 0, maxChunksPerPart-1),
 		protocol.ValidateHeaders(write.Headers),
 		validateDigests(write.Digests))
 }

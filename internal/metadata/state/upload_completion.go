@@ -36,6 +36,7 @@ func (m *Machine) completeUpload(completion *protocol.CompleteUpload) *protocol.
 			m.removePart(upload, attempt)
 		}
 	}
+	m.removeWrongCompletionRecord(completion)
 	m.unlistUpload(upload)
 	upload.Phase, upload.PartIds, upload.PartSizes = metadatapb.UploadPhase_COMPLETED, completion.PartIds, partSizes
 	// A repeat gets the first result for this long even if the object is replaced.
