@@ -14,14 +14,14 @@ import (
 )
 
 type dumpedRecord struct {
-	SegmentID   uint32          `json:"segment"`
-	Offset      uint32          `json:"offset"`
-	Sequence    uint64          `json:"sequence"`
-	Transaction string          `json:"transaction"`
-	Size        int             `json:"size"`
-	Checksum    uint32          `json:"checksum"`
-	IsIntact    bool            `json:"intact"`
-	Owner       *protocol.Owner `json:"owner"`
+	SegmentID   uint32               `json:"segment"`
+	Offset      uint32               `json:"offset"`
+	Sequence    uint64               `json:"sequence"`
+	Transaction string               `json:"transaction"`
+	Size        int                  `json:"size"`
+	Checksum    uint32               `json:"checksum"`
+	IsIntact    bool                 `json:"intact"`
+	Owner       protocol.JSONMessage `json:"owner"`
 }
 
 // Dump writes one line of JSON for each record in the segments of directory, including dead records that are not yet
@@ -63,7 +63,7 @@ func dumpSegment(fs vfs.FS, directory string, codec footerCodec, output *bufio.W
 				SegmentID: entry.SegmentID, Offset: entry.Offset, Sequence: f.sequence,
 				Transaction: protocol.FormatTransactionID(f.transactionID),
 				Size:        f.payloadBytes, Checksum: description.Checksum, IsIntact: isIntact && err == nil,
-				Owner: description.Owner,
+				Owner: protocol.JSONMessage{Message: description.Owner},
 			})
 		})
 }

@@ -3,10 +3,13 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
+	"os"
 	"slices"
 	"sync"
 
+	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -54,16 +57,20 @@ func (v *volume) handleCheckReplicas(
 	}
 	// The epoch is read first, so that the checks reflect every loss that its registration reported.
 	response := &protocol.CheckReplicasResponse{Epoch: v.status.Load().epoch}
-	areIntact, err := inspectReplicas(ctx, request.TransactionIds, func(id protocol.TransactionID) bool {
-		if !request.VerifyPayload {
-			return store.HasReplica(id)
+	faults, err := inspectReplicas(ctx, request.TransactionIds, func(id protocol.TransactionID) (fault error) {
+		if request.VerifyPayload {
+			_, fault = store.Verify(id)
+		} else if !store.HasReplica(id) {
+			fault = os.ErrNotExist
 		}
-		_, err := store.Verify(id)
-		return err == nil
+		return fault
 	})
-	for index, isIntact := range areIntact {
-		if !isIntact {
-			response.DamagedTransactionIds = append(response.DamagedTransactionIds, request.TransactionIds[index])
+	for index, id := range request.TransactionIds {
+		if faults[index] != nil {
+			response.DamagedTransactionIds = append(response.DamagedTransactionIds, id)
+		}
+		if errors.Is(faults[index], chunkstore.ErrReadFailed) {
+			response.UnreadableTransactionIds = append(response.UnreadableTransactionIds, id)
 		}
 	}
 	return response, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,5 +72,37 @@ func TestKeysOfSilentVolumesAreUnreachableNotLost(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, result.LostKeyCount)
 		require.Equal(t, len(keys), result.UnreachableKeyCount)
+	})
+}
+
+func TestReadErrorsMakeNoKeyLost(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		keys := f.putKeys("photo/", 50, 100)
+		for _, node := range f.cluster.Volumes {
+			node.FS.(*disktest.FS).SetInjector(func(operation disktest.Operation) error {
+				if operation.Kind == disktest.Read && strings.HasSuffix(operation.Path, ".segment") {
+					return syscall.EIO
+				}
+				return nil
+			})
+		}
+		var lost, unreachable lockedBuffer
+		options := fsck.Options{LostKeys: &lost, UnreachableKeys: &unreachable, OnProgress: ignoreProgress}
+		// The second check consults the indexes, which now call every replica damaged.
+		for _, options.IsDeep = range []bool{true, false} {
+			result, err := fsck.CheckCluster(t.Context(), f.admin, options)
+			require.NoError(t, err)
+			require.Equal(t, len(keys), result.UnreachableKeyCount)
+			require.ErrorIs(t, result.GetError(), fsck.ErrContentUnreachable)
+		}
+		require.Empty(t, lost.content.String())
+		require.Equal(t, 2*len(keys), strings.Count(unreachable.content.String(), "\n"))
+
+		for _, node := range f.cluster.Volumes {
+			node.FS.(*disktest.FS).SetInjector(nil)
+		}
+		result, err := fsck.CheckCluster(t.Context(), f.admin, options)
+		require.NoError(t, err)
+		require.Zero(t, result.UnreadableChunkCount)
 	})
 }

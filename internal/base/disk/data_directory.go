@@ -99,9 +99,18 @@ func CreateDirectory(fs vfs.FS, directory string) error {
 			return err
 		}
 	}
+	_, statErr := fs.Stat(directory)
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("create directory %s: %w", directory, err)
 	}
 	// An existing directory is synced too, because its creator may have crashed before this step.
-	return SyncDirectory(fs, parent)
+	err := SyncDirectory(fs, parent)
+	switch {
+	case !errors.Is(err, os.ErrPermission):
+		return err
+	case statErr == nil:
+		return nil // This user cannot open parent, so another one has created directory.
+	default:
+		return errors.Join(err, fs.Remove(directory))
+	}
 }
