@@ -87,6 +87,12 @@ class Boto3Test(unittest.TestCase):
                 self.assertEqual(response.data, b"content")
                 self.assertEqual(response.headers["Content-Disposition"], disposition)
 
+    def test_edited_url_lists_nothing(self):
+        for field, presigner in PRESIGNERS.items():
+            with self.subTest(field):
+                url = presigner.generate_presigned_url("list_objects_v2", {"Bucket": BUCKET, "Prefix": "alice"})
+                self.assertEqual(urllib3.request("GET", url.replace("prefix=alice", "prefix=")).status, 403)
+
     def test_presigned_parts(self):
         for field, presigner in PRESIGNERS.items():
             with self.subTest(field):
