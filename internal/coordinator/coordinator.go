@@ -19,6 +19,7 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
+	"github.com/zalvora/zalstore/internal/coordinator/statecheck"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -44,6 +45,7 @@ type coordinator struct {
 	node          *consensus.Node
 	liveness      *liveness.Tracker
 	repairCounter *repair.Counter
+	stateChecker  *statecheck.Checker
 	durations     *prometheus.HistogramVec
 	// lookups has its own workers, so that a long listing never delays a get.
 	lookups, queries *readPool
@@ -68,6 +70,11 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
+	return runWithRebuilds(ctx, config)
+}
+
+// runComponents is Run for a locked data directory, up to the first damage that it finds there.
+func runComponents(ctx context.Context, config Config) (err error) {
 	listener, err := config.Network.Listen(config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen on %s: %w", config.ListenAddress, err)
@@ -85,7 +92,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := c.openStore(); err != nil {
 		return fmt.Errorf("open metadata: %w", err)
 	}
-	defer func() { err = errors.Join(err, c.store.Close()) }()
+	defer func() { err = errors.Join(c.prepareRebuild(err), c.store.Close()) }()
 	// Raft batches by itself, so its messages bypass c.client, whose writes pause under the server's load.
 	raftClient := rpc.NewClient(config.Network)
 	defer raftClient.Close()
@@ -96,6 +103,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	c.lookups, c.queries = newReadPool(c.node, lookupPoolLimits), newReadPool(c.node, queryPoolLimits)
 	c.repairCounter = &repair.Counter{Store: c.store, Liveness: c.liveness, Logger: config.Logger}
 	c.registerMetrics()
+	c.registerStateCheck()
 	c.registerMemberMethods()
 	c.registerLeaderMethods()
 	return c.serve(ctx, listener)
@@ -103,17 +111,22 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func (c *coordinator) openStore() (err error) {
 	c.store, err = metadata.Open(metadata.Options{
-		FS:         c.config.FS,
-		Directory:  c.config.FS.PathJoin(c.config.DataDirectory, MetadataDirectoryName),
-		CacheBytes: c.config.CacheBytes,
-		Logger:     c.config.Logger,
-		Registerer: c.config.Registerer,
-		OnEffects:  c.applyEffects,
+		FS:           c.config.FS,
+		Directory:    c.config.FS.PathJoin(c.config.DataDirectory, MetadataDirectoryName),
+		CacheBytes:   c.config.CacheBytes,
+		Logger:       c.config.Logger,
+		Registerer:   c.config.Registerer,
+		OnEffects:    c.applyEffects,
+		EvidencePath: c.getPath(EvidenceDirectoryName, MetadataDirectoryName),
 	})
-	if err == nil {
-		c.liveness.SetVolumes(c.store.ListVolumes())
+	if err != nil {
+		return err
 	}
-	return err
+	if damage := c.store.GetDamage(); damage != nil {
+		c.config.Logger.Error("metadata must be copied from another coordinator", "error", damage)
+	}
+	c.liveness.SetVolumes(c.store.ListVolumes())
+	return nil
 }
 
 func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
@@ -125,6 +138,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		Client:             raftClient,
 		Server:             c.server,
 		StateMachine:       c.store,
+		IsStateDamaged:     c.store.GetDamage() != nil,
 		OnLeadership:       c.changeLeadership,
 		GetVolumeClusterID: func() protocol.ClusterID { return protocol.ClusterID(c.volumeClusterID.Load()) },
 		PrepareClusterVersion: func(version protocol.ClusterVersion) error {
@@ -162,6 +176,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	c.goroutines.Go(func() { c.server.Serve(componentContext, listener) })
 	c.goroutines.Go(func() { c.liveness.Run(componentContext) })
 	c.goroutines.Go(func() { c.repairCounter.Run(componentContext) })
+	c.goroutines.Go(func() { c.stateChecker.Run(componentContext) })
 	c.goroutines.Go(func() { c.lookups.run(componentContext) })
 	c.goroutines.Go(func() { c.queries.run(componentContext) })
 	c.goroutines.Go(func() {

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"slices"
-
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -32,7 +30,7 @@ func (c *coordinator) confirmErasure(request *protocol.ConfirmErasureRequest) (*
 func (c *coordinator) checkMayConfirm(request *protocol.ConfirmErasureRequest) error {
 	isContained, _ := c.store.CheckMark(request.Mark)
 	switch {
-	case !slices.Contains(listVoters(c.node.GetStatus().Members), c.config.AdvertiseAddress):
+	case !c.countsInMajority():
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "coordinator %s is not a verified voter", c.config.AdvertiseAddress)
 	case !isContained || c.store.GetVolume(request.VolumeId).GetMarkState() != protocol.MarkState_MARK_CONTAINED:
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d has seen changes that the metadata of %s lacks",

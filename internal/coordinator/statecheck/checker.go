@@ -1,0 +1,183 @@
+// Package statecheck proves that a coordinator's metadata is the cluster's (R19). Every member compares its state with
+// that of the others once a second, and draws conclusions only about itself.
+package statecheck
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const (
+	comparisonInterval = time.Second
+	// recountPollInterval also bounds the rate at which a failed recount begins again.
+	recountPollInterval = 250 * time.Millisecond
+)
+
+// Checker compares the state of one member. Its methods are safe for concurrent use.
+type Checker struct {
+	Address   string
+	Store     *metadata.Store
+	GetStatus func() consensus.Status
+	Client    *rpc.Client
+	// FindEvidence reports whether the data directory holds the files of an earlier rebuild. It may wait for the disk.
+	FindEvidence func() bool
+	Logger       *slog.Logger
+
+	lastRound                    atomic.Pointer[round]
+	isRecountNeeded, hasEvidence atomic.Bool
+
+	mutex sync.Mutex
+	// differentStores holds the ID of each member's store that differs from this member's, by address.
+	differentStores map[string]uint64
+}
+
+// Run compares and recounts until ctx is done.
+func (c *Checker) Run(ctx context.Context) {
+	defer async.StartPeriodic(ctx, recountPollInterval, c.recountIfNeeded)()
+	defer async.StartPeriodic(ctx, comparisonInterval, func(context.Context) {
+		c.hasEvidence.Store(c.FindEvidence())
+	})()
+	async.RunPeriodically(ctx, comparisonInterval, func() {
+		latest := c.runRound(ctx)
+		c.lastRound.Store(latest)
+		if err := c.actOnRound(latest); err != nil {
+			c.Logger.Error("the result of a state comparison was not recorded", "error", err)
+		}
+	})
+}
+
+func (c *Checker) recountIfNeeded(ctx context.Context) {
+	if !c.isRecountNeeded.Swap(false) && !c.Store.IsRecountDue() {
+		return
+	}
+	startTime := time.Now()
+	err := c.Store.Recount(ctx)
+	if err == nil {
+		c.Logger.Info("recounted the metadata", "duration", time.Since(startTime))
+		return
+	}
+	c.isRecountNeeded.Store(true)
+	if ctx.Err() == nil && !errors.Is(err, metadata.ErrRecountInterrupted) {
+		c.Logger.Warn("recount of the metadata failed", "error", err)
+	}
+}
+
+func (c *Checker) getOwnReport() *protocol.StateReport {
+	report := c.Store.GetStateReport()
+	report.ClusterId, report.Address, report.HasEvidence = c.GetStatus().ClusterID, c.Address, c.HasEvidence()
+	return report
+}
+
+// ServeComparison serves protocol.MethodCompareState. It compares too, because the caller may be outvoted and gone
+// before this member's own round.
+func (c *Checker) ServeComparison(_ context.Context, other *protocol.StateReport) (*protocol.StateReport, error) {
+	own := c.getOwnReport()
+	for _, member := range c.GetStatus().Members {
+		if member.Address == other.Address && other.ClusterId == own.ClusterId {
+			c.noteDifference(own, other)
+		}
+	}
+	return own, nil
+}
+
+// runRound takes the own report first, so that nothing that was reported before it counts.
+func (c *Checker) runRound(ctx context.Context) *round {
+	latest := &round{own: c.getOwnReport()}
+	status := c.GetStatus()
+	var addresses []string
+	for _, member := range status.Members {
+		if !member.IsLearner {
+			latest.voters = append(latest.voters, member.Address)
+		}
+		if member.Address != c.Address && status.ClusterVersion >= protocol.ClusterVersion1 {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	start := func(address string, callback func(*protocol.StateReport, *buffer.Buffer, error)) rpc.Call {
+		return protocol.MethodCompareState.Start(c.Client.GetPeer(address), latest.own, nil, callback)
+	}
+	latest.others, _ = quorum.Gather(ctx, quorum.QueryTimeout, addresses, start, nil)
+	maps.DeleteFunc(latest.others, func(address string, report *protocol.StateReport) bool {
+		// A member that has lost its identity has no cluster ID, and nothing to compare.
+		isEmpty := report.ClusterId == 0 && len(report.Samples) == 0
+		return report.Address != address || report.ClusterId != latest.own.ClusterId && !isEmpty
+	})
+	return latest
+}
+
+func (c *Checker) actOnRound(latest *round) error {
+	for _, other := range latest.others {
+		c.noteDifference(latest.own, other)
+	}
+	if evidence := latest.findMajorityAgainst(); evidence != nil {
+		return c.Store.MarkOutvoted(latest.own, evidence)
+	}
+	if !latest.own.IsVerified && latest.isVerified() {
+		c.Logger.Info("the other voters have verified this coordinator's metadata")
+		return c.Store.MarkVerified(latest.own)
+	}
+	return nil
+}
+
+// noteDifference starts one recount for each store that begins to differ from this member's.
+func (c *Checker) noteDifference(own, other *protocol.StateReport) {
+	isMatch, isDifferent := compareReports(own, other)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isMatch {
+		delete(c.differentStores, other.Address)
+	} else if isDifferent && c.differentStores[other.Address] != other.StoreId {
+		if c.differentStores == nil {
+			c.differentStores = map[string]uint64{}
+		}
+		c.differentStores[other.Address] = other.StoreId
+		c.isRecountNeeded.Store(true)
+		c.Logger.Error("metadata differs from another coordinator's", "coordinator", other.Address)
+	}
+}
+
+// GetCheck returns what the last round has shown about the member at address, or nil if that did not answer.
+func (c *Checker) GetCheck(address string) *protocol.StateCheck {
+	latest := c.lastRound.Load()
+	if latest == nil {
+		return nil
+	}
+	report := latest.others[address]
+	if address == c.Address {
+		report = latest.own
+	}
+	if report == nil {
+		return nil
+	}
+	_, isDifferent := compareReports(latest.own, report)
+	return &protocol.StateCheck{
+		IsUnverified: !report.IsVerified, IsRebuilding: report.IsRebuilding, HasEvidence: report.HasEvidence,
+		IsDifferent: isDifferent,
+	}
+}
+
+// HasDifference reports whether the last round has found a member with other metadata.
+func (c *Checker) HasDifference() bool {
+	return slices.ContainsFunc(c.GetStatus().Members, func(member consensus.Member) bool {
+		return c.GetCheck(member.Address).GetIsDifferent()
+	})
+}
+
+// HasEvidence returns a recent result of FindEvidence.
+func (c *Checker) HasEvidence() bool {
+	return c.hasEvidence.Load()
+}
