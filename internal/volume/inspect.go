@@ -65,11 +65,13 @@ func (v *volume) handleCheckReplicas(
 		}
 		return fault
 	})
+	mayHideReplicas := request.VerifyPayload && store.HasUnscannedExtents()
 	for index, id := range request.TransactionIds {
 		if faults[index] != nil {
 			response.DamagedTransactionIds = append(response.DamagedTransactionIds, id)
 		}
-		if errors.Is(faults[index], chunkstore.ErrReadFailed) {
+		isAbsent := protocol.GetCode(faults[index]) == protocol.Code_REPLICA_NOT_FOUND
+		if errors.Is(faults[index], chunkstore.ErrReadFailed) || isAbsent && mayHideReplicas {
 			response.UnreadableTransactionIds = append(response.UnreadableTransactionIds, id)
 		}
 	}

@@ -2,6 +2,7 @@ package regressions
 
 import (
 	"bytes"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/volume"
 )
 
 type lockedBuffer struct {
@@ -79,12 +81,7 @@ func TestReadErrorsMakeNoKeyLost(t *testing.T) {
 	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
 		keys := f.putKeys("photo/", 50, 100)
 		for _, node := range f.cluster.Volumes {
-			node.FS.(*disktest.FS).SetInjector(func(operation disktest.Operation) error {
-				if operation.Kind == disktest.Read && strings.HasSuffix(operation.Path, ".segment") {
-					return syscall.EIO
-				}
-				return nil
-			})
+			node.FS.(*disktest.FS).SetInjector(failSegmentReads)
 		}
 		var lost, unreachable lockedBuffer
 		options := fsck.Options{LostKeys: &lost, UnreachableKeys: &unreachable, OnProgress: ignoreProgress}
@@ -104,5 +101,30 @@ func TestReadErrorsMakeNoKeyLost(t *testing.T) {
 		result, err := fsck.CheckCluster(t.Context(), f.admin, options)
 		require.NoError(t, err)
 		require.Zero(t, result.UnreadableChunkCount)
+	})
+}
+
+func failSegmentReads(operation disktest.Operation) error {
+	if operation.Kind == disktest.Read && strings.HasSuffix(operation.Path, ".segment") {
+		return syscall.EIO
+	}
+	return nil
+}
+
+// The volumes rebuild their indexes without the records that they cannot read.
+func TestReadErrorsDuringRecoveryMakeNoKeyLost(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		keys := f.putKeys("photo/", 5, 100)
+		for _, node := range f.cluster.Volumes {
+			require.NoError(t, node.Stop())
+			require.NoError(t, node.FS.RemoveAll(filepath.Join(node.DataDirectory, volume.StoreDirectoryName, "index")))
+			node.FS.(*disktest.FS).SetInjector(failSegmentReads)
+			node.Start()
+		}
+		time.Sleep(time.Minute)
+		result, err := fsck.CheckCluster(t.Context(), f.admin, fsck.Options{OnProgress: ignoreProgress})
+		require.NoError(t, err)
+		require.Equal(t, fsck.ProblemReadError, result.Problems[0].Kind)
+		require.Equal(t, len(keys), result.UnreachableKeyCount)
 	})
 }
