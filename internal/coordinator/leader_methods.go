@@ -9,6 +9,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/coordinator/admin"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
+	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -16,10 +17,13 @@ import (
 // registerLeaderMethods registers the methods that redirect unless this coordinator leads.
 func (c *coordinator) registerLeaderMethods() {
 	handleOnLeader(c, protocol.MethodBegin, (*leadership).serveBegin)
+	handleOnLeader(c, protocol.MethodBeginAtVersion1, (*leadership).serveBegin)
 	handleOnLeader(c, protocol.MethodCommit, (*leadership).serveCommit)
 	handleOnLeader(c, protocol.MethodAbort, (*leadership).serveAbort)
 	handleOnLeader(c, protocol.MethodKeepalive, (*leadership).serveKeepalive)
 	handleOnLeader(c, protocol.MethodMutate, (*leadership).serveMutation)
+	handleOnLeader(c, protocol.MethodTakePosition, (*leadership).servePositionRequest)
+	handleOnLeader(c, protocol.MethodMutateAtPosition, (*leadership).servePositionedMutation)
 	handleOnLeader(c, protocol.MethodRegister, (*leadership).serveRegistration)
 	handleOnLeader(c, protocol.MethodReportDamage, (*leadership).serveDamageReport)
 
@@ -69,6 +73,12 @@ func handleAdmin[Request, Response rpc.Message](
 
 func (l *leadership) serveBegin(request *protocol.BeginRequest, reply rpc.Reply[*protocol.BeginResponse]) {
 	response, err := l.transactions.Begin(request)
+	if errors.Is(err, txn.ErrKeyHasPositions) {
+		l.transactions.DeferBegin(request, func(response *protocol.BeginResponse, err error) {
+			sendReply(reply, response, err)
+		})
+		return
+	}
 	sendReply(reply, response, err)
 }
 
@@ -86,12 +96,27 @@ func (l *leadership) serveKeepalive(request *protocol.KeepaliveRequest, reply rp
 }
 
 func (l *leadership) serveMutation(mutation *protocol.Mutation, reply rpc.Reply[*protocol.Outcome]) {
+	callback := l.newMutationCallback(reply)
+	l.checkCompletion(mutation, callback, func() { l.transactions.Mutate(mutation, callback) })
+}
+
+func (l *leadership) servePositionRequest(request *protocol.PositionRequest, reply rpc.Reply[*protocol.Position]) {
+	l.transactions.TakePosition(request, func(position *protocol.Position, err error) {
+		sendReply(reply, position, err)
+	})
+}
+
+func (l *leadership) servePositionedMutation(request *protocol.PositionedMutation, reply rpc.Reply[*protocol.Outcome]) {
+	callback := l.newMutationCallback(reply)
+	l.checkCompletion(request.Mutation, callback, func() { l.transactions.MutateAtPosition(request, callback) })
+}
+
+func (l *leadership) newMutationCallback(reply rpc.Reply[*protocol.Outcome]) proposer.Callback {
 	arrivalTime := time.Now()
-	callback := func(outcome *protocol.Outcome, err error) {
+	return func(outcome *protocol.Outcome, err error) {
 		sendReply(reply, outcome, err)
 		l.mutationDuration.Observe(time.Since(arrivalTime).Seconds())
 	}
-	l.checkCompletion(mutation, callback, func() { l.transactions.Mutate(mutation, callback) })
 }
 
 func (l *leadership) serveRegistration(request *protocol.RegisterVolume, reply rpc.Reply[*protocol.RegisterResponse]) {

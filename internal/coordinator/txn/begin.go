@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
@@ -17,15 +18,19 @@ const (
 )
 
 // Begin places a client's write and proposes its Prepare. It does not wait for the log, so the client stages while the
-// Prepare replicates (R6).
+// Prepare replicates (R6). After ErrKeyHasPositions, call DeferBegin.
 func (m *Manager) Begin(request *protocol.BeginRequest) (*protocol.BeginResponse, error) {
+	return m.begin(request, &m.mutex)
+}
+
+func (m *Manager) begin(request *protocol.BeginRequest, lock sync.Locker) (*protocol.BeginResponse, error) {
 	volumes := m.config.GetVolumes()
 	txn := &transaction{
 		prepare:      &protocol.Prepare{Write: request.Write},
 		beginTime:    time.Now(),
 		stallTimeout: computeStallTimeout(request.RetryCount),
 	}
-	if err := m.prepareWrite(txn, volumes, request.AvoidedVolumeIds); err != nil {
+	if err := m.prepareWrite(txn, volumes, request.AvoidedVolumeIds, lock); err != nil {
 		return nil, err
 	}
 	return m.newBeginResponse(txn.prepare, volumes), nil
@@ -40,7 +45,9 @@ func (m *Manager) newBeginResponse(prepare *protocol.Prepare, volumes *liveness.
 }
 
 // prepareWrite selects the volumes of txn and proposes its Prepare.
-func (m *Manager) prepareWrite(txn *transaction, volumes *liveness.Snapshot, avoidedIDs []protocol.VolumeID) error {
+func (m *Manager) prepareWrite(
+	txn *transaction, volumes *liveness.Snapshot, avoidedIDs []protocol.VolumeID, lock sync.Locker,
+) error {
 	write := txn.prepare.Write
 	if write.GetOwner() == nil || write.Size == 0 || write.Size > protocol.MaxChunkBytes {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
@@ -52,8 +59,11 @@ func (m *Manager) prepareWrite(txn *transaction, volumes *liveness.Snapshot, avo
 	if count := len(txn.prepare.VolumeIds); count < protocol.ReplicaCount {
 		return newTooFewVolumesError(count, "live and writable")
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	lock.Lock()
+	defer lock.Unlock()
+	if m.hasPositions(write.Owner) {
+		return ErrKeyHasPositions
+	}
 	m.replaceSaturatedVolumes(txn.prepare, volumes, isAvoided)
 	if err := m.admitWrite(txn.prepare); err != nil {
 		return err

@@ -19,7 +19,7 @@ func computeStallTimeout(retryCount uint32) time.Duration {
 	return baseStallTimeout << min(retryCount, maxDoublingCount)
 }
 
-// waitingCommand is a command that would abort an earlier transaction on its key if it were proposed now.
+// waitingCommand is a command that would overtake an earlier write of its key if it were proposed now.
 type waitingCommand struct {
 	command     *protocol.Command
 	callback    proposer.Callback
@@ -30,69 +30,100 @@ func newWaitingCommand(command *protocol.Command, callback proposer.Callback) wa
 	return waitingCommand{command: command, callback: callback, arrivalTime: time.Now()}
 }
 
-// keyQueue orders the proposals for one key. It exists while transactions is not empty.
-type keyQueue struct {
-	key state.ObjectName
-	// transactions are those without a proposed decision, in Prepare order.
-	transactions []*transaction
-	// mutations follow all transactions, even later ones, because they abort whatever was prepared before they apply.
-	mutations []waitingCommand
+// queueName is a key, a bucket if key is empty, or an upload if uploadID is not 0.
+type queueName struct {
+	bucket, key string
+	uploadID    uint64
 }
 
-// listStalled returns the leading transactions that have kept a command waiting for their stall timeout.
-func (q *keyQueue) listStalled() []*transaction {
-	var stalled []*transaction
+func getQueueName(owner *protocol.Owner) queueName {
+	return queueName{bucket: owner.GetBucket(), key: owner.GetKey(), uploadID: owner.GetUploadId()}
+}
+
+// keyQueue orders the proposals for one key. It exists while it has a transaction or a position.
+//
+// A mutation aborts whatever was prepared before it applies, so no transaction begins behind a position. Puts and
+// mutations of a busy key therefore take turns in batches, and neither starves.
+type keyQueue struct {
+	name queueName
+	// transactions are those without a proposed decision, in Prepare order.
+	transactions []*transaction
+	// positions follow all transactions.
+	positions []*position
+	// deferredBegins join the queue when positions is empty, and deferredPositions follow them.
+	deferredBegins    []deferredBegin
+	deferredPositions []*position
+}
+
+// listStalled returns the leading entries that have kept a successor waiting for their stall timeout.
+func (q *keyQueue) listStalled() (transactions []*transaction, positions []*position) {
 	var longestWait time.Duration
-	if len(q.mutations) > 0 {
-		longestWait = time.Since(q.mutations[0].arrivalTime)
+	if len(q.deferredBegins) > 0 {
+		longestWait = time.Since(q.deferredBegins[0].arrivalTime)
+	}
+	for _, entry := range slices.Backward(q.positions) {
+		switch {
+		case entry.hasMutation():
+			longestWait = max(longestWait, time.Since(entry.mutation.arrivalTime))
+		case longestWait >= entry.stallTimeout || time.Since(entry.grantTime) >= positionTimeout:
+			positions = append(positions, entry)
+		}
 	}
 	for _, txn := range slices.Backward(q.transactions) {
 		switch {
 		case len(txn.waitingCommits) > 0:
 			longestWait = max(longestWait, time.Since(txn.waitingCommits[0].arrivalTime))
 		case longestWait >= txn.stallTimeout:
-			stalled = append(stalled, txn)
+			transactions = append(transactions, txn)
 		default:
-			// Those behind txn keep their position, or their commits could overtake it.
-			stalled = stalled[:0]
+			// Those behind txn stay in the queue, or their commits could overtake it.
+			transactions = transactions[:0]
 		}
 	}
-	return stalled
+	return transactions, positions
 }
 
 func (t *transaction) hasPredecessor() bool {
 	return t.queue != nil && t.queue.transactions[0] != t
 }
 
+func (m *Manager) getOrCreateQueue(name queueName) *keyQueue {
+	queue := m.queues[name]
+	if queue == nil {
+		queue = &keyQueue{name: name}
+		m.queues[name] = queue
+	}
+	return queue
+}
+
 // enqueueOnKey appends txn to its key's queue, if it takes the key's lock.
 func (m *Manager) enqueueOnKey(txn *transaction) {
-	key, takesLock := state.GetLockName(txn.prepare)
-	if !takesLock {
-		return
+	if _, takesLock := state.GetLockName(txn.prepare); takesLock {
+		txn.queue = m.getOrCreateQueue(getQueueName(txn.prepare.Write.Owner))
+		txn.queue.transactions = append(txn.queue.transactions, txn)
 	}
-	txn.queue = m.queues[key]
-	if txn.queue == nil {
-		txn.queue = &keyQueue{key: key}
-		m.queues[key] = txn.queue
-	}
-	txn.queue.transactions = append(txn.queue.transactions, txn)
 }
 
 // releaseKey removes txn from its queue, if it is in one, and proposes the commands that no longer have to wait.
 func (m *Manager) releaseKey(txn *transaction) {
-	queue := txn.queue
-	if queue == nil {
-		return
+	if queue := txn.queue; queue != nil {
+		m.dequeueTransaction(txn)
+		m.advanceQueue(queue)
 	}
-	m.dequeueTransaction(txn)
+}
+
+// advanceQueue proposes the commands at the head of queue, admits what was deferred, and drops an empty queue.
+func (m *Manager) advanceQueue(queue *keyQueue) {
 	for len(queue.transactions) > 0 && len(queue.transactions[0].waitingCommits) > 0 {
 		m.dequeueTransaction(queue.transactions[0])
 	}
-	if len(queue.transactions) == 0 {
-		delete(m.queues, queue.key)
-		for _, mutation := range queue.mutations {
-			m.config.Proposer.Submit(mutation.command, mutation.callback)
-		}
+	m.proposeLeadingMutations(queue)
+	if len(queue.positions) == 0 && len(queue.deferredBegins) > 0 {
+		m.admitDeferred(queue)
+		m.proposeLeadingMutations(queue) // Every Begin may have been refused.
+	}
+	if len(queue.transactions) == 0 && len(queue.positions) == 0 {
+		delete(m.queues, queue.name)
 	}
 }
 
@@ -110,26 +141,35 @@ func (m *Manager) dequeueTransaction(txn *transaction) {
 	txn.queue, txn.waitingCommits = nil, nil
 }
 
-// advanceAllQueues removes stalled transactions from their queues. They stay in doubt: the successor aborts them when
-// it applies, and they can still commit if it fails.
+// advanceAllQueues removes the stalled entries. A position is then void. A transaction stays in doubt: the successor
+// aborts it when it applies, and it can still commit if that fails.
 func (m *Manager) advanceAllQueues() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, queue := range m.queues {
-		for _, txn := range queue.listStalled() {
+		transactions, positions := queue.listStalled()
+		for _, txn := range transactions {
 			m.releaseKey(txn)
+		}
+		for _, entry := range positions {
+			m.voidPosition(entry)
 		}
 	}
 }
 
 // releaseAllKeys submits the commands that still wait when the term has ended, so that their callbacks get the refusal.
-// No queue can form afterwards, because every Prepare is refused too.
+// No queue can form afterwards, because every Prepare and every request for a position is refused too.
 func (m *Manager) releaseAllKeys() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.hasTermEnded = true
 	for _, queue := range m.queues {
-		for len(queue.transactions) > 0 {
-			m.releaseKey(queue.transactions[0])
+		for len(queue.transactions)+len(queue.positions) > 0 {
+			if len(queue.transactions) > 0 {
+				m.releaseKey(queue.transactions[0])
+			} else {
+				m.voidPosition(queue.positions[0])
+			}
 		}
 	}
 }

@@ -54,17 +54,15 @@ func TestStallTimeoutDoublesWithEachRetry(t *testing.T) {
 	})
 }
 
-func TestDeleteFollowsEveryTransactionThatItWouldAbort(t *testing.T) {
+func TestDeleteAbortsNoTransactionThatMakesProgress(t *testing.T) {
 	runWithManager(t, "a b c", nil, func(_ *testing.T, h *harness) {
 		first := h.beginPut("k", 0)
 		h.Mutate(newDelete("k"), ignoreOutcome)
-		second := h.beginPut("k", 0)
+		h.deferPut("k")
+		h.requireProposedAfter(0)
 		h.commitPut(first)
-		h.requireProposedAfter(0, "commit 2.1")
-		h.commitPut(second)
-		h.requireProposedAfter(0, "commit 2.2", "mutation")
+		h.requireProposedAfter(0, "commit 2.1", "mutation", "prepare 2.2")
 
-		h.beginPut("k", 0)
 		h.Mutate(newDelete("k"), ignoreOutcome)
 		h.requireProposedAfter(baseStallTimeout, "mutation")
 	})

@@ -9,6 +9,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,6 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
-	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -47,7 +47,7 @@ type transaction struct {
 	// idleDuration is the sum of the ticks since the last keepalive.
 	idleDuration time.Duration
 
-	// queue is nil for a transaction that takes no key lock or has given up its position.
+	// queue is nil for a transaction that takes no key lock or has left the queue.
 	queue *keyQueue
 	// stallTimeout is how long a successor in queue waits for this transaction.
 	stallTimeout time.Duration
@@ -61,26 +61,34 @@ type Manager struct {
 	config     Config
 	goroutines sync.WaitGroup
 	applied    decisionQueue
+	// leadershipID distinguishes the positions of this manager from those of any other.
+	leadershipID uint64
 
 	// mutex is held across proposals, so that transaction IDs and a key's decisions enter the log in order.
 	mutex         sync.Mutex
 	lastSequence  uint64
 	transactions  map[protocol.TransactionID]*transaction
-	queues        map[state.ObjectName]*keyQueue
+	queues        map[queueName]*keyQueue
 	bytesInFlight map[protocol.VolumeID]int64
 	unsent        outcomeBatches
+	// unusedPositions holds, by sequence number, the positions whose mutations have not arrived.
+	unusedPositions      map[uint64]*position
+	lastPositionSequence uint64
+	hasTermEnded         bool
 }
 
 // NewManager returns a manager that takes over inDoubt, which is in ascending transaction ID. ApplyDecisions must
 // receive every decision that is applied after inDoubt was read.
 func NewManager(config Config, inDoubt []*protocol.Prepare) *Manager {
 	manager := &Manager{
-		config:        config,
-		applied:       decisionQueue{wakeup: async.NewSignal()},
-		transactions:  map[protocol.TransactionID]*transaction{},
-		queues:        map[state.ObjectName]*keyQueue{},
-		bytesInFlight: map[protocol.VolumeID]int64{},
-		unsent:        outcomeBatches{byVolume: map[protocol.VolumeID]*protocol.DecisionsRequest{}},
+		config:          config,
+		leadershipID:    rand.Uint64(),
+		unusedPositions: map[uint64]*position{},
+		applied:         decisionQueue{wakeup: async.NewSignal()},
+		transactions:    map[protocol.TransactionID]*transaction{},
+		queues:          map[queueName]*keyQueue{},
+		bytesInFlight:   map[protocol.VolumeID]int64{},
+		unsent:          outcomeBatches{byVolume: map[protocol.VolumeID]*protocol.DecisionsRequest{}},
 	}
 	for _, prepare := range inDoubt {
 		manager.addTransaction(&transaction{prepare: prepare, stallTimeout: computeStallTimeout(0)})
@@ -122,28 +130,6 @@ func (m *Manager) Abort(abort *protocol.Abort, callback proposer.Callback) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.proposeDecision(m.transactions[abort.TransactionId], command, callback)
-}
-
-// Mutate proposes mutation. One that replaces or deletes a key first waits briefly for the key's transactions, which
-// it would abort.
-func (m *Manager) Mutate(mutation *protocol.Mutation, callback proposer.Callback) {
-	command := &protocol.Command{Operation: &protocol.Command_Mutation{Mutation: mutation}}
-	key, writesKey := state.GetWrittenName(mutation)
-	if !writesKey {
-		m.config.Proposer.Submit(command, callback)
-		return
-	}
-	if count := m.config.GetVolumes().ServingCount; count < protocol.ReplicaCount {
-		callback(nil, newTooFewVolumesError(count, "live"))
-		return
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if queue := m.queues[key]; queue != nil {
-		queue.mutations = append(queue.mutations, newWaitingCommand(command, callback))
-		return
-	}
-	m.config.Proposer.Submit(command, callback)
 }
 
 func (m *Manager) addTransaction(txn *transaction) {
