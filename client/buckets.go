@@ -54,7 +54,7 @@ func (c *Client) mutateBucket(ctx context.Context, bucket string, fields identit
 	if err := validateBucketName(bucket); err != nil {
 		return err
 	}
-	_, err := c.mutate(ctx, append(fields, bucket), mutation)
+	_, err := c.mutateInOrder(ctx, append(fields, bucket), &protocol.Owner{Bucket: bucket}, mutation)
 	return exportError(err)
 }
 

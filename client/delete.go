@@ -19,7 +19,8 @@ func (c *Client) Delete(ctx context.Context, bucket, key string, options *Delete
 	// One token may cover several deletes of a key under different conditions, as in S3's DeleteObjects.
 	condition := getOptions(options).Condition
 	fields := identity{"Delete", bucket, key, condition.IfMatch, strconv.FormatBool(condition.IfAbsent)}
-	_, err := c.mutate(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_DeleteObject{
+	owner := &protocol.Owner{Bucket: bucket, Key: key}
+	_, err := c.mutateInOrder(ctx, fields, owner, &protocol.Mutation{Operation: &protocol.Mutation_DeleteObject{
 		DeleteObject: &protocol.DeleteObject{Bucket: bucket, Key: key, Condition: encodeCondition(condition)},
 	}})
 	return exportError(err)

@@ -74,10 +74,10 @@ func (c *Client) putPart(
 		if fields == nil {
 			fields = identity{"PutPart", upload.ID, strconv.Itoa(number), string(body.digests.Md5)}
 		}
-		outcome, err = part.finish(ctx, fields)
+		outcome, err = part.finish(ctx, fields, getUploadOwner(reference))
 	}
 	if err != nil {
-		part.abort(ctx)
+		part.abort(ctx, err)
 		return Part{}, err
 	}
 	stored := cmp.Or(outcome.Object, &protocol.Object{Size: uint64(body.size), Digests: body.digests})
@@ -90,10 +90,15 @@ func (c *Client) putPart(
 func (c *Client) AbortUpload(ctx context.Context, upload Upload) error {
 	reference, err := encodeUpload(upload)
 	if err == nil {
-		_, err = c.mutate(ctx, identity{"AbortUpload", upload.Bucket, upload.Key, upload.ID},
-			newAbortUploadMutation(reference))
+		fields := identity{"AbortUpload", upload.Bucket, upload.Key, upload.ID}
+		_, err = c.mutateInOrder(ctx, fields, getUploadOwner(reference), newAbortUploadMutation(reference))
 	}
 	return exportError(err)
+}
+
+// getUploadOwner names the queue of the mutations that change an upload's parts.
+func getUploadOwner(upload *protocol.UploadReference) *protocol.Owner {
+	return &protocol.Owner{Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId}
 }
 
 func newAbortUploadMutation(upload *protocol.UploadReference) *protocol.Mutation {

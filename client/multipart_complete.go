@@ -19,7 +19,8 @@ func (c *Client) CompleteUpload(
 	if err != nil {
 		return ObjectInfo{}, exportError(err)
 	}
-	outcome, err := c.mutate(ctx, identity{"CompleteUpload", upload.ID, string(command.Digests.Md5)},
+	fields := identity{"CompleteUpload", upload.ID, string(command.Digests.Md5)}
+	outcome, err := c.mutateInOrder(ctx, fields, &protocol.Owner{Bucket: upload.Bucket, Key: upload.Key},
 		&protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{CompleteUpload: command}})
 	if err != nil {
 		return ObjectInfo{}, exportError(err)

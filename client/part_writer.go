@@ -113,7 +113,7 @@ func (w *partWriter) renewLease(ctx context.Context) error {
 // mutateUnderLease sends mutation only under a lease that outlasts its deadline. The refusal for an expired lease
 // would otherwise be the stored outcome of every retry under the same idempotency token.
 func (w *partWriter) mutateUnderLease(
-	ctx context.Context, fields identity, mutation *protocol.Mutation,
+	ctx context.Context, fields identity, owner *protocol.Owner, mutation *protocol.Mutation,
 ) (_ *protocol.Outcome, err error) {
 	if mutation.Request, err = w.client.newRequest(ctx, fields, 0); err != nil {
 		return nil, err
@@ -123,12 +123,13 @@ func (w *partWriter) mutateUnderLease(
 			return nil, err
 		}
 	}
-	return w.client.mutate(ctx, fields, mutation)
+	return w.client.mutateInOrder(ctx, fields, owner, mutation)
 }
 
-// finish makes the written chunks the upload's current part of this number.
-func (w *partWriter) finish(ctx context.Context, fields identity) (*protocol.Outcome, error) {
-	return w.mutateUnderLease(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_FinishPart{
+// finish makes the written chunks the upload's current part of this number. owner is nil for a large put, whose
+// upload has no other writer.
+func (w *partWriter) finish(ctx context.Context, fields identity, owner *protocol.Owner) (*protocol.Outcome, error) {
+	return w.mutateUnderLease(ctx, fields, owner, &protocol.Mutation{Operation: &protocol.Mutation_FinishPart{
 		FinishPart: &protocol.FinishPart{
 			Upload: w.upload, PartId: w.partID, Size: uint64(w.body.size), Digests: w.body.digests,
 		},
@@ -136,16 +137,20 @@ func (w *partWriter) finish(ctx context.Context, fields identity) (*protocol.Out
 }
 
 // abort frees the part's chunks unless it has been finished.
-func (w *partWriter) abort(ctx context.Context) {
+func (w *partWriter) abort(ctx context.Context, failure error) {
 	if w.partID != 0 {
-		w.client.cleanUp(ctx, &protocol.Mutation{Operation: &protocol.Mutation_AbortPart{
+		w.client.cleanUp(ctx, failure, &protocol.Mutation{Operation: &protocol.Mutation_AbortPart{
 			AbortPart: &protocol.AbortPart{Upload: w.upload, PartId: w.partID},
 		}})
 	}
 }
 
-// cleanUp tries to free the chunks of a failed write before its lease expires, also if ctx is done.
-func (c *Client) cleanUp(ctx context.Context, abort *protocol.Mutation) {
+// cleanUp tries to free the chunks of a write that ended with failure before its lease expires, also if ctx is done.
+func (c *Client) cleanUp(ctx context.Context, failure error, abort *protocol.Mutation) {
+	if protocol.IsOutcomeUnknown(failure) {
+		// abort could overtake the write's last mutation, whose refusal would be the outcome of every retry (R5).
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	_, _ = c.mutate(ctx, nil, abort)

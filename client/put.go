@@ -66,15 +66,20 @@ func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
 	case !first.IsLast:
 		return p.writeUpload(ctx, first)
 	case first.Payload == nil:
-		return p.client.mutate(ctx, p.getIdentity(), &protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{
-			PutEmptyObject: &protocol.PutEmptyObject{
-				Bucket: p.bucket, Key: p.key, Digests: p.body.digests, Headers: p.headers, Condition: p.condition,
-			},
-		}})
+		return p.client.mutateInOrder(ctx, p.getIdentity(), p.getOwner(),
+			&protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{
+				PutEmptyObject: &protocol.PutEmptyObject{
+					Bucket: p.bucket, Key: p.key, Digests: p.body.digests, Headers: p.headers, Condition: p.condition,
+				},
+			}})
 	default:
 		defer first.Release()
 		return p.writeSingleChunk(ctx, first.Payload)
 	}
+}
+
+func (p *objectPut) getOwner() *protocol.Owner {
+	return &protocol.Owner{Bucket: p.bucket, Key: p.key}
 }
 
 // getIdentity does not depend on how the body was divided into chunks, which may differ in a repetition.
@@ -87,7 +92,7 @@ func (p *objectPut) getIdentity() identity {
 
 func (p *objectPut) writeSingleChunk(ctx context.Context, payload *buffer.Buffer) (*protocol.Outcome, error) {
 	outcome, chunk, err := p.client.writeChunk(ctx, p.getIdentity(), &protocol.ChunkWrite{
-		Owner: &protocol.Owner{Bucket: p.bucket, Key: p.key}, Headers: p.headers, Condition: p.condition,
+		Owner: p.getOwner(), Headers: p.headers, Condition: p.condition,
 		Digests:         p.body.digests,
 		DescribesObject: p.copyIdentity != nil,
 	}, payload)
@@ -107,7 +112,7 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 	var outcome *protocol.Outcome
 	part := partWriter{client: p.client, upload: upload, number: 1, body: p.body}
 	if err = part.write(ctx, first); err == nil {
-		_, err = part.finish(ctx, nil)
+		_, err = part.finish(ctx, nil, nil)
 	}
 	if err == nil {
 		description := &protocol.Upload{Bucket: p.bucket, Key: p.key, UploadId: upload.UploadId, Headers: p.headers}
@@ -116,7 +121,7 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 		})
 	}
 	if err = protocol.WithoutEffect(err); err == nil {
-		outcome, err = part.mutateUnderLease(ctx, p.getIdentity(),
+		outcome, err = part.mutateUnderLease(ctx, p.getIdentity(), p.getOwner(),
 			&protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{
 				CompleteUpload: &protocol.CompleteUpload{
 					Upload: upload, PartIds: []uint64{part.partID}, Digests: p.body.digests, Condition: p.condition,
@@ -124,9 +129,9 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 			}})
 	}
 	if err != nil {
-		p.client.cleanUp(ctx, newAbortUploadMutation(upload))
+		p.client.cleanUp(ctx, err, newAbortUploadMutation(upload))
 	}
-	if protocol.GetCode(err) == protocol.Code_UPLOAD_NOT_FOUND {
+	if protocol.GetCode(err) == protocol.Code_UPLOAD_NOT_FOUND && !isFromCaller(err) {
 		// The lease expired or the bucket was deleted. The caller knows of no upload.
 		err = protocol.WithCode(protocol.Code_UNAVAILABLE, err)
 	}

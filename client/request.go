@@ -61,10 +61,15 @@ func (c *Client) newRequest(ctx context.Context, fields identity, payloadBytes i
 	return request, nil
 }
 
-// mutate applies mutation at most once, and first derives its Request from fields unless it has one. An outcome other
-// than Code_OK is returned as an error.
-func (c *Client) mutate(
-	ctx context.Context, fields identity, mutation *protocol.Mutation,
+// mutate is mutateInOrder for a mutation that cannot undo a later one.
+func (c *Client) mutate(ctx context.Context, fields identity, mutation *protocol.Mutation) (*protocol.Outcome, error) {
+	return c.mutateInOrder(ctx, fields, nil, mutation)
+}
+
+// mutateInOrder applies mutation at most once, and first derives its Request from fields unless it has one. Once
+// abandoned, it overtakes no later write of owner (R23). An outcome other than Code_OK is returned as an error.
+func (c *Client) mutateInOrder(
+	ctx context.Context, fields identity, owner *protocol.Owner, mutation *protocol.Mutation,
 ) (outcome *protocol.Outcome, err error) {
 	c.limiter.RecordStart(admission.Write)
 	defer func() { c.recordWriteEnd(outcome, err) }()
@@ -76,8 +81,12 @@ func (c *Client) mutate(
 	}
 	var backoff retry.Backoff
 	for {
-		outcome, err = routing.CallLeaderWithTimeout(ctx, c.router, protocol.MethodMutate, mutation,
-			chunkio.ComputeRequestTimeout(0))
+		if owner != nil {
+			outcome, err = routing.MutateInOrder(ctx, c.router, owner, mutation, protocol.BaseRequestTimeout)
+		} else {
+			outcome, err = routing.CallLeaderWithTimeout(ctx, c.router, protocol.MethodMutate, mutation,
+				protocol.BaseRequestTimeout)
+		}
 		if err == nil {
 			return outcome, getOutcomeError(outcome)
 		}

@@ -1,7 +1,7 @@
 //go:build deployment
 
-// Package deployment tests what an operator installs and looks at. Besides Go it needs bash, git, chromium, promtool
-// and systemd-analyze on the PATH.
+// Package deployment tests what an operator installs and looks at. Besides Go it needs bash, git, chromium, nginx,
+// promtool and systemd-analyze on the PATH.
 package deployment
 
 import (

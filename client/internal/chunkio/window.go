@@ -2,12 +2,14 @@ package chunkio
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zalvora/zalstore/client/internal/memory"
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/base/disconnect"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -42,7 +44,7 @@ func (w *window) runWrite(ctx context.Context, size int, write func() error) err
 		return protocol.WithoutEffect(*outage)
 	}
 	err := write()
-	if ctx.Err() == nil && isOutage(protocol.GetCode(err)) {
+	if ctx.Err() == nil && isOutage(err) {
 		w.outage.Store(new(err))
 	} else if err == nil && w.outage.Load() != nil {
 		w.outage.Store(nil)
@@ -50,7 +52,11 @@ func (w *window) runWrite(ctx context.Context, size int, write func() error) err
 	return err
 }
 
-func isOutage(code protocol.Code) bool {
+func isOutage(err error) bool {
+	if errors.Is(err, disconnect.ErrDisconnected) {
+		return false
+	}
+	code := protocol.GetCode(err)
 	return code == protocol.Code_UNAVAILABLE || code == protocol.Code_TOO_FEW_VOLUMES ||
 		code == protocol.Code_OUTCOME_UNKNOWN
 }

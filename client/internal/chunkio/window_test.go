@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client/internal/memory"
+	"github.com/zalvora/zalstore/internal/base/disconnect"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -53,5 +54,12 @@ func TestOutageFailsQueuedWritesWithoutEffectButNotLaterOnes(t *testing.T) {
 
 		codes, _ = runBurst(t, w, windowBytes, nil)
 		require.Zero(t, codes)
+	})
+}
+
+func TestDisconnectOfOneSenderFailsNoQueuedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, durations := runBurst(t, newWindow(), windowBytes, protocol.WithoutEffect(disconnect.ErrDisconnected))
+		require.Equal(t, [3]time.Duration{time.Second, 2 * time.Second, 3 * time.Second}, durations)
 	})
 }

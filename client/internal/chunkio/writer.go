@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/base/disconnect"
 	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
@@ -164,7 +165,12 @@ func (w *chunkWrite) followsAdmittedChunk() bool {
 func (w *chunkWrite) runTransaction(ctx context.Context, placement *protocol.BeginResponse) (*protocol.Outcome, error) {
 	w.writer.keepalives.add(placement.TransactionId)
 	defer w.writer.keepalives.remove(placement.TransactionId)
-	votes, err := w.stage(ctx, placement)
+	// The transaction is the write's position, and the leader commits any 3 staged replicas by itself (R23).
+	var votes []*protocol.Vote
+	err := disconnect.Check(ctx)
+	if err == nil {
+		votes, err = w.stage(ctx, placement)
+	}
 	if err != nil {
 		routing.NotifyLeader(w.writer.router, protocol.MethodAbort, &protocol.Abort{
 			TransactionId: placement.TransactionId,
