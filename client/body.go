@@ -4,15 +4,33 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
+	"time"
 
 	"github.com/zalvora/zalstore/client/internal/admission"
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// bodyRequest identifies the write of a body under an idempotency token.
+type bodyRequest struct {
+	fields identity
+	// isCopy means that fields names the source. Otherwise the MD5 of the content completes the identity, and fields
+	// alone is that of a link to it.
+	isCopy  bool
+	renewer *outcomeRenewer
+}
+
+// startContentRequest returns the request of a put or a part. The caller stops its renewer.
+func (c *Client) startContentRequest(ctx context.Context, fields ...string) bodyRequest {
+	return bodyRequest{fields: fields, renewer: c.startRenewals(ctx, fields)}
+}
+
 // putBody is the content of an object or a part, together with the caller's checks of it.
 type putBody struct {
+	request     bodyRequest
 	splitter    *splitter.Splitter
+	chunkCount  int
 	expectedMD5 []byte
 	verify      func() (Checksum, error)
 	// size and digests are set once readChunk has returned the last chunk.
@@ -21,7 +39,7 @@ type putBody struct {
 }
 
 // openBody admits a write. The caller closes the result.
-func (c *Client) openBody(reader io.Reader, options PutOptions) (*putBody, error) {
+func (c *Client) openBody(request bodyRequest, reader io.Reader, options PutOptions) (*putBody, error) {
 	if options.Size < 0 {
 		return nil, newErrorf(ErrInvalidArgument, "size %d is negative", options.Size)
 	}
@@ -37,7 +55,7 @@ func (c *Client) openBody(reader io.Reader, options PutOptions) (*putBody, error
 	}
 	return &putBody{
 		splitter: c.allocator.NewSplitter(reader, options.Size, options.Tee), expectedMD5: options.ExpectedMD5,
-		verify: options.Verify,
+		verify: options.Verify, request: request,
 	}, nil
 }
 
@@ -51,13 +69,38 @@ func (b *putBody) readChunk(ctx context.Context) (*splitter.Chunk, error) {
 	if err != nil {
 		return nil, protocol.WithoutEffect(err)
 	}
-	if chunk.IsLast {
-		if err := b.checkDigests(); err != nil {
-			chunk.Release()
-			return nil, err
-		}
+	if b.chunkCount++; !chunk.IsLast {
+		return chunk, nil
+	}
+	if err = b.checkDigests(); err == nil {
+		err = b.prepareOutcome(ctx)
+	}
+	if err != nil {
+		chunk.Release()
+		return nil, err
 	}
 	return chunk, nil
+}
+
+// getIdentity does not depend on how the body was divided into chunks, which may differ in a repetition.
+func (b *putBody) getIdentity() identity {
+	if b.request.isCopy {
+		return b.request.fields
+	}
+	return append(slices.Clip(b.request.fields), string(b.digests.Md5))
+}
+
+// prepareOutcome checks that a slow write can still find an earlier outcome, and lets a slow repetition find its own.
+// A body of one chunk that arrived quickly costs no call.
+func (b *putBody) prepareOutcome(ctx context.Context) error {
+	renewer := b.request.renewer
+	if renewer == nil || b.chunkCount == 1 && time.Since(renewer.startTime) < outcomeRenewalInterval {
+		return nil
+	}
+	if err := renewer.checkRenewals(); err != nil || b.request.isCopy {
+		return err
+	}
+	return renewer.client.storeLink(ctx, b.request.fields, b.getIdentity())
 }
 
 func (b *putBody) checkDigests() error {

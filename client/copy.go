@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strconv"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -15,38 +14,73 @@ const maxCopyAttempts = 8
 // nothing with its source. It keeps the source's headers if options.Headers is nil, and the source's checksum if
 // options.Verify is nil and that checksum covers exactly the copied content. options.Size is ignored.
 //
-// A copy of a key onto itself, which changes its headers, never restores content that was replaced or deleted
-// meanwhile.
+// A copy of a key onto itself, which changes its headers, never restores a version that was replaced or deleted
+// meanwhile. It starts over instead, after calling the Reset method of options.Tee, or fails with [ErrUnavailable] if
+// that has none. At cluster version 0 it recognizes a version only by its ETag.
 func (c *Client) Copy(
 	ctx context.Context, bucket, key string, source CopySource, options *PutOptions,
 ) (ObjectInfo, error) {
-	putOptions := getOptions(options)
-	for attempt := range maxCopyAttempts {
-		// A conflict is the final outcome of its attempt, so each attempt is a request of its own.
-		fields := source.getIdentity("Copy", bucket, key, strconv.Itoa(attempt))
-		info, err := c.copyVersion(ctx, fields, bucket, key, source, putOptions)
-		_, isSourceRefusal := errors.AsType[sourceRefusalError](err)
-		isConflict := protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED && !isSourceRefusal
-		if !isConflict || !source.isInPlace(bucket, key, putOptions.Condition) {
-			return info, err
+	job := objectCopy{client: c, bucket: bucket, key: key, source: source, options: getOptions(options)}
+	// A conflict is the final outcome of its attempt, so each attempt is a request of its own.
+	attempts := []identity{source.getIdentity("Copy", bucket, key, "0")}
+	for job.isInPlace() && len(attempts) < maxCopyAttempts {
+		attempts = append(attempts, source.getIdentity("Copy", bucket, key, strconv.Itoa(len(attempts))))
+	}
+	renewer := c.startRenewals(ctx, attempts...)
+	defer renewer.stop()
+	for _, fields := range attempts {
+		info, err := job.runAttempt(ctx, bodyRequest{fields: fields, isCopy: true, renewer: renewer})
+		if !job.isConflict(err) {
+			return info, exportError(err)
 		}
 	}
 	return ObjectInfo{}, newErrorf(ErrUnavailable,
 		"key %q changed during each of %d attempts to copy it onto itself", key, maxCopyAttempts)
 }
 
-func (c *Client) copyVersion(
-	ctx context.Context, fields identity, bucket, key string, source CopySource, options PutOptions,
-) (ObjectInfo, error) {
-	object, err := c.Get(ctx, source.Bucket, source.Key, source.getOptions())
+// objectCopy is one call of Copy.
+type objectCopy struct {
+	client      *Client
+	bucket, key string
+	source      CopySource
+	options     PutOptions
+	// hasUsedTee means that an earlier attempt may have written to options.Tee.
+	hasUsedTee bool
+}
+
+func (j *objectCopy) isInPlace() bool {
+	return j.bucket == j.source.Bucket && j.key == j.source.Key
+}
+
+// isGuardedByETag reports whether the caller's condition leaves room for the source's ETag.
+func (j *objectCopy) isGuardedByETag() bool {
+	return j.options.Condition == Condition{} || j.options.Condition == Condition{IfMatch: "*"}
+}
+
+// isConflict reports whether err is the refusal of the condition that newCondition adds to the caller's.
+func (j *objectCopy) isConflict(err error) bool {
+	_, isSourceRefusal := errors.AsType[sourceRefusalError](err)
+	if !j.isInPlace() || isSourceRefusal || isFromCaller(err) {
+		return false
+	}
+	code := protocol.GetCode(err)
+	return code == protocol.Code_VERSION_CHANGED || code == protocol.Code_PRECONDITION_FAILED && j.isGuardedByETag()
+}
+
+func (j *objectCopy) runAttempt(ctx context.Context, request bodyRequest) (ObjectInfo, error) {
+	if err := j.prepareTee(ctx, request.fields); err != nil {
+		return ObjectInfo{}, err
+	}
+	object, err := j.client.Get(ctx, j.source.Bucket, j.source.Key, j.source.getOptions())
 	if err != nil {
-		stored, err := c.refuseCopy(ctx, fields, err)
+		stored, err := j.client.refuseCopy(ctx, request.fields, err)
 		if err != nil {
 			return ObjectInfo{}, err
 		}
-		return decodeObject(key, stored), nil
+		return decodeObject(j.key, stored), nil
 	}
 	defer object.Close()
+	options := j.options
 	options.Size = object.Length
 	if options.Headers == nil {
 		options.Headers = object.Headers
@@ -54,11 +88,54 @@ func (c *Client) copyVersion(
 	if options.Verify == nil && object.Length == object.Size && !object.Checksum.IsComposite {
 		options.Verify = func() (Checksum, error) { return object.Checksum, nil }
 	}
-	if source.isInPlace(bucket, key, options.Condition) {
-		options.Condition.IfMatch = object.ETag
+	condition, err := j.newCondition(ctx, object)
+	if err != nil {
+		return ObjectInfo{}, err
 	}
-	info, err := c.put(ctx, fields, bucket, key, object, options)
-	return info, exportError(err)
+	j.hasUsedTee = true
+	return j.client.put(ctx, request, j.bucket, j.key, object, options, condition)
+}
+
+// prepareTee returns nil if options.Tee is ready to receive the content of the attempt that fields identifies.
+func (j *objectCopy) prepareTee(ctx context.Context, fields identity) error {
+	resetter, canReset := j.options.Tee.(interface{ Reset() })
+	switch token := getIdempotencyToken(ctx); {
+	case j.options.Tee == nil || !j.isInPlace():
+	case canReset && j.hasUsedTee:
+		resetter.Reset()
+	case j.hasUsedTee:
+		return newErrorf(ErrUnavailable,
+			"key %q changed while it was copied onto itself, and the Tee of type %T has no Reset method", j.key,
+			j.options.Tee)
+	case !canReset && token != "":
+		// Every repetition would otherwise use up its Tee on the attempt that had the first conflict.
+		outcome, err := j.client.renewOutcome(ctx, fields.deriveRequestID(token))
+		if outcome != nil && j.isConflict(getOutcomeError(outcome)) {
+			return getOutcomeError(outcome)
+		}
+		return err
+	}
+	return nil
+}
+
+// newCondition returns the caller's condition. For a copy in place, it also requires that the key still has source.
+func (j *objectCopy) newCondition(ctx context.Context, source *Object) (*protocol.Condition, error) {
+	condition := encodeCondition(j.options.Condition)
+	if !j.isInPlace() {
+		return condition, nil
+	}
+	switch clusterVersion, err := j.client.router.GetClusterVersion(ctx); {
+	case err != nil:
+		return nil, err
+	case clusterVersion >= protocol.ClusterVersion1 && source.version != 0:
+		return &protocol.Condition{
+			IfMatch: condition.GetIfMatch(), IfAbsent: condition.GetIfAbsent(), IfVersion: source.version,
+		}, nil
+	case j.isGuardedByETag():
+		return &protocol.Condition{IfMatch: source.ETag}, nil
+	default:
+		return condition, nil
+	}
 }
 
 // CopyPart is [Client.PutPart] with one version of source as the body. options.Size is ignored.
@@ -66,6 +143,8 @@ func (c *Client) CopyPart(
 	ctx context.Context, upload Upload, number int, source CopySource, options *PutOptions,
 ) (Part, error) {
 	fields := source.getIdentity("CopyPart", upload.ID, strconv.Itoa(number))
+	request := bodyRequest{fields: fields, isCopy: true, renewer: c.startRenewals(ctx, fields)}
+	defer request.renewer.stop()
 	object, err := c.Get(ctx, source.Bucket, source.Key, source.getOptions())
 	if err != nil {
 		stored, err := c.refuseCopy(ctx, fields, err)
@@ -80,53 +159,6 @@ func (c *Client) CopyPart(
 	defer object.Close()
 	putOptions := getOptions(options)
 	putOptions.Size = object.Length
-	part, err := c.putPart(ctx, fields, upload, number, object, putOptions)
+	part, err := c.putPart(ctx, request, upload, number, object, putOptions)
 	return part, exportError(err)
-}
-
-// refuseCopy ends a copy whose source could not be opened because of sourceError. Under an idempotency token, another
-// attempt may have applied or still be under way, so the log decides: the result is what that attempt stored, or an
-// error.
-func (c *Client) refuseCopy(ctx context.Context, fields identity, sourceError error) (*protocol.Object, error) {
-	code := getSourceRefusalCode(sourceError)
-	if code == protocol.Code_OK || getIdempotencyToken(ctx) == "" {
-		return nil, sourceError
-	}
-	outcome, err := c.mutate(ctx, fields, protocol.NewSourceRefusal(code))
-	if outcome.IsSourceRefusal() {
-		return nil, sourceError
-	}
-	return outcome.GetObject(), exportError(err)
-}
-
-// getSourceRefusalCode returns Code_OK unless err is a final answer that depends on the state of the source.
-func getSourceRefusalCode(err error) protocol.Code {
-	_, isFromCallback := errors.AsType[callbackError](err)
-	switch {
-	case isFromCallback:
-		return protocol.Code_PRECONDITION_FAILED
-	case errors.Is(err, ErrBucketNotFound):
-		return protocol.Code_BUCKET_NOT_FOUND
-	case errors.Is(err, ErrKeyNotFound):
-		return protocol.Code_KEY_NOT_FOUND
-	case errors.Is(err, ErrInvalidRange):
-		return protocol.Code_INVALID_ARGUMENT
-	default:
-		return protocol.Code_OK
-	}
-}
-
-// isInPlace reports whether a copy to key replaces its own source without a condition on the source's version.
-func (s CopySource) isInPlace(bucket, key string, condition Condition) bool {
-	return bucket == s.Bucket && key == s.Key && (condition == Condition{} || condition == Condition{IfMatch: "*"})
-}
-
-// getIdentity appends the source to fields. It omits the content, which may change between repetitions.
-func (s CopySource) getIdentity(fields ...string) identity {
-	return append(fields, s.Bucket, s.Key, fmt.Sprint(s.Offset, s.Length, s.PartNumber))
-}
-
-func (s CopySource) getOptions() *GetOptions {
-	s.OmitContent = false
-	return &s.GetOptions
 }

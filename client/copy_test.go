@@ -2,8 +2,11 @@ package client_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -34,6 +37,7 @@ func TestCopyIsIndependentOfItsSource(t *testing.T) {
 func TestCopyInPlaceDoesNotUndoAConcurrentMutation(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		copyDuring := func(mutate func()) error {
+			mutate = sync.OnceFunc(mutate)
 			_, err := store.Copy(t.Context(), bucket, "key", client.CopySource{Bucket: bucket, Key: "key"},
 				&client.PutOptions{
 					Verify: func() (client.Checksum, error) {
@@ -98,9 +102,10 @@ func TestRepeatedCopyInPlaceReturnsTheFirstResult(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		ctx, source := client.WithIdempotencyToken(t.Context(), "token"), client.CopySource{Bucket: bucket, Key: "key"}
 		store.putContent("key", []byte("old"))
+		overwrite := sync.OnceFunc(func() { store.putContent("key", []byte("new")) })
 		expected, err := store.Copy(ctx, bucket, "key", source,
 			&client.PutOptions{Verify: func() (client.Checksum, error) {
-				store.putContent("key", []byte("new")) // The first attempt conflicts with this put.
+				overwrite() // The first attempt conflicts with this put.
 				return client.Checksum{}, nil
 			}})
 		require.NoError(t, err)
@@ -131,5 +136,77 @@ func TestCopyThatItsSourceRefusedNeverApplies(t *testing.T) {
 		source.Check = nil
 		_, err = store.Copy(ctx, bucket, source.Key, source, nil)
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+	})
+}
+
+// newChangingSource returns the source "key", for which change runs once between the copy's lookup and its commit.
+func newChangingSource(change func()) client.CopySource {
+	source, changeOnce := client.CopySource{Bucket: bucket, Key: "key"}, sync.OnceFunc(change)
+	source.Check = func(client.ObjectInfo) error {
+		changeOnce()
+		return nil
+	}
+	return source
+}
+
+func TestCopyInPlaceKeepsAConcurrentChangeOfHeaders(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		for _, size := range []int{0, 1000, videoBytes} {
+			content := generateContent(size)
+			putWithOwner := func(owner string) {
+				options := &client.PutOptions{Headers: map[string]string{"owner": owner}}
+				_, err := store.Put(t.Context(), bucket, "key", bytes.NewReader(content), options)
+				require.NoError(t, err)
+			}
+			for _, etag := range []string{"", "*", computeETag(content)} {
+				putWithOwner("old")
+				_, err := store.Copy(t.Context(), bucket, "key", newChangingSource(func() { putWithOwner("new") }),
+					&client.PutOptions{Condition: client.Condition{IfMatch: etag}})
+				require.NoError(t, err)
+				info, err := store.Head(t.Context(), bucket, "key")
+				require.NoError(t, err)
+				require.Equal(t, "new", info.Headers["owner"], "size %d, IfMatch %q", size, etag)
+			}
+		}
+	})
+}
+
+func TestConditionalCopyInPlaceRestoresNoReplacedVersion(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.putContent("key", []byte("old"))
+		source := newChangingSource(func() { store.putContent("key", []byte("new")) })
+		_, err := store.Copy(t.Context(), bucket, "key", source,
+			&client.PutOptions{Condition: client.Condition{IfMatch: computeETag([]byte("new"))}})
+		require.NoError(t, err)
+		store.requireContent("key", []byte("new"))
+
+		source = newChangingSource(func() { require.NoError(t, store.Delete(t.Context(), bucket, "key", nil)) })
+		_, err = store.Copy(t.Context(), bucket, "key", source, &client.PutOptions{
+			Condition: client.Condition{IfAbsent: true},
+		})
+		require.ErrorIs(t, err, client.ErrKeyNotFound)
+		store.requireAbsent("key")
+	})
+}
+
+func TestCopyInPlaceWritesOnlyOneVersionToATeeWithoutReset(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.putContent("key", []byte("old"))
+		ctx := client.WithIdempotencyToken(t.Context(), "token")
+		source := newChangingSource(func() { store.putContent("key", []byte("new")) })
+		copyWithChecksum := func() (client.ObjectInfo, error) {
+			hash := sha256.New()
+			return store.Copy(ctx, bucket, "key", source, &client.PutOptions{
+				Tee: io.MultiWriter(hash),
+				Verify: func() (client.Checksum, error) {
+					return client.Checksum{Algorithm: "SHA256", Value: hash.Sum(nil)}, nil
+				},
+			})
+		}
+		_, err := copyWithChecksum()
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		info, err := copyWithChecksum()
+		require.NoError(t, err)
+		require.Equal(t, sha256.Sum256([]byte("new")), [sha256.Size]byte(info.Checksum.Value))
 	})
 }

@@ -80,7 +80,8 @@ func (c *Client) openObject(ctx context.Context, request *protocol.LookupRequest
 	*object = Object{
 		ObjectInfo: decodeObjectInto(object.Headers, request.Key, response.Object),
 		Offset:     int64(response.RangeOffset), Length: int64(response.RangeLength),
-		Parts: convertSlice(response.Parts, decodePart), PartChecksum: decodeChecksum(response.PartDigests),
+		Parts: convertSlice(response.Parts, decodePart), version: response.Object.Version,
+		PartChecksum: decodeChecksum(response.PartDigests),
 	}
 	if options.Check != nil {
 		if err := options.Check(object.ObjectInfo); err != nil {

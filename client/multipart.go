@@ -43,13 +43,14 @@ func (c *Client) createUpload(
 func (c *Client) PutPart(
 	ctx context.Context, upload Upload, number int, body io.Reader, options *PutOptions,
 ) (Part, error) {
-	part, err := c.putPart(ctx, nil, upload, number, body, getOptions(options))
+	request := c.startContentRequest(ctx, "PutPart", upload.ID, strconv.Itoa(number))
+	defer request.renewer.stop()
+	part, err := c.putPart(ctx, request, upload, number, body, getOptions(options))
 	return part, exportError(err)
 }
 
-// putPart identifies the request by its content if fields is nil.
 func (c *Client) putPart(
-	ctx context.Context, fields identity, upload Upload, number int, reader io.Reader, options PutOptions,
+	ctx context.Context, request bodyRequest, upload Upload, number int, reader io.Reader, options PutOptions,
 ) (Part, error) {
 	reference, err := encodeUpload(upload)
 	if err = cmp.Or(validatePartNumber(number), err); err != nil {
@@ -59,7 +60,7 @@ func (c *Client) putPart(
 		return Part{}, newErrorf(ErrInvalidArgument, "part %d has %d headers and the condition %+v, expected neither",
 			number, len(options.Headers), options.Condition)
 	}
-	body, err := c.openBody(reader, options)
+	body, err := c.openBody(request, reader, options)
 	if err != nil {
 		return Part{}, err
 	}
@@ -71,10 +72,7 @@ func (c *Client) putPart(
 	var outcome *protocol.Outcome
 	part := partWriter{client: c, upload: reference, number: uint32(number), body: body}
 	if err = part.write(ctx, first); err == nil {
-		if fields == nil {
-			fields = identity{"PutPart", upload.ID, strconv.Itoa(number), string(body.digests.Md5)}
-		}
-		outcome, err = part.finish(ctx, fields, getUploadOwner(reference))
+		outcome, err = part.finish(ctx, body.getIdentity(), getUploadOwner(reference))
 	}
 	if err != nil {
 		part.abort(ctx, err)

@@ -14,6 +14,7 @@ type Object struct {
 	// PartChecksum is that of the part of a multipart object that GetOptions.PartNumber selects, if it has one.
 	PartChecksum Checksum
 
+	version uint64
 	// download is the zero value if there is nothing to read.
 	download download
 	current  segment

@@ -15,7 +15,9 @@ import (
 // Put stores body, up to its io.EOF, as the new version of key. The version becomes visible atomically, and only if
 // the whole body has been read and verified. An error of body is returned wrapped. A nil body is empty.
 func (c *Client) Put(ctx context.Context, bucket, key string, body io.Reader, options *PutOptions) (ObjectInfo, error) {
-	info, err := c.put(ctx, nil, bucket, key, body, getOptions(options))
+	request, settings := c.startContentRequest(ctx, "Put", bucket, key), getOptions(options)
+	defer request.renewer.stop()
+	info, err := c.put(ctx, request, bucket, key, body, settings, encodeCondition(settings.Condition))
 	return info, exportError(err)
 }
 
@@ -26,26 +28,23 @@ type objectPut struct {
 	headers     []*protocol.Header
 	condition   *protocol.Condition
 	body        *putBody
-	// copyIdentity is nil unless the body is the source of a copy.
-	copyIdentity identity
 }
 
+// put uses condition instead of options.Condition.
 func (c *Client) put(
-	ctx context.Context, copyIdentity identity, bucket, key string, reader io.Reader, options PutOptions,
+	ctx context.Context, request bodyRequest, bucket, key string, reader io.Reader, options PutOptions,
+	condition *protocol.Condition,
 ) (ObjectInfo, error) {
 	headers, err := encodeHeaders(options.Headers)
 	if err = cmp.Or(validateObjectName(bucket, key), err); err != nil {
 		return ObjectInfo{}, err
 	}
-	body, err := c.openBody(reader, options)
+	body, err := c.openBody(request, reader, options)
 	if err != nil {
 		return ObjectInfo{}, err
 	}
 	defer body.close()
-	put := objectPut{
-		client: c, bucket: bucket, key: key, headers: headers, condition: encodeCondition(options.Condition),
-		body: body, copyIdentity: copyIdentity,
-	}
+	put := objectPut{client: c, bucket: bucket, key: key, headers: headers, condition: condition, body: body}
 	outcome, err := put.run(ctx)
 	if err != nil {
 		return ObjectInfo{}, err
@@ -66,7 +65,7 @@ func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
 	case !first.IsLast:
 		return p.writeUpload(ctx, first)
 	case first.Payload == nil:
-		return p.client.mutateInOrder(ctx, p.getIdentity(), p.getOwner(),
+		return p.client.mutateInOrder(ctx, p.body.getIdentity(), p.getOwner(),
 			&protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{
 				PutEmptyObject: &protocol.PutEmptyObject{
 					Bucket: p.bucket, Key: p.key, Digests: p.body.digests, Headers: p.headers, Condition: p.condition,
@@ -82,19 +81,11 @@ func (p *objectPut) getOwner() *protocol.Owner {
 	return &protocol.Owner{Bucket: p.bucket, Key: p.key}
 }
 
-// getIdentity does not depend on how the body was divided into chunks, which may differ in a repetition.
-func (p *objectPut) getIdentity() identity {
-	if p.copyIdentity != nil {
-		return p.copyIdentity
-	}
-	return identity{"Put", p.bucket, p.key, string(p.body.digests.Md5)}
-}
-
 func (p *objectPut) writeSingleChunk(ctx context.Context, payload *buffer.Buffer) (*protocol.Outcome, error) {
-	outcome, chunk, err := p.client.writeChunk(ctx, p.getIdentity(), &protocol.ChunkWrite{
+	outcome, chunk, err := p.client.writeChunk(ctx, p.body.getIdentity(), &protocol.ChunkWrite{
 		Owner: p.getOwner(), Headers: p.headers, Condition: p.condition,
 		Digests:         p.body.digests,
-		DescribesObject: p.copyIdentity != nil,
+		DescribesObject: p.body.request.isCopy,
 	}, payload)
 	if err == nil {
 		p.client.cache.Add(chunk, payload) // New photos are the likeliest to be read.
@@ -121,7 +112,7 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 		})
 	}
 	if err = protocol.WithoutEffect(err); err == nil {
-		outcome, err = part.mutateUnderLease(ctx, p.getIdentity(), p.getOwner(),
+		outcome, err = part.mutateUnderLease(ctx, p.body.getIdentity(), p.getOwner(),
 			&protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{
 				CompleteUpload: &protocol.CompleteUpload{
 					Upload: upload, PartIds: []uint64{part.partID}, Digests: p.body.digests, Condition: p.condition,

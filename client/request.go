@@ -20,6 +20,9 @@ type idempotencyTokenKey struct{}
 // one request: a repetition, through any Client, returns the first result and changes nothing. This makes it safe to
 // retry after [ErrOutcomeUnknown]. Results are kept for 15 minutes. Use a new token for each intended change.
 // For a copy, the name and range of its source take the place of the content.
+//
+// Only the first minute that a repetition spends on its body counts towards the 15 minutes, unless the first attempt
+// was a put or a part of at most 8 MiB that took less than a minute.
 func WithIdempotencyToken(ctx context.Context, token string) context.Context {
 	return context.WithValue(ctx, idempotencyTokenKey{}, token)
 }
@@ -59,6 +62,18 @@ func (c *Client) newRequest(ctx context.Context, fields identity, payloadBytes i
 		_, _ = rand.Read(request.Id) // It never fails.
 	}
 	return request, nil
+}
+
+// newTokenRequest returns a request whose outcome is kept for at least timeout, and which can apply for as long.
+func (c *Client) newTokenRequest(ctx context.Context, id []byte, timeout time.Duration) (*protocol.Request, error) {
+	logTime, err := c.router.GetLogTime(ctx)
+	if err != nil {
+		return nil, protocol.WithoutEffect(err)
+	}
+	return &protocol.Request{
+		Id: id, DeadlineLogTime: logTime + timeout.Milliseconds(), HasIdempotencyToken: true,
+		SupportedVersion: protocol.SupportedClusterVersion,
+	}, nil
 }
 
 // mutate is mutateInOrder for a mutation that cannot undo a later one.

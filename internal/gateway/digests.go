@@ -103,6 +103,16 @@ func (d *digests) Write(content []byte) (int, error) {
 	return len(content), nil
 }
 
+// Reset lets a copy start over with another version of its source.
+func (d *digests) Reset() {
+	if d.sha256 != nil {
+		d.sha256.Reset()
+	}
+	if d.checksum != nil {
+		d.checksum.Reset()
+	}
+}
+
 // verify runs after the last Write and returns the checksum to store.
 func (d *digests) verify() (_ client.Checksum, err error) {
 	if d.sha256 != nil {

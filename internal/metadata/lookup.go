@@ -97,7 +97,7 @@ func newLookupResponse(
 		return nil, protocol.Errorf(protocol.Code_INTERNAL, "headers of key %q: %v", request.Key, err)
 	}
 	response := &protocol.LookupResponse{Object: object.ToMessage()}
-	response.Object.Headers = headers
+	response.Object.Headers, response.Object.Version = headers, object.GetVersion()
 	if request.PartNumber != 0 {
 		response.RangeOffset, response.RangeLength = selectPart(partSizes, request.PartNumber)
 	} else {

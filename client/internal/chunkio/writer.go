@@ -129,12 +129,16 @@ func (w *chunkWrite) hasExpired() bool {
 }
 
 func (w *chunkWrite) begin(ctx context.Context) (*protocol.BeginResponse, error) {
+	method := protocol.MethodBegin
+	if w.description.Condition.GetIfVersion() != 0 {
+		method = protocol.MethodBeginAtVersion1
+	}
 	for {
 		avoidedVolumeIDs := mergeVolumeIDs(w.writer.avoided.list(), w.failedVolumeIDs...)
 		request := &protocol.BeginRequest{
 			Write: w.description, AvoidedVolumeIds: avoidedVolumeIDs, RetryCount: w.retryCount,
 		}
-		placement, err := routing.CallLeaderWithTimeout(ctx, w.writer.router, protocol.MethodBegin, request,
+		placement, err := routing.CallLeaderWithTimeout(ctx, w.writer.router, method, request,
 			protocol.BaseRequestTimeout)
 		if !w.shouldRepeatBegin(protocol.GetCode(err)) {
 			return placement, err

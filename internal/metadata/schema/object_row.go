@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -127,6 +129,20 @@ func (o *ObjectRow) DecodeHeaders() ([]*protocol.Header, error) {
 	return headers, d.err
 }
 
+// GetVersion returns the Object.version of a lookup, which is 0 only for an absent object.
+func (o *ObjectRow) GetVersion() uint64 {
+	if o.Kind == ObjectEmpty {
+		// The row stores no ID. Versions with equal rows differ in nothing that a client can read.
+		return xxh3.Hash(o.AppendTo(nil)) | 1<<63
+	}
+	return o.getStoredID()
+}
+
+func (o *ObjectRow) getStoredID() uint64 {
+	// At most one of the two IDs is set. Read as a transaction ID, an upload ID has term 0, which no leader has.
+	return uint64(o.Chunk.WriteID) | o.UploadID
+}
+
 // ToMessage returns the object without key and headers. The result shares no memory with the row, and takes one
 // allocation for an MD5 and a CRC.
 func (o *ObjectRow) ToMessage() *protocol.Object {
@@ -139,8 +155,7 @@ func (o *ObjectRow) ToMessage() *protocol.Object {
 	digests, object := &storage.digests, &storage.object
 	digests.Md5, digests.Checksum = digestBytes[:len(o.MD5):len(o.MD5)], digestBytes[len(o.MD5):]
 	digests.ChecksumAlgorithm, digests.ChecksumIsComposite = o.checksumAlgorithm, o.checksumIsComposite
-	// At most one of the two IDs is set. Read as a transaction ID, an upload ID has term 0, which no leader has.
-	object.Version = uint64(o.Chunk.WriteID) | o.UploadID
+	object.Version = o.getStoredID()
 	object.Size, object.ModifiedUnixMs, object.PartCount = o.Size, o.modifiedUnixMillis, o.PartCount
 	object.Digests = digests
 	return object

@@ -30,6 +30,10 @@ func (m *Machine) replaceObject(
 	if refusal := checkCondition(name, &previous, condition); refusal != nil {
 		return refusal
 	}
+	if expected := condition.GetIfVersion(); expected != 0 && previous.GetVersion() != expected {
+		return newRefusal(protocol.Code_VERSION_CHANGED, "key %q has version %016x, expected %016x",
+			name.Key, previous.GetVersion(), expected)
+	}
 	m.abortPredecessors(name, writerID)
 	switch {
 	case previous.Kind == schema.ObjectAbsent && object.Kind == schema.ObjectAbsent:

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// refuseCopy ends a copy whose source could not be opened because of sourceError. Under an idempotency token, another
+// attempt may have applied or still be under way, so the log decides: the result is what that attempt stored, or an
+// error.
+func (c *Client) refuseCopy(ctx context.Context, fields identity, sourceError error) (*protocol.Object, error) {
+	code := getSourceRefusalCode(sourceError)
+	if code == protocol.Code_OK || getIdempotencyToken(ctx) == "" {
+		return nil, sourceError
+	}
+	outcome, err := c.mutate(ctx, fields, protocol.NewSourceRefusal(code))
+	if outcome.IsSourceRefusal() {
+		return nil, sourceError
+	}
+	return outcome.GetObject(), exportError(err)
+}
+
+// getSourceRefusalCode returns Code_OK unless err is a final answer that depends on the state of the source.
+func getSourceRefusalCode(err error) protocol.Code {
+	_, isFromCallback := errors.AsType[callbackError](err)
+	switch {
+	case isFromCallback:
+		return protocol.Code_PRECONDITION_FAILED
+	case errors.Is(err, ErrBucketNotFound):
+		return protocol.Code_BUCKET_NOT_FOUND
+	case errors.Is(err, ErrKeyNotFound):
+		return protocol.Code_KEY_NOT_FOUND
+	case errors.Is(err, ErrInvalidRange):
+		return protocol.Code_INVALID_ARGUMENT
+	default:
+		return protocol.Code_OK
+	}
+}
+
+// getIdentity appends the source to fields. It omits the content, which may change between repetitions.
+func (s CopySource) getIdentity(fields ...string) identity {
+	return append(fields, s.Bucket, s.Key, fmt.Sprint(s.Offset, s.Length, s.PartNumber))
+}
+
+func (s CopySource) getOptions() *GetOptions {
+	s.OmitContent = false
+	return &s.GetOptions
+}
