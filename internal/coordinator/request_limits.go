@@ -28,6 +28,8 @@ func (l *leadership) checkRequest(message rpc.Message) error {
 		request = message.Request
 	case *protocol.Mutation:
 		request = message.Request
+	case *protocol.PositionedMutation:
+		request = message.Mutation.GetRequest()
 	case *protocol.RegisterVolume:
 		return checkRegistrationLimits(message, l.proposer.GetTerm())
 	default:
