@@ -29,7 +29,7 @@ type logState struct {
 	Sequence uint64
 	// UnauditedLossCount counts the losses of replicas that no registration has reported yet.
 	UnauditedLossCount uint64
-	ScrubCursor        protocol.TransactionID
+	_                  uint64
 	// Every record with a later sequence starts at or after this segment and offset.
 	TailSegmentID uint32
 	TailOffset    uint32
@@ -63,20 +63,6 @@ func (s *Store) decodeMetadata(metadata []byte) (unscanned []*segment, err error
 		}
 	}
 	return unscanned, nil
-}
-
-// GetScrubCursor returns the last argument of SetScrubCursor, or an earlier one after a crash.
-func (s *Store) GetScrubCursor() protocol.TransactionID {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.state.ScrubCursor
-}
-
-// SetScrubCursor records the ID at which scrubbing resumes.
-func (s *Store) SetScrubCursor(id protocol.TransactionID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.state.ScrubCursor = id
 }
 
 // Sync makes the effects of all completed calls durable.

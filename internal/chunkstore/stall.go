@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// stallTimeout is far above the latency of a disk that is merely saturated.
-const stallTimeout = 2 * time.Second
+// StallTimeout is the duration of a stalled disk operation. It is far above the latency of a disk that is merely
+// saturated.
+const StallTimeout = 2 * time.Second
 
 // stallDetector tells other goroutines for how long one goroutine has been waiting for the disk.
 type stallDetector struct {
@@ -21,5 +22,5 @@ func (d *stallDetector) runOperation(operation func() error) error {
 
 func (d *stallDetector) isStalled() bool {
 	startTime := d.startTime.Load()
-	return startTime != nil && time.Since(*startTime) >= stallTimeout
+	return startTime != nil && time.Since(*startTime) >= StallTimeout
 }

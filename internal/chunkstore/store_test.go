@@ -153,7 +153,7 @@ func TestStalledDiskIsReportedAndQueueIsBounded(t *testing.T) {
 		resume := fs.Stall()
 		defer resume()
 		first := store.startStage(1, newPayload(1, 100))
-		time.Sleep(stallTimeout)
+		time.Sleep(StallTimeout)
 		require.True(t, store.GetUsage().IsStalled)
 
 		payload := newPayload(2, maxSmallPayloadBytes)

@@ -52,7 +52,8 @@ func (v *volume) sendHeartbeats(ctx context.Context) {
 			case reply.err == nil:
 				nextLogTime = time.Now().Add(failureLogInterval)
 				latestView = v.observeHeartbeatReply(reply, latestView)
-				if leader := reply.response.View.GetLeaderAddress(); leader != "" && leader == latestView.LeaderAddress {
+				if leader := reply.response.View.GetLeaderAddress(); leader != "" &&
+					leader == latestView.LeaderAddress {
 					agreedCount++
 				}
 			case protocol.GetCode(reply.err) == protocol.Code_WRONG_CLUSTER && v.status.Load().epoch == 0:
@@ -80,7 +81,9 @@ func (v *volume) listCoordinators(view *protocol.View) []string {
 }
 
 // startHeartbeats abandons previousCalls, so that an unresponsive coordinator accumulates none.
-func (v *volume) startHeartbeats(previousCalls []rpc.Call, addresses []string, replies chan<- heartbeatReply) []rpc.Call {
+func (v *volume) startHeartbeats(
+	previousCalls []rpc.Call, addresses []string, replies chan<- heartbeatReply,
+) []rpc.Call {
 	for _, call := range previousCalls {
 		call.Cancel()
 	}
@@ -91,9 +94,13 @@ func (v *volume) startHeartbeats(previousCalls []rpc.Call, addresses []string, r
 		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Epoch: current.epoch,
 		SupportedVersion: protocol.SupportedClusterVersion,
 		IsRetaining:      v.getLastRetainedID() != 0,
-		IsWritable:       v.isReady() && !usage.IsFull && !usage.IsStalled,
+		IsWritable:       v.isReady() && !usage.IsFull && !v.isDiskStalled(usage),
+		ProcessId:        v.processID, IsDiskHung: v.isDiskHung(), HasUnlinkedFiles: v.hasUnlinkedFiles(),
+		IsScrubOverdue:   v.getScrubPassAge() > protocol.ScrubPeriod,
+		IsErasureOverdue: usage.GarbageAge > protocol.ErasureDeadline,
 		CapacityBytes:    uint64(usage.CapacityBytes), FreeBytes: uint64(usage.FreeBytes),
-		LiveBytes: uint64(usage.LiveBytes), StagedBytes: uint64(usage.StagedBytes), ReplicaCount: uint64(usage.ReplicaCount),
+		LiveBytes: uint64(usage.LiveBytes), StagedBytes: uint64(usage.StagedBytes),
+		ReplicaCount: uint64(usage.ReplicaCount),
 	}
 	calls := previousCalls[:0]
 	for _, address := range addresses {

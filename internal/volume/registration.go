@@ -40,7 +40,8 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 			mustRegister = true
 		}
 		isAuditDue := store.GetPosition().UnauditedLossCount > 0 && time.Since(lastAuditTime) >= minAuditInterval
-		if mustRegister || isAuditDue || v.hasStaleEpoch(exchange) {
+		// A registration would bring a lost volume back into service.
+		if (mustRegister || isAuditDue || v.hasStaleEpoch(exchange)) && !v.isDiskHung() {
 			isRegistered, err := v.register(ctx)
 			if err != nil {
 				return err
@@ -97,12 +98,16 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 	switch protocol.GetCode(err) {
 	case protocol.Code_OK:
 	case protocol.Code_WRONG_CLUSTER:
-		return false, fmt.Errorf("data directory %s belongs to another cluster (after a restore, set --move-to-cluster to the new ID): %w", v.config.DataDirectory, err)
+		return false, fmt.Errorf("data directory %s belongs to another cluster "+
+			"(after a restore, set --move-to-cluster to the new ID): %w", v.config.DataDirectory, err)
 	case protocol.Code_INVALID_ARGUMENT, protocol.Code_VOLUME_NOT_FOUND, protocol.Code_WRONG_VOLUME,
 		protocol.Code_UNSUPPORTED_VERSION:
 		return false, fmt.Errorf("cluster refused the volume in %s: %w", v.config.DataDirectory, err)
 	default:
-		v.logger.Warn("registration failed", "error", err)
+		if time.Since(v.registrationFailureTime) >= failureLogInterval {
+			v.registrationFailureTime = time.Now()
+			v.logger.Warn("registration failed", "error", err)
+		}
 		return false, nil
 	}
 	// Retention is durable before the identity changes, and so before the new cluster can free anything.
@@ -122,7 +127,8 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 	}
 	store.StartEpoch(next.epoch, position)
 	v.setStatus(next)
-	v.logger.Info("volume registered", "volume", next.VolumeID, "epoch", next.epoch, "log_position", position.Sequence, "needs_audit", next.needsAudit)
+	v.logger.Info("volume registered", "volume", next.VolumeID, "epoch", next.epoch, "log_position", position.Sequence,
+		"needs_audit", next.needsAudit)
 	return true, nil
 }
 
@@ -131,7 +137,8 @@ func (v *volume) adoptIdentity(stored, assigned identity) error {
 	case stored.VolumeID == 0:
 		return identityFile.write(v.config.FS, v.config.DataDirectory, assigned)
 	case stored != assigned:
-		return fmt.Errorf("data directory %s belongs to volume %d of cluster %016x, but was registered as volume %d of cluster %016x",
+		return fmt.Errorf("data directory %s belongs to volume %d of cluster %016x, "+
+			"but was registered as volume %d of cluster %016x",
 			v.config.DataDirectory, stored.VolumeID, stored.ClusterID, assigned.VolumeID, assigned.ClusterID)
 	}
 	return nil

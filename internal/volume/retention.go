@@ -13,8 +13,11 @@ import (
 // Restored metadata calls every replica dead that was written after the backup. A volume that moves to a restored
 // cluster therefore retains all replicas that it holds at that moment, until an operator ends the retention (R7).
 
-// retentionFile holds the last retained transaction ID.
-var retentionFile = stateFile[protocol.TransactionID]{name: "retention", formatVersion: 1}
+// retentionFile holds the last retained transaction ID. Of two copies, the one that retains more counts.
+var retentionFile = stateFile[protocol.TransactionID]{
+	name: "retention", formatVersion: 1,
+	merge: func(first, second protocol.TransactionID) protocol.TransactionID { return max(first, second) },
+}
 
 // withMove returns the identity under which the volume asks to join clusterID. It is never stored, so the disk stays
 // in its cluster until the other one has accepted it.

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -10,91 +11,123 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 )
 
-// The scrubber is paced by cost: a replica's payload, plus replicaOverheadBytes for its disk read and its lookup.
 const (
-	replicaOverheadBytes = 16 << 10
-	scrubBatchBytes      = 4 << 20
-	// A pass takes scrubPeriod, or less on a small volume.
-	scrubPeriod            = 7 * 24 * time.Hour
-	minScrubBytesPerSecond = 512 << 10
-	// A disk is most likely to change while its volume is down, so scrubbing is faster after a start.
-	startupScrubBytesPerSecond = 16 << 20
-	maxStartupScrubBytes       = 1 << 30
-
-	scrubPassPause     = 30 * time.Second
 	scrubRetryInterval = 2 * time.Second
-	// cursorSaveInterval limits the checkpoints that scrubbing causes on an otherwise idle volume.
-	cursorSaveInterval = time.Minute
+	scrubSaveInterval  = time.Minute
+	// While nothing changes, the interval between two checks of the damaged replicas doubles up to the maximum.
+	minDamageCheckInterval = 2 * time.Second
+	maxDamageCheckInterval = 2 * time.Minute
+	damageBatchReplicas    = 16
 )
 
-func computeScrubCost(usage chunkstore.Usage) int64 {
-	return usage.LiveBytes + usage.StagedBytes + usage.ReplicaCount*replicaOverheadBytes
-}
-
-// runScrubber cycles through all replicas, reporting the damaged ones and removing those that no metadata names.
+// runScrubber verifies all replicas in passes, and has those resolved that no metadata may name.
 func (v *volume) runScrubber(ctx context.Context, recoveredUsage chunkstore.Usage) {
-	store := v.store.Load()
-	cursor, cursorSaveTime := store.GetScrubCursor(), time.Now()
-	startupBytes := min(computeScrubCost(recoveredUsage), maxStartupScrubBytes)
+	schedule := scrubSchedule{
+		source: v.store.Load(), startupBytes: min(computeScrubCost(recoveredUsage), maxStartupScrubBytes),
+	}
+	var err error
+	if schedule.pass, err = scrubFile.read(v.config.FS, v.config.DataDirectory); err != nil {
+		v.saveScrubPass(schedule.pass)
+	}
+	savedPass, saveTime := schedule.pass, time.Now()
 	for delay := scrubRetryInterval; async.Sleep(ctx, delay); {
+		v.scrubStartUnixSeconds.Store(schedule.pass.StartUnixSeconds)
 		if delay = scrubRetryInterval; !v.canCallCoordinators() {
 			continue
 		}
-		ids, costBytes := selectScrubBatch(store, cursor)
-		if len(ids) == 0 {
-			if cursor == 0 || startupBytes <= 0 {
-				delay, startupBytes = scrubPassPause, 0
-			}
-			cursor = 0
-			continue
+		startTime := time.Now()
+		ids, interval := schedule.takeBatch(startTime)
+		replicas, _ := v.verifyReplicas(ids)
+		v.metrics.scrubbedReplicas.Add(float64(len(ids)))
+		v.submitForResolution(ctx, replicas)
+		if schedule.pass != savedPass && time.Since(saveTime) >= scrubSaveInterval {
+			v.saveScrubPass(schedule.pass)
+			savedPass, saveTime = schedule.pass, time.Now()
 		}
-		if err := v.scrubReplicas(ctx, ids); err != nil {
-			v.logger.Warn("scrubbing failed", "error", err)
-			continue
-		}
-		if cursor = ids[len(ids)-1] + 1; time.Since(cursorSaveTime) >= cursorSaveInterval {
-			store.SetScrubCursor(cursor)
-			cursorSaveTime = time.Now()
-		}
-		bytesPerSecond := max(computeScrubCost(store.GetUsage())/int64(scrubPeriod/time.Second), minScrubBytesPerSecond)
-		if startupBytes > 0 {
-			bytesPerSecond, startupBytes = max(bytesPerSecond, startupScrubBytesPerSecond), startupBytes-costBytes
-		}
-		delay = time.Duration(costBytes * int64(time.Second) / bytesPerSecond)
+		delay = interval - time.Since(startTime)
 	}
 }
 
-func selectScrubBatch(
-	store *chunkstore.Store, firstID protocol.TransactionID,
-) (ids []protocol.TransactionID, costBytes int64) {
-	for entry := range store.IterateReplicas(firstID) {
-		ids = append(ids, entry.TransactionID)
-		if costBytes += int64(entry.PayloadBytes) + replicaOverheadBytes; costBytes >= scrubBatchBytes {
-			break
-		}
+func (v *volume) saveScrubPass(pass scrubPass) {
+	if err := scrubFile.write(v.config.FS, v.config.DataDirectory, pass); err != nil {
+		v.logger.Warn("scrub progress was not recorded", "error", err)
 	}
-	return ids, costBytes
 }
 
-func (v *volume) scrubReplicas(ctx context.Context, ids []protocol.TransactionID) error {
-	var replicas, damaged []*protocol.OwnedReplica
+// getScrubPassAge returns for how long the scrubber's current pass has lasted, downtime included.
+func (v *volume) getScrubPassAge() time.Duration {
+	if startSeconds := v.scrubStartUnixSeconds.Load(); startSeconds != 0 {
+		return time.Since(time.Unix(startSeconds, 0))
+	}
+	return 0
+}
+
+// runDamageChecks serves the replicas that anything has found damaged, without waiting for the scrubber's pass. It
+// verifies them again, reports them for repair and has them resolved.
+func (v *volume) runDamageChecks(ctx context.Context) {
+	var checkedCount int64
+	var checkedStatus status
+	interval, checkTime := minDamageCheckInterval, time.Now()
+	for async.Sleep(ctx, minDamageCheckInterval) {
+		damagedCount, current := v.getUsage().DamagedReplicaCount, *v.status.Load()
+		if damagedCount > checkedCount || current != checkedStatus {
+			interval = minDamageCheckInterval
+		}
+		if checkedCount, checkedStatus = damagedCount, current; time.Since(checkTime) < interval ||
+			!v.canCallCoordinators() {
+			continue
+		}
+		if err := v.checkDamagedReplicas(ctx); err != nil && ctx.Err() == nil {
+			v.logger.Warn("damage was not reported", "error", err)
+		}
+		interval, checkTime = min(2*interval, maxDamageCheckInterval), time.Now()
+	}
+}
+
+func (v *volume) checkDamagedReplicas(ctx context.Context) error {
+	for batch := range slices.Chunk(slices.Collect(v.store.Load().IterateDamagedReplicas()), damageBatchReplicas) {
+		var ids []protocol.TransactionID
+		var costBytes int64
+		for _, entry := range batch {
+			ids, costBytes = append(ids, entry.TransactionID), costBytes+computeReplicaCost(entry)
+		}
+		replicas, damaged := v.verifyReplicas(ids)
+		v.submitForResolution(ctx, replicas)
+		if err := v.reportDamage(ctx, damaged); err != nil {
+			return err
+		}
+		if !async.Sleep(ctx, computeScrubDelay(costBytes, fastScrubBytesPerSecond)) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// verifyReplicas returns those of ids that can be resolved, and those that are damaged and have an owner.
+func (v *volume) verifyReplicas(ids []protocol.TransactionID) (resolvable, damaged []*protocol.OwnedReplica) {
+	store := v.store.Load()
 	for _, id := range ids {
-		description, err := v.store.Load().Verify(id)
+		wasIntact := store.HasReplica(id)
+		description, err := store.Verify(id)
 		if description.Owner == nil {
 			// The replica is gone, or its footer is lost and the store has requested an audit.
 			if protocol.GetCode(err) != protocol.Code_REPLICA_NOT_FOUND && v.isLossAudited(id) {
-				replicas = append(replicas, &protocol.OwnedReplica{TransactionId: id, IsAuditedWithoutOwner: true})
+				resolvable = append(resolvable, &protocol.OwnedReplica{TransactionId: id, IsAuditedWithoutOwner: true})
 			}
 			continue
 		}
 		replica := &protocol.OwnedReplica{TransactionId: id, Owner: description.Owner}
-		if replicas = append(replicas, replica); err != nil {
-			v.logger.Error("replica is damaged", "transaction", protocol.FormatTransactionID(id), "error", err)
+		if resolvable = append(resolvable, replica); err != nil {
 			damaged = append(damaged, replica)
 		}
+		if err != nil && wasIntact {
+			v.logger.Error("replica is damaged", "transaction", protocol.FormatTransactionID(id), "error", err)
+		}
 	}
-	v.metrics.scrubbedReplicas.Add(float64(len(ids)))
-	v.submitForResolution(ctx, replicas)
+	return resolvable, damaged
+}
+
+func (v *volume) reportDamage(ctx context.Context, damaged []*protocol.OwnedReplica) error {
 	if len(damaged) == 0 {
 		return nil
 	}

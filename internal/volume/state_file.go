@@ -2,6 +2,8 @@ package volume
 
 import (
 	"encoding/binary"
+	"errors"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,4 +51,19 @@ func (f stateFile[Value]) write(fs vfs.FS, directory string, value Value) error 
 		return err
 	}
 	return writeFile(fs, fs.PathJoin(directory, f.name), f.formatVersion, content)
+}
+
+// repair gives both copies of a mirrored file the value that read returns, if there is one.
+func (f stateFile[Value]) repair(fs vfs.FS, directory string) error {
+	value, err := f.read(fs, directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	content, err := binary.Append(nil, binary.LittleEndian, value)
+	if err != nil {
+		return err
+	}
+	return disk.RepairMirroredFile(fs, fs.PathJoin(directory, f.name), f.formatVersion, content)
 }

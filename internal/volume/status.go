@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"fmt"
+
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -45,13 +47,33 @@ func (v *volume) setStatus(next status) {
 	default:
 		next.access = accessVote
 	}
-	if previous := v.status.Swap(&next); *previous != next {
+	previous := v.status.Swap(&next)
+	v.assertTransition(previous, &next)
+	if *previous != next {
 		v.announceStatus()
 	}
 }
 
+// assertTransition checks the invariants of R12 that the volume alone maintains.
+func (v *volume) assertTransition(previous, next *status) {
+	var violation string
+	switch {
+	case next.DiskID != previous.DiskID || previous.VolumeID != 0 && next.identity != previous.identity:
+		violation = "identity has changed"
+	case previous.access >= accessRead && next.access < accessRead:
+		violation = "reads are revoked"
+	case next.access == accessVote && next.epoch != v.store.Load().GetPosition().Epoch:
+		violation = "store has another epoch than the votes"
+	case previous.access == accessVote && next.epoch != previous.epoch:
+		violation = "votes continued during a registration"
+	default:
+		return
+	}
+	panic(fmt.Sprintf("volume: %s, from status %+v to %+v", violation, *previous, *next))
+}
+
 func (v *volume) isReady() bool {
-	return v.status.Load().access == accessVote && !v.isStopping.Load()
+	return v.status.Load().access == accessVote && !v.isStopping.Load() && !v.hasUnlinkedFiles()
 }
 
 func (v *volume) announceStatus() {
@@ -84,7 +106,8 @@ func (s *status) checkAccess(required access) error {
 	case s.access >= required:
 		return nil
 	case s.markState != protocol.MarkState_MARK_CONTAINED:
-		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d has seen changes that the metadata lacks", s.VolumeID)
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d has seen changes that the metadata lacks",
+			s.VolumeID)
 	case s.needsAudit:
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d is being audited", s.VolumeID)
 	default:

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,9 +17,12 @@ type storedState struct {
 	mark           storedMark
 }
 
-// loadStoredState is readStoredState that first gives a new directory its identity.
+// loadStoredState is readStoredState that first gives a new directory its identity, and repairs the mirrored files.
 func loadStoredState(fs vfs.FS, directory string) (storedState, error) {
 	if err := ensureIdentity(fs, directory); err != nil {
+		return storedState{}, err
+	}
+	if err := errors.Join(identityFile.repair(fs, directory), retentionFile.repair(fs, directory)); err != nil {
 		return storedState{}, err
 	}
 	return readStoredState(fs, directory)

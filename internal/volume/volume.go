@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,13 @@ type volume struct {
 	metrics   metrics
 	rpcClient *rpc.Client
 	router    *routing.Router
+	processID uint64
+
+	probe *disk.Probe
+	// linkedContext ends, through markUnlinked, once a file is known to be unlinked.
+	linkedContext         context.Context
+	markUnlinked          context.CancelFunc
+	scrubStartUnixSeconds atomic.Int64
 
 	// store is nil until recovery has finished. A status with an epoch implies that it is set.
 	store      atomic.Pointer[chunkstore.Store]
@@ -58,6 +66,8 @@ type volume struct {
 	markLock    *semaphore.Weighted
 	durableMark storedMark
 
+	// registrationFailureTime is when maintainRegistration last logged a failure.
+	registrationFailureTime time.Time
 	// leaderHeardTime is when a coordinator last named a leader.
 	leaderHeardTime    atomic.Pointer[time.Time]
 	heartbeatRequests  async.Signal
@@ -84,6 +94,13 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
+	probe, err := disk.NewProbe(config.FS, config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	if config.FS, err = disk.GuardDirectory(config.FS, config.DataDirectory); err != nil {
+		return err
+	}
 	stored, err := loadStoredState(config.FS, config.DataDirectory)
 	if err != nil {
 		return err
@@ -92,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	v := newVolume(config, stored)
+	v := newVolume(config, stored, probe)
 	return v.eraseIfRemoved(errors.Join(v.runServices(ctx, listener, register), v.close()))
 }
 
@@ -108,7 +125,8 @@ func (v *volume) runServices(ctx context.Context, listener net.Listener, registe
 	serviceContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServices()
 	services, serviceContext := errgroup.WithContext(serviceContext)
-	services.Go(func() error { return register.Run(serviceContext) })
+	services.Go(func() error { return v.runWhileLinked(serviceContext, register.Run) })
+	services.Go(func() error { return v.runWhileLinked(serviceContext, v.runProbe) })
 	services.Go(func() error { return v.runStore(serviceContext) })
 	startService(serviceContext, services, func(ctx context.Context) { server.Serve(ctx, listener) })
 	startService(serviceContext, services, v.sendHeartbeats)
@@ -121,10 +139,12 @@ func (v *volume) runServices(ctx context.Context, listener net.Listener, registe
 	return services.Wait()
 }
 
-func newVolume(config Config, stored storedState) *volume {
+func newVolume(config Config, stored storedState, probe *disk.Probe) *volume {
 	v := &volume{
 		config:             config,
 		logger:             config.Logger,
+		processID:          rand.Uint64() | 1,
+		probe:              probe,
 		rpcClient:          rpc.NewClient(config.Network),
 		sweepLock:          semaphore.NewWeighted(1),
 		deletionsLock:      semaphore.NewWeighted(1),
@@ -139,12 +159,14 @@ func newVolume(config Config, stored storedState) *volume {
 		readJobs:           make(chan func(), maxQueuedReads),
 		copyBytes:          semaphore.NewWeighted(maxCopyBytes),
 	}
+	v.linkedContext, v.markUnlinked = context.WithCancel(context.Background())
 	v.router = routing.New(v.rpcClient, config.Coordinators)
 	v.status.Store(&status{identity: stored.identity.withMove(config.MoveToClusterID)})
 	v.history.Store(newKnownHistory(stored.mark, v.status.Load().ClusterID))
 	v.lastRetainedID.Store(uint64(stored.lastRetainedID))
 	v.leaderHeardTime.Store(&time.Time{})
 	v.metrics = newMetrics(config.Registerer, v.getUsage)
+	v.registerDiskMetrics()
 	return v
 }
 
@@ -166,8 +188,9 @@ func (v *volume) runStore(ctx context.Context) error {
 	startTime := time.Now()
 	store, err := chunkstore.Open(ctx, chunkstore.Options{
 		FS: v.config.FS, Directory: v.config.FS.PathJoin(v.config.DataDirectory, StoreDirectoryName),
-		CapacityBytes: v.config.CapacityBytes, SegmentBytes: v.config.SegmentBytes, WriteCacheBytes: v.config.WriteCacheBytes,
-		Logger: v.logger, Registerer: v.config.Registerer,
+		CapacityBytes: v.config.CapacityBytes, SegmentBytes: v.config.SegmentBytes,
+		WriteCacheBytes: v.config.WriteCacheBytes,
+		Logger:          v.logger, Registerer: v.config.Registerer,
 	})
 	if errors.Is(err, context.Canceled) {
 		return nil
@@ -179,11 +202,12 @@ func (v *volume) runStore(ctx context.Context) error {
 	v.logger.Info("chunk store opened", "replica_count", recoveredUsage.ReplicaCount, "duration", time.Since(startTime))
 
 	services, ctx := errgroup.WithContext(ctx)
-	services.Go(func() error { return store.Run(ctx) })
-	services.Go(func() error { return v.maintainRegistration(ctx) })
+	services.Go(func() error { return v.runWhileLinked(ctx, store.Run) })
+	services.Go(func() error { return v.tolerateUnlinkedFiles(v.maintainRegistration(ctx)) })
 	startService(ctx, services, v.runResolver)
 	startService(ctx, services, v.runMarkWriter)
 	startService(ctx, services, func(ctx context.Context) { v.runScrubber(ctx, recoveredUsage) })
+	startService(ctx, services, v.runDamageChecks)
 	for range readWorkerCount {
 		startService(ctx, services, v.runReadWorker)
 	}

@@ -10,7 +10,9 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-func (v *volume) handleStage(_ context.Context, request *protocol.StageRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Vote]) {
+func (v *volume) handleStage(
+	_ context.Context, request *protocol.StageRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Vote],
+) {
 	defer payload.Release()
 	hints := chunkstore.StageHints{IsBackground: request.Owner.GetUploadId() != 0, IsReadSoon: request.IsReadSoon}
 	v.stageReplica(request, payload, hints, func(vote *protocol.Vote, err error) {
@@ -24,7 +26,10 @@ func (v *volume) handleStage(_ context.Context, request *protocol.StageRequest, 
 }
 
 // stageReplica does not block. It calls done with a vote once the replica is durable.
-func (v *volume) stageReplica(request *protocol.StageRequest, payload *buffer.Buffer, hints chunkstore.StageHints, done func(*protocol.Vote, error)) {
+func (v *volume) stageReplica(
+	request *protocol.StageRequest, payload *buffer.Buffer, hints chunkstore.StageHints,
+	done func(*protocol.Vote, error),
+) {
 	store, err := v.admitRequest(request, accessVote)
 	if err == nil {
 		err = v.checkTerm(request.TransactionId)
@@ -64,6 +69,9 @@ func (v *volume) castVote(checksum uint32) (*protocol.Vote, error) {
 	if err := current.checkAccess(accessVote); err != nil {
 		return nil, err
 	}
+	if v.hasUnlinkedFiles() {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "files of volume %d were unlinked", current.VolumeID)
+	}
 	v.metrics.votes.Inc()
 	return &protocol.Vote{
 		VolumeId: current.VolumeID, Epoch: current.epoch, LogPosition: position.Sequence, Checksum: checksum,
@@ -78,7 +86,8 @@ func (v *volume) voteForStoredReplica(id protocol.TransactionID) (*protocol.Vote
 		return nil, err
 	}
 	if !store.HasReplica(id) {
-		return nil, protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "replica %s is damaged", protocol.FormatTransactionID(id))
+		return nil, protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "replica %s is damaged",
+			protocol.FormatTransactionID(id))
 	}
 	return v.castVote(description.Checksum)
 }
@@ -93,7 +102,9 @@ func (v *volume) repeatVote(request *protocol.StageRequest) (*protocol.Vote, err
 	return vote, err
 }
 
-func (v *volume) handlePollVotes(ctx context.Context, request *protocol.PollVotesRequest) (*protocol.PollVotesResponse, error) {
+func (v *volume) handlePollVotes(
+	ctx context.Context, request *protocol.PollVotesRequest,
+) (*protocol.PollVotesResponse, error) {
 	if _, err := v.admitRequest(request, accessVote); err != nil {
 		return nil, err
 	}
@@ -102,9 +113,9 @@ func (v *volume) handlePollVotes(ctx context.Context, request *protocol.PollVote
 		return vote
 	})
 	response := &protocol.PollVotesResponse{Votes: map[protocol.TransactionID]*protocol.Vote{}}
-	for position, vote := range votes {
+	for index, vote := range votes {
 		if vote != nil {
-			response.Votes[request.TransactionIds[position]] = vote
+			response.Votes[request.TransactionIds[index]] = vote
 		}
 	}
 	return response, err
