@@ -16,5 +16,7 @@ These were compared by reasoning; the chosen behaviour is fixed by the tests of 
 | where a delete waits | in arrival order: it still aborts puts that began while it waited, so a writer could lose every retry | behind all of the key's transactions, for their timeout at most |
 | timers | one per transaction | one sweep every 50 ms, which also batches `Publish` |
 
+[abandoned-writes.md](abandoned-writes.md) later replaced the third choice.
+
 Sending `Publish` after every applied batch would cost nearly one message per replica with 300 volumes, 75,000 per second
 at the peak. The sweep bounds it at 6,000, and no client waits for it (R9).

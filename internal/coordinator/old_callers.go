@@ -31,6 +31,8 @@ func getCallerVersion(request rpc.Message) protocol.ClusterVersion {
 		return request.Write.GetRequest().GetSupportedVersion()
 	case *protocol.Mutation:
 		return request.Request.GetSupportedVersion()
+	case *protocol.PositionedMutation:
+		return request.Mutation.GetRequest().GetSupportedVersion()
 	default:
 		return protocol.SupportedClusterVersion
 	}
