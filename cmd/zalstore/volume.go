@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/volume"
 )
 
@@ -47,6 +48,9 @@ at once, and of existing ones after 'zalstore rebalance'.`,
 		if config.FailureDomain == "" {
 			config.FailureDomain, _, _ = net.SplitHostPort(config.AdvertiseAddress)
 		}
+		if err := protocol.ValidateFailureDomain(config.FailureDomain); err != nil {
+			return newUsageError("--failure-domain: %v", err)
+		}
 		config.DataDirectory, config.ListenAddress = node.dataDirectory, node.listenAddress
 		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) error {
 			config.Network, config.Coordinators, config.Logger = environment.network, environment.coordinators, environment.logger
@@ -55,6 +59,7 @@ at once, and of existing ones after 'zalstore rebalance'.`,
 		})
 	}
 	command.AddCommand(newVolumeListCommand(node.cluster), newVolumeDrainCommand(node.cluster),
-		newVolumeRemoveCommand(node.cluster), newVolumeDismissCommand(node.cluster))
+		newVolumeRemoveCommand(node.cluster), newVolumeDismissCommand(node.cluster),
+		newVolumeMaintenanceCommand(node.cluster))
 	return command
 }

@@ -34,7 +34,7 @@ func TestDrainAndRemoveVolume(t *testing.T) {
 		status := c.waitUntilRepaired()
 		require.Len(t, status.Volumes, 3)
 		_, err = tryCallLeader(c, protocol.MethodDrainVolume, &protocol.DrainVolumeRequest{VolumeId: status.Volumes[0].Volume.VolumeId})
-		require.ErrorContains(t, err, "would leave 2 active volumes")
+		require.ErrorContains(t, err, "without it, 2 volumes are active and live")
 	})
 }
 

@@ -86,7 +86,7 @@ func runComponents(ctx context.Context, config Config) (err error) {
 		config:   config,
 		client:   server.NewClient(config.Network),
 		server:   server,
-		liveness: liveness.NewTracker(config.Logger),
+		liveness: liveness.NewTracker(config.Logger, config.VolumeLostTimeout),
 	}
 	defer c.client.Close()
 	if err := c.openStore(); err != nil {
@@ -101,7 +101,7 @@ func runComponents(ctx context.Context, config Config) (err error) {
 	}
 	server.SetIdentity(config.AdvertiseAddress, func() uint64 { return uint64(c.node.GetClusterID()) })
 	c.lookups, c.queries = newReadPool(c.node, lookupPoolLimits), newReadPool(c.node, queryPoolLimits)
-	c.repairCounter = &repair.Counter{Store: c.store, Liveness: c.liveness, Logger: config.Logger}
+	c.repairCounter = repair.NewCounter(c.store, c.liveness, config.Logger)
 	c.registerMetrics()
 	c.registerStateCheck()
 	c.registerMemberMethods()

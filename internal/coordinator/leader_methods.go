@@ -30,6 +30,8 @@ func (c *coordinator) registerLeaderMethods() {
 	handleAdmin(c, protocol.MethodGetStatus, (*admin.Service).GetStatus)
 	handleAdmin(c, protocol.MethodDrainVolume, (*admin.Service).DrainVolume)
 	handleAdmin(c, protocol.MethodRemoveVolume, (*admin.Service).RemoveVolume)
+	handleAdmin(c, protocol.MethodPreviewMaintenance, (*admin.Service).PreviewMaintenance)
+	handleAdmin(c, protocol.MethodSetMaintenance, (*admin.Service).SetMaintenance)
 	handleAdmin(c, protocol.MethodPreviewRebalance, (*admin.Service).PreviewRebalance)
 	handleAdmin(c, protocol.MethodRebalance, (*admin.Service).Rebalance)
 	handleAdmin(c, protocol.MethodSetRepairRate, (*admin.Service).SetRepairRate)

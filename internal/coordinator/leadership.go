@@ -78,8 +78,12 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Client:            c.client,
 		DeletionGrace:     c.config.DeletionGrace,
 		VolumeLostTimeout: c.config.VolumeLostTimeout,
+		CollectVoterViews: leader.collectVoterViews,
 		Logger:            logger,
 	})
-	leader.admin = &admin.Service{Node: c.node, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer, Repair: leader.repair}
+	leader.admin = &admin.Service{
+		Node: c.node, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer, Repair: leader.repair,
+		Counter: c.repairCounter,
+	}
 	return leader
 }

@@ -2,54 +2,81 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const leadershipCheckInterval = time.Second
+const (
+	leadershipCheckInterval = time.Second
+	// partitionDuration is how long a leader that can still write must miss a volume before it gives way to a member
+	// that does not. It keeps flapping volumes from causing elections.
+	partitionDuration = 10 * time.Second
+)
 
-// runLeadershipChecks transfers leadership when another term or another member could accept writes that this leader
-// cannot. Raft does not notice a leader that reaches its followers but not the volumes.
+// runLeadershipChecks transfers leadership when another term or another member would serve better. Raft does not notice
+// a leader that reaches its followers but not the volumes.
 func (l *leadership) runLeadershipChecks(ctx context.Context) {
 	var shortageDuration time.Duration
 	async.RunPeriodically(ctx, leadershipCheckInterval, func() {
 		if l.transactions.NeedsNewTerm() {
 			l.transferLeadership(ctx, "", "term is running out of transaction IDs")
 		}
-		if l.liveness.GetSnapshot().ServingCount >= protocol.ReplicaCount {
+		volumes := l.liveness.GetSnapshot()
+		if shortageDuration += leadershipCheckInterval; volumes.CheckPuts("", isServing) == nil {
 			shortageDuration = 0
-			return
 		}
 		// Members notice one failure at different times, so compare them only after all have had time to.
-		if shortageDuration += leadershipCheckInterval; shortageDuration > protocol.HeartbeatTimeout {
-			l.transferToConnectedMember(ctx)
+		if shortageDuration > protocol.HeartbeatTimeout {
+			l.transferToBestVoter(ctx, "too few volumes reach this coordinator", func(view *liveness.VoterView) int {
+				isServingThere := func(volume *liveness.Volume) bool { return view.IsServing[volume.VolumeId] }
+				if volumes.CheckPuts("", isServingThere) != nil {
+					return 0
+				}
+				return 1
+			})
+		} else if slices.ContainsFunc(volumes.Volumes, l.isPartitioned) {
+			l.transferToBestVoter(ctx, "more volumes reach another coordinator", l.countGainedVolumes)
 		}
 	})
 }
 
-func (l *leadership) transferToConnectedMember(ctx context.Context) {
-	for _, member := range l.node.GetStatus().Members {
-		isOtherVoter := !member.IsLearner && member.Address != l.config.AdvertiseAddress
-		if isOtherVoter && l.countVolumesLiveAt(ctx, member.Address) >= protocol.ReplicaCount {
-			l.transferLeadership(ctx, member.Address, "too few volumes reach this coordinator")
-			return
-		}
-	}
+func isServing(volume *liveness.Volume) bool {
+	return volume.IsServing
 }
 
-// countVolumesLiveAt returns the number of volumes that are live at the coordinator at address, or 0 if it does not
-// answer.
-func (l *leadership) countVolumesLiveAt(ctx context.Context, address string) int {
-	ctx, cancel := context.WithTimeout(ctx, leadershipCheckInterval)
-	defer cancel()
-	view, _ := protocol.MethodGetView.Call(ctx, l.client.GetPeer(address), &protocol.ViewRequest{})
-	count := 0
-	for _, route := range view.GetVolumes() {
-		if route.IsLive {
+// isPartitioned reports whether volume has been down at this coordinator for long enough to ask the others about it.
+func (l *leadership) isPartitioned(volume *liveness.Volume) bool {
+	return !volume.IsLost() && l.liveness.GetDownDuration(volume.VolumeId) >= partitionDuration
+}
+
+// countGainedVolumes returns how many more volumes the voter of view would have as the leader. Every transfer raises
+// that number, so members with different partitions do not pass leadership back and forth.
+func (l *leadership) countGainedVolumes(view *liveness.VoterView) (count int) {
+	for _, volume := range l.liveness.GetSnapshot().Volumes {
+		switch isServingThere := view.IsServing[volume.VolumeId]; {
+		case isServingThere && l.isPartitioned(volume):
 			count++
+		case !isServingThere && volume.IsServing:
+			count--
 		}
 	}
 	return count
+}
+
+// transferToBestVoter transfers leadership to the voter with the highest score, if that is positive.
+func (l *leadership) transferToBestVoter(ctx context.Context, reason string, getScore func(*liveness.VoterView) int) {
+	views, _ := l.collectVoterViews(ctx)
+	bestAddress, bestScore := "", 0
+	for _, view := range views {
+		if score := getScore(view); score > bestScore {
+			bestAddress, bestScore = view.Address, score
+		}
+	}
+	if bestScore > 0 {
+		l.transferLeadership(ctx, bestAddress, reason)
+	}
 }

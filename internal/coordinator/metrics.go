@@ -54,6 +54,7 @@ func (c *coordinator) registerMetrics() {
 		func() uint64 { return c.getRepairStatus().BacklogCount })
 	addGauge("zalstore_repair_damaged_replicas", "Replicas that were reported missing or corrupt and have not been replaced.",
 		c.store.CountDamaged)
+	c.registerRiskMetrics(factory)
 	addCounter("zalstore_repair_copies_total", "Replicas copied in the current leader term.",
 		func() uint64 { return c.getRepairStatus().CopiedCount })
 	addCounter("zalstore_repair_copied_bytes_total", "Payload bytes copied in the current leader term.",

@@ -3,13 +3,13 @@ package metadata
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -25,35 +25,24 @@ const (
 // congestedScanPacer spaces the pages of a worker while Apply is congested.
 var congestedScanPacer = async.Pacer{PauseRatio: 4}
 
-type ownedChunk struct {
+// selectedChunk is a chunk that job has selected.
+type selectedChunk struct {
+	job   *runningJob
 	owner *protocol.Owner
 	chunk *protocol.Chunk
 }
 
-// ScanChunks calls visit, from up to parallelism goroutines, for each chunk that has a replica on a volume that
-// isVolumeSelected selects. visit may block and may retain its arguments; the owner always has bucket and key set.
-//
-// The scan uses no snapshot. It visits once every chunk that qualifies from its start to its end, in some state that
-// the row had in between. It skips the chunks of removed uploads, which are about to be freed. It slows down
-// while Apply is congested.
+// errCycleComplete ends a job that has seen every chunk.
+var errCycleComplete = errors.New("scan cycle is complete")
+
+// ScanChunks runs one cycle of a scanner of its own, in key order if parallelism is 1. It visits each chunk that has a
+// replica on a volume that isVolumeSelected selects.
 func (s *Store) ScanChunks(
 	ctx context.Context, parallelism int, isVolumeSelected func(protocol.VolumeID) bool,
 	visit func(*protocol.Owner, *protocol.Chunk) error,
 ) error {
-	defer s.logScan(time.Now())
-	parallelism = max(parallelism, 1)
-	ranges, err := readStore(s, func(d *database, _ *reader) ([]keyRange, error) {
-		return d.splitOwnerTables(parallelism * rangesPerWorker)
-	})
-	if err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelism)
-	for _, bounds := range ranges {
-		group.Go(func() error { return s.scanChunksInRange(ctx, bounds, isVolumeSelected, visit) })
-	}
-	return group.Wait()
+	isSelected := func(ids placement.ChunkVolumes) bool { return slices.ContainsFunc(ids[:], isVolumeSelected) }
+	return s.NewScanner(parallelism).RunCycle(ctx, ScanJob{Select: isSelected, Visit: visit})
 }
 
 func (s *Store) logScan(startTime time.Time) {
@@ -91,55 +80,53 @@ func (d *database) splitOwnerTables(rangeCount int) ([]keyRange, error) {
 	return ranges, nil
 }
 
-func (s *Store) scanChunksInRange(
-	ctx context.Context, bounds keyRange, isVolumeSelected func(protocol.VolumeID) bool,
-	visit func(*protocol.Owner, *protocol.Chunk) error,
-) error {
-	for bounds.start != nil {
-		if err := ctx.Err(); err != nil {
-			return err
+// servePage passes the first page of bounds to jobs, and returns the key at which the next page starts. A failure ends
+// the jobs that it concerns.
+func (s *Store) servePage(bounds keyRange, jobs []*runningJob) (nextKey schema.Key) {
+	startTime := time.Now()
+	page, err := readStore(s, func(_ *database, r *reader) (page []selectedChunk, _ error) {
+		page, nextKey = r.readChunkPage(bounds, jobs)
+		return page, nil
+	})
+	if err != nil {
+		for _, job := range jobs {
+			job.end(err)
 		}
-		startTime := time.Now()
-		page, err := readStore(s, func(_ *database, r *reader) (page []ownedChunk, _ error) {
-			page, bounds.start = r.readChunkPage(bounds, isVolumeSelected)
-			return page, nil
-		})
-		if err != nil {
-			return err
-		}
-		if s.GetCongestion() > TargetCongestion && !congestedScanPacer.Pause(ctx, startTime) {
-			return ctx.Err()
-		}
-		for _, match := range page {
-			if err := visit(match.owner, match.chunk); err != nil {
-				return err
+		return bounds.start
+	}
+	if s.GetCongestion() > TargetCongestion {
+		congestedScanPacer.Pause(jobs[0].ctx, startTime)
+	}
+	for _, selected := range page {
+		if job := selected.job; job.ctx.Err() == nil {
+			if err := job.Visit(selected.owner, selected.chunk); err != nil {
+				job.end(err)
 			}
 		}
 	}
-	return nil
+	return nextKey
 }
 
-// readChunkPage returns the selected chunks among the first scanPageRows rows of bounds, and the key of the next row.
-func (r *reader) readChunkPage(
-	bounds keyRange, isVolumeSelected func(protocol.VolumeID) bool,
-) (page []ownedChunk, nextKey schema.Key) {
-	isSelected := func(replica schema.ReplicaName) bool { return isVolumeSelected(replica.VolumeID) }
-	rowCount := 0
+// readChunkPage returns the selected chunks among the first scanPageRows rows of bounds, and the key that follows them.
+func (r *reader) readChunkPage(bounds keyRange, jobs []*runningJob) (page []selectedChunk, nextKey schema.Key) {
+	rowCount, nextKey := 0, bounds.end
 	for key, value := range r.ScanRange(bounds.start, bounds.end) {
 		if rowCount++; rowCount > scanPageRows {
 			nextKey = bytes.Clone(key)
 			break
 		}
-		if chunk, hasChunk := schema.DecodeChunk(r, key, value); hasChunk &&
-			slices.ContainsFunc(chunk.Replicas[:], isSelected) {
-			page = append(page, ownedChunk{schema.ParseOwnerKey(key), chunk.ToMessage()})
+		chunk, hasChunk := schema.DecodeChunk(r, key, value)
+		for _, job := range jobs {
+			if hasChunk && job.Select(chunk.GetVolumes()) {
+				page = append(page, selectedChunk{job, schema.ParseOwnerKey(key), chunk.ToMessage()})
+			}
 		}
 	}
 	names := uploadNameCache{reader: r}
-	for _, match := range page {
-		names.fillOwner(match.owner)
+	for _, selected := range page {
+		names.fillOwner(selected.owner)
 	}
-	return slices.DeleteFunc(page, func(match ownedChunk) bool { return match.owner.Key == "" }), nextKey
+	return slices.DeleteFunc(page, func(selected selectedChunk) bool { return selected.owner.Key == "" }), nextKey
 }
 
 // uploadNameCache remembers the last upload that it read, because the chunks of an upload are adjacent.

@@ -122,6 +122,11 @@ func (s *Store) GetReplicaCount(id protocol.VolumeID) uint64 {
 	return s.getCounters(id).ReplicaCount
 }
 
+// GetDamagedCount returns the number of those that are marked as damaged.
+func (s *Store) GetDamagedCount(id protocol.VolumeID) uint64 {
+	return s.getCounters(id).DamagedCount
+}
+
 // CountDamaged returns the number of replicas that ListDamaged lists.
 func (s *Store) CountDamaged() uint64 {
 	return s.sumCounters(func(counters schema.VolumeCounters) uint64 { return counters.DamagedCount })
@@ -157,13 +162,19 @@ func (s *Store) GetRepairSettings() *protocol.RepairSettings {
 	return cmp.Or(s.getStateRow().RepairSettings, &protocol.RepairSettings{})
 }
 
+// GetSharedChunks never returns nil. The result has generation 0 before cluster version 1, and must not be modified.
+func (s *Store) GetSharedChunks() *protocol.SharedChunks {
+	return cmp.Or(s.getStateRow().SharedChunks, &protocol.SharedChunks{})
+}
+
 // HasExpiredState reports whether an Expire command at nowLogTime has work to do.
 func (s *Store) HasExpiredState(nowLogTime int64) bool {
 	key := s.getStateRow().FirstTaskKey
 	return len(key) > 0 && schema.ParseTaskLogTime(key) <= nowLogTime
 }
 
-// IsWaitingForLogTime reports whether any task is scheduled or any deletion is queued.
+// IsWaitingForLogTime reports whether a task is scheduled, a deletion is queued or a volume is in maintenance.
 func (s *Store) IsWaitingForLogTime() bool {
-	return len(s.getStateRow().FirstTaskKey) > 0 || s.CountQueuedDeletions() > 0
+	return len(s.getStateRow().FirstTaskKey) > 0 || s.CountQueuedDeletions() > 0 ||
+		slices.ContainsFunc(s.ListVolumes(), func(v *protocol.Volume) bool { return v.MaintenanceEndLogTime != 0 })
 }

@@ -39,10 +39,11 @@ func NewTable(candidates []Candidate) *Table {
 	table := &Table{domainByVolume: make(map[protocol.VolumeID]int32, len(candidates))}
 	domainByName := map[string]int32{}
 	for index, candidate := range candidates {
-		domain, isKnown := domainByName[candidate.FailureDomain]
-		if !isKnown || candidate.FailureDomain == "" {
+		name := protocol.NormalizeFailureDomain(candidate.FailureDomain)
+		domain, isKnown := domainByName[name]
+		if !isKnown || name == "" {
 			domain = int32(index)
-			domainByName[candidate.FailureDomain] = domain
+			domainByName[name] = domain
 		}
 		table.domainByVolume[candidate.VolumeID] = domain
 		if candidate.Weight > 0 {
@@ -64,6 +65,19 @@ func NewTable(candidates []Candidate) *Table {
 func (t *Table) Select(
 	bucket, key string, count int, existing []protocol.VolumeID, isEligible func(protocol.VolumeID) bool,
 ) []protocol.VolumeID {
+	return t.selectInRounds(math.MaxInt, bucket, key, count, existing, isEligible)
+}
+
+// SelectInNewDomains is Select without the volumes that would share a failure domain. count may be negative.
+func (t *Table) SelectInNewDomains(
+	bucket, key string, count int, existing []protocol.VolumeID, isEligible func(protocol.VolumeID) bool,
+) []protocol.VolumeID {
+	return t.selectInRounds(1, bucket, key, max(count, 0), existing, isEligible)
+}
+
+func (t *Table) selectInRounds(
+	roundCount int, bucket, key string, count int, existing []protocol.VolumeID, isEligible func(protocol.VolumeID) bool,
+) []protocol.VolumeID {
 	var domainBuffer [2 * protocol.ReplicaCount]int32
 	var rankingBuffer [protocol.ReplicaCount]rankedVolume
 	usedDomains := domainBuffer[:0]
@@ -76,7 +90,7 @@ func (t *Table) Select(
 	selected := make([]protocol.VolumeID, 0, count)
 	// Each round takes at most one volume from each domain that holds at most `round` replicas. With enough domains,
 	// the first round is the only one.
-	for round := 0; len(selected) < count && round <= len(usedDomains); round++ {
+	for round := 0; len(selected) < count && round < roundCount && round <= len(usedDomains); round++ {
 		ranking := t.rankDomains(rankingBuffer[:0], keyHash, count-len(selected), func(candidate *volume) bool {
 			return countOccurrences(usedDomains, candidate.domain) <= round &&
 				!slices.Contains(existing, candidate.id) && !slices.Contains(selected, candidate.id) &&

@@ -33,9 +33,11 @@ type ClusterStatus struct {
 	Volumes      []*VolumeStatus `protobuf:"bytes,6,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	InDoubtCount uint64          `protobuf:"varint,7,opt,name=in_doubt_count,json=inDoubtCount,proto3" json:"in_doubt_count,omitempty"`
 	Repair       *RepairStatus   `protobuf:"bytes,8,opt,name=repair,proto3" json:"repair,omitempty"`
-	// At least 3 volumes are live and writable.
-	AcceptsPuts    bool           `protobuf:"varint,9,opt,name=accepts_puts,json=acceptsPuts,proto3" json:"accepts_puts,omitempty"`
-	ClusterVersion ClusterVersion `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// At least 3 volumes are live and writable, in as many failure domains as a put needs (R21).
+	AcceptsPuts bool `protobuf:"varint,9,opt,name=accepts_puts,json=acceptsPuts,proto3" json:"accepts_puts,omitempty"`
+	// The failure domains that have a volume that is neither removed nor draining.
+	FailureDomainCount uint32         `protobuf:"varint,20,opt,name=failure_domain_count,json=failureDomainCount,proto3" json:"failure_domain_count,omitempty"`
+	ClusterVersion     ClusterVersion `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Why the leader is refusing to register some processes, with one line for each.
 	RefusedRegistrations []string `protobuf:"bytes,11,rep,name=refused_registrations,json=refusedRegistrations,proto3" json:"refused_registrations,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -135,6 +137,13 @@ func (x *ClusterStatus) GetAcceptsPuts() bool {
 	return false
 }
 
+func (x *ClusterStatus) GetFailureDomainCount() uint32 {
+	if x != nil {
+		return x.FailureDomainCount
+	}
+	return 0
+}
+
 func (x *ClusterStatus) GetClusterVersion() ClusterVersion {
 	if x != nil {
 		return x.ClusterVersion
@@ -230,10 +239,13 @@ type VolumeStatus struct {
 	FreeBytes     uint64 `protobuf:"varint,6,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	LiveBytes     uint64 `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	StagedBytes   uint64 `protobuf:"varint,8,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
-	// The number of replicas that the metadata names on the volume. A drain is complete when it is 0.
+	// The number of replicas that the metadata names on the volume, and for a draining one those in doubt. A drain is
+	// complete when it is 0.
 	ReplicaCount uint64 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// As in Heartbeat.
 	IsRetaining bool `protobuf:"varint,10,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
+	// The time until the end of the volume's maintenance, or 0.
+	MaintenanceMillis int64 `protobuf:"varint,20,opt,name=maintenance_millis,json=maintenanceMillis,proto3" json:"maintenance_millis,omitempty"`
 	// As in the last heartbeat, or 0 without one.
 	SupportedVersion ClusterVersion `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// The volume has seen changes that the metadata lacks (R20).
@@ -344,6 +356,13 @@ func (x *VolumeStatus) GetIsRetaining() bool {
 	return false
 }
 
+func (x *VolumeStatus) GetMaintenanceMillis() int64 {
+	if x != nil {
+		return x.MaintenanceMillis
+	}
+	return 0
+}
+
 func (x *VolumeStatus) GetSupportedVersion() ClusterVersion {
 	if x != nil {
 		return x.SupportedVersion
@@ -380,8 +399,17 @@ type RepairStatus struct {
 	IsRebalancing        bool   `protobuf:"varint,8,opt,name=is_rebalancing,json=isRebalancing,proto3" json:"is_rebalancing,omitempty"`
 	// Replicas that the running rebalance has yet to move.
 	RebalanceRemainingCount uint64 `protobuf:"varint,9,opt,name=rebalance_remaining_count,json=rebalanceRemainingCount,proto3" json:"rebalance_remaining_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Divides under_replicated_count.
+	Chunks *ChunkCounts `protobuf:"bytes,10,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	// Chunks with two replicas in one failure domain. It is 0 with fewer than 3 domains, and during a recount.
+	SharedDomainCount        uint64 `protobuf:"varint,11,opt,name=shared_domain_count,json=sharedDomainCount,proto3" json:"shared_domain_count,omitempty"`
+	IsRecountingSharedChunks bool   `protobuf:"varint,12,opt,name=is_recounting_shared_chunks,json=isRecountingSharedChunks,proto3" json:"is_recounting_shared_chunks,omitempty"`
+	// More than 2 volumes and over a third of all are down (R22).
+	IsMassOutage bool `protobuf:"varint,13,opt,name=is_mass_outage,json=isMassOutage,proto3" json:"is_mass_outage,omitempty"`
+	// The part of backlog_count that is not copied because of maintenance or a mass outage.
+	DeferredCount uint64 `protobuf:"varint,14,opt,name=deferred_count,json=deferredCount,proto3" json:"deferred_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairStatus) Reset() {
@@ -477,6 +505,164 @@ func (x *RepairStatus) GetRebalanceRemainingCount() uint64 {
 	return 0
 }
 
+func (x *RepairStatus) GetChunks() *ChunkCounts {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *RepairStatus) GetSharedDomainCount() uint64 {
+	if x != nil {
+		return x.SharedDomainCount
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetIsRecountingSharedChunks() bool {
+	if x != nil {
+		return x.IsRecountingSharedChunks
+	}
+	return false
+}
+
+func (x *RepairStatus) GetIsMassOutage() bool {
+	if x != nil {
+		return x.IsMassOutage
+	}
+	return false
+}
+
+func (x *RepairStatus) GetDeferredCount() uint64 {
+	if x != nil {
+		return x.DeferredCount
+	}
+	return 0
+}
+
+// ChunkCounts counts chunks by their intact replicas on live volumes.
+type ChunkCounts struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	TwoReadableCount uint64                 `protobuf:"varint,1,opt,name=two_readable_count,json=twoReadableCount,proto3" json:"two_readable_count,omitempty"`
+	OneReadableCount uint64                 `protobuf:"varint,2,opt,name=one_readable_count,json=oneReadableCount,proto3" json:"one_readable_count,omitempty"`
+	UnreadableCount  uint64                 `protobuf:"varint,3,opt,name=unreadable_count,json=unreadableCount,proto3" json:"unreadable_count,omitempty"`
+	// False while a scan may still move chunks from the first count to the others.
+	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkCounts) Reset() {
+	*x = ChunkCounts{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkCounts) ProtoMessage() {}
+
+func (x *ChunkCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkCounts.ProtoReflect.Descriptor instead.
+func (*ChunkCounts) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChunkCounts) GetTwoReadableCount() uint64 {
+	if x != nil {
+		return x.TwoReadableCount
+	}
+	return 0
+}
+
+func (x *ChunkCounts) GetOneReadableCount() uint64 {
+	if x != nil {
+		return x.OneReadableCount
+	}
+	return 0
+}
+
+func (x *ChunkCounts) GetUnreadableCount() uint64 {
+	if x != nil {
+		return x.UnreadableCount
+	}
+	return 0
+}
+
+func (x *ChunkCounts) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+// MaintenancePreview describes the cluster without the volumes of a request and those already in maintenance.
+type MaintenancePreview struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunks        *ChunkCounts           `protobuf:"bytes,1,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	AcceptsPuts   bool                   `protobuf:"varint,2,opt,name=accepts_puts,json=acceptsPuts,proto3" json:"accepts_puts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintenancePreview) Reset() {
+	*x = MaintenancePreview{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenancePreview) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenancePreview) ProtoMessage() {}
+
+func (x *MaintenancePreview) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenancePreview.ProtoReflect.Descriptor instead.
+func (*MaintenancePreview) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MaintenancePreview) GetChunks() *ChunkCounts {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *MaintenancePreview) GetAcceptsPuts() bool {
+	if x != nil {
+		return x.AcceptsPuts
+	}
+	return false
+}
+
 type DrainVolumeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -488,7 +674,7 @@ type DrainVolumeRequest struct {
 
 func (x *DrainVolumeRequest) Reset() {
 	*x = DrainVolumeRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[4]
+	mi := &file_internal_protocol_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +686,7 @@ func (x *DrainVolumeRequest) String() string {
 func (*DrainVolumeRequest) ProtoMessage() {}
 
 func (x *DrainVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[4]
+	mi := &file_internal_protocol_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +699,7 @@ func (x *DrainVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DrainVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrainVolumeRequest) GetVolumeId() VolumeID {
@@ -539,7 +725,7 @@ type RemoveVolumeRequest struct {
 
 func (x *RemoveVolumeRequest) Reset() {
 	*x = RemoveVolumeRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[5]
+	mi := &file_internal_protocol_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +737,7 @@ func (x *RemoveVolumeRequest) String() string {
 func (*RemoveVolumeRequest) ProtoMessage() {}
 
 func (x *RemoveVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[5]
+	mi := &file_internal_protocol_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +750,7 @@ func (x *RemoveVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveVolumeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RemoveVolumeRequest) GetVolumeId() VolumeID {
@@ -588,7 +774,7 @@ type RebalancePreview struct {
 
 func (x *RebalancePreview) Reset() {
 	*x = RebalancePreview{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[6]
+	mi := &file_internal_protocol_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +786,7 @@ func (x *RebalancePreview) String() string {
 func (*RebalancePreview) ProtoMessage() {}
 
 func (x *RebalancePreview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[6]
+	mi := &file_internal_protocol_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +799,7 @@ func (x *RebalancePreview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalancePreview.ProtoReflect.Descriptor instead.
 func (*RebalancePreview) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RebalancePreview) GetScannedChunkCount() uint64 {
@@ -655,7 +841,7 @@ type VolumeMoves struct {
 
 func (x *VolumeMoves) Reset() {
 	*x = VolumeMoves{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[7]
+	mi := &file_internal_protocol_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +853,7 @@ func (x *VolumeMoves) String() string {
 func (*VolumeMoves) ProtoMessage() {}
 
 func (x *VolumeMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[7]
+	mi := &file_internal_protocol_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +866,7 @@ func (x *VolumeMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeMoves.ProtoReflect.Descriptor instead.
 func (*VolumeMoves) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VolumeMoves) GetVolumeId() VolumeID {
@@ -714,7 +900,7 @@ type RebalanceRequest struct {
 
 func (x *RebalanceRequest) Reset() {
 	*x = RebalanceRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[8]
+	mi := &file_internal_protocol_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +912,7 @@ func (x *RebalanceRequest) String() string {
 func (*RebalanceRequest) ProtoMessage() {}
 
 func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[8]
+	mi := &file_internal_protocol_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +925,7 @@ func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RebalanceRequest) GetCancel() bool {
@@ -759,7 +945,7 @@ type SetRepairRateRequest struct {
 
 func (x *SetRepairRateRequest) Reset() {
 	*x = SetRepairRateRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[9]
+	mi := &file_internal_protocol_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +957,7 @@ func (x *SetRepairRateRequest) String() string {
 func (*SetRepairRateRequest) ProtoMessage() {}
 
 func (x *SetRepairRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[9]
+	mi := &file_internal_protocol_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +970,7 @@ func (x *SetRepairRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRepairRateRequest.ProtoReflect.Descriptor instead.
 func (*SetRepairRateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetRepairRateRequest) GetVolumeBytesPerSecond() uint64 {
@@ -803,7 +989,7 @@ type CoordinatorRequest struct {
 
 func (x *CoordinatorRequest) Reset() {
 	*x = CoordinatorRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[10]
+	mi := &file_internal_protocol_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +1001,7 @@ func (x *CoordinatorRequest) String() string {
 func (*CoordinatorRequest) ProtoMessage() {}
 
 func (x *CoordinatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[10]
+	mi := &file_internal_protocol_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +1014,7 @@ func (x *CoordinatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorRequest.ProtoReflect.Descriptor instead.
 func (*CoordinatorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CoordinatorRequest) GetAddress() string {
@@ -847,7 +1033,7 @@ type RaiseClusterVersionRequest struct {
 
 func (x *RaiseClusterVersionRequest) Reset() {
 	*x = RaiseClusterVersionRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	mi := &file_internal_protocol_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1045,7 @@ func (x *RaiseClusterVersionRequest) String() string {
 func (*RaiseClusterVersionRequest) ProtoMessage() {}
 
 func (x *RaiseClusterVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	mi := &file_internal_protocol_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1058,7 @@ func (x *RaiseClusterVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaiseClusterVersionRequest) GetClusterVersion() ClusterVersion {
@@ -894,7 +1080,7 @@ type VersionReport struct {
 
 func (x *VersionReport) Reset() {
 	*x = VersionReport{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	mi := &file_internal_protocol_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1092,7 @@ func (x *VersionReport) String() string {
 func (*VersionReport) ProtoMessage() {}
 
 func (x *VersionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	mi := &file_internal_protocol_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1105,7 @@ func (x *VersionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReport.ProtoReflect.Descriptor instead.
 func (*VersionReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VersionReport) GetSupportedVersion() ClusterVersion {
@@ -950,7 +1136,7 @@ type OldCaller struct {
 
 func (x *OldCaller) Reset() {
 	*x = OldCaller{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[13]
+	mi := &file_internal_protocol_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1148,7 @@ func (x *OldCaller) String() string {
 func (*OldCaller) ProtoMessage() {}
 
 func (x *OldCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[13]
+	mi := &file_internal_protocol_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1161,7 @@ func (x *OldCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldCaller.ProtoReflect.Descriptor instead.
 func (*OldCaller) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OldCaller) GetHost() string {
@@ -1011,7 +1197,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[14]
+	mi := &file_internal_protocol_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1209,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[14]
+	mi := &file_internal_protocol_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1222,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Activity) GetIsReady() bool {
@@ -1068,7 +1254,7 @@ type OperationActivity struct {
 
 func (x *OperationActivity) Reset() {
 	*x = OperationActivity{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[15]
+	mi := &file_internal_protocol_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1266,7 @@ func (x *OperationActivity) String() string {
 func (*OperationActivity) ProtoMessage() {}
 
 func (x *OperationActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[15]
+	mi := &file_internal_protocol_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1279,7 @@ func (x *OperationActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationActivity.ProtoReflect.Descriptor instead.
 func (*OperationActivity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OperationActivity) GetOperation() string {
@@ -1128,7 +1314,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a#internal/protocol/coordinator.proto\x1a\x1dinternal/protocol/types.proto\"\xe1\x03\n" +
+	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a#internal/protocol/coordinator.proto\x1a\x1dinternal/protocol/types.proto\"\x93\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1139,7 +1325,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\avolumes\x18\x06 \x03(\v2\x19.zalstore.v1.VolumeStatusR\avolumes\x12$\n" +
 	"\x0ein_doubt_count\x18\a \x01(\x04R\finDoubtCount\x121\n" +
 	"\x06repair\x18\b \x01(\v2\x19.zalstore.v1.RepairStatusR\x06repair\x12!\n" +
-	"\faccepts_puts\x18\t \x01(\bR\vacceptsPuts\x12'\n" +
+	"\faccepts_puts\x18\t \x01(\bR\vacceptsPuts\x120\n" +
+	"\x14failure_domain_count\x18\x14 \x01(\rR\x12failureDomainCount\x12'\n" +
 	"\x0fcluster_version\x18\n" +
 	" \x01(\rR\x0eclusterVersion\x123\n" +
 	"\x15refused_registrations\x18\v \x03(\tR\x14refusedRegistrations\"\x8a\x01\n" +
@@ -1149,7 +1336,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
 	"is_learner\x18\x03 \x01(\bR\tisLearner\x12\x1f\n" +
 	"\vlag_entries\x18\x04 \x01(\x04R\n" +
-	"lagEntries\"\xe2\x03\n" +
+	"lagEntries\"\x91\x04\n" +
 	"\fVolumeStatus\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12\x1f\n" +
@@ -1165,10 +1352,11 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\fstaged_bytes\x18\b \x01(\x04R\vstagedBytes\x12#\n" +
 	"\rreplica_count\x18\t \x01(\x04R\freplicaCount\x12!\n" +
 	"\fis_retaining\x18\n" +
-	" \x01(\bR\visRetaining\x12+\n" +
+	" \x01(\bR\visRetaining\x12-\n" +
+	"\x12maintenance_millis\x18\x14 \x01(\x03R\x11maintenanceMillis\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12\x19\n" +
 	"\bis_ahead\x18\f \x01(\bR\aisAhead\x124\n" +
-	"\theartbeat\x18\r \x01(\v2\x16.zalstore.v1.HeartbeatR\theartbeat\"\x9a\x03\n" +
+	"\theartbeat\x18\r \x01(\v2\x16.zalstore.v1.HeartbeatR\theartbeat\"\x88\x05\n" +
 	"\fRepairStatus\x124\n" +
 	"\x16under_replicated_count\x18\x01 \x01(\x04R\x14underReplicatedCount\x12#\n" +
 	"\rbacklog_count\x18\x02 \x01(\x04R\fbacklogCount\x12#\n" +
@@ -1178,7 +1366,22 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x11failed_copy_count\x18\x06 \x01(\x04R\x0ffailedCopyCount\x125\n" +
 	"\x17volume_bytes_per_second\x18\a \x01(\x04R\x14volumeBytesPerSecond\x12%\n" +
 	"\x0eis_rebalancing\x18\b \x01(\bR\risRebalancing\x12:\n" +
-	"\x19rebalance_remaining_count\x18\t \x01(\x04R\x17rebalanceRemainingCount\"I\n" +
+	"\x19rebalance_remaining_count\x18\t \x01(\x04R\x17rebalanceRemainingCount\x120\n" +
+	"\x06chunks\x18\n" +
+	" \x01(\v2\x18.zalstore.v1.ChunkCountsR\x06chunks\x12.\n" +
+	"\x13shared_domain_count\x18\v \x01(\x04R\x11sharedDomainCount\x12=\n" +
+	"\x1bis_recounting_shared_chunks\x18\f \x01(\bR\x18isRecountingSharedChunks\x12$\n" +
+	"\x0eis_mass_outage\x18\r \x01(\bR\fisMassOutage\x12%\n" +
+	"\x0edeferred_count\x18\x0e \x01(\x04R\rdeferredCount\"\xb5\x01\n" +
+	"\vChunkCounts\x12,\n" +
+	"\x12two_readable_count\x18\x01 \x01(\x04R\x10twoReadableCount\x12,\n" +
+	"\x12one_readable_count\x18\x02 \x01(\x04R\x10oneReadableCount\x12)\n" +
+	"\x10unreadable_count\x18\x03 \x01(\x04R\x0funreadableCount\x12\x1f\n" +
+	"\vis_complete\x18\x04 \x01(\bR\n" +
+	"isComplete\"i\n" +
+	"\x12MaintenancePreview\x120\n" +
+	"\x06chunks\x18\x01 \x01(\v2\x18.zalstore.v1.ChunkCountsR\x06chunks\x12!\n" +
+	"\faccepts_puts\x18\x02 \x01(\bR\vacceptsPuts\"I\n" +
 	"\x12DrainVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"2\n" +
@@ -1235,41 +1438,45 @@ func file_internal_protocol_admin_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_admin_proto_rawDescData
 }
 
-var file_internal_protocol_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_protocol_admin_proto_goTypes = []any{
 	(*ClusterStatus)(nil),              // 0: zalstore.v1.ClusterStatus
 	(*CoordinatorStatus)(nil),          // 1: zalstore.v1.CoordinatorStatus
 	(*VolumeStatus)(nil),               // 2: zalstore.v1.VolumeStatus
 	(*RepairStatus)(nil),               // 3: zalstore.v1.RepairStatus
-	(*DrainVolumeRequest)(nil),         // 4: zalstore.v1.DrainVolumeRequest
-	(*RemoveVolumeRequest)(nil),        // 5: zalstore.v1.RemoveVolumeRequest
-	(*RebalancePreview)(nil),           // 6: zalstore.v1.RebalancePreview
-	(*VolumeMoves)(nil),                // 7: zalstore.v1.VolumeMoves
-	(*RebalanceRequest)(nil),           // 8: zalstore.v1.RebalanceRequest
-	(*SetRepairRateRequest)(nil),       // 9: zalstore.v1.SetRepairRateRequest
-	(*CoordinatorRequest)(nil),         // 10: zalstore.v1.CoordinatorRequest
-	(*RaiseClusterVersionRequest)(nil), // 11: zalstore.v1.RaiseClusterVersionRequest
-	(*VersionReport)(nil),              // 12: zalstore.v1.VersionReport
-	(*OldCaller)(nil),                  // 13: zalstore.v1.OldCaller
-	(*Activity)(nil),                   // 14: zalstore.v1.Activity
-	(*OperationActivity)(nil),          // 15: zalstore.v1.OperationActivity
-	(*Volume)(nil),                     // 16: zalstore.v1.Volume
-	(*Heartbeat)(nil),                  // 17: zalstore.v1.Heartbeat
+	(*ChunkCounts)(nil),                // 4: zalstore.v1.ChunkCounts
+	(*MaintenancePreview)(nil),         // 5: zalstore.v1.MaintenancePreview
+	(*DrainVolumeRequest)(nil),         // 6: zalstore.v1.DrainVolumeRequest
+	(*RemoveVolumeRequest)(nil),        // 7: zalstore.v1.RemoveVolumeRequest
+	(*RebalancePreview)(nil),           // 8: zalstore.v1.RebalancePreview
+	(*VolumeMoves)(nil),                // 9: zalstore.v1.VolumeMoves
+	(*RebalanceRequest)(nil),           // 10: zalstore.v1.RebalanceRequest
+	(*SetRepairRateRequest)(nil),       // 11: zalstore.v1.SetRepairRateRequest
+	(*CoordinatorRequest)(nil),         // 12: zalstore.v1.CoordinatorRequest
+	(*RaiseClusterVersionRequest)(nil), // 13: zalstore.v1.RaiseClusterVersionRequest
+	(*VersionReport)(nil),              // 14: zalstore.v1.VersionReport
+	(*OldCaller)(nil),                  // 15: zalstore.v1.OldCaller
+	(*Activity)(nil),                   // 16: zalstore.v1.Activity
+	(*OperationActivity)(nil),          // 17: zalstore.v1.OperationActivity
+	(*Volume)(nil),                     // 18: zalstore.v1.Volume
+	(*Heartbeat)(nil),                  // 19: zalstore.v1.Heartbeat
 }
 var file_internal_protocol_admin_proto_depIdxs = []int32{
 	1,  // 0: zalstore.v1.ClusterStatus.coordinators:type_name -> zalstore.v1.CoordinatorStatus
 	2,  // 1: zalstore.v1.ClusterStatus.volumes:type_name -> zalstore.v1.VolumeStatus
 	3,  // 2: zalstore.v1.ClusterStatus.repair:type_name -> zalstore.v1.RepairStatus
-	16, // 3: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
-	17, // 4: zalstore.v1.VolumeStatus.heartbeat:type_name -> zalstore.v1.Heartbeat
-	7,  // 5: zalstore.v1.RebalancePreview.volumes:type_name -> zalstore.v1.VolumeMoves
-	13, // 6: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
-	15, // 7: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	18, // 3: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
+	19, // 4: zalstore.v1.VolumeStatus.heartbeat:type_name -> zalstore.v1.Heartbeat
+	4,  // 5: zalstore.v1.RepairStatus.chunks:type_name -> zalstore.v1.ChunkCounts
+	4,  // 6: zalstore.v1.MaintenancePreview.chunks:type_name -> zalstore.v1.ChunkCounts
+	9,  // 7: zalstore.v1.RebalancePreview.volumes:type_name -> zalstore.v1.VolumeMoves
+	15, // 8: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
+	17, // 9: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_admin_proto_init() }
@@ -1285,7 +1492,7 @@ func file_internal_protocol_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_admin_proto_rawDesc), len(file_internal_protocol_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,9 @@ var (
 	// MethodRebalance returns once the rebalance is logged. RepairStatus shows its progress.
 	MethodRebalance     = rpc.NewMethod[RebalanceRequest, Empty](68, "Rebalance", rpc.Control)
 	MethodSetRepairRate = rpc.NewMethod[SetRepairRateRequest, Empty](69, "SetRepairRate", rpc.Control)
+	// MethodPreviewMaintenance may scan all metadata before it replies, and changes nothing.
+	MethodPreviewMaintenance = rpc.NewMethod[SetMaintenance, MaintenancePreview](90, "PreviewMaintenance", rpc.Control)
+	MethodSetMaintenance     = rpc.NewMethod[SetMaintenance, Empty](91, "SetMaintenance", rpc.Control)
 	// MethodAddCoordinator returns once the coordinator, which must be running, has caught up and votes.
 	MethodAddCoordinator    = rpc.NewMethod[CoordinatorRequest, Empty](70, "AddCoordinator", rpc.Control)
 	MethodRemoveCoordinator = rpc.NewMethod[CoordinatorRequest, Empty](71, "RemoveCoordinator", rpc.Control)

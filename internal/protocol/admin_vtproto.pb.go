@@ -33,6 +33,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.InDoubtCount = m.InDoubtCount
 	r.Repair = m.Repair.CloneVT()
 	r.AcceptsPuts = m.AcceptsPuts
+	r.FailureDomainCount = m.FailureDomainCount
 	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Coordinators; rhs != nil {
 		tmpContainer := make([]*CoordinatorStatus, len(rhs))
@@ -99,6 +100,7 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.StagedBytes = m.StagedBytes
 	r.ReplicaCount = m.ReplicaCount
 	r.IsRetaining = m.IsRetaining
+	r.MaintenanceMillis = m.MaintenanceMillis
 	r.SupportedVersion = m.SupportedVersion
 	r.IsAhead = m.IsAhead
 	r.Heartbeat = m.Heartbeat.CloneVT()
@@ -127,6 +129,11 @@ func (m *RepairStatus) CloneVT() *RepairStatus {
 	r.VolumeBytesPerSecond = m.VolumeBytesPerSecond
 	r.IsRebalancing = m.IsRebalancing
 	r.RebalanceRemainingCount = m.RebalanceRemainingCount
+	r.Chunks = m.Chunks.CloneVT()
+	r.SharedDomainCount = m.SharedDomainCount
+	r.IsRecountingSharedChunks = m.IsRecountingSharedChunks
+	r.IsMassOutage = m.IsMassOutage
+	r.DeferredCount = m.DeferredCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -135,6 +142,44 @@ func (m *RepairStatus) CloneVT() *RepairStatus {
 }
 
 func (m *RepairStatus) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ChunkCounts) CloneVT() *ChunkCounts {
+	if m == nil {
+		return (*ChunkCounts)(nil)
+	}
+	r := new(ChunkCounts)
+	r.TwoReadableCount = m.TwoReadableCount
+	r.OneReadableCount = m.OneReadableCount
+	r.UnreadableCount = m.UnreadableCount
+	r.IsComplete = m.IsComplete
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ChunkCounts) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *MaintenancePreview) CloneVT() *MaintenancePreview {
+	if m == nil {
+		return (*MaintenancePreview)(nil)
+	}
+	r := new(MaintenancePreview)
+	r.Chunks = m.Chunks.CloneVT()
+	r.AcceptsPuts = m.AcceptsPuts
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *MaintenancePreview) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -454,6 +499,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 			return false
 		}
 	}
+	if this.FailureDomainCount != that.FailureDomainCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -537,6 +585,9 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 	if !this.Heartbeat.EqualVT(that.Heartbeat) {
 		return false
 	}
+	if this.MaintenanceMillis != that.MaintenanceMillis {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -580,11 +631,76 @@ func (this *RepairStatus) EqualVT(that *RepairStatus) bool {
 	if this.RebalanceRemainingCount != that.RebalanceRemainingCount {
 		return false
 	}
+	if !this.Chunks.EqualVT(that.Chunks) {
+		return false
+	}
+	if this.SharedDomainCount != that.SharedDomainCount {
+		return false
+	}
+	if this.IsRecountingSharedChunks != that.IsRecountingSharedChunks {
+		return false
+	}
+	if this.IsMassOutage != that.IsMassOutage {
+		return false
+	}
+	if this.DeferredCount != that.DeferredCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *RepairStatus) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RepairStatus)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ChunkCounts) EqualVT(that *ChunkCounts) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.TwoReadableCount != that.TwoReadableCount {
+		return false
+	}
+	if this.OneReadableCount != that.OneReadableCount {
+		return false
+	}
+	if this.UnreadableCount != that.UnreadableCount {
+		return false
+	}
+	if this.IsComplete != that.IsComplete {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ChunkCounts) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ChunkCounts)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *MaintenancePreview) EqualVT(that *MaintenancePreview) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Chunks.EqualVT(that.Chunks) {
+		return false
+	}
+	if this.AcceptsPuts != that.AcceptsPuts {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *MaintenancePreview) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MaintenancePreview)
 	if !ok {
 		return false
 	}
@@ -941,6 +1057,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailureDomainCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureDomainCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.RefusedRegistrations) > 0 {
 		for iNdEx := len(m.RefusedRegistrations) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RefusedRegistrations[iNdEx])
@@ -1125,6 +1248,13 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaintenanceMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceMillis))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Heartbeat != nil {
 		size, err := m.Heartbeat.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1258,6 +1388,46 @@ func (m *RepairStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeferredCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredCount))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.IsMassOutage {
+		i--
+		if m.IsMassOutage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.IsRecountingSharedChunks {
+		i--
+		if m.IsRecountingSharedChunks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.SharedDomainCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedDomainCount))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Chunks != nil {
+		size, err := m.Chunks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.RebalanceRemainingCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebalanceRemainingCount))
 		i--
@@ -1307,6 +1477,117 @@ func (m *RepairStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderReplicatedCount))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ChunkCounts) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ChunkCounts) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChunkCounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsComplete {
+		i--
+		if m.IsComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.UnreadableCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadableCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.OneReadableCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OneReadableCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.TwoReadableCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TwoReadableCount))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *MaintenancePreview) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MaintenancePreview) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MaintenancePreview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsPuts {
+		i--
+		if m.AcceptsPuts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Chunks != nil {
+		size, err := m.Chunks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1949,6 +2230,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.FailureDomainCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureDomainCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2023,6 +2307,9 @@ func (m *VolumeStatus) SizeVT() (n int) {
 		l = m.Heartbeat.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaintenanceMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceMillis))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2059,6 +2346,61 @@ func (m *RepairStatus) SizeVT() (n int) {
 	}
 	if m.RebalanceRemainingCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RebalanceRemainingCount))
+	}
+	if m.Chunks != nil {
+		l = m.Chunks.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SharedDomainCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedDomainCount))
+	}
+	if m.IsRecountingSharedChunks {
+		n += 2
+	}
+	if m.IsMassOutage {
+		n += 2
+	}
+	if m.DeferredCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeferredCount))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ChunkCounts) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TwoReadableCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TwoReadableCount))
+	}
+	if m.OneReadableCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OneReadableCount))
+	}
+	if m.UnreadableCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreadableCount))
+	}
+	if m.IsComplete {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *MaintenancePreview) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Chunks != nil {
+		l = m.Chunks.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptsPuts {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2578,6 +2920,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RefusedRegistrations = append(m.RefusedRegistrations, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureDomainCount", wireType)
+			}
+			m.FailureDomainCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailureDomainCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3057,6 +3418,25 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceMillis", wireType)
+			}
+			m.MaintenanceMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceMillis |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3280,6 +3660,355 @@ func (m *RepairStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chunks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Chunks == nil {
+				m.Chunks = &ChunkCounts{}
+			}
+			if err := m.Chunks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedDomainCount", wireType)
+			}
+			m.SharedDomainCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedDomainCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecountingSharedChunks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecountingSharedChunks = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMassOutage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMassOutage = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredCount", wireType)
+			}
+			m.DeferredCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferredCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ChunkCounts) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ChunkCounts: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ChunkCounts: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TwoReadableCount", wireType)
+			}
+			m.TwoReadableCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TwoReadableCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OneReadableCount", wireType)
+			}
+			m.OneReadableCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OneReadableCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableCount", wireType)
+			}
+			m.UnreadableCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadableCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsComplete = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MaintenancePreview) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MaintenancePreview: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MaintenancePreview: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chunks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Chunks == nil {
+				m.Chunks = &ChunkCounts{}
+			}
+			if err := m.Chunks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPuts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPuts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

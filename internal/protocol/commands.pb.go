@@ -40,6 +40,8 @@ type Command struct {
 	//	*Command_SetTermId
 	//	*Command_CheckMark
 	//	*Command_DismissMark
+	//	*Command_SetMaintenance
+	//	*Command_RecountSharedChunks
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -208,6 +210,24 @@ func (x *Command) GetDismissMark() *DismissMark {
 	return nil
 }
 
+func (x *Command) GetSetMaintenance() *SetMaintenance {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetMaintenance); ok {
+			return x.SetMaintenance
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecountSharedChunks() *RecountSharedChunks {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecountSharedChunks); ok {
+			return x.RecountSharedChunks
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -268,6 +288,14 @@ type Command_DismissMark struct {
 	DismissMark *DismissMark `protobuf:"bytes,32,opt,name=dismiss_mark,json=dismissMark,proto3,oneof"`
 }
 
+type Command_SetMaintenance struct {
+	SetMaintenance *SetMaintenance `protobuf:"bytes,50,opt,name=set_maintenance,json=setMaintenance,proto3,oneof"`
+}
+
+type Command_RecountSharedChunks struct {
+	RecountSharedChunks *RecountSharedChunks `protobuf:"bytes,51,opt,name=recount_shared_chunks,json=recountSharedChunks,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Operation() {}
 
 func (*Command_Commit) isCommand_Operation() {}
@@ -295,6 +323,10 @@ func (*Command_SetTermId) isCommand_Operation() {}
 func (*Command_CheckMark) isCommand_Operation() {}
 
 func (*Command_DismissMark) isCommand_Operation() {}
+
+func (*Command_SetMaintenance) isCommand_Operation() {}
+
+func (*Command_RecountSharedChunks) isCommand_Operation() {}
 
 // ChunkWrite describes a client's write of one chunk.
 type ChunkWrite struct {
@@ -795,6 +827,121 @@ func (x *SetVolumeState) GetExpectedEpoch() uint64 {
 	return 0
 }
 
+// SetMaintenance exempts volumes from repair for a duration from now. A duration of 0 ends their maintenance.
+type SetMaintenance struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	VolumeIds       []VolumeID             `protobuf:"varint,1,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
+	DurationSeconds uint32                 `protobuf:"varint,2,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SetMaintenance) Reset() {
+	*x = SetMaintenance{}
+	mi := &file_internal_protocol_commands_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaintenance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaintenance) ProtoMessage() {}
+
+func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_commands_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaintenance.ProtoReflect.Descriptor instead.
+func (*SetMaintenance) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SetMaintenance) GetVolumeIds() []VolumeID {
+	if x != nil {
+		return x.VolumeIds
+	}
+	return nil
+}
+
+func (x *SetMaintenance) GetDurationSeconds() uint32 {
+	if x != nil {
+		return x.DurationSeconds
+	}
+	return 0
+}
+
+// RecountSharedChunks is the result of a scan for SharedChunks.
+type RecountSharedChunks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The fields of SharedChunks before the scan.
+	Generation        uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	InitialAddedCount uint64 `protobuf:"varint,2,opt,name=initial_added_count,json=initialAddedCount,proto3" json:"initial_added_count,omitempty"`
+	FoundCount        uint64 `protobuf:"varint,3,opt,name=found_count,json=foundCount,proto3" json:"found_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RecountSharedChunks) Reset() {
+	*x = RecountSharedChunks{}
+	mi := &file_internal_protocol_commands_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecountSharedChunks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecountSharedChunks) ProtoMessage() {}
+
+func (x *RecountSharedChunks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_commands_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecountSharedChunks.ProtoReflect.Descriptor instead.
+func (*RecountSharedChunks) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RecountSharedChunks) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RecountSharedChunks) GetInitialAddedCount() uint64 {
+	if x != nil {
+		return x.InitialAddedCount
+	}
+	return 0
+}
+
+func (x *RecountSharedChunks) GetFoundCount() uint64 {
+	if x != nil {
+		return x.FoundCount
+	}
+	return 0
+}
+
 type AuditDone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -805,7 +952,7 @@ type AuditDone struct {
 
 func (x *AuditDone) Reset() {
 	*x = AuditDone{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[7]
+	mi := &file_internal_protocol_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +964,7 @@ func (x *AuditDone) String() string {
 func (*AuditDone) ProtoMessage() {}
 
 func (x *AuditDone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[7]
+	mi := &file_internal_protocol_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +977,7 @@ func (x *AuditDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditDone.ProtoReflect.Descriptor instead.
 func (*AuditDone) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditDone) GetVolumeId() VolumeID {
@@ -858,7 +1005,7 @@ type MarkDamaged struct {
 
 func (x *MarkDamaged) Reset() {
 	*x = MarkDamaged{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[8]
+	mi := &file_internal_protocol_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1017,7 @@ func (x *MarkDamaged) String() string {
 func (*MarkDamaged) ProtoMessage() {}
 
 func (x *MarkDamaged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[8]
+	mi := &file_internal_protocol_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1030,7 @@ func (x *MarkDamaged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamaged.ProtoReflect.Descriptor instead.
 func (*MarkDamaged) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MarkDamaged) GetVolumeId() VolumeID {
@@ -912,7 +1059,7 @@ type DeletionsDone struct {
 
 func (x *DeletionsDone) Reset() {
 	*x = DeletionsDone{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[9]
+	mi := &file_internal_protocol_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1071,7 @@ func (x *DeletionsDone) String() string {
 func (*DeletionsDone) ProtoMessage() {}
 
 func (x *DeletionsDone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[9]
+	mi := &file_internal_protocol_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1084,7 @@ func (x *DeletionsDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionsDone.ProtoReflect.Descriptor instead.
 func (*DeletionsDone) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeletionsDone) GetVolumeId() VolumeID {
@@ -964,7 +1111,7 @@ type SetTermID struct {
 
 func (x *SetTermID) Reset() {
 	*x = SetTermID{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[10]
+	mi := &file_internal_protocol_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1123,7 @@ func (x *SetTermID) String() string {
 func (*SetTermID) ProtoMessage() {}
 
 func (x *SetTermID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[10]
+	mi := &file_internal_protocol_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1136,7 @@ func (x *SetTermID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTermID.ProtoReflect.Descriptor instead.
 func (*SetTermID) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetTermID) GetTermId() uint64 {
@@ -1010,7 +1157,7 @@ type CheckMark struct {
 
 func (x *CheckMark) Reset() {
 	*x = CheckMark{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[11]
+	mi := &file_internal_protocol_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1169,7 @@ func (x *CheckMark) String() string {
 func (*CheckMark) ProtoMessage() {}
 
 func (x *CheckMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[11]
+	mi := &file_internal_protocol_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1182,7 @@ func (x *CheckMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckMark.ProtoReflect.Descriptor instead.
 func (*CheckMark) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckMark) GetVolumeId() VolumeID {
@@ -1062,7 +1209,7 @@ type DismissMark struct {
 
 func (x *DismissMark) Reset() {
 	*x = DismissMark{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[12]
+	mi := &file_internal_protocol_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1221,7 @@ func (x *DismissMark) String() string {
 func (*DismissMark) ProtoMessage() {}
 
 func (x *DismissMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[12]
+	mi := &file_internal_protocol_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1234,7 @@ func (x *DismissMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissMark.ProtoReflect.Descriptor instead.
 func (*DismissMark) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DismissMark) GetVolumeId() VolumeID {
@@ -1106,7 +1253,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[13]
+	mi := &file_internal_protocol_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1265,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[13]
+	mi := &file_internal_protocol_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,14 +1278,14 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{15}
 }
 
 var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xd6\x06\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xf6\a\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -1156,7 +1303,9 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\vset_term_id\x18\x1e \x01(\v2\x16.zalstore.v1.SetTermIDH\x00R\tsetTermId\x127\n" +
 	"\n" +
 	"check_mark\x18\x1f \x01(\v2\x16.zalstore.v1.CheckMarkH\x00R\tcheckMark\x12=\n" +
-	"\fdismiss_mark\x18  \x01(\v2\x18.zalstore.v1.DismissMarkH\x00R\vdismissMarkB\v\n" +
+	"\fdismiss_mark\x18  \x01(\v2\x18.zalstore.v1.DismissMarkH\x00R\vdismissMark\x12F\n" +
+	"\x0fset_maintenance\x182 \x01(\v2\x1b.zalstore.v1.SetMaintenanceH\x00R\x0esetMaintenance\x12V\n" +
+	"\x15recount_shared_chunks\x183 \x01(\v2 .zalstore.v1.RecountSharedChunksH\x00R\x13recountSharedChunksB\v\n" +
 	"\toperation\"\xd6\x02\n" +
 	"\n" +
 	"ChunkWrite\x12.\n" +
@@ -1201,7 +1350,18 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x0eSetVolumeState\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.zalstore.v1.VolumeStateR\x05state\x12%\n" +
-	"\x0eexpected_epoch\x18\x03 \x01(\x04R\rexpectedEpoch\">\n" +
+	"\x0eexpected_epoch\x18\x03 \x01(\x04R\rexpectedEpoch\"Z\n" +
+	"\x0eSetMaintenance\x12\x1d\n" +
+	"\n" +
+	"volume_ids\x18\x01 \x03(\rR\tvolumeIds\x12)\n" +
+	"\x10duration_seconds\x18\x02 \x01(\rR\x0fdurationSeconds\"\x86\x01\n" +
+	"\x13RecountSharedChunks\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12.\n" +
+	"\x13initial_added_count\x18\x02 \x01(\x04R\x11initialAddedCount\x12\x1f\n" +
+	"\vfound_count\x18\x03 \x01(\x04R\n" +
+	"foundCount\">\n" +
 	"\tAuditDone\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"a\n" +
@@ -1232,69 +1392,73 @@ func file_internal_protocol_commands_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_commands_proto_rawDescData
 }
 
-var file_internal_protocol_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_protocol_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_commands_proto_goTypes = []any{
-	(*Command)(nil),           // 0: zalstore.v1.Command
-	(*ChunkWrite)(nil),        // 1: zalstore.v1.ChunkWrite
-	(*Prepare)(nil),           // 2: zalstore.v1.Prepare
-	(*Commit)(nil),            // 3: zalstore.v1.Commit
-	(*Abort)(nil),             // 4: zalstore.v1.Abort
-	(*RegisterVolume)(nil),    // 5: zalstore.v1.RegisterVolume
-	(*SetVolumeState)(nil),    // 6: zalstore.v1.SetVolumeState
-	(*AuditDone)(nil),         // 7: zalstore.v1.AuditDone
-	(*MarkDamaged)(nil),       // 8: zalstore.v1.MarkDamaged
-	(*DeletionsDone)(nil),     // 9: zalstore.v1.DeletionsDone
-	(*SetTermID)(nil),         // 10: zalstore.v1.SetTermID
-	(*CheckMark)(nil),         // 11: zalstore.v1.CheckMark
-	(*DismissMark)(nil),       // 12: zalstore.v1.DismissMark
-	(*Expire)(nil),            // 13: zalstore.v1.Expire
-	(*Mutation)(nil),          // 14: zalstore.v1.Mutation
-	(*RepairSettings)(nil),    // 15: zalstore.v1.RepairSettings
-	(*Request)(nil),           // 16: zalstore.v1.Request
-	(*Owner)(nil),             // 17: zalstore.v1.Owner
-	(*Header)(nil),            // 18: zalstore.v1.Header
-	(*Condition)(nil),         // 19: zalstore.v1.Condition
-	(*Digests)(nil),           // 20: zalstore.v1.Digests
-	(*Replica)(nil),           // 21: zalstore.v1.Replica
-	(*Vote)(nil),              // 22: zalstore.v1.Vote
-	(*DirectoryLocation)(nil), // 23: zalstore.v1.DirectoryLocation
-	(VolumeState)(0),          // 24: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),      // 25: zalstore.v1.OwnedReplica
-	(*Mark)(nil),              // 26: zalstore.v1.Mark
+	(*Command)(nil),             // 0: zalstore.v1.Command
+	(*ChunkWrite)(nil),          // 1: zalstore.v1.ChunkWrite
+	(*Prepare)(nil),             // 2: zalstore.v1.Prepare
+	(*Commit)(nil),              // 3: zalstore.v1.Commit
+	(*Abort)(nil),               // 4: zalstore.v1.Abort
+	(*RegisterVolume)(nil),      // 5: zalstore.v1.RegisterVolume
+	(*SetVolumeState)(nil),      // 6: zalstore.v1.SetVolumeState
+	(*SetMaintenance)(nil),      // 7: zalstore.v1.SetMaintenance
+	(*RecountSharedChunks)(nil), // 8: zalstore.v1.RecountSharedChunks
+	(*AuditDone)(nil),           // 9: zalstore.v1.AuditDone
+	(*MarkDamaged)(nil),         // 10: zalstore.v1.MarkDamaged
+	(*DeletionsDone)(nil),       // 11: zalstore.v1.DeletionsDone
+	(*SetTermID)(nil),           // 12: zalstore.v1.SetTermID
+	(*CheckMark)(nil),           // 13: zalstore.v1.CheckMark
+	(*DismissMark)(nil),         // 14: zalstore.v1.DismissMark
+	(*Expire)(nil),              // 15: zalstore.v1.Expire
+	(*Mutation)(nil),            // 16: zalstore.v1.Mutation
+	(*RepairSettings)(nil),      // 17: zalstore.v1.RepairSettings
+	(*Request)(nil),             // 18: zalstore.v1.Request
+	(*Owner)(nil),               // 19: zalstore.v1.Owner
+	(*Header)(nil),              // 20: zalstore.v1.Header
+	(*Condition)(nil),           // 21: zalstore.v1.Condition
+	(*Digests)(nil),             // 22: zalstore.v1.Digests
+	(*Replica)(nil),             // 23: zalstore.v1.Replica
+	(*Vote)(nil),                // 24: zalstore.v1.Vote
+	(*DirectoryLocation)(nil),   // 25: zalstore.v1.DirectoryLocation
+	(VolumeState)(0),            // 26: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),        // 27: zalstore.v1.OwnedReplica
+	(*Mark)(nil),                // 28: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	2,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
 	3,  // 1: zalstore.v1.Command.commit:type_name -> zalstore.v1.Commit
 	4,  // 2: zalstore.v1.Command.abort:type_name -> zalstore.v1.Abort
-	14, // 3: zalstore.v1.Command.mutation:type_name -> zalstore.v1.Mutation
+	16, // 3: zalstore.v1.Command.mutation:type_name -> zalstore.v1.Mutation
 	5,  // 4: zalstore.v1.Command.register_volume:type_name -> zalstore.v1.RegisterVolume
 	6,  // 5: zalstore.v1.Command.set_volume_state:type_name -> zalstore.v1.SetVolumeState
-	7,  // 6: zalstore.v1.Command.audit_done:type_name -> zalstore.v1.AuditDone
-	8,  // 7: zalstore.v1.Command.mark_damaged:type_name -> zalstore.v1.MarkDamaged
-	9,  // 8: zalstore.v1.Command.deletions_done:type_name -> zalstore.v1.DeletionsDone
-	13, // 9: zalstore.v1.Command.expire:type_name -> zalstore.v1.Expire
-	15, // 10: zalstore.v1.Command.set_repair_settings:type_name -> zalstore.v1.RepairSettings
-	10, // 11: zalstore.v1.Command.set_term_id:type_name -> zalstore.v1.SetTermID
-	11, // 12: zalstore.v1.Command.check_mark:type_name -> zalstore.v1.CheckMark
-	12, // 13: zalstore.v1.Command.dismiss_mark:type_name -> zalstore.v1.DismissMark
-	16, // 14: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	17, // 15: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	18, // 16: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	19, // 17: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	20, // 18: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	1,  // 19: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	21, // 20: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	22, // 21: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	16, // 22: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	23, // 23: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
-	24, // 24: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	25, // 25: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	26, // 26: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	9,  // 6: zalstore.v1.Command.audit_done:type_name -> zalstore.v1.AuditDone
+	10, // 7: zalstore.v1.Command.mark_damaged:type_name -> zalstore.v1.MarkDamaged
+	11, // 8: zalstore.v1.Command.deletions_done:type_name -> zalstore.v1.DeletionsDone
+	15, // 9: zalstore.v1.Command.expire:type_name -> zalstore.v1.Expire
+	17, // 10: zalstore.v1.Command.set_repair_settings:type_name -> zalstore.v1.RepairSettings
+	12, // 11: zalstore.v1.Command.set_term_id:type_name -> zalstore.v1.SetTermID
+	13, // 12: zalstore.v1.Command.check_mark:type_name -> zalstore.v1.CheckMark
+	14, // 13: zalstore.v1.Command.dismiss_mark:type_name -> zalstore.v1.DismissMark
+	7,  // 14: zalstore.v1.Command.set_maintenance:type_name -> zalstore.v1.SetMaintenance
+	8,  // 15: zalstore.v1.Command.recount_shared_chunks:type_name -> zalstore.v1.RecountSharedChunks
+	18, // 16: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	19, // 17: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	20, // 18: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	21, // 19: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	22, // 20: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	1,  // 21: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	23, // 22: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	24, // 23: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	18, // 24: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	25, // 25: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
+	26, // 26: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	27, // 27: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	28, // 28: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -1319,6 +1483,8 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_SetTermId)(nil),
 		(*Command_CheckMark)(nil),
 		(*Command_DismissMark)(nil),
+		(*Command_SetMaintenance)(nil),
+		(*Command_RecountSharedChunks)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1326,7 +1492,7 @@ func file_internal_protocol_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_commands_proto_rawDesc), len(file_internal_protocol_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -319,8 +319,10 @@ func (x *VolumeRoute) GetIsLive() bool {
 type BeginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Write *ChunkWrite            `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
-	// Volumes that the caller found failed or slow. They are used only if fewer than 3 others are writable.
+	// Volumes that the caller found failed or slow. They are used only if the write would otherwise be refused.
 	AvoidedVolumeIds []VolumeID `protobuf:"varint,2,rep,packed,name=avoided_volume_ids,json=avoidedVolumeIds,proto3" json:"avoided_volume_ids,omitempty"`
+	// Those of avoided_volume_ids that are only slow. They are also used to gain a failure domain (R21).
+	SlowVolumeIds []VolumeID `protobuf:"varint,10,rep,packed,name=slow_volume_ids,json=slowVolumeIds,proto3" json:"slow_volume_ids,omitempty"`
 	// Number of earlier transactions of this request. It extends how long successors on the key wait (R4).
 	RetryCount    uint32 `protobuf:"varint,3,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -371,6 +373,13 @@ func (x *BeginRequest) GetAvoidedVolumeIds() []VolumeID {
 	return nil
 }
 
+func (x *BeginRequest) GetSlowVolumeIds() []VolumeID {
+	if x != nil {
+		return x.SlowVolumeIds
+	}
+	return nil
+}
+
 func (x *BeginRequest) GetRetryCount() uint32 {
 	if x != nil {
 		return x.RetryCount
@@ -383,8 +392,10 @@ type BeginResponse struct {
 	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	TransactionId TransactionID          `protobuf:"fixed64,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Volumes       []*VolumeRoute         `protobuf:"bytes,3,rep,name=volumes,proto3" json:"volumes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Volumes for which the caller should wait SlowDomainVoteMargin, because the write needs their failure domain.
+	IrreplaceableVolumeIds []VolumeID `protobuf:"varint,10,rep,packed,name=irreplaceable_volume_ids,json=irreplaceableVolumeIds,proto3" json:"irreplaceable_volume_ids,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *BeginResponse) Reset() {
@@ -434,6 +445,13 @@ func (x *BeginResponse) GetTransactionId() TransactionID {
 func (x *BeginResponse) GetVolumes() []*VolumeRoute {
 	if x != nil {
 		return x.Volumes
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetIrreplaceableVolumeIds() []VolumeID {
+	if x != nil {
+		return x.IrreplaceableVolumeIds
 	}
 	return nil
 }
@@ -1118,17 +1136,21 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\vVolumeRoute\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
-	"\ais_live\x18\x03 \x01(\bR\x06isLive\"\x8c\x01\n" +
+	"\ais_live\x18\x03 \x01(\bR\x06isLive\"\xb4\x01\n" +
 	"\fBeginRequest\x12-\n" +
 	"\x05write\x18\x01 \x01(\v2\x17.zalstore.v1.ChunkWriteR\x05write\x12,\n" +
-	"\x12avoided_volume_ids\x18\x02 \x03(\rR\x10avoidedVolumeIds\x12\x1f\n" +
+	"\x12avoided_volume_ids\x18\x02 \x03(\rR\x10avoidedVolumeIds\x12&\n" +
+	"\x0fslow_volume_ids\x18\n" +
+	" \x03(\rR\rslowVolumeIds\x12\x1f\n" +
 	"\vretry_count\x18\x03 \x01(\rR\n" +
-	"retryCount\"\x89\x01\n" +
+	"retryCount\"\xc3\x01\n" +
 	"\rBeginResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\x122\n" +
-	"\avolumes\x18\x03 \x03(\v2\x18.zalstore.v1.VolumeRouteR\avolumes\"\\\n" +
+	"\avolumes\x18\x03 \x03(\v2\x18.zalstore.v1.VolumeRouteR\avolumes\x128\n" +
+	"\x18irreplaceable_volume_ids\x18\n" +
+	" \x03(\rR\x16irreplaceableVolumeIds\"\\\n" +
 	"\x0fPositionRequest\x12(\n" +
 	"\x05owner\x18\x01 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12\x1f\n" +
 	"\vretry_count\x18\x02 \x01(\rR\n" +

@@ -118,6 +118,11 @@ func (m *BeginRequest) CloneVT() *BeginRequest {
 		copy(tmpContainer, rhs)
 		r.AvoidedVolumeIds = tmpContainer
 	}
+	if rhs := m.SlowVolumeIds; rhs != nil {
+		tmpContainer := make([]VolumeID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SlowVolumeIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -142,6 +147,11 @@ func (m *BeginResponse) CloneVT() *BeginResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Volumes = tmpContainer
+	}
+	if rhs := m.IrreplaceableVolumeIds; rhs != nil {
+		tmpContainer := make([]VolumeID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IrreplaceableVolumeIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -496,6 +506,15 @@ func (this *BeginRequest) EqualVT(that *BeginRequest) bool {
 	if this.RetryCount != that.RetryCount {
 		return false
 	}
+	if len(this.SlowVolumeIds) != len(that.SlowVolumeIds) {
+		return false
+	}
+	for i, vx := range this.SlowVolumeIds {
+		vy := that.SlowVolumeIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -533,6 +552,15 @@ func (this *BeginResponse) EqualVT(that *BeginResponse) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.IrreplaceableVolumeIds) != len(that.IrreplaceableVolumeIds) {
+		return false
+	}
+	for i, vx := range this.IrreplaceableVolumeIds {
+		vy := that.IrreplaceableVolumeIds[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1083,19 +1111,14 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RetryCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryCount))
-		i--
-		dAtA[i] = 0x18
-	}
-	if len(m.AvoidedVolumeIds) > 0 {
+	if len(m.SlowVolumeIds) > 0 {
 		var pksize2 int
-		for _, num := range m.AvoidedVolumeIds {
+		for _, num := range m.SlowVolumeIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.AvoidedVolumeIds {
+		for _, num := range m.SlowVolumeIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1105,6 +1128,31 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.RetryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.AvoidedVolumeIds) > 0 {
+		var pksize4 int
+		for _, num := range m.AvoidedVolumeIds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.AvoidedVolumeIds {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1150,6 +1198,26 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.IrreplaceableVolumeIds) > 0 {
+		var pksize2 int
+		for _, num := range m.IrreplaceableVolumeIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.IrreplaceableVolumeIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.Volumes) > 0 {
 		for iNdEx := len(m.Volumes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1887,6 +1955,13 @@ func (m *BeginRequest) SizeVT() (n int) {
 	if m.RetryCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryCount))
 	}
+	if len(m.SlowVolumeIds) > 0 {
+		l = 0
+		for _, e := range m.SlowVolumeIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1908,6 +1983,13 @@ func (m *BeginResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.IrreplaceableVolumeIds) > 0 {
+		l = 0
+		for _, e := range m.IrreplaceableVolumeIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2758,6 +2840,82 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SlowVolumeIds = append(m.SlowVolumeIds, VolumeID(v))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SlowVolumeIds) == 0 {
+					m.SlowVolumeIds = make([]VolumeID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SlowVolumeIds = append(m.SlowVolumeIds, VolumeID(v))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowVolumeIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2863,6 +3021,82 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.IrreplaceableVolumeIds = append(m.IrreplaceableVolumeIds, VolumeID(v))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.IrreplaceableVolumeIds) == 0 {
+					m.IrreplaceableVolumeIds = make([]VolumeID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.IrreplaceableVolumeIds = append(m.IrreplaceableVolumeIds, VolumeID(v))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field IrreplaceableVolumeIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

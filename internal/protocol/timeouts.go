@@ -54,6 +54,8 @@ const (
 	VotePollTimeout = 500 * time.Millisecond
 	// SlowVoteMargin is the least time that a client waits for a stage call after another volume has voted.
 	SlowVoteMargin = 100 * time.Millisecond
+	// SlowDomainVoteMargin replaces it for a volume whose failure domain the write would lose (R21).
+	SlowDomainVoteMargin = time.Second
 	// ResolveInterval is the time between two attempts of a volume to resolve its staged replicas.
 	ResolveInterval = 2 * time.Second
 	// CopyTimeout bounds the time in which a destination must read, stage and vote on one batch of copies.
@@ -96,6 +98,8 @@ const (
 	MultipartIdleTimeout = 24 * time.Hour
 	// IdempotencyRetention is how long the outcome of a request with an idempotency token is kept.
 	IdempotencyRetention = 15 * time.Minute
+	// MaxMaintenanceDuration bounds the time for which one command exempts a volume from repair.
+	MaxMaintenanceDuration = 7 * 24 * time.Hour
 	// DefaultDeletionGrace is how long the replicas of a deleted or overwritten version stay readable.
 	DefaultDeletionGrace = 10 * time.Minute
 )

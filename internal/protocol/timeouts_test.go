@@ -35,6 +35,8 @@ func TestTimeoutOrder(t *testing.T) {
 		{3 * KeepaliveInterval, KeepaliveTimeout, "two lost keepalives do not abort a transaction"},
 		{VotePollTimeout, KeepaliveTimeout, "a new leader's first poll ends before it may abort what it inherited"},
 		{SlowVoteMargin, KeepaliveTimeout, "a client replaces a slow volume sooner than the leader replaces a client"},
+		{SlowVoteMargin, SlowDomainVoteMargin, "a write gives up a volume sooner than a failure domain"},
+		{3 * SlowDomainVoteMargin, UnavailableTimeout, "a write can give up an unreachable failure domain in time"},
 		{KeepaliveTimeout + VotePollTimeout, ResolveInterval, "a volume asks after an abandoned transaction is decided"},
 		{2 * CopyStepTimeout, CopyTimeout, "a copy that waited for memory and for one source can still read another"},
 

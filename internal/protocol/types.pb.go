@@ -1424,9 +1424,11 @@ type Volume struct {
 	NeedsAudit    bool        `protobuf:"varint,9,opt,name=needs_audit,json=needsAudit,proto3" json:"needs_audit,omitempty"`
 	MarkState     MarkState   `protobuf:"varint,10,opt,name=mark_state,json=markState,proto3,enum=zalstore.v1.MarkState" json:"mark_state,omitempty"`
 	// Absent if the volume has last registered at cluster version 0, or on a system without a mount table.
-	Location      *DirectoryLocation `protobuf:"bytes,11,opt,name=location,proto3" json:"location,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Location *DirectoryLocation `protobuf:"bytes,11,opt,name=location,proto3" json:"location,omitempty"`
+	// If not 0, the volume is in maintenance (R22) until the first Expire command at or after this log time.
+	MaintenanceEndLogTime int64 `protobuf:"varint,20,opt,name=maintenance_end_log_time,json=maintenanceEndLogTime,proto3" json:"maintenance_end_log_time,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -1536,6 +1538,13 @@ func (x *Volume) GetLocation() *DirectoryLocation {
 	return nil
 }
 
+func (x *Volume) GetMaintenanceEndLogTime() int64 {
+	if x != nil {
+		return x.MaintenanceEndLogTime
+	}
+	return 0
+}
+
 // DirectoryLocation tells a new disk from a mount point whose disk is not mounted.
 type DirectoryLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1591,6 +1600,79 @@ func (x *DirectoryLocation) GetPathInFileSystem() string {
 	return ""
 }
 
+// SharedChunks counts the chunks that have two replicas in one failure domain (R21).
+type SharedChunks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Never too low while is_counted. It is exact unless such chunks changed during the last recount.
+	Count uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// False from the raise, or from a volume's change of domain, until the end of a recount.
+	IsCounted bool `protobuf:"varint,2,opt,name=is_counted,json=isCounted,proto3" json:"is_counted,omitempty"`
+	// Rises with each of those events.
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The number of times that count has risen in this generation.
+	AddedCount    uint64 `protobuf:"varint,4,opt,name=added_count,json=addedCount,proto3" json:"added_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedChunks) Reset() {
+	*x = SharedChunks{}
+	mi := &file_internal_protocol_types_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedChunks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedChunks) ProtoMessage() {}
+
+func (x *SharedChunks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_types_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedChunks.ProtoReflect.Descriptor instead.
+func (*SharedChunks) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SharedChunks) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *SharedChunks) GetIsCounted() bool {
+	if x != nil {
+		return x.IsCounted
+	}
+	return false
+}
+
+func (x *SharedChunks) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SharedChunks) GetAddedCount() uint64 {
+	if x != nil {
+		return x.AddedCount
+	}
+	return 0
+}
+
 // RepairSettings are the operator's choices for moving replicas. They are logged, so they survive a leader change.
 type RepairSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1604,7 +1686,7 @@ type RepairSettings struct {
 
 func (x *RepairSettings) Reset() {
 	*x = RepairSettings{}
-	mi := &file_internal_protocol_types_proto_msgTypes[18]
+	mi := &file_internal_protocol_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1698,7 @@ func (x *RepairSettings) String() string {
 func (*RepairSettings) ProtoMessage() {}
 
 func (x *RepairSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_types_proto_msgTypes[18]
+	mi := &file_internal_protocol_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1711,7 @@ func (x *RepairSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairSettings.ProtoReflect.Descriptor instead.
 func (*RepairSettings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_types_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepairSettings) GetVolumeBytesPerSecond() uint64 {
@@ -1736,7 +1818,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x85\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbe\x03\n" +
 	"\x06Volume\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\fR\x06diskId\x12\x18\n" +
@@ -1751,10 +1833,20 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
 	"mark_state\x18\n" +
 	" \x01(\x0e2\x16.zalstore.v1.MarkStateR\tmarkState\x12:\n" +
-	"\blocation\x18\v \x01(\v2\x1e.zalstore.v1.DirectoryLocationR\blocation\"V\n" +
+	"\blocation\x18\v \x01(\v2\x1e.zalstore.v1.DirectoryLocationR\blocation\x127\n" +
+	"\x18maintenance_end_log_time\x18\x14 \x01(\x03R\x15maintenanceEndLogTime\"V\n" +
 	"\x11DirectoryLocation\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
-	"\x13path_in_file_system\x18\x02 \x01(\tR\x10pathInFileSystem\"n\n" +
+	"\x13path_in_file_system\x18\x02 \x01(\tR\x10pathInFileSystem\"\x84\x01\n" +
+	"\fSharedChunks\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1d\n" +
+	"\n" +
+	"is_counted\x18\x02 \x01(\bR\tisCounted\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x1f\n" +
+	"\vadded_count\x18\x04 \x01(\x04R\n" +
+	"addedCount\"n\n" +
 	"\x0eRepairSettings\x125\n" +
 	"\x17volume_bytes_per_second\x18\x01 \x01(\x04R\x14volumeBytesPerSecond\x12%\n" +
 	"\x0eis_rebalancing\x18\x02 \x01(\bR\risRebalancing*\xea\x04\n" +
@@ -1817,7 +1909,7 @@ func file_internal_protocol_types_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_types_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_protocol_types_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_protocol_types_proto_goTypes = []any{
 	(Code)(0),                 // 0: zalstore.v1.Code
 	(VolumeState)(0),          // 1: zalstore.v1.VolumeState
@@ -1840,7 +1932,8 @@ var file_internal_protocol_types_proto_goTypes = []any{
 	(*Mark)(nil),              // 18: zalstore.v1.Mark
 	(*Volume)(nil),            // 19: zalstore.v1.Volume
 	(*DirectoryLocation)(nil), // 20: zalstore.v1.DirectoryLocation
-	(*RepairSettings)(nil),    // 21: zalstore.v1.RepairSettings
+	(*SharedChunks)(nil),      // 21: zalstore.v1.SharedChunks
+	(*RepairSettings)(nil),    // 22: zalstore.v1.RepairSettings
 }
 var file_internal_protocol_types_proto_depIdxs = []int32{
 	4,  // 0: zalstore.v1.OwnedReplica.owner:type_name -> zalstore.v1.Owner
@@ -1873,7 +1966,7 @@ func file_internal_protocol_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_types_proto_rawDesc), len(file_internal_protocol_types_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -15,19 +14,25 @@ type avoidanceList struct {
 	// mutex serializes the replacement of volumeIDs, whose slices are immutable.
 	mutex     sync.Mutex
 	volumeIDs atomic.Pointer[[]protocol.VolumeID]
+	// isSlow requires the mutex. It tells why a listed volume was last added.
+	isSlow map[protocol.VolumeID]bool
 }
 
 func newAvoidanceList(volumes *volumeSet) *avoidanceList {
-	list := &avoidanceList{volumes: volumes}
+	list := &avoidanceList{volumes: volumes, isSlow: map[protocol.VolumeID]bool{}}
 	list.volumeIDs.Store(new([]protocol.VolumeID))
 	return list
 }
 
-// add lists a volume for the duration of the suspicion that suspect starts.
-func (l *avoidanceList) add(volumeID protocol.VolumeID, suspect func(*retry.Health)) {
+// add lists a volume that was slow or has failed, for the duration of the suspicion that this starts.
+func (l *avoidanceList) add(volumeID protocol.VolumeID, isSlow bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	suspect(l.volumes.getHealth(volumeID))
+	if l.isSlow[volumeID] = isSlow; isSlow {
+		l.volumes.getHealth(volumeID).MarkSlow()
+	} else {
+		l.volumes.getHealth(volumeID).MarkSuspected()
+	}
 	l.volumeIDs.Store(new(mergeVolumeIDs(*l.volumeIDs.Load(), volumeID)))
 }
 
@@ -41,6 +46,16 @@ func (l *avoidanceList) list() []protocol.VolumeID {
 	volumeIDs := slices.DeleteFunc(slices.Clone(*l.volumeIDs.Load()), l.isObsolete)
 	l.volumeIDs.Store(&volumeIDs)
 	return volumeIDs
+}
+
+// selectSlow returns those of volumeIDs that were last added for being slow.
+func (l *avoidanceList) selectSlow(volumeIDs []protocol.VolumeID) []protocol.VolumeID {
+	if len(volumeIDs) == 0 {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(volumeIDs), func(id protocol.VolumeID) bool { return !l.isSlow[id] })
 }
 
 func (l *avoidanceList) isObsolete(volumeID protocol.VolumeID) bool {

@@ -95,7 +95,7 @@ func (s *staging) recordReply(reply retry.Reply[*protocol.Vote]) error {
 	if code == protocol.Code_OVERLOADED && !s.write.followsAdmittedChunk() && !s.tryAcquireRetry(volumeID) {
 		return reply.Err
 	}
-	return s.avoidVolumes(reply.Err, (*retry.Health).MarkSuspected, volumeID)
+	return s.avoidVolumes(reply.Err, false, volumeID)
 }
 
 // isRefusedBeforeWriting is false for a volume that is stopping or registering. It may have written the replica, and
@@ -116,16 +116,25 @@ func (s *staging) checkProgress() error {
 		if !writer.volumes.getHealth(volumeID).IsUnresponsive() {
 			areAllPaused = false
 		} else if !writer.router.GetVolumes().Routes[volumeID].GetIsLive() {
-			return s.avoidVolumes(fmt.Errorf("volume %d is down", volumeID), (*retry.Health).MarkSuspected, volumeID)
+			return s.avoidVolumes(fmt.Errorf("volume %d is down", volumeID), false, volumeID)
 		}
 	}
 	// Without a vote there is nothing to compare with: the cause may be overload or this client's own link.
-	isSlow := len(s.votes) > 0 && time.Since(s.startTime) >= slowVoteFactor*s.lastVoteLatency+protocol.SlowVoteMargin
+	margin := protocol.SlowVoteMargin
+	if slices.ContainsFunc(s.pendingVolumeIDs, s.isIrreplaceable) {
+		margin = protocol.SlowDomainVoteMargin
+	}
+	isSlow := len(s.votes) > 0 && time.Since(s.startTime) >= slowVoteFactor*s.lastVoteLatency+margin
 	if isSlow && s.hasAlternatives() && (areAllPaused || writer.retryBudget.TryRetry()) {
 		// A volume never receives the replicas that it misses while it is avoided (journal/write-avoidance.md).
-		return s.avoidVolumes(s.newTimeoutError(), (*retry.Health).MarkSlow, s.pendingVolumeIDs...)
+		return s.avoidVolumes(s.newTimeoutError(), true, s.pendingVolumeIDs...)
 	}
 	return nil
+}
+
+// isIrreplaceable reports whether the write would lose a failure domain without the volume (R21).
+func (s *staging) isIrreplaceable(volumeID protocol.VolumeID) bool {
+	return slices.Contains(s.placement.IrreplaceableVolumeIds, volumeID)
 }
 
 func (s *staging) newTimeoutError() error {
@@ -141,8 +150,10 @@ func (s *staging) tryAcquireRetry(volumeID protocol.VolumeID) bool {
 
 // hasAlternatives reports whether another Begin could replace every pending volume.
 func (s *staging) hasAlternatives() bool {
+	slowVolumeIDs := s.write.writer.avoided.selectSlow(s.pendingVolumeIDs)
 	for _, volumeID := range s.pendingVolumeIDs {
-		if slices.Contains(s.write.failedVolumeIDs, volumeID) {
+		isKeptForDomain := s.isIrreplaceable(volumeID) && slices.Contains(slowVolumeIDs, volumeID)
+		if slices.Contains(s.write.failedVolumeIDs, volumeID) && !isKeptForDomain {
 			return false // The leader has already found no other.
 		}
 	}
@@ -161,10 +172,11 @@ func (s *staging) hasAlternatives() bool {
 	return false
 }
 
-// avoidVolumes makes later transactions avoid volumeIDs, and returns the error that ends this one.
-func (s *staging) avoidVolumes(cause error, suspect func(*retry.Health), volumeIDs ...protocol.VolumeID) error {
+// avoidVolumes makes later transactions avoid volumeIDs, and returns the error that ends this one. An irreplaceable
+// volume has had the longer margin, so it counts as failed even if it is only slow.
+func (s *staging) avoidVolumes(cause error, isSlow bool, volumeIDs ...protocol.VolumeID) error {
 	for _, volumeID := range volumeIDs {
-		s.write.writer.avoided.add(volumeID, suspect)
+		s.write.writer.avoided.add(volumeID, isSlow && !s.isIrreplaceable(volumeID))
 	}
 	s.write.failedVolumeIDs = mergeVolumeIDs(s.write.failedVolumeIDs, volumeIDs...)
 	return fmt.Errorf("%w: %w", errTransactionFailed, cause)

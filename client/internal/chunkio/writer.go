@@ -137,6 +137,7 @@ func (w *chunkWrite) begin(ctx context.Context) (*protocol.BeginResponse, error)
 		avoidedVolumeIDs := mergeVolumeIDs(w.writer.avoided.list(), w.failedVolumeIDs...)
 		request := &protocol.BeginRequest{
 			Write: w.description, AvoidedVolumeIds: avoidedVolumeIDs, RetryCount: w.retryCount,
+			SlowVolumeIds: w.writer.avoided.selectSlow(avoidedVolumeIDs),
 		}
 		placement, err := routing.CallLeaderWithTimeout(ctx, w.writer.router, method, request,
 			protocol.BaseRequestTimeout)

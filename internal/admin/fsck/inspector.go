@@ -67,7 +67,7 @@ func (i *inspector) inspectEntries(ctx context.Context, entries []*protocol.Inve
 	var confirmed, suspects []*ObjectReport
 	var suspectOwners []*protocol.Owner
 	for _, report := range reports {
-		if report.IsHealthy || remainingAttempts == 0 {
+		if i.checkDomains(report); report.IsHealthy || remainingAttempts == 0 {
 			confirmed = append(confirmed, report)
 		} else {
 			suspects, suspectOwners = append(suspects, report), append(suspectOwners, report.entry.Owner)

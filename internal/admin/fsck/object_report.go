@@ -49,7 +49,7 @@ type ObjectReport struct {
 	ETag     string            `json:"etag"`
 	Modified time.Time         `json:"modified"`
 	Headers  map[string]string `json:"headers"`
-	// IsHealthy means that every chunk has intact replicas on 3 volumes.
+	// IsHealthy means that every chunk has intact replicas on 3 volumes, and no SharedDomain.
 	IsHealthy bool `json:"healthy"`
 	// Availability is that of the worst chunk.
 	Availability Availability  `json:"availability"`
@@ -64,6 +64,8 @@ type ObjectReport struct {
 type ChunkReport struct {
 	Size     uint32           `json:"size"`
 	Replicas []*ReplicaReport `json:"replicas"`
+	// SharedDomain names a failure domain that holds several of the replicas, in a cluster of 3 or more domains.
+	SharedDomain string `json:"shared_domain,omitempty"`
 }
 
 // ReplicaReport describes one replica of a chunk.

@@ -66,7 +66,9 @@ type Result struct {
 	// LostChunkCount the number of those that are lost. Both include the parts of open uploads.
 	UnreadableChunkCount int `json:"unreadable_chunk_count"`
 	LostChunkCount       int `json:"lost_chunk_count"`
-	ProblemCount         int `json:"problem_count"`
+	// SharedDomainCount is the number of chunks with ProblemSharedDomain.
+	SharedDomainCount int `json:"shared_domain_count"`
+	ProblemCount      int `json:"problem_count"`
 	// Problems holds the first 1,000 problems.
 	Problems []Problem `json:"problems"`
 }
@@ -87,6 +89,7 @@ func (r *Result) addObject(report *ObjectReport) {
 	if r.ChunkCount += len(report.Chunks); report.IsHealthy {
 		return
 	}
+	r.addSharedDomains(report)
 	switch {
 	case report.isPart():
 	case report.Availability == AvailabilityLost:
@@ -179,6 +182,9 @@ func (r *Result) WriteText(table io.Writer) {
 	if r.UnreachableKeyCount > 0 {
 		fmt.Fprintf(table, "Keys that are unreachable and may be intact: %d (--unreachable-keys lists them)\n",
 			r.UnreachableKeyCount)
+	}
+	if r.SharedDomainCount > 0 {
+		fmt.Fprintf(table, "Chunks with several replicas in one failure domain: %d\n", r.SharedDomainCount)
 	}
 	if r.LostKeyCount > 0 {
 		fmt.Fprintf(table, "Keys whose content is lost: %d (--lost-keys lists them)\n", r.LostKeyCount)

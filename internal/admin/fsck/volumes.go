@@ -40,7 +40,8 @@ type volumeHandle struct {
 type volumeSet struct {
 	admin *operator.Client
 	// handles maps a VolumeID to its *volumeHandle.
-	handles sync.Map
+	handles     sync.Map
+	domainCount atomic.Uint32
 }
 
 // listVolumes returns the cluster's current volumes.
@@ -49,6 +50,7 @@ func (s *volumeSet) listVolumes(ctx context.Context) ([]*volumeHandle, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.domainCount.Store(status.FailureDomainCount)
 	handles := make([]*volumeHandle, len(status.Volumes))
 	for index, volume := range status.Volumes {
 		handle := &volumeHandle{

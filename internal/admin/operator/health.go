@@ -29,6 +29,8 @@ const (
 	StateDraining State = "draining"
 	StateDrained  State = "drained"
 	StateLost     State = "lost"
+	// StateMaintenance is a volume that is down, and exempt from repair.
+	StateMaintenance State = "maintenance"
 	// StateUnreachable is a volume that sends heartbeats but does not answer at its address.
 	StateUnreachable State = "unreachable"
 )
@@ -51,6 +53,8 @@ func getCoordinatorState(status *protocol.CoordinatorStatus, activity *protocol.
 func getVolumeState(status *protocol.VolumeStatus) State {
 	isDraining := status.Volume.State == protocol.VolumeState_VOLUME_DRAINING
 	switch {
+	case status.MaintenanceMillis > 0 && !status.IsLive && !isDraining && status.ReplicaCount > 0:
+		return StateMaintenance
 	case status.Volume.State == protocol.VolumeState_VOLUME_LOST:
 		return StateLost
 	case isDraining && status.ReplicaCount == 0:

@@ -36,6 +36,14 @@ var HealthChecks = []HealthCheck{
 	{SeverityProblem, describeVolumesIn(StateReadOnly), "ZalstoreVolumeAlmostFull", "A volume fails"},
 	{SeverityProblem, describeUnreachableVolumes, "ZalstoreVolumesUnreachable", "A volume fails"},
 
+	{SeverityProblem, describeStoppedMaintenance, "ZalstoreNodeDown", "Maintenance"},
+	{SeverityProblem, describeMassOutage, "ZalstoreMassOutage", "Many volumes are down"},
+	{SeverityWarning, describeMaintenance, "ZalstoreVolumesInMaintenance", "Maintenance"},
+
+	{SeverityProblem, describeUnreadableChunks, "ZalstoreChunksUnreadable", "Many volumes are down"},
+	{SeverityProblem, describeSingleReplicas, "ZalstoreChunksWithOneReplica", "Many volumes are down"},
+	{SeverityProblem, describeSharedDomains, "ZalstoreChunksShareDomain", "Failure domains"},
+	{SeverityWarning, describeDomainRecount, "ZalstoreChunksShareDomain", "Failure domains"},
 	{SeverityProblem, describeUnderReplication, "ZalstoreChunksUnderReplicated", "A volume fails"},
 
 	{SeverityWarning, describeTooFewDomains, "", "Install"},

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -12,14 +13,76 @@ func describeRefusedPuts(r *Report) string {
 	if r.AcceptsPuts {
 		return ""
 	}
+	if r.CountVolumes()[StateWritable] >= protocol.ReplicaCount {
+		return "puts are refused: all writable volumes are in one failure domain"
+	}
 	return fmt.Sprintf("puts are refused: fewer than %d volumes are writable", protocol.ReplicaCount)
 }
 
+// describeChunks returns "" for a count of 0.
+func describeChunks(count uint64, condition string) string {
+	if count == 0 {
+		return ""
+	}
+	return english.Plural(int(count), "chunk has ", "chunks have ") + condition
+}
+
+func describeUnreadableChunks(r *Report) string {
+	return describeChunks(r.Repair.Chunks.UnreadableCount, "no readable replica")
+}
+
+func describeSingleReplicas(r *Report) string {
+	return describeChunks(r.Repair.Chunks.OneReadableCount, "only 1 readable replica")
+}
+
+// describeUnderReplication also covers a leader of the first release, which does not divide its count.
 func describeUnderReplication(r *Report) string {
-	if count := int(r.Repair.UnderReplicatedCount); count > 0 {
-		return english.Plural(count, "chunk has", "chunks have") + " an unavailable or damaged replica"
+	chunks := r.Repair.Chunks
+	count := r.Repair.UnderReplicatedCount - chunks.OneReadableCount - chunks.UnreadableCount
+	if !chunks.IsComplete {
+		return describeChunks(count, "at most 2 readable replicas (still counting)")
+	}
+	return describeChunks(count, "2 readable replicas")
+}
+
+func describeSharedDomains(r *Report) string {
+	return describeChunks(r.Repair.SharedDomainCount, "several replicas in one failure domain")
+}
+
+func describeDomainRecount(r *Report) string {
+	if !r.Repair.IsRecountingSharedChunks {
+		return ""
+	}
+	return "the chunks with several replicas in one failure domain are being counted"
+}
+
+func describeMassOutage(r *Report) string {
+	if !r.Repair.IsMassOutage {
+		return ""
+	}
+	return "over a third of the volumes are down, so only chunks with 1 readable replica are repaired; " +
+		"drain the volumes that will not return"
+}
+
+func describeStoppedMaintenance(r *Report) string {
+	if count := r.CountVolumes()[StateMaintenance]; count > 0 {
+		return english.Plural(count, "volume is", "volumes are") + " down for maintenance"
 	}
 	return ""
+}
+
+func describeMaintenance(r *Report) string {
+	count, lastSeconds := 0, int64(0)
+	for _, volume := range r.Volumes {
+		if volume.MaintenanceSeconds > 0 {
+			count, lastSeconds = count+1, max(lastSeconds, volume.MaintenanceSeconds)
+		}
+	}
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s exempt from repair for up to %v more",
+		english.Plural(count, "volume is", "volumes are"), time.Duration(lastSeconds)*time.Second)
 }
 
 func describeTooFewDomains(r *Report) string {

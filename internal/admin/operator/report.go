@@ -55,6 +55,8 @@ type VolumeReport struct {
 	IsLive bool `json:"live"`
 	// IsAhead means that the volume has seen changes that the metadata lacks.
 	IsAhead bool `json:"ahead"`
+	// MaintenanceSeconds is the time until the end of the volume's maintenance, or 0.
+	MaintenanceSeconds int64 `json:"maintenance_seconds"`
 	// ProbeError is the cause of StateUnreachable.
 	ProbeError string `json:"probe_error,omitempty"`
 	Usage
@@ -97,6 +99,27 @@ type RepairReport struct {
 	VolumeBytesPerSecond    uint64 `json:"volume_bytes_per_second"`
 	IsRebalancing           bool   `json:"rebalancing"`
 	RebalanceRemainingCount uint64 `json:"rebalance_remaining_count"`
+	// Chunks divides UnderReplicatedCount.
+	Chunks                   ChunkCounts `json:"chunks"`
+	SharedDomainCount        uint64      `json:"shared_domain_count"`
+	IsRecountingSharedChunks bool        `json:"recounting_shared_domains"`
+	IsMassOutage             bool        `json:"mass_outage"`
+	DeferredCount            uint64      `json:"deferred_count"`
+}
+
+// ChunkCounts holds the fields of protocol.ChunkCounts.
+type ChunkCounts struct {
+	TwoReadableCount uint64 `json:"two_readable_count"`
+	OneReadableCount uint64 `json:"one_readable_count"`
+	UnreadableCount  uint64 `json:"unreadable_count"`
+	IsComplete       bool   `json:"complete"`
+}
+
+func newChunkCounts(counts *protocol.ChunkCounts) ChunkCounts {
+	return ChunkCounts{
+		TwoReadableCount: counts.GetTwoReadableCount(), OneReadableCount: counts.GetOneReadableCount(),
+		UnreadableCount: counts.GetUnreadableCount(), IsComplete: counts.GetIsComplete(),
+	}
 }
 
 // GetReport combines the leader's status with a probe of every coordinator.
@@ -125,6 +148,9 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 			DamagedCount: repair.GetDamagedCount(), CopiedCount: repair.GetCopiedCount(), CopiedBytes: repair.GetCopiedBytes(),
 			FailedCopyCount: repair.GetFailedCopyCount(), VolumeBytesPerSecond: repair.GetVolumeBytesPerSecond(),
 			IsRebalancing: repair.GetIsRebalancing(), RebalanceRemainingCount: repair.GetRebalanceRemainingCount(),
+			Chunks: newChunkCounts(repair.GetChunks()), SharedDomainCount: repair.GetSharedDomainCount(),
+			IsRecountingSharedChunks: repair.GetIsRecountingSharedChunks(), IsMassOutage: repair.GetIsMassOutage(),
+			DeferredCount: repair.GetDeferredCount(),
 		},
 	}
 	for index, coordinator := range status.Coordinators {
@@ -157,9 +183,9 @@ func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 	volume := status.Volume
 	return VolumeReport{
 		ID: volume.VolumeId, Name: quoteLineBreaks(volume.Name), Address: volume.Address,
-		FailureDomain: quoteLineBreaks(volume.FailureDomain), Weight: volume.Weight,
+		FailureDomain: quoteLineBreaks(protocol.NormalizeFailureDomain(volume.FailureDomain)), Weight: volume.Weight,
 		State: getVolumeState(status), IsWitness: status.IsWitness, IsRetaining: status.IsRetaining,
-		IsLive: status.IsLive, IsAhead: status.IsAhead,
+		IsLive: status.IsLive, IsAhead: status.IsAhead, MaintenanceSeconds: (status.MaintenanceMillis + 999) / 1000,
 		Usage: Usage{
 			CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, LiveBytes: status.LiveBytes,
 			StagedBytes: status.StagedBytes, ReplicaCount: status.ReplicaCount,

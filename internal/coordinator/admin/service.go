@@ -20,6 +20,7 @@ type Service struct {
 	Liveness *liveness.Tracker
 	Proposer *proposer.Proposer
 	Repair   *repair.Manager
+	Counter  *repair.Counter
 }
 
 // PreviewRebalance serves protocol.MethodPreviewRebalance.

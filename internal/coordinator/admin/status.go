@@ -20,8 +20,9 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 		AppliedIndex:   group.AppliedIndex,
 		InDoubtCount:   uint64(s.Store.CountInDoubt()),
 		Repair:         s.Repair.GetStatus(),
-		AcceptsPuts:    volumes.WritableCount >= protocol.ReplicaCount,
+		AcceptsPuts:    volumes.CheckWritable() == nil,
 	}
+	status.FailureDomainCount = uint32(volumes.Domains.Count())
 	for _, member := range group.Members {
 		status.Coordinators = append(status.Coordinators, &protocol.CoordinatorStatus{
 			Address:    member.Address,
@@ -30,8 +31,15 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 			LagEntries: member.LagEntries,
 		})
 	}
+	// The transactions are read before the counters, so one that commits meanwhile is not missed.
+	inDoubtCounts := s.countInDoubtOnDrainingVolumes(volumes)
 	for _, volume := range volumes.Volumes {
-		status.Volumes = append(status.Volumes, s.getVolumeStatus(volume, group.Witnesses))
+		volumeStatus := s.getVolumeStatus(volume, group.Witnesses)
+		volumeStatus.ReplicaCount += inDoubtCounts[volume.VolumeId]
+		if volume.IsInMaintenance() && !volume.IsReplaced {
+			volumeStatus.MaintenanceMillis = max(volume.MaintenanceEndLogTime-group.LogTime, 1)
+		}
+		status.Volumes = append(status.Volumes, volumeStatus)
 	}
 	return status, nil
 }

@@ -2,46 +2,55 @@ package admin
 
 import (
 	"context"
+	"slices"
 
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // DrainVolume serves protocol.MethodDrainVolume.
 func (s *Service) DrainVolume(ctx context.Context, request *protocol.DrainVolumeRequest) (*protocol.Volume, error) {
-	volume, err := s.findVolume(request.VolumeId)
-	if err != nil {
-		return nil, err
-	}
-	if volume.State == protocol.VolumeState_VOLUME_REMOVED {
-		return nil, protocol.Errorf(protocol.Code_VOLUME_NOT_FOUND, "volume %d has been removed", volume.VolumeId)
-	}
-	if request.Cancel {
-		if volume.State != protocol.VolumeState_VOLUME_DRAINING {
-			return volume, nil
+	return s.changeVolumeState(ctx, request.VolumeId, func(volume *protocol.Volume) (protocol.VolumeState, error) {
+		switch isDraining := volume.State == protocol.VolumeState_VOLUME_DRAINING; {
+		case volume.State == protocol.VolumeState_VOLUME_REMOVED:
+			return 0, protocol.Errorf(protocol.Code_VOLUME_NOT_FOUND, "volume %d has been removed", volume.VolumeId)
+		case isDraining != request.Cancel:
+			return volume.State, nil
+		case request.Cancel:
+			return protocol.VolumeState_VOLUME_ACTIVE, nil
+		default:
+			return protocol.VolumeState_VOLUME_DRAINING, s.checkDrain(volume.VolumeId)
 		}
-		return s.setVolumeState(ctx, volume, protocol.VolumeState_VOLUME_ACTIVE)
+	})
+}
+
+// checkDrain refuses a drain after which the live volumes could not take a put. Only the leader knows which are live,
+// so Apply repeats just the count of the active ones.
+func (s *Service) checkDrain(id protocol.VolumeID) error {
+	current := s.Liveness.GetSnapshot()
+	var remaining []*liveness.Volume
+	for _, volume := range s.Store.ListVolumes() {
+		if volume.VolumeId != id {
+			remaining = append(remaining, &liveness.Volume{Volume: volume, Health: current.GetVolume(volume.VolumeId).Health})
+		}
 	}
-	if count := s.countOtherActiveVolumes(volume.VolumeId); count < protocol.ReplicaCount {
-		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
-			"draining volume %d would leave %d active volumes, but every chunk needs %d", volume.VolumeId, count, protocol.ReplicaCount)
+	err := liveness.NewSnapshot(remaining).CheckPuts("active and live", func(volume *liveness.Volume) bool {
+		return volume.State == protocol.VolumeState_VOLUME_ACTIVE && volume.IsLive
+	})
+	if err != nil {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "volume %d cannot be drained: without it, %v", id, err)
 	}
-	return s.setVolumeState(ctx, volume, protocol.VolumeState_VOLUME_DRAINING)
+	return nil
 }
 
 // RemoveVolume serves protocol.MethodRemoveVolume. The state machine refuses it while the volume holds a replica.
 func (s *Service) RemoveVolume(ctx context.Context, request *protocol.RemoveVolumeRequest) (*protocol.Volume, error) {
-	volume, err := s.findVolume(request.VolumeId)
-	if err != nil {
-		return nil, err
-	}
-	switch volume.State {
-	case protocol.VolumeState_VOLUME_REMOVED:
-		return volume, nil
-	case protocol.VolumeState_VOLUME_ACTIVE:
-		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "volume %d is active: drain it first", volume.VolumeId)
-	default:
-		return s.setVolumeState(ctx, volume, protocol.VolumeState_VOLUME_REMOVED)
-	}
+	return s.changeVolumeState(ctx, request.VolumeId, func(volume *protocol.Volume) (protocol.VolumeState, error) {
+		if volume.State == protocol.VolumeState_VOLUME_ACTIVE {
+			return 0, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "volume %d is active: drain it first", volume.VolumeId)
+		}
+		return protocol.VolumeState_VOLUME_REMOVED, nil
+	})
 }
 
 func (s *Service) findVolume(id protocol.VolumeID) (*protocol.Volume, error) {
@@ -51,18 +60,41 @@ func (s *Service) findVolume(id protocol.VolumeID) (*protocol.Volume, error) {
 	return nil, protocol.Errorf(protocol.Code_VOLUME_NOT_FOUND, "volume %d does not exist", id)
 }
 
-func (s *Service) countOtherActiveVolumes(id protocol.VolumeID) int {
-	count := 0
-	for _, volume := range s.Store.ListVolumes() {
-		if volume.VolumeId != id && volume.State == protocol.VolumeState_VOLUME_ACTIVE {
-			count++
+// changeVolumeState logs the state that decide returns for the volume, unless the volume has it. Before cluster version
+// 1, only the lock and the epoch keep the decision valid until the command applies.
+func (s *Service) changeVolumeState(
+	ctx context.Context, id protocol.VolumeID, decide func(*protocol.Volume) (protocol.VolumeState, error),
+) (volume *protocol.Volume, err error) {
+	err = s.Repair.RunExclusively(ctx, func() error {
+		if volume, err = s.findVolume(id); err != nil {
+			return err
 		}
-	}
-	return count
+		state, err := decide(volume)
+		if err != nil || state == volume.State {
+			return err
+		}
+		change := &protocol.SetVolumeState{VolumeId: id, State: state, ExpectedEpoch: volume.Epoch}
+		outcome, err := s.Proposer.Apply(ctx,
+			&protocol.Command{Operation: &protocol.Command_SetVolumeState{SetVolumeState: change}})
+		volume = outcome.GetVolume()
+		return err
+	})
+	return volume, err
 }
 
-func (s *Service) setVolumeState(ctx context.Context, volume *protocol.Volume, state protocol.VolumeState) (*protocol.Volume, error) {
-	change := &protocol.SetVolumeState{VolumeId: volume.VolumeId, State: state}
-	outcome, err := s.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_SetVolumeState{SetVolumeState: change}})
-	return outcome.GetVolume(), err
+// countInDoubtOnDrainingVolumes returns, by volume, the writes that were placed before the drain and may still commit.
+func (s *Service) countInDoubtOnDrainingVolumes(volumes *liveness.Snapshot) map[protocol.VolumeID]uint64 {
+	isDraining := func(volume *liveness.Volume) bool { return volume.State == protocol.VolumeState_VOLUME_DRAINING }
+	if !slices.ContainsFunc(volumes.Volumes, isDraining) {
+		return nil
+	}
+	counts := map[protocol.VolumeID]uint64{}
+	for _, prepare := range s.Store.ListInDoubt() {
+		for _, id := range prepare.VolumeIds {
+			if isDraining(volumes.GetVolume(id)) {
+				counts[id]++
+			}
+		}
+	}
+	return counts
 }

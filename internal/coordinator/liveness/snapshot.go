@@ -2,7 +2,6 @@ package liveness
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -10,9 +9,10 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// Health is what heartbeats and the logged state together say about a volume. Each field implies the previous one.
+// Health is what heartbeats and the logged state together say about a volume. Each of the first four fields implies
+// the previous one.
 type Health struct {
-	// IsLive means that the volume sends heartbeats with its current epoch.
+	// IsLive means that the volume sends heartbeats with its current epoch, and that its disk is not hung.
 	IsLive bool
 	// IsServing means that the volume needs no audit, so its replicas can be read.
 	IsServing bool
@@ -20,6 +20,9 @@ type Health struct {
 	IsWritable bool
 	// IsPreferred means that the volume has not been down recently.
 	IsPreferred bool
+
+	// HasUnlinkedFiles means that the volume is live, but may lose its replicas when it stops.
+	HasUnlinkedFiles bool
 }
 
 // Volume is a volume's logged state and its health.
@@ -27,6 +30,8 @@ type Volume struct {
 	*protocol.Volume
 	Health
 	Route *protocol.VolumeRoute
+	// IsReplaced means that the volume is lost and another disk has taken its address.
+	IsReplaced bool
 }
 
 // Snapshot is an immutable view of all volumes that have not been removed.
@@ -37,6 +42,7 @@ type Snapshot struct {
 	// RoutesVersion is a hash of Routes, so coordinators that agree on them report the same version.
 	RoutesVersion uint64
 	Placement     *placement.Table
+	Domains       *placement.Domains
 	ServingCount  int
 	WritableCount int
 
@@ -47,8 +53,10 @@ type Snapshot struct {
 func NewSnapshot(volumes []*Volume) *Snapshot {
 	snapshot := &Snapshot{Volumes: volumes, volumeByID: make(map[protocol.VolumeID]*Volume, len(volumes))}
 	candidates := make([]placement.Candidate, len(volumes))
+	descriptions := make([]*protocol.Volume, len(volumes))
 	routesHash := xxh3.New()
 	for index, volume := range volumes {
+		descriptions[index] = volume.Volume
 		volume.Route = &protocol.VolumeRoute{VolumeId: volume.VolumeId, Address: volume.Address, IsLive: volume.IsServing}
 		_, _ = fmt.Fprintln(routesHash, volume.VolumeId, volume.Address, volume.IsServing)
 		candidates[index] = placement.Candidate{VolumeID: volume.VolumeId, FailureDomain: volume.FailureDomain, Weight: volume.Weight}
@@ -62,8 +70,22 @@ func NewSnapshot(volumes []*Volume) *Snapshot {
 		}
 	}
 	snapshot.RoutesVersion = routesHash.Sum64()
-	snapshot.Placement = placement.NewTable(candidates)
+	snapshot.Placement, snapshot.Domains = placement.NewTable(candidates), placement.NewDomains(descriptions)
+	markReplacedVolumes(volumes)
 	return snapshot
+}
+
+// markReplacedVolumes takes the newest volume of an address for its owner, unless an older one is not lost.
+func markReplacedVolumes(volumes []*Volume) {
+	ownerByAddress := make(map[string]*Volume, len(volumes))
+	for _, volume := range volumes {
+		if owner := ownerByAddress[volume.Address]; owner == nil || owner.IsLost() || !volume.IsLost() {
+			ownerByAddress[volume.Address] = volume
+		}
+	}
+	for _, volume := range volumes {
+		volume.IsReplaced = volume.IsLost() && ownerByAddress[volume.Address] != volume
+	}
 }
 
 // GetVolume returns the volume with the given ID. An ID that the snapshot lacks is reported as a removed volume.
@@ -76,47 +98,22 @@ func (s *Snapshot) GetVolume(id protocol.VolumeID) *Volume {
 
 // SharesFailureDomain reports whether two volumes are in the same named failure domain.
 func (v *Volume) SharesFailureDomain(other *Volume) bool {
-	return v.FailureDomain != "" && v.FailureDomain == other.FailureDomain
+	return v.FailureDomain != "" &&
+		protocol.NormalizeFailureDomain(v.FailureDomain) == protocol.NormalizeFailureDomain(other.FailureDomain)
 }
 
-// CountSharedDomains returns the number of pairs in volumeIDs that share a failure domain.
-func (s *Snapshot) CountSharedDomains(volumeIDs []protocol.VolumeID) int {
-	count := 0
-	for index, id := range volumeIDs {
-		for _, otherID := range volumeIDs[:index] {
-			if s.GetVolume(id).SharesFailureDomain(s.GetVolume(otherID)) {
-				count++
-			}
-		}
-	}
-	return count
+// IsLost reports whether the volume has been declared lost or replaced.
+func (v *Volume) IsLost() bool {
+	return v.State == protocol.VolumeState_VOLUME_LOST
 }
 
-// SelectWritable returns up to count writable volumes for owner's key that are not in existing. A volume that was down
-// recently is selected only to reach count or to gain a failure domain, and one that isAvoided reports only to reach
-// count. isAvoided may be nil.
-func (s *Snapshot) SelectWritable(
-	owner *protocol.Owner, count int, existing []protocol.VolumeID, isAvoided func(protocol.VolumeID) bool,
-) []protocol.VolumeID {
-	isWritable := func(id protocol.VolumeID) bool { return s.GetVolume(id).IsWritable }
-	isAllowed := func(id protocol.VolumeID) bool { return isAvoided == nil || !isAvoided(id) }
-	preferred := s.Placement.Select(owner.Bucket, owner.Key, count, existing, func(id protocol.VolumeID) bool {
-		return s.GetVolume(id).IsPreferred && isAllowed(id)
-	})
-	sharedCount := s.CountSharedDomains(append(preferred, existing...))
-	if len(preferred) == count && sharedCount == 0 {
-		return preferred
-	}
-	allowed := s.Placement.Select(owner.Bucket, owner.Key, count, existing, func(id protocol.VolumeID) bool {
-		return isWritable(id) && isAllowed(id)
-	})
-	used := slices.Concat(existing, allowed)
-	switch {
-	case len(allowed) < count:
-		return append(allowed, s.Placement.Select(owner.Bucket, owner.Key, count-len(allowed), used, isWritable)...)
-	case len(preferred) < count || s.CountSharedDomains(used) < sharedCount:
-		return allowed
-	default:
-		return preferred
-	}
+// IsInMaintenance reports whether an operator has exempted the volume from repair.
+func (v *Volume) IsInMaintenance() bool {
+	return v.MaintenanceEndLogTime != 0
+}
+
+// VoterView is what another voter reports of the volumes that it knows.
+type VoterView struct {
+	Address   string
+	IsServing map[protocol.VolumeID]bool
 }

@@ -20,6 +20,8 @@ const (
 	minRecoveryDelay = time.Second
 	maxRecoveryDelay = 16 * time.Second
 	flapWindow       = 2 * maxRecoveryDelay
+	// uptimePerDowntime is the time that a volume must be live to cancel one unit of its downtime.
+	uptimePerDowntime = 4
 )
 
 // history is what the tracker has observed of one volume. Its durations are sums of ticks, not differences of clock
@@ -35,6 +37,20 @@ type history struct {
 	// stateDuration is the time since health.IsLive or loggedEpoch changed.
 	stateDuration time.Duration
 	recoveryDelay time.Duration
+	// downtime adds up the outages across short returns and registrations (R22).
+	downtime time.Duration
+}
+
+func (h *history) advanceDowntime(volume *protocol.Volume, lostTimeout time.Duration) {
+	switch {
+	case volume.State == protocol.VolumeState_VOLUME_LOST:
+		// A volume that returns is lost again after a tenth of the timeout, not after one missed heartbeat.
+		h.downtime = min(h.downtime, lostTimeout-lostTimeout/10)
+	case h.health.IsLive:
+		h.downtime = max(h.downtime-tickInterval/uptimePerDowntime, 0)
+	default:
+		h.downtime = min(h.downtime+tickInterval, lostTimeout)
+	}
 }
 
 func (h *history) isHeartbeatCurrent() bool {
@@ -47,7 +63,8 @@ func (h *history) isHeartbeatCurrent() bool {
 }
 
 func (h *history) updateHealth(volume *protocol.Volume) {
-	isLive := h.isHeartbeatCurrent() && h.heartbeat.Epoch >= volume.Epoch && volume.State != protocol.VolumeState_VOLUME_LOST
+	isLive := h.isHeartbeatCurrent() && h.heartbeat.Epoch >= volume.Epoch && !h.heartbeat.IsDiskHung &&
+		volume.State != protocol.VolumeState_VOLUME_LOST
 	if h.health.IsLive && !isLive {
 		if h.stateDuration >= flapWindow {
 			h.recoveryDelay = 0
@@ -58,15 +75,18 @@ func (h *history) updateHealth(volume *protocol.Volume) {
 		h.stateDuration, h.loggedEpoch = 0, volume.Epoch
 	}
 	h.health.IsLive = isLive
+	h.health.HasUnlinkedFiles = isLive && h.heartbeat.HasUnlinkedFiles
 	h.health.IsServing = isLive && !volume.NeedsAudit
-	h.health.IsWritable = h.health.IsServing && h.heartbeat.IsWritable && volume.State == protocol.VolumeState_VOLUME_ACTIVE
+	h.health.IsWritable = h.health.IsServing && h.heartbeat.IsWritable &&
+		volume.State == protocol.VolumeState_VOLUME_ACTIVE
 	h.health.IsPreferred = h.health.IsWritable && h.stateDuration >= h.recoveryDelay
 }
 
 // Tracker combines heartbeats with the logged state of the volumes. It is safe for concurrent use.
 type Tracker struct {
-	logger   *slog.Logger
-	snapshot atomic.Pointer[Snapshot]
+	logger      *slog.Logger
+	lostTimeout time.Duration
+	snapshot    atomic.Pointer[Snapshot]
 
 	mutex     sync.Mutex
 	volumes   []*protocol.Volume
@@ -74,8 +94,8 @@ type Tracker struct {
 }
 
 // NewTracker returns a tracker without volumes.
-func NewTracker(logger *slog.Logger) *Tracker {
-	tracker := &Tracker{logger: logger, histories: map[protocol.VolumeID]*history{}}
+func NewTracker(logger *slog.Logger, lostTimeout time.Duration) *Tracker {
+	tracker := &Tracker{logger: logger, lostTimeout: lostTimeout, histories: map[protocol.VolumeID]*history{}}
 	tracker.snapshot.Store(NewSnapshot(nil))
 	return tracker
 }
@@ -126,6 +146,14 @@ func (t *Tracker) GetDownDuration(id protocol.VolumeID) time.Duration {
 	return 0
 }
 
+// GetDowntime returns the sum of the volume's outages, less a share of the time between them. It counts the same time
+// as GetDownDuration, and stops at the tracker's lostTimeout.
+func (t *Tracker) GetDowntime(id protocol.VolumeID) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getHistory(id).downtime
+}
+
 // Run updates the snapshot until ctx is done.
 func (t *Tracker) Run(ctx context.Context) {
 	async.RunPeriodically(ctx, tickInterval, t.advanceTime)
@@ -142,6 +170,7 @@ func (t *Tracker) advanceTime() {
 		history.heartbeatAge += tickInterval
 		if !isIsolated {
 			history.stateDuration += tickInterval
+			history.advanceDowntime(volume, t.lostTimeout)
 		}
 		hasChanged = t.updateHealth(volume) || hasChanged
 	}

@@ -16,7 +16,7 @@ func newVolume(id protocol.VolumeID) *protocol.Volume {
 }
 
 func newTrackerWithTwoLiveVolumes() *Tracker {
-	tracker := NewTracker(slog.New(slog.DiscardHandler))
+	tracker := NewTracker(slog.New(slog.DiscardHandler), protocol.DefaultVolumeLostTimeout)
 	tracker.SetVolumes([]*protocol.Volume{newVolume(1), newVolume(2)})
 	runTicks(tracker, tickInterval, 1, 2)
 	return tracker

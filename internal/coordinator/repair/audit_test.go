@@ -37,7 +37,11 @@ func (s *slowStore) auditWithOutage(outageDuration time.Duration) {
 
 	client := rpc.NewClient(host)
 	defer client.Close()
-	NewManager(Config{Store: s.Store, Liveness: tracker, Proposer: proposer.New(s, 1), Client: client, Logger: s.logger}).runAuditPass(s.t.Context())
+	manager := NewManager(Config{
+		Store: s.Store, Liveness: tracker, Counter: NewCounter(s.Store, tracker, s.logger),
+		Proposer: proposer.New(s, 1), Client: client, Logger: s.logger,
+	})
+	s.t.Log(manager.runAudit(s.t.Context(), tracker.GetSnapshot().GetVolume(1)))
 }
 
 func TestLongAuditSurvivesAShortOutageOfItsVolume(t *testing.T) {

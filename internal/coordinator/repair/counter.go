@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,76 +14,143 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// recountInterval is also how long the same volumes must be unreadable before a scan starts.
+// recountInterval is also how long volumes must be unreadable before a scan starts.
 const recountInterval = 500 * time.Millisecond
 
-// Counter counts under-replicated chunks, on any coordinator. The state machine counts missing replicas, which is the
-// same number until a chunk lacks several. A background scan measures that overlap.
+// Counter counts chunks by their readable replicas, on any coordinator. The state machine counts missing replicas,
+// which is the number of affected chunks until a chunk lacks several. Background passes measure that overlap.
 type Counter struct {
 	Store    *metadata.Store
 	Liveness *liveness.Tracker
-	Logger   *slog.Logger
+	logger   *slog.Logger
+	// scanner serves every job that reads chunks without moving them, so that no copy rate delays it.
+	scanner *metadata.Scanner
 
-	lastScan atomic.Pointer[overlapScan]
+	runningScan, lastScan atomic.Pointer[overlapScan]
+	lastDamagePass        atomic.Pointer[damagePass]
 }
 
-// missingReplicas is what the state machine's counters say about missing replicas.
+type damagePass struct {
+	initial missingReplicas
+	overlap overlap
+}
+
+// NewCounter returns a counter that measures no overlap until Run is called.
+func NewCounter(store *metadata.Store, tracker *liveness.Tracker, logger *slog.Logger) *Counter {
+	return &Counter{Store: store, Liveness: tracker, logger: logger, scanner: store.NewScanner(getScanParallelism())}
+}
+
+// missingReplicas is what the state machine's counters say about the replicas that cannot be read.
 type missingReplicas struct {
 	// unreadableIDs holds the volumes that have replicas and do not serve them.
-	unreadableIDs map[protocol.VolumeID]bool
-	// replicaCount adds up those replicas and the damaged ones. minChunkCount is a lower bound of the affected chunks.
-	replicaCount, minChunkCount   uint64
-	damagedCount, totalChunkCount uint64
+	unreadableIDs volumeSet
+	// unreadableCount adds up their replicas, and damagedCount the damaged ones on other volumes.
+	unreadableCount, damagedCount uint64
+	// maxVolumeCount is the most that one volume lacks, so a lower bound of the affected chunks.
+	maxVolumeCount  uint64
+	totalChunkCount uint64
+	// needsScan means that only a scan can tell how many chunks are on several of unreadableIDs.
+	needsScan bool
 }
 
-type overlapScan struct {
-	missingReplicas
-	// overlapCount is the amount by which replicaCount exceeded the number of affected chunks.
-	overlapCount uint64
-}
-
-// countChunks rounds up, because the counters are not read atomically and a missing replica must never count as 0.
-func countChunks(replicaCount uint64) uint64 {
-	return (replicaCount + protocol.ReplicaCount - 1) / protocol.ReplicaCount
-}
-
-func (c *Counter) countMissingReplicas() missingReplicas {
-	damagedCount := c.Store.CountDamaged()
-	result := missingReplicas{
-		unreadableIDs: map[protocol.VolumeID]bool{},
-		replicaCount:  damagedCount, minChunkCount: countChunks(damagedCount), damagedCount: damagedCount,
-	}
-	var totalReplicaCount uint64
-	for _, volume := range c.Liveness.GetSnapshot().Volumes {
+func (c *Counter) countMissingReplicas(isMissing func(*liveness.Volume) bool) missingReplicas {
+	volumes, result := c.Liveness.GetSnapshot(), missingReplicas{unreadableIDs: volumeSet{}}
+	var totalCount uint64
+	for _, volume := range volumes.Volumes {
 		count := c.Store.GetReplicaCount(volume.VolumeId)
-		if totalReplicaCount += count; count > 0 && !volume.IsServing {
+		if totalCount += count; count > 0 && isMissing(volume) {
 			result.unreadableIDs[volume.VolumeId] = true
-			result.replicaCount, result.minChunkCount = result.replicaCount+count, max(result.minChunkCount, count)
+			result.unreadableCount += count
+		} else {
+			count = c.Store.GetDamagedCount(volume.VolumeId)
+			result.damagedCount += count
 		}
+		result.maxVolumeCount = max(result.maxVolumeCount, count)
 	}
-	result.totalChunkCount = countChunks(totalReplicaCount)
+	// The counters are not read atomically, and rounding up keeps a missing replica from counting as 0.
+	result.totalChunkCount = (totalCount + protocol.ReplicaCount - 1) / protocol.ReplicaCount
+	result.needsScan = result.unreadableCount < totalCount && canShareChunk(c.Store, volumes, result.unreadableIDs)
 	return result
 }
 
-// countUnderReplicated scans nothing. It is 0 exactly if no replica is missing, and exact once a scan has seen the
-// current state.
-func (c *Counter) countUnderReplicated() uint64 {
-	current := c.countMissingReplicas()
-	count := current.replicaCount
-	if scan := c.lastScan.Load(); scan != nil && maps.Equal(scan.unreadableIDs, current.unreadableIDs) {
-		count -= min(scan.overlapCount, count-current.minChunkCount)
+// countChunks combines the counters, which are current, with an overlap that may be older or incomplete.
+func (m missingReplicas) countChunks(scanned, damage overlap) *protocol.ChunkCounts {
+	missingCount := m.unreadableCount + m.damagedCount
+	// There is no other way for so many replicas to be missing.
+	minThreeCount := missingCount - min(missingCount, 2*m.totalChunkCount)
+	threeCount := min(max(scanned.threeCount+damage.threeCount, minThreeCount), missingCount/3)
+	twoOrMoreCount := max(scanned.twoOrMoreCount+damage.twoOrMoreCount, threeCount)
+	twoOrMoreCount = min(twoOrMoreCount, (missingCount-threeCount)/2)
+	affectedCount := min(max(missingCount-twoOrMoreCount-threeCount, m.maxVolumeCount), m.totalChunkCount)
+	return &protocol.ChunkCounts{
+		TwoReadableCount: affectedCount - min(affectedCount, twoOrMoreCount),
+		OneReadableCount: twoOrMoreCount - threeCount,
+		UnreadableCount:  threeCount,
 	}
-	return min(count, current.totalChunkCount)
 }
 
-// Run repeats the scan after each change of the missing replicas until ctx is done, for about 5% of the time at most.
+// countChunks scans nothing. Its counts are all 0 exactly if no replica is missing.
+func (c *Counter) countChunks() *protocol.ChunkCounts {
+	current := c.countMissingReplicas(isUnreadable)
+	var scanned, damage overlap
+	isComplete := true
+	if current.needsScan {
+		last := c.lastScan.Load()
+		scanned, isComplete = last.countOverlap(current.unreadableIDs), last.covers(current.unreadableIDs)
+		isComplete = isComplete && !last.isOverflowed
+		running := c.runningScan.Load().countOverlap(current.unreadableIDs)
+		scanned = overlap{max(scanned.twoOrMoreCount, running.twoOrMoreCount), max(scanned.threeCount, running.threeCount)}
+	}
+	if current.damagedCount > 0 {
+		if last := c.lastDamagePass.Load(); last != nil && maps.Equal(last.initial.unreadableIDs, current.unreadableIDs) {
+			damage = last.overlap
+		} else {
+			isComplete = false
+		}
+	}
+	counts := current.countChunks(scanned, damage)
+	counts.IsComplete = isComplete
+	return counts
+}
+
+// PreviewOutage counts the chunks by the replicas that would be readable if the volumes ids stopped too. It scans
+// unless the failure domains decide it.
+func (c *Counter) PreviewOutage(ctx context.Context, ids volumeSet) (*protocol.ChunkCounts, error) {
+	missing := c.countMissingReplicas(func(volume *liveness.Volume) bool {
+		return isUnreadable(volume) || ids[volume.VolumeId]
+	})
+	scan := newOverlapScan(missing)
+	if missing.needsScan {
+		if err := scan.run(ctx, c.scanner, func() volumeSet { return nil }); err != nil {
+			return nil, err
+		}
+	}
+	damage, err := measureDamageOverlap(ctx, c.Store, missing.unreadableIDs)
+	counts := missing.countChunks(scan.countOverlap(missing.unreadableIDs), damage)
+	counts.IsComplete = !scan.isOverflowed
+	return counts, err
+}
+
+// Run measures the overlap until ctx is done: at once for volumes that it has not seen unreadable, and otherwise for
+// about 5% of the time at most.
 func (c *Counter) Run(ctx context.Context) {
-	var previous missingReplicas
+	var passes sync.WaitGroup
+	passes.Go(func() { c.repeatScan(ctx) })
+	passes.Go(func() { c.repeatDamagePass(ctx) })
+	passes.Wait()
+}
+
+func (c *Counter) repeatScan(ctx context.Context) {
+	var neededScan bool
 	var nextScanTime time.Time
 	async.RunPeriodically(ctx, recountInterval, func() {
-		current, startTime := c.countMissingReplicas(), time.Now()
-		isStable := maps.Equal(previous.unreadableIDs, current.unreadableIDs)
-		if previous = current; !isStable || startTime.Before(nextScanTime) || c.lastScan.Load().isValidFor(current) {
+		current, last, startTime := c.countMissingReplicas(isUnreadable), c.lastScan.Load(), time.Now()
+		isStable := neededScan
+		if neededScan = current.needsScan; !neededScan {
+			c.lastScan.Store(nil) // Puts will outdate it.
+			return
+		}
+		if !isStable || last.isValidFor(current) || last.covers(current.unreadableIDs) && startTime.Before(nextScanTime) {
 			return
 		}
 		c.runScan(ctx, current)
@@ -91,65 +158,40 @@ func (c *Counter) Run(ctx context.Context) {
 	})
 }
 
-// runScan gives up once the set of unreadable volumes changes. Its result would be discarded, and a flap of seconds
-// must not cost a whole scan of a large store.
-func (c *Counter) runScan(ctx context.Context, current missingReplicas) {
+// runScan gives up once no scan is needed, because a flap of seconds must not cost a whole scan of a large store.
+func (c *Counter) runScan(ctx context.Context, initial missingReplicas) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var current atomic.Pointer[missingReplicas]
+	current.Store(&initial)
 	stopWatching := async.StartPeriodic(ctx, recountInterval, func(context.Context) {
-		if !maps.Equal(c.countMissingReplicas().unreadableIDs, current.unreadableIDs) {
+		if current.Store(new(c.countMissingReplicas(isUnreadable))); !current.Load().needsScan {
 			cancel()
 		}
 	})
 	defer stopWatching()
-	if overlapCount, err := c.measureOverlap(ctx, current); err == nil {
-		c.lastScan.Store(&overlapScan{missingReplicas: current, overlapCount: overlapCount})
+	scan := newOverlapScan(initial)
+	c.runningScan.Store(scan)
+	defer c.runningScan.Store(nil)
+	if err := scan.run(ctx, c.scanner, func() volumeSet { return current.Load().unreadableIDs }); err == nil {
+		c.lastScan.Store(scan)
 	} else if ctx.Err() == nil {
-		c.Logger.Warn("under-replicated chunks were not counted", "error", err)
+		c.logger.Warn("chunks on unreadable volumes were not counted", "error", err)
 	}
 }
 
-// isValidFor reports whether another scan would measure the same overlap. s may be nil.
-func (s *overlapScan) isValidFor(current missingReplicas) bool {
-	if s == nil || !maps.Equal(s.unreadableIDs, current.unreadableIDs) {
-		return false
-	}
-	// Repair cannot create an overlap, so the loss of one failure domain takes a single scan.
-	hasOnlyShrunk := current.damagedCount == 0 && current.replicaCount < s.replicaCount
-	return current.replicaCount == s.replicaCount || s.overlapCount == 0 && hasOnlyShrunk
-}
-
-func (c *Counter) measureOverlap(ctx context.Context, current missingReplicas) (uint64, error) {
-	isUnreadable := func(id protocol.VolumeID) bool { return current.unreadableIDs[id] }
-	var overlapCount atomic.Uint64
-	err := visitDamaged(ctx, c.Store, func(damaged metadata.DamagedReplica, chunk *protocol.Chunk) error {
-		isCounted, err := c.isCountedWithout(chunk, damaged.Replica, isUnreadable)
-		if isCounted {
-			overlapCount.Add(1)
+func (c *Counter) repeatDamagePass(ctx context.Context) {
+	async.RunPeriodically(ctx, recountInterval, func() {
+		if c.Store.CountDamaged() == 0 {
+			c.lastDamagePass.Store(nil)
+			return
 		}
-		return err
+		current, startTime := c.countMissingReplicas(isUnreadable), time.Now()
+		if damage, err := measureDamageOverlap(ctx, c.Store, current.unreadableIDs); err == nil {
+			c.lastDamagePass.Store(&damagePass{initial: current, overlap: damage})
+		} else if ctx.Err() == nil {
+			c.logger.Warn("chunks with damaged replicas were not counted", "error", err)
+		}
+		repeatedScanPacer.Pause(ctx, startTime)
 	})
-	if err == nil && len(current.unreadableIDs) > 1 {
-		err = c.Store.ScanChunks(ctx, getScanParallelism(), isUnreadable, func(_ *protocol.Owner, chunk *protocol.Chunk) error {
-			missing := slices.DeleteFunc(chunk.Replicas, func(replica *protocol.Replica) bool { return !isUnreadable(replica.VolumeId) })
-			overlapCount.Add(uint64(len(missing) - 1))
-			return nil
-		})
-	}
-	return overlapCount.Load(), err
-}
-
-// isCountedWithout reports whether chunk has an unreadable replica, or a damaged one on a lower volume ID than damaged.
-func (c *Counter) isCountedWithout(chunk *protocol.Chunk, damaged *protocol.Replica, isUnreadable func(protocol.VolumeID) bool) (bool, error) {
-	for _, replica := range chunk.Replicas {
-		if isUnreadable(replica.VolumeId) {
-			return true, nil
-		}
-		if replica.VolumeId < damaged.VolumeId {
-			if isDamaged, err := c.Store.IsDamaged(replica); isDamaged || err != nil {
-				return isDamaged, err
-			}
-		}
-	}
-	return false, nil
 }

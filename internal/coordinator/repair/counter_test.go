@@ -7,24 +7,37 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/placement"
 )
 
 func TestOverlapIsScannedOnlyIfItCanHaveChanged(t *testing.T) {
-	ids := map[protocol.VolumeID]bool{1: true, 2: true}
-	scanned, repaired := missingReplicas{unreadableIDs: ids, replicaCount: 100}, missingReplicas{unreadableIDs: ids, replicaCount: 50}
-	disjoint, overlapping := &overlapScan{missingReplicas: scanned}, &overlapScan{missingReplicas: scanned, overlapCount: 1}
+	newState := func(count uint64, ids volumeSet) missingReplicas {
+		return missingReplicas{unreadableIDs: ids, unreadableCount: count}
+	}
+	ids := volumeSet{1: true, 2: true}
+	scanned, repaired := newState(100, ids), newState(50, ids)
+	disjoint, overlapping := newOverlapScan(scanned), newOverlapScan(scanned)
+	overlapping.addChunk(placement.ChunkVolumes{0, 1, 2})
 	require.True(t, disjoint.isValidFor(repaired))
 	require.True(t, overlapping.isValidFor(scanned))
 	require.False(t, overlapping.isValidFor(repaired))
-	require.False(t, disjoint.isValidFor(missingReplicas{unreadableIDs: ids, replicaCount: 50, damagedCount: 1}))
-	require.False(t, disjoint.isValidFor(missingReplicas{unreadableIDs: ids, replicaCount: 101}))
-	require.False(t, disjoint.isValidFor(missingReplicas{unreadableIDs: map[protocol.VolumeID]bool{1: true, 3: true}, replicaCount: 50}))
+	require.False(t, disjoint.isValidFor(newState(101, ids)))
+	require.False(t, disjoint.isValidFor(newState(50, volumeSet{1: true, 3: true})))
+}
+
+func TestOverlapOfReturnedVolumeNoLongerCounts(t *testing.T) {
+	scan := newOverlapScan(missingReplicas{})
+	for _, ids := range []placement.ChunkVolumes{{1, 2, 3}, {0, 1, 2}, {0, 2, 3}} {
+		scan.addChunk(ids)
+	}
+	require.Equal(t, overlap{twoOrMoreCount: 3, threeCount: 1}, scan.countOverlap(volumeSet{1: true, 2: true, 3: true}))
+	require.Equal(t, overlap{twoOrMoreCount: 2}, scan.countOverlap(volumeSet{1: true, 2: true}))
 }
 
 func TestOverlapScanEndsWhenTheVolumesReturn(t *testing.T) {
 	runWithSlowStore(t, func(t *testing.T, s *slowStore) {
-		counter := &Counter{Store: s.Store, Liveness: s.newTracker(), Logger: s.logger}
+		counter := NewCounter(s.Store, s.newTracker(), s.logger)
+		s.reportLive(counter.Liveness, 1)
 		readsPerScan := s.readCount.Swap(0)
 		time.AfterFunc(3*time.Second, func() { s.reportLive(counter.Liveness, 1, 2, 3) })
 		ctx, cancel := context.WithTimeout(t.Context(), 2*s.scanDuration)

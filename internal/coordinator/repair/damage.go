@@ -16,10 +16,10 @@ const (
 
 // runDamagePass replaces the replicas that a read, a scrubber or an audit has reported. They are queued with their
 // owners, so they need no scan and wait for none.
-func (m *copier) runDamagePass(ctx context.Context) (hasProgressed bool) {
-	return m.runPipeline(ctx, "damaged", func(submit submitFunc) error {
-		return visitDamaged(ctx, m.config.Store, func(damaged metadata.DamagedReplica, chunk *protocol.Chunk) error {
-			isBacklogLarge := m.config.Store.CountDamaged()*minCopyCostBytes/maxInPlaceSeconds > m.throttle.bytesPerSecond
+func (c *copier) runDamagePass(ctx context.Context) (hasProgressed bool) {
+	return c.runPipeline(ctx, "damaged", func(submit submitFunc) error {
+		return visitDamaged(ctx, c.config.Store, func(damaged metadata.DamagedReplica, chunk *protocol.Chunk) error {
+			isBacklogLarge := c.config.Store.CountDamaged()*minCopyCostBytes/maxInPlaceSeconds > c.throttle.bytesPerSecond
 			submit(damaged.Owner, chunk, planReplacement(damaged.Replica, isBacklogLarge))
 			return nil
 		})

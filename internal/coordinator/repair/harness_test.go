@@ -108,7 +108,7 @@ func (s *slowStore) GetStatus() consensus.Status {
 
 // newTracker returns a tracker in which all volumes are down until reportLive.
 func (s *slowStore) newTracker() *liveness.Tracker {
-	tracker := liveness.NewTracker(s.logger)
+	tracker := liveness.NewTracker(s.logger, protocol.DefaultVolumeLostTimeout)
 	tracker.SetVolumes(s.ListVolumes())
 	return tracker
 }

@@ -1,5 +1,5 @@
 // Package repair makes the volumes' contents converge on the metadata: it declares volumes lost, copies the replicas
-// that are lost, damaged, draining or misplaced, audits old disks and delivers deletions.
+// that are lost, damaged, draining, misplaced or in one failure domain, audits old disks and delivers deletions.
 //
 // All work is derived from logged state, so a new leader resumes it without any handover, and a volume that merely
 // misses heartbeats causes none.
@@ -51,14 +51,17 @@ type Config struct {
 	Client            *rpc.Client
 	DeletionGrace     time.Duration
 	VolumeLostTimeout time.Duration
+	// CollectVoterViews returns the views of the other voters that answer, and the number of all voters.
+	CollectVoterViews func(context.Context) (views []*liveness.VoterView, voterCount int)
 	Logger            *slog.Logger
 }
 
 // Manager runs the repair tasks of one leader term.
 type Manager struct {
 	config Config
-	// settingsLock is held from reading the logged settings until their replacement has been applied.
-	settingsLock *semaphore.Weighted
+	// copyScanner runs at the rate of the copies that it feeds.
+	copyScanner *metadata.Scanner
+	changeLock  *semaphore.Weighted
 
 	copiedCount        atomic.Uint64
 	copiedBytes        atomic.Uint64
@@ -68,7 +71,8 @@ type Manager struct {
 
 // NewManager returns a manager that does nothing until Run is called.
 func NewManager(config Config) *Manager {
-	return &Manager{config: config, settingsLock: semaphore.NewWeighted(1)}
+	scanner := config.Store.NewScanner(getScanParallelism())
+	return &Manager{config: config, copyScanner: scanner, changeLock: semaphore.NewWeighted(1)}
 }
 
 // Run performs all tasks until ctx, which ends with the term, is done.
@@ -77,20 +81,29 @@ func (m *Manager) Run(ctx context.Context) {
 	tasks.Go(func() { m.declareLostVolumes(ctx) })
 	tasks.Go(func() { m.superviseCopies(ctx) })
 	tasks.Go(func() { m.auditVolumes(ctx) })
+	tasks.Go(func() { m.recountSharedChunks(ctx) })
 	tasks.Go(func() { m.deliverDeletions(ctx) })
 	tasks.Wait()
 }
 
+// RunExclusively serializes the functions that check the logged state of volumes or settings and then change it.
+func (m *Manager) RunExclusively(ctx context.Context, change func() error) error {
+	if err := m.changeLock.Acquire(ctx, 1); err != nil {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "wait for another change of volumes or settings: %v", err)
+	}
+	defer m.changeLock.Release(1)
+	return change()
+}
+
 // UpdateSettings logs the current settings as modified by update.
 func (m *Manager) UpdateSettings(ctx context.Context, update func(*protocol.RepairSettings)) error {
-	if err := m.settingsLock.Acquire(ctx, 1); err != nil {
-		return protocol.Errorf(protocol.Code_UNAVAILABLE, "wait for another change of the repair settings: %v", err)
-	}
-	defer m.settingsLock.Release(1)
-	settings := m.config.Store.GetRepairSettings().CloneVT()
-	update(settings)
-	_, err := m.config.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_SetRepairSettings{SetRepairSettings: settings}})
-	return err
+	return m.RunExclusively(ctx, func() error {
+		settings := m.config.Store.GetRepairSettings().CloneVT()
+		update(settings)
+		_, err := m.config.Proposer.Apply(ctx,
+			&protocol.Command{Operation: &protocol.Command_SetRepairSettings{SetRepairSettings: settings}})
+		return err
+	})
 }
 
 func getVolumeBytesPerSecond(settings *protocol.RepairSettings) uint64 {

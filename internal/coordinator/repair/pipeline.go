@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -28,6 +30,8 @@ const (
 type copier struct {
 	*Manager
 	throttle *throttle
+	// lockedOwners is the state of lockChunkBeforeRaise.
+	lockedOwners sync.Map
 }
 
 // submitFunc starts the moves that plan requires of a chunk. It blocks while the pipeline is full.
@@ -37,7 +41,7 @@ type submitFunc func(owner *protocol.Owner, chunk *protocol.Chunk, plan planner)
 type passResult struct {
 	movedCount uint64
 	// isComplete means that the pass saw every chunk and left none that needs a move.
-	isComplete bool
+	hasSeenAllChunks, isComplete bool
 }
 
 // chunkTask is a chunk in the pipeline. Its replicas are copied one at a time.
@@ -45,11 +49,12 @@ type chunkTask struct {
 	owner *protocol.Owner
 	chunk *protocol.Chunk
 	plan  planner
-	// moves is the result of plan for chunk.
-	moves []move
+	// moves is the result of plan for chunk and volumes.
+	volumes *liveness.Snapshot
+	moves   []move
 }
 
-// copyBatch holds copies to one volume. copies[i] performs the first move of tasks[i].
+// copyBatch holds copies to one volume. copies[i] performs a move of tasks[i].
 type copyBatch struct {
 	destinationID protocol.VolumeID
 	tasks         []chunkTask
@@ -62,6 +67,7 @@ type copyBatch struct {
 // pipeline groups the copies of one pass by destination.
 type pipeline struct {
 	*copier
+	reason  string
 	slots   *semaphore.Weighted
 	batches sync.WaitGroup
 	// inputEnded is closed after the last submission, when no batch can expect to fill.
@@ -74,9 +80,9 @@ type pipeline struct {
 }
 
 // runPipeline moves the chunks that produce submits, and waits for them. A failed chunk is left to the next pass.
-func (m *copier) runPipeline(ctx context.Context, reason string, produce func(submitFunc) error) passResult {
+func (c *copier) runPipeline(ctx context.Context, reason string, produce func(submitFunc) error) passResult {
 	p := &pipeline{
-		copier: m, slots: semaphore.NewWeighted(pipelineDepth), inputEnded: make(chan struct{}),
+		copier: c, reason: reason, slots: semaphore.NewWeighted(pipelineDepth), inputEnded: make(chan struct{}),
 		openBatches: map[protocol.VolumeID]*copyBatch{},
 	}
 	startTime := time.Now()
@@ -87,35 +93,41 @@ func (m *copier) runPipeline(ctx context.Context, reason string, produce func(su
 	})
 	close(p.inputEnded)
 	p.batches.Wait()
+	hasSeenAllChunks := err == nil
 	err = errors.Join(err, p.firstErr, ctx.Err())
 	if p.movedCount > 0 {
-		m.config.Logger.Info("moved replicas", "reason", reason, "chunk_count", p.movedCount, "duration", time.Since(startTime))
+		c.config.Logger.Info("moved replicas",
+			"reason", reason, "chunk_count", p.movedCount, "duration", time.Since(startTime))
 	}
-	m.logFailure(ctx, err, "replicas were not moved", "reason", reason, "chunk_count", p.failedCount)
-	return passResult{movedCount: p.movedCount, isComplete: err == nil}
+	c.logFailure(ctx, err, "replicas were not moved", "reason", reason, "chunk_count", p.failedCount)
+	return passResult{movedCount: p.movedCount, hasSeenAllChunks: hasSeenAllChunks, isComplete: err == nil}
 }
 
 func (p *pipeline) planTask(owner *protocol.Owner, chunk *protocol.Chunk, plan planner) chunkTask {
-	return chunkTask{owner: owner, chunk: chunk, plan: plan, moves: plan(p.config.Liveness.GetSnapshot(), owner, chunk)}
+	volumes := p.config.Liveness.GetSnapshot()
+	return chunkTask{owner: owner, chunk: chunk, plan: plan, volumes: volumes, moves: plan(volumes, owner, chunk)}
 }
 
-// startTask adds the first move of task to a batch, or finishes task if there is none or it is impossible.
+// startTask adds the first possible move of task to a batch, or finishes task if there is none.
 func (p *pipeline) startTask(ctx context.Context, task chunkTask) {
 	if len(task.moves) == 0 {
 		p.finishTask(task, nil)
 		return
 	}
-	volumes, step := p.config.Liveness.GetSnapshot(), task.moves[0]
-	sources := listSources(volumes, task.chunk, step.replica)
-	switch destination := selectDestination(volumes, task.owner, task.chunk, step); {
-	case len(sources) == 0:
-		p.finishTask(task, fmt.Errorf("none of the volumes %v is live", listVolumeIDs(task.chunk)))
-	case destination == nil:
-		p.finishTask(task, fmt.Errorf("no writable volume can replace volume %d among %v",
-			step.replica.VolumeId, listVolumeIDs(task.chunk)))
-	default:
-		p.addCopy(ctx, destination.VolumeId, task, txn.Copy{Owner: task.owner, Chunk: task.chunk, Replaces: step.replica, Sources: sources})
+	for _, step := range task.moves {
+		sources := listSources(task.volumes, task.chunk, step.replica)
+		if len(sources) == 0 {
+			p.finishTask(task, fmt.Errorf("none of the volumes %v is live", listVolumeIDs(task.chunk)))
+			return
+		}
+		if destination := selectDestination(task.volumes, task.owner, task.chunk, step); destination != nil {
+			job := txn.Copy{Owner: task.owner, Chunk: task.chunk, Replaces: step.replica, Sources: sources}
+			p.addCopy(ctx, destination.VolumeId, task, job)
+			return
+		}
 	}
+	p.finishTask(task, fmt.Errorf("no writable volume in a permitted failure domain can replace volume %d among %v",
+		task.moves[0].replica.VolumeId, listVolumeIDs(task.chunk)))
 }
 
 func (p *pipeline) finishTask(task chunkTask, err error) {
@@ -167,21 +179,46 @@ func (p *pipeline) waitUntilSealed(batch *copyBatch) {
 func (p *pipeline) runBatch(ctx context.Context, batch *copyBatch) {
 	p.waitUntilSealed(batch)
 	err := p.throttle.runCopies(ctx, batch.destinationID, batch.copies, func() error {
-		// The copies that queued for a volume before it went down must not each wait for a timeout.
-		destination := p.config.Liveness.GetSnapshot().GetVolume(batch.destinationID)
-		if !destination.IsWritable {
-			return fmt.Errorf("destination volume %d is no longer writable", batch.destinationID)
-		}
-		for index, err := range p.config.Transactions.RunCopies(ctx, destination.Route, batch.copies) {
-			p.countCopy(batch.tasks[index], err)
-			p.continueTask(ctx, batch.tasks[index], err)
-		}
+		p.runCurrentCopies(ctx, batch)
 		return nil
 	})
 	if err != nil {
 		for _, task := range batch.tasks {
 			p.finishTask(task, err)
 		}
+	}
+}
+
+// runCurrentCopies runs the copies of batch that are still right after their wait, and plans the others again. Volumes
+// may have failed or returned meanwhile.
+func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
+	volumes := p.config.Liveness.GetSnapshot()
+	var tasks []chunkTask
+	var copies []txn.Copy
+	var unlocks []func()
+	for index, task := range batch.tasks {
+		job := batch.copies[index]
+		if task.volumes != volumes {
+			task = p.planTask(task.owner, task.chunk, task.plan)
+			isPlanned := slices.ContainsFunc(task.moves, func(step move) bool { return step.replica.EqualVT(job.Replaces) })
+			if !isPlanned || !canCopyTo(volumes, task.chunk, job.Replaces, batch.destinationID) {
+				p.startTask(ctx, task)
+				continue
+			}
+		}
+		if unlock, err := p.lockChunkBeforeRaise(task); err != nil {
+			p.continueTask(ctx, task, err)
+		} else {
+			tasks, copies, unlocks = append(tasks, task), append(copies, job), append(unlocks, unlock)
+		}
+	}
+	if len(copies) == 0 {
+		return
+	}
+	for index, err := range p.config.Transactions.RunCopies(ctx, volumes.GetVolume(batch.destinationID).Route, copies) {
+		unlocks[index]()
+		p.countCopy(tasks[index], err)
+		p.continueTask(ctx, tasks[index], err)
 	}
 }
 
@@ -192,7 +229,7 @@ func (p *pipeline) countCopy(task chunkTask, copyErr error) {
 	}
 	p.copiedCount.Add(1)
 	p.copiedBytes.Add(uint64(task.chunk.Size))
-	if isRebalance := task.moves[0].destinationID != 0; isRebalance {
+	if p.reason == rebalanceReason {
 		p.rebalanceRemaining.Add(-1)
 	}
 }

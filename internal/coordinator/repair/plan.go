@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -17,15 +18,15 @@ type move struct {
 	avoidsOwnVolume bool
 }
 
-// planner returns the moves that a chunk still needs, in order. It is a pure function.
+// planner returns the moves that a chunk needs. The first that is possible is made, and then it is asked again.
 type planner func(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk) []move
 
-// planEvacuation moves every replica whose volume is in state.
-func planEvacuation(state protocol.VolumeState) planner {
-	return func(volumes *liveness.Snapshot, _ *protocol.Owner, chunk *protocol.Chunk) []move {
+// planEvacuation moves every replica whose volume isEvacuated accepts.
+func planEvacuation(isEvacuated func(protocol.VolumeID) bool) planner {
+	return func(_ *liveness.Snapshot, _ *protocol.Owner, chunk *protocol.Chunk) []move {
 		var moves []move
 		for _, replica := range chunk.Replicas {
-			if volumes.GetVolume(replica.VolumeId).State == state {
+			if isEvacuated(replica.VolumeId) {
 				moves = append(moves, move{replica: replica})
 			}
 		}
@@ -39,14 +40,35 @@ func isDownAndInactive(volume *liveness.Volume) bool {
 }
 
 // planSecondCopy gives a chunk with one readable replica a second one.
-func planSecondCopy(volumes *liveness.Snapshot, _ *protocol.Owner, chunk *protocol.Chunk) []move {
-	index := slices.IndexFunc(chunk.Replicas, func(replica *protocol.Replica) bool {
-		return isDownAndInactive(volumes.GetVolume(replica.VolumeId))
-	})
-	if index < 0 || len(listSources(volumes, chunk, nil)) > 1 {
+func planSecondCopy(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk) []move {
+	if len(listSources(volumes, chunk, nil)) > 1 {
 		return nil
 	}
-	return []move{{replica: chunk.Replicas[index]}}
+	isDue := func(id protocol.VolumeID) bool { return isDownAndInactive(volumes.GetVolume(id)) }
+	return planEvacuation(isDue)(volumes, owner, chunk)
+}
+
+// planSeparation moves a replica out of a failure domain that has several, if the chunk gains a domain (R21). A chunk
+// with a replica on a volume that is not active is left to the job for that volume.
+func planSeparation(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk) []move {
+	ids := placement.GetChunkVolumes(chunk)
+	var moves []move
+	for _, replica := range slices.Backward(chunk.Replicas) {
+		volume, step := volumes.GetVolume(replica.VolumeId), move{replica: replica}
+		if volume.State != protocol.VolumeState_VOLUME_ACTIVE {
+			return nil
+		}
+		step.destinationID = selectByRank(volumes, owner, chunk, step)
+		after := placement.ReplaceVolume(ids, replica.VolumeId, step.destinationID)
+		switch {
+		case step.destinationID == 0 || volumes.Domains.CountSpanned(after[:]) <= volumes.Domains.CountSpanned(ids[:]):
+		case volume.IsServing:
+			moves = append(moves, step)
+		default:
+			moves = slices.Insert(moves, 0, step)
+		}
+	}
+	return moves
 }
 
 // planReplacement moves the replica damaged while the chunk still has it.
@@ -62,9 +84,10 @@ func planReplacement(damaged *protocol.Replica, avoidsOwnVolume bool) planner {
 // planRebalance moves the replicas that are not on the key's 3 highest-ranked active volumes. It ignores liveness, so
 // a flap moves nothing.
 func planRebalance(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk) []move {
-	missingIDs := volumes.Placement.Select(owner.Bucket, owner.Key, protocol.ReplicaCount, nil, func(id protocol.VolumeID) bool {
+	isActive := func(id protocol.VolumeID) bool {
 		return volumes.GetVolume(id).State == protocol.VolumeState_VOLUME_ACTIVE
-	})
+	}
+	missingIDs := volumes.Placement.Select(owner.Bucket, owner.Key, protocol.ReplicaCount, nil, isActive)
 	// takeMissing removes and returns the first volume of missingIDs that matches, or 0.
 	takeMissing := func(matches func(protocol.VolumeID) bool) protocol.VolumeID {
 		index := slices.IndexFunc(missingIDs, matches)
@@ -84,7 +107,9 @@ func planRebalance(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *pro
 	// A replica stays in its failure domain if it can, so that no domain holds two replicas between two moves.
 	for index := range moves {
 		origin := volumes.GetVolume(moves[index].replica.VolumeId)
-		moves[index].destinationID = takeMissing(func(id protocol.VolumeID) bool { return origin.SharesFailureDomain(volumes.GetVolume(id)) })
+		moves[index].destinationID = takeMissing(func(id protocol.VolumeID) bool {
+			return origin.SharesFailureDomain(volumes.GetVolume(id))
+		})
 	}
 	for index := range moves {
 		if moves[index].destinationID == 0 {
@@ -96,37 +121,47 @@ func planRebalance(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *pro
 
 // selectDestination returns the volume that can receive the copy of step now, or nil. It may be the volume of the
 // replaced replica, which is how a cluster of exactly 3 volumes repairs damage.
-func selectDestination(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk, step move) *liveness.Volume {
+func selectDestination(
+	volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk, step move,
+) *liveness.Volume {
 	id := step.destinationID
 	if id == 0 {
 		id = selectByRank(volumes, owner, chunk, step)
 	}
-	if destination := volumes.GetVolume(id); destination.IsWritable {
-		return destination
+	if !canCopyTo(volumes, chunk, step.replica, id) {
+		return nil
 	}
-	return nil
+	return volumes.GetVolume(id)
 }
 
-// selectByRank returns the highest-ranked writable volume for step, or 0.
-func selectByRank(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk, step move) protocol.VolumeID {
+// canCopyTo reports whether the volume destinationID is writable, and R21 allows it to replace replaced.
+func canCopyTo(
+	volumes *liveness.Snapshot, chunk *protocol.Chunk, replaced *protocol.Replica, destinationID protocol.VolumeID,
+) bool {
+	return volumes.GetVolume(destinationID).IsWritable &&
+		volumes.Domains.AllowsCopy(placement.GetChunkVolumes(chunk), replaced.VolumeId, destinationID)
+}
+
+// selectByRank returns the highest-ranked volume that can take the copy of step, or 0.
+func selectByRank(
+	volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk, step move,
+) protocol.VolumeID {
 	isOwn := func(id protocol.VolumeID) bool { return id == step.replica.VolumeId }
-	var keptIDs []protocol.VolumeID
-	for _, replica := range chunk.Replicas {
-		if !isOwn(replica.VolumeId) {
-			keptIDs = append(keptIDs, replica.VolumeId)
+	keptIDs := slices.DeleteFunc(listVolumeIDs(chunk), isOwn)
+	selected := volumes.SelectWritable(owner, keptIDs, func(id protocol.VolumeID) liveness.Tier {
+		switch {
+		case !canCopyTo(volumes, chunk, step.replica, id):
+			return liveness.TierExcluded
+		case step.avoidsOwnVolume && isOwn(id):
+			return liveness.TierSaturated
+		default:
+			return liveness.TierPreferred
 		}
-	}
-	best := volumes.SelectWritable(owner, 1, keptIDs, nil)
-	if len(best) == 0 {
+	})
+	if len(selected) == 0 {
 		return 0
 	}
-	if step.avoidsOwnVolume && isOwn(best[0]) {
-		next := volumes.SelectWritable(owner, 1, keptIDs, isOwn)
-		if volumes.CountSharedDomains(slices.Concat(next, keptIDs)) <= volumes.CountSharedDomains(slices.Concat(best, keptIDs)) {
-			return next[0]
-		}
-	}
-	return best[0]
+	return selected[0]
 }
 
 // listSources returns the readable replicas of chunk in random order, which spreads the reads. replaced, which may be
@@ -150,9 +185,6 @@ func listSources(volumes *liveness.Snapshot, chunk *protocol.Chunk, replaced *pr
 }
 
 func listVolumeIDs(chunk *protocol.Chunk) []protocol.VolumeID {
-	ids := make([]protocol.VolumeID, len(chunk.Replicas))
-	for index, replica := range chunk.Replicas {
-		ids[index] = replica.VolumeId
-	}
-	return ids
+	ids := placement.GetChunkVolumes(chunk)
+	return ids[:]
 }

@@ -24,7 +24,7 @@ func newChunk(volumeIDs ...protocol.VolumeID) *protocol.Chunk {
 func TestSecondCopyIsPlannedOnlyForOneReadableReplica(t *testing.T) {
 	chunk := newChunk(1, 2, 3)
 	for volumes, expected := range map[string][]move{
-		"a b:lost c:lost": {{replica: chunk.Replicas[1]}},
+		"a b:lost c:lost": {{replica: chunk.Replicas[1]}, {replica: chunk.Replicas[2]}},
 		"a b:down c:lost": {{replica: chunk.Replicas[2]}},
 		"a b c:lost":      nil,
 		"a b:down c:down": nil,
@@ -68,7 +68,7 @@ func TestRebalanceMovesOnlyToNewVolumesAndWithinFailureDomains(t *testing.T) {
 	moveCount := 0
 	for index := range keyCount {
 		owner := &protocol.Owner{Bucket: "photos", Key: strconv.Itoa(index)}
-		volumeIDs := before.SelectWritable(owner, protocol.ReplicaCount, nil, nil)
+		volumeIDs := before.SelectWritable(owner, nil, nil)
 		require.Empty(t, planRebalance(before, owner, newChunk(volumeIDs...)))
 		for _, step := range planRebalance(after, owner, newChunk(volumeIDs...)) {
 			require.Greater(t, int(step.destinationID), len(before.Volumes))

@@ -7,9 +7,25 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
+
+const rebalanceReason = "rebalance"
+
+func selectAll(placement.ChunkVolumes) bool {
+	return true
+}
+
+// findRebalanceWork waits while a repair is deferred, because a rebalance would move those replicas too.
+func (c *copier) findRebalanceWork() copyWork {
+	store := c.config.Store
+	if !store.GetRepairSettings().IsRebalancing || len(selectDeferred(store, c.config.Liveness.GetSnapshot())) > 0 {
+		return copyWork{}
+	}
+	return copyWork{backlog: 1}
+}
 
 // PreviewRebalance scans all chunks and returns the moves that the current ranking requires.
 func (m *Manager) PreviewRebalance(ctx context.Context) (*protocol.RebalancePreview, error) {
@@ -23,8 +39,7 @@ func (m *Manager) PreviewRebalance(ctx context.Context) (*protocol.RebalancePrev
 		}
 		return movesByVolume[id]
 	}
-	isScanned := func(protocol.VolumeID) bool { return true }
-	err := m.config.Store.ScanChunks(ctx, getScanParallelism(), isScanned, func(owner *protocol.Owner, chunk *protocol.Chunk) error {
+	addChunk := func(owner *protocol.Owner, chunk *protocol.Chunk) error {
 		moves := planRebalance(volumes, owner, chunk)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -36,8 +51,8 @@ func (m *Manager) PreviewRebalance(ctx context.Context) (*protocol.RebalancePrev
 			getMoves(step.destinationID).IncomingBytes += uint64(chunk.Size)
 		}
 		return nil
-	})
-	if err != nil {
+	}
+	if err := m.config.Counter.scanner.RunCycle(ctx, metadata.ScanJob{Select: selectAll, Visit: addChunk}); err != nil {
 		return nil, fmt.Errorf("scan metadata: %w", err)
 	}
 	for _, id := range slices.Sorted(maps.Keys(movesByVolume)) {
@@ -47,18 +62,18 @@ func (m *Manager) PreviewRebalance(ctx context.Context) (*protocol.RebalancePrev
 }
 
 // runRebalancePass counts and then moves the misplaced replicas, and ends the rebalance if none is left.
-func (m *copier) runRebalancePass(ctx context.Context) (hasProgressed bool) {
-	preview, err := m.PreviewRebalance(ctx)
+func (c *copier) runRebalancePass(ctx context.Context, _ func() *copyWork) (repeatsAtOnce bool) {
+	preview, err := c.PreviewRebalance(ctx)
 	if err != nil {
-		m.logFailure(ctx, err, "rebalance failed")
+		c.logFailure(ctx, err, "rebalance failed")
 		return false
 	}
-	m.rebalanceRemaining.Store(int64(preview.MoveCount))
-	result := m.scanVolumes(ctx, "rebalance", func(*liveness.Volume) bool { return true }, planRebalance)
+	c.rebalanceRemaining.Store(int64(preview.MoveCount))
+	result := c.runScanPass(ctx, rebalanceReason, selectAll, planRebalance)
 	if !result.isComplete {
 		return result.movedCount > 0
 	}
-	err = m.UpdateSettings(ctx, func(settings *protocol.RepairSettings) { settings.IsRebalancing = false })
-	m.logFailure(ctx, err, "end of the rebalance was not logged")
+	err = c.UpdateSettings(ctx, func(settings *protocol.RepairSettings) { settings.IsRebalancing = false })
+	c.logFailure(ctx, err, "end of the rebalance was not logged")
 	return err == nil
 }

@@ -15,18 +15,28 @@ func (m *Manager) GetStatus() *protocol.RepairStatus {
 
 // GetBacklog returns the part of the status that any coordinator knows. It scans nothing.
 func (c *Counter) GetBacklog() *protocol.RepairStatus {
-	settings, damagedCount := c.Store.GetRepairSettings(), c.Store.CountDamaged()
+	settings, damagedCount, volumes := c.Store.GetRepairSettings(), c.Store.CountDamaged(), c.Liveness.GetSnapshot()
+	chunks := c.countChunks()
 	status := &protocol.RepairStatus{
-		UnderReplicatedCount: c.countUnderReplicated(),
-		BacklogCount:         damagedCount,
-		DamagedCount:         damagedCount,
-		VolumeBytesPerSecond: getVolumeBytesPerSecond(settings),
-		IsRebalancing:        settings.IsRebalancing,
+		UnderReplicatedCount:     chunks.TwoReadableCount + chunks.OneReadableCount + chunks.UnreadableCount,
+		Chunks:                   chunks,
+		BacklogCount:             damagedCount,
+		DamagedCount:             damagedCount,
+		VolumeBytesPerSecond:     getVolumeBytesPerSecond(settings),
+		IsRebalancing:            settings.IsRebalancing,
+		IsMassOutage:             isMassOutage(volumes, c.Store.GetReplicaCount),
+		IsRecountingSharedChunks: c.needsRecount(),
 	}
-	for _, volume := range c.Liveness.GetSnapshot().Volumes {
-		if volume.State != protocol.VolumeState_VOLUME_ACTIVE {
+	if shared := c.Store.GetSharedChunks(); shared.IsCounted && volumes.Domains.Count() >= protocol.ReplicaCount {
+		status.SharedDomainCount = shared.Count
+	}
+	for _, volume := range volumes.Volumes {
+		if volume.State != protocol.VolumeState_VOLUME_ACTIVE || volume.HasUnlinkedFiles {
 			status.BacklogCount += c.Store.GetReplicaCount(volume.VolumeId)
 		}
+	}
+	for id := range selectDeferred(c.Store, volumes) {
+		status.DeferredCount += c.Store.GetReplicaCount(id)
 	}
 	return status
 }

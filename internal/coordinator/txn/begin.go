@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -30,10 +31,13 @@ func (m *Manager) begin(request *protocol.BeginRequest, lock sync.Locker) (*prot
 		beginTime:    time.Now(),
 		stallTimeout: computeStallTimeout(request.RetryCount),
 	}
-	if err := m.prepareWrite(txn, volumes, request.AvoidedVolumeIds, lock); err != nil {
+	avoided := avoidance{request: request, volumes: volumes}
+	if err := m.prepareWrite(txn, volumes, avoided, lock); err != nil {
 		return nil, err
 	}
-	return m.newBeginResponse(txn.prepare, volumes), nil
+	response := m.newBeginResponse(txn.prepare, volumes)
+	response.IrreplaceableVolumeIds = avoided.listIrreplaceable(txn.prepare.VolumeIds)
+	return response, nil
 }
 
 func (m *Manager) newBeginResponse(prepare *protocol.Prepare, volumes *liveness.Snapshot) *protocol.BeginResponse {
@@ -46,25 +50,25 @@ func (m *Manager) newBeginResponse(prepare *protocol.Prepare, volumes *liveness.
 
 // prepareWrite selects the volumes of txn and proposes its Prepare.
 func (m *Manager) prepareWrite(
-	txn *transaction, volumes *liveness.Snapshot, avoidedIDs []protocol.VolumeID, lock sync.Locker,
+	txn *transaction, volumes *liveness.Snapshot, avoided avoidance, lock sync.Locker,
 ) error {
 	write := txn.prepare.Write
 	if write.GetOwner() == nil || write.Size == 0 || write.Size > protocol.MaxChunkBytes {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"write needs an owner and a size of 1 to %d bytes, but has size %d", protocol.MaxChunkBytes, write.GetSize())
 	}
-	isAvoided := func(id protocol.VolumeID) bool { return slices.Contains(avoidedIDs, id) }
 	// The ranking is the most expensive step, so the common case computes it without the mutex.
-	txn.prepare.VolumeIds = volumes.SelectWritable(write.Owner, protocol.ReplicaCount, nil, isAvoided)
-	if count := len(txn.prepare.VolumeIds); count < protocol.ReplicaCount {
-		return newTooFewVolumesError(count, "live and writable")
+	txn.prepare.VolumeIds = volumes.SelectWritable(write.Owner, nil, avoided.getTier)
+	if ids := txn.prepare.VolumeIds; len(ids) < protocol.ReplicaCount ||
+		volumes.Domains.CountSpanned(ids) < volumes.Domains.CountRequiredForPut() {
+		return cmp.Or(volumes.CheckWritable(), newTooFewVolumesError(len(ids), "writable with a positive weight"))
 	}
 	lock.Lock()
 	defer lock.Unlock()
 	if m.hasPositions(write.Owner) {
 		return ErrKeyHasPositions
 	}
-	m.replaceSaturatedVolumes(txn.prepare, volumes, isAvoided)
+	m.replaceSaturatedVolumes(txn.prepare, volumes, avoided)
 	if err := m.admitWrite(txn.prepare); err != nil {
 		return err
 	}
@@ -73,19 +77,17 @@ func (m *Manager) prepareWrite(
 
 // replaceSaturatedVolumes moves prepare off the volumes that cannot admit it, unless it would then span fewer failure
 // domains: load may delay a write, but not weaken it.
-func (m *Manager) replaceSaturatedVolumes(
-	prepare *protocol.Prepare, volumes *liveness.Snapshot, isAvoided func(protocol.VolumeID) bool,
-) {
+func (m *Manager) replaceSaturatedVolumes(prepare *protocol.Prepare, volumes *liveness.Snapshot, avoided avoidance) {
 	isSaturated := func(id protocol.VolumeID) bool { return m.isSaturated(id, prepare) }
 	if !slices.ContainsFunc(prepare.VolumeIds, isSaturated) {
 		return
 	}
-	alternative := volumes.SelectWritable(prepare.Write.Owner, protocol.ReplicaCount, nil, func(id protocol.VolumeID) bool {
-		return isAvoided(id) || isSaturated(id)
+	prepare.VolumeIds = volumes.SelectWritable(prepare.Write.Owner, nil, func(id protocol.VolumeID) liveness.Tier {
+		if isSaturated(id) {
+			return max(liveness.TierSaturated, avoided.getTier(id))
+		}
+		return avoided.getTier(id)
 	})
-	if volumes.CountSharedDomains(alternative) <= volumes.CountSharedDomains(prepare.VolumeIds) {
-		prepare.VolumeIds = alternative
-	}
 }
 
 func (m *Manager) isSaturated(id protocol.VolumeID, prepare *protocol.Prepare) bool {

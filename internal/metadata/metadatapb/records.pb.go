@@ -91,8 +91,10 @@ type State struct {
 	FirstTaskKey   []byte                   `protobuf:"bytes,8,opt,name=first_task_key,json=firstTaskKey,proto3" json:"first_task_key,omitempty"`
 	AccessKeyCount uint32                   `protobuf:"varint,9,opt,name=access_key_count,json=accessKeyCount,proto3" json:"access_key_count,omitempty"`
 	RepairSettings *protocol.RepairSettings `protobuf:"bytes,10,opt,name=repair_settings,json=repairSettings,proto3" json:"repair_settings,omitempty"`
-	LastTaskId     uint64                   `protobuf:"varint,11,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
-	ClusterVersion protocol.ClusterVersion  `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Absent before cluster version 1.
+	SharedChunks   *protocol.SharedChunks  `protobuf:"bytes,20,opt,name=shared_chunks,json=sharedChunks,proto3" json:"shared_chunks,omitempty"`
+	LastTaskId     uint64                  `protobuf:"varint,11,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
+	ClusterVersion protocol.ClusterVersion `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The sum of the hashes of all rows that were written since the raise, minus those that they replaced (R19).
 	RowSum uint64 `protobuf:"fixed64,30,opt,name=row_sum,json=rowSum,proto3" json:"row_sum,omitempty"`
 	// Rises at the raise, and whenever rows are removed without being subtracted from row_sum.
@@ -199,6 +201,13 @@ func (x *State) GetAccessKeyCount() uint32 {
 func (x *State) GetRepairSettings() *protocol.RepairSettings {
 	if x != nil {
 		return x.RepairSettings
+	}
+	return nil
+}
+
+func (x *State) GetSharedChunks() *protocol.SharedChunks {
+	if x != nil {
+		return x.SharedChunks
 	}
 	return nil
 }
@@ -876,7 +885,7 @@ var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xbe\x04\n" +
+	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xfe\x04\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -888,7 +897,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x0efirst_task_key\x18\b \x01(\fR\ffirstTaskKey\x12(\n" +
 	"\x10access_key_count\x18\t \x01(\rR\x0eaccessKeyCount\x12D\n" +
 	"\x0frepair_settings\x18\n" +
-	" \x01(\v2\x1b.zalstore.v1.RepairSettingsR\x0erepairSettings\x12 \n" +
+	" \x01(\v2\x1b.zalstore.v1.RepairSettingsR\x0erepairSettings\x12>\n" +
+	"\rshared_chunks\x18\x14 \x01(\v2\x19.zalstore.v1.SharedChunksR\fsharedChunks\x12 \n" +
 	"\flast_task_id\x18\v \x01(\x04R\n" +
 	"lastTaskId\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12\x17\n" +
@@ -980,28 +990,30 @@ var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*ExpiryCheck)(nil),             // 9: zalstore.metadata.v1.ExpiryCheck
 	(*Sweep)(nil),                   // 10: zalstore.metadata.v1.Sweep
 	(*protocol.RepairSettings)(nil), // 11: zalstore.v1.RepairSettings
-	(*protocol.Prepare)(nil),        // 12: zalstore.v1.Prepare
-	(*protocol.Bucket)(nil),         // 13: zalstore.v1.Bucket
-	(*protocol.Upload)(nil),         // 14: zalstore.v1.Upload
-	(*protocol.Outcome)(nil),        // 15: zalstore.v1.Outcome
-	(*protocol.Part)(nil),           // 16: zalstore.v1.Part
+	(*protocol.SharedChunks)(nil),   // 12: zalstore.v1.SharedChunks
+	(*protocol.Prepare)(nil),        // 13: zalstore.v1.Prepare
+	(*protocol.Bucket)(nil),         // 14: zalstore.v1.Bucket
+	(*protocol.Upload)(nil),         // 15: zalstore.v1.Upload
+	(*protocol.Outcome)(nil),        // 16: zalstore.v1.Outcome
+	(*protocol.Part)(nil),           // 17: zalstore.v1.Part
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
 	4,  // 0: zalstore.metadata.v1.State.open_generation:type_name -> zalstore.metadata.v1.Generation
 	11, // 1: zalstore.metadata.v1.State.repair_settings:type_name -> zalstore.v1.RepairSettings
-	12, // 2: zalstore.metadata.v1.Delta.prepared:type_name -> zalstore.v1.Prepare
-	13, // 3: zalstore.metadata.v1.Bucket.description:type_name -> zalstore.v1.Bucket
-	14, // 4: zalstore.metadata.v1.Upload.description:type_name -> zalstore.v1.Upload
-	0,  // 5: zalstore.metadata.v1.Upload.phase:type_name -> zalstore.metadata.v1.UploadPhase
-	15, // 6: zalstore.metadata.v1.Upload.completion:type_name -> zalstore.v1.Outcome
-	16, // 7: zalstore.metadata.v1.Part.description:type_name -> zalstore.v1.Part
-	9,  // 8: zalstore.metadata.v1.Task.expiry_check:type_name -> zalstore.metadata.v1.ExpiryCheck
-	10, // 9: zalstore.metadata.v1.Task.sweep:type_name -> zalstore.metadata.v1.Sweep
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 2: zalstore.metadata.v1.State.shared_chunks:type_name -> zalstore.v1.SharedChunks
+	13, // 3: zalstore.metadata.v1.Delta.prepared:type_name -> zalstore.v1.Prepare
+	14, // 4: zalstore.metadata.v1.Bucket.description:type_name -> zalstore.v1.Bucket
+	15, // 5: zalstore.metadata.v1.Upload.description:type_name -> zalstore.v1.Upload
+	0,  // 6: zalstore.metadata.v1.Upload.phase:type_name -> zalstore.metadata.v1.UploadPhase
+	16, // 7: zalstore.metadata.v1.Upload.completion:type_name -> zalstore.v1.Outcome
+	17, // 8: zalstore.metadata.v1.Part.description:type_name -> zalstore.v1.Part
+	9,  // 9: zalstore.metadata.v1.Task.expiry_check:type_name -> zalstore.metadata.v1.ExpiryCheck
+	10, // 10: zalstore.metadata.v1.Task.sweep:type_name -> zalstore.metadata.v1.Sweep
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }

@@ -34,6 +34,7 @@ func (m *State) CloneVT() *State {
 	r.OpenGeneration = m.OpenGeneration.CloneVT()
 	r.AccessKeyCount = m.AccessKeyCount
 	r.RepairSettings = m.RepairSettings.CloneVT()
+	r.SharedChunks = m.SharedChunks.CloneVT()
 	r.LastTaskId = m.LastTaskId
 	r.ClusterVersion = m.ClusterVersion
 	r.RowSum = m.RowSum
@@ -329,6 +330,9 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if this.TermId != that.TermId {
+		return false
+	}
+	if !this.SharedChunks.EqualVT(that.SharedChunks) {
 		return false
 	}
 	if this.RowSum != that.RowSum {
@@ -720,6 +724,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf1
+	}
+	if m.SharedChunks != nil {
+		size, err := m.SharedChunks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.TermId != 0 {
 		i -= 8
@@ -1421,6 +1437,10 @@ func (m *State) SizeVT() (n int) {
 	if m.TermId != 0 {
 		n += 9
 	}
+	if m.SharedChunks != nil {
+		l = m.SharedChunks.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.RowSum != 0 {
 		n += 10
 	}
@@ -1977,6 +1997,42 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TermId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedChunks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SharedChunks == nil {
+				m.SharedChunks = &protocol.SharedChunks{}
+			}
+			if err := m.SharedChunks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RowSum", wireType)

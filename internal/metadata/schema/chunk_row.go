@@ -62,6 +62,14 @@ func (c *ChunkRow) readFrom(d *decoder) {
 	c.Size, c.Checksum = uint32(d.readUvarint()), d.readUint32()
 }
 
+// GetVolumes returns the volumes of the replicas.
+func (c *ChunkRow) GetVolumes() (ids [protocol.ReplicaCount]protocol.VolumeID) {
+	for index, replica := range c.Replicas {
+		ids[index] = replica.VolumeID
+	}
+	return ids
+}
+
 // FindVolume returns the index of the replica on volumeID, or -1.
 func (c *ChunkRow) FindVolume(volumeID protocol.VolumeID) int {
 	return slices.IndexFunc(c.Replicas[:], func(replica ReplicaName) bool { return replica.VolumeID == volumeID })

@@ -47,6 +47,12 @@ var commandTable = []*operation{
 	defineCommand((*protocol.Command).GetDismissMark, rule[*protocol.DismissMark]{
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).dismissMark,
 	}),
+	defineCommand((*protocol.Command).GetSetMaintenance, rule[*protocol.SetMaintenance]{
+		apply: (*Machine).setMaintenance, validate: validateMaintenance, minVersion: protocol.ClusterVersion1,
+	}),
+	defineCommand((*protocol.Command).GetRecountSharedChunks, rule[*protocol.RecountSharedChunks]{
+		apply: (*Machine).recountSharedChunks, minVersion: protocol.ClusterVersion1,
+	}),
 
 	defineMutation((*protocol.Mutation).GetCreateBucket, rule[*protocol.CreateBucket]{
 		apply: (*Machine).createBucket, validate: validateBucketCreation,

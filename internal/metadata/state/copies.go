@@ -26,7 +26,12 @@ func (m *Machine) decideCopy(
 	if destination != replaced.VolumeID && chunk.FindVolume(destination) >= 0 {
 		return newAborted(id, "its destination holds another replica of the chunk"), false
 	}
+	if refusal := m.checkCopyDomains(prepare, &chunk); refusal != nil {
+		return refusal, false
+	}
+	m.countRemovedChunk(chunk.GetVolumes())
 	chunk.Replicas[index] = schema.ReplicaName{VolumeID: destination, TransactionID: id}
+	m.countAddedChunk(chunk.GetVolumes())
 	m.setChunk(write.Owner, &chunk)
 	m.releaseReplica(replaced, schema.QueueAfterGrace)
 	return &protocol.Outcome{}, true

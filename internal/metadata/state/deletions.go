@@ -6,6 +6,7 @@ import (
 )
 
 func (m *Machine) releaseChunk(chunk *schema.ChunkRow, kind schema.QueueKind) {
+	m.countRemovedChunk(chunk.GetVolumes())
 	for _, name := range chunk.Replicas {
 		m.releaseReplica(name, kind)
 	}

@@ -21,5 +21,5 @@ func (m *Machine) raiseClusterVersion(version protocol.ClusterVersion) {
 // raiseActions holds, by cluster version, what runs in order in the entry that raises the cluster to that version. An
 // action must do a bounded amount of work, and can leave the rest to a task.
 var raiseActions = [protocol.SupportedClusterVersion + 1][]func(*Machine){
-	protocol.ClusterVersion1: {(*Machine).beginRowSum},
+	protocol.ClusterVersion1: {(*Machine).beginRowSum, (*Machine).startRecount},
 }

@@ -27,6 +27,7 @@ func (m *Machine) scheduleExpiryCheck(logTime int64, uploadID, partID uint64) {
 
 // runDueTasks runs tasks until none is due or the command's row budget is spent.
 func (m *Machine) runDueTasks(*protocol.Expire) *protocol.Outcome {
+	m.endExpiredMaintenance()
 	for ; m.rowBudget > 0; m.rowBudget-- {
 		task := m.popDueTask()
 		switch check := task.GetExpiryCheck(); {

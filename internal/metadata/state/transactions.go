@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -97,13 +98,19 @@ func (m *Machine) decideWrite(
 	if refusal := m.checkVotes(prepare, votes); refusal != nil {
 		return refusal, false // An abort is not the request's outcome (R5).
 	}
+	if refusal := m.checkPutDomains(prepare); refusal != nil {
+		return refusal, false
+	}
 	if write.Owner.UploadId == 0 {
 		outcome = m.putSingleChunkObject(prepare)
 	} else {
 		outcome = m.putUploadChunk(prepare)
 	}
 	m.outcomes.store(write.Request, outcome, m.logTime)
-	return outcome, outcome.Code == protocol.Code_OK
+	if isCommitted = outcome.Code == protocol.Code_OK; isCommitted {
+		m.countAddedChunk(placement.ChunkVolumes(prepare.VolumeIds))
+	}
+	return outcome, isCommitted
 }
 
 func (m *Machine) validatePrepare(prepare *protocol.Prepare) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -29,6 +30,8 @@ type volumeTable struct {
 	// all is indexed by volume ID minus 1.
 	all     []*volume
 	changed []*volume
+	// domains is derived from all, and is nil after a change.
+	domains *placement.Domains
 }
 
 func loadVolumeTable(

@@ -13,8 +13,10 @@ import (
 
 // updateVolume replaces the description of v with a copy that change has modified.
 func (m *Machine) updateVolume(v *volume, change func(*protocol.Volume)) {
-	v.description = v.description.CloneVT()
+	previous := v.description
+	v.description = previous.CloneVT()
 	change(v.description)
+	m.observeVolumeChange(v, previous)
 	m.batch.setRecord(schema.NewKey(schema.TableVolume).AddUint32(uint32(v.description.VolumeId)), v.description)
 	m.effects.VolumesChanged = true
 }
@@ -106,6 +108,9 @@ func (m *Machine) setVolumeState(change *protocol.SetVolumeState) *protocol.Outc
 		return &protocol.Outcome{Volume: v.description}
 	}
 	v, refusal := m.getVolumeInEpoch(change.VolumeId, change.ExpectedEpoch)
+	if refusal == nil {
+		refusal = m.checkVolumeTransition(v, change.State)
+	}
 	if refusal != nil {
 		return refusal
 	}

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// maintenanceResult is the output of 'zalstore volume maintenance --json'.
+type maintenanceResult struct {
+	Volumes []string `json:"volumes"`
+	// Seconds is 0 after --end.
+	Seconds int64 `json:"seconds"`
+	*operator.MaintenancePreview
+}
+
+func newVolumeMaintenanceCommand(cluster *clusterFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "maintenance [VOLUME...]",
+		Short: "Exempt volumes or a failure domain from repair for a stated time",
+		Long: `Exempt the volumes with the given IDs, names or addresses, or those of a failure
+domain, from repair, so that they can be stopped for longer than the lost timeout.
+A chunk that is left with one readable replica still gets a second one.
+
+The command first says whether every chunk stays readable without these volumes
+and those already in maintenance, and refuses if not. It stops no volume.`,
+		Example: `  zalstore volume maintenance --domain rack-3 --for 2h
+  zalstore volume maintenance --domain rack-3 --end`,
+	}
+	command.ValidArgsFunction = cluster.completeFromStatus(listVolumeNames)
+	output, flags := addJSONFlag(command), command.Flags()
+	confirmation := addYesFlag(command, output)
+	domain := flags.String("domain", "", "select all volumes of this failure `domain`")
+	duration := flags.Duration("for", 0, "`duration` from now, as in 2h; at most 168h")
+	isEnd := flags.Bool("end", false, "end the maintenance now")
+	isForced := flags.Bool("force", false, "proceed although some chunks would be unreadable")
+	command.Args = func(_ *cobra.Command, references []string) error {
+		switch {
+		case len(references) == 0 && *domain == "":
+			return newUsageError("expected at least one volume, or --domain")
+		case *isEnd && *duration != 0:
+			return newUsageError("--for is %v, but --end takes no duration", *duration)
+		case !*isEnd && (*duration < time.Second || *duration > protocol.MaxMaintenanceDuration):
+			return newUsageError("--for is %v, expected 1s to %v, or --end", *duration, protocol.MaxMaintenanceDuration)
+		}
+		return nil
+	}
+	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, references []string) error {
+		ids, names, err := findVolumes(ctx, admin, references, *domain)
+		if err != nil {
+			return err
+		}
+		result := maintenanceResult{Volumes: names, Seconds: int64(*duration / time.Second)}
+		if !*isEnd {
+			if err := previewMaintenance(ctx, admin, ids, &result, confirmation, *isForced); err != nil {
+				return err
+			}
+		}
+		if err := admin.SetMaintenance(ctx, ids, *duration); err != nil {
+			return err
+		}
+		if *isEnd {
+			return output.printLine(result, "Maintenance has ended for %s", strings.Join(names, ", "))
+		}
+		return output.printLine(result, "In maintenance for %v: %s", *duration, strings.Join(names, ", "))
+	})
+	return command
+}
+
+// findVolumes returns the volumes that references name and, unless it is empty, those of domain.
+func findVolumes(
+	ctx context.Context, admin *operator.Client, references []string, domain string,
+) (ids []protocol.VolumeID, names []string, err error) {
+	var volumes []operator.VolumeReport
+	if domain != "" {
+		if volumes, err = admin.ListDomainVolumes(ctx, domain); err != nil {
+			return nil, nil, err
+		}
+	}
+	for _, reference := range references {
+		volume, err := admin.FindVolume(ctx, reference, false)
+		if err != nil {
+			return nil, nil, err
+		}
+		volumes = append(volumes, volume)
+	}
+	for _, volume := range volumes {
+		if !slices.Contains(ids, volume.ID) {
+			ids, names = append(ids, volume.ID), append(names, volume.Name)
+		}
+	}
+	return ids, names, nil
+}
+
+// previewMaintenance adds the preview to result, and returns nil if the maintenance may begin.
+func previewMaintenance(
+	ctx context.Context, admin *operator.Client, ids []protocol.VolumeID, result *maintenanceResult,
+	confirmation *confirmation, isForced bool,
+) (err error) {
+	progress.showMessage("counting the chunks on these volumes")
+	if result.MaintenancePreview, err = admin.PreviewMaintenance(ctx, ids); err != nil {
+		return err
+	}
+	preview := fmt.Sprintf("While %s are stopped:\n%s", strings.Join(result.Volumes, ", "), result.Describe())
+	if len(ids) == 1 {
+		preview = fmt.Sprintf("While %s is stopped:\n%s", result.Volumes[0], result.Describe())
+	}
+	if isReadable := result.Chunks.UnreadableCount == 0 && result.Chunks.IsComplete; !isReadable && !isForced {
+		return errors.New(preview + "\nNothing was changed; select fewer volumes, or repeat the command with --force")
+	}
+	return confirmation.confirmPreview(ctx, result, preview)
+}

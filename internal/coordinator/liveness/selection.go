@@ -1,0 +1,115 @@
+package liveness
+
+import (
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Tier orders the writable volumes for one write, best first. Rendezvous hashing decides only within a tier.
+type Tier int
+
+// A volume up to TierSaturated is selected to gain a failure domain. A later one cannot take the write, as far as is
+// known, and is selected only if the write would otherwise be refused.
+const (
+	TierPreferred Tier = iota
+	// TierRecovering is a volume that was down recently.
+	TierRecovering
+	// TierSlow is a volume that answered the caller later than others.
+	TierSlow
+	// TierSaturated is a volume with too many bytes in flight.
+	TierSaturated
+	// TierFailedDomain is a volume in a domain that the caller does not seem to reach.
+	TierFailedDomain
+	// TierFailed is a volume that refused the caller or did not answer it.
+	TierFailed
+	// TierExcluded is never selected.
+	TierExcluded
+)
+
+// selection is a choice of volumes in progress.
+type selection struct {
+	volumes *Snapshot
+	owner   *protocol.Owner
+	getTier func(protocol.VolumeID) Tier
+	ids     []protocol.VolumeID
+}
+
+// SelectWritable returns the writable volumes that complete existing to 3 replicas for owner's key, or fewer if there
+// are too few. It gains as many failure domains as it can (R21). getTier may be nil; a volume's health can worsen the
+// tier that it returns.
+func (s *Snapshot) SelectWritable(
+	owner *protocol.Owner, existing []protocol.VolumeID, getTier func(protocol.VolumeID) Tier,
+) []protocol.VolumeID {
+	choice := selection{volumes: s, owner: owner, getTier: getTier, ids: slices.Clip(existing)}
+	for tier := TierPreferred; tier < TierExcluded && len(choice.ids) < protocol.ReplicaCount; tier++ {
+		count := protocol.ReplicaCount - len(choice.ids)
+		if tier > TierSaturated {
+			count = min(count, s.Domains.CountRequiredForPut()-s.Domains.CountSpanned(choice.ids))
+		}
+		choice.add(s.Placement.SelectInNewDomains(owner.Bucket, owner.Key, count, choice.ids, choice.matchTier(tier)))
+	}
+	for tier := TierPreferred; tier < TierExcluded && len(choice.ids) < protocol.ReplicaCount; tier++ {
+		count := protocol.ReplicaCount - len(choice.ids)
+		choice.add(s.Placement.Select(owner.Bucket, owner.Key, count, choice.ids, choice.matchTier(tier)))
+	}
+	return choice.ids[len(existing):]
+}
+
+func (s *selection) add(ids []protocol.VolumeID) {
+	if len(s.ids) == 0 {
+		s.ids = ids // The usual put allocates once.
+	} else {
+		s.ids = append(s.ids, ids...)
+	}
+}
+
+func (s *selection) matchTier(expected Tier) func(protocol.VolumeID) bool {
+	return func(id protocol.VolumeID) bool {
+		volume, tier := s.volumes.GetVolume(id), TierPreferred
+		if !volume.IsPreferred {
+			tier = TierRecovering
+		}
+		if s.getTier != nil {
+			tier = max(tier, s.getTier(id))
+		}
+		return volume.IsWritable && tier == expected
+	}
+}
+
+// CountDomains returns the number of failure domains that have a volume that isCounted accepts.
+func (s *Snapshot) CountDomains(isCounted func(*Volume) bool) int {
+	domainIDs := map[protocol.VolumeID]bool{}
+	for _, volume := range s.Volumes {
+		if isCounted(volume) {
+			domainIDs[s.Domains.GetDomainID(volume.VolumeId)] = true
+		}
+	}
+	return len(domainIDs)
+}
+
+// CheckPuts returns an error with Code_TOO_FEW_VOLUMES unless the volumes that isUsable accepts can take a put.
+// adjective describes them in the message.
+func (s *Snapshot) CheckPuts(adjective string, isUsable func(*Volume) bool) error {
+	count := 0
+	for _, volume := range s.Volumes {
+		if isUsable(volume) {
+			count++
+		}
+	}
+	if count < protocol.ReplicaCount {
+		return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
+			"%d volumes are %s, but a write needs %d", count, adjective, protocol.ReplicaCount)
+	}
+	if domainCount, required := s.CountDomains(isUsable), s.Domains.CountRequiredForPut(); domainCount < required {
+		return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
+			"the volumes that are %s are in %d of %d failure domains, but a write needs %d",
+			adjective, domainCount, s.Domains.Count(), required)
+	}
+	return nil
+}
+
+// CheckWritable is CheckPuts for the writable volumes.
+func (s *Snapshot) CheckWritable() error {
+	return s.CheckPuts("live and writable", func(volume *Volume) bool { return volume.IsWritable })
+}

@@ -1,0 +1,113 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/base/async"
+)
+
+// minPassDuration is how long a pass runs before another job may interrupt it, so that a volume whose state changes
+// all the time cannot starve the work on the others.
+const minPassDuration = 10 * time.Second
+
+// copyWork is what a copyJob has to do at one moment.
+type copyWork struct {
+	// volumeIDs holds the volumes whose replicas must move. It is nil for a job that concerns all volumes.
+	volumeIDs volumeSet
+	// backlog is 0 if there is nothing to do.
+	backlog uint64
+}
+
+// copyJob is one reason to move replicas that only a scan can find.
+type copyJob struct {
+	findWork func() copyWork
+	// runPass runs one cycle of the scan. The result of getWork follows the cluster, so no change restarts a pass.
+	runPass func(ctx context.Context, getWork func() *copyWork) (repeatsAtOnce bool)
+
+	retry backoff
+	// scannedIDs holds the volumes that the job had at the start of its last uninterrupted pass, or when it last had
+	// no backlog.
+	scannedIDs volumeSet
+}
+
+// hasNewVolume reports whether work includes a volume that no pass has covered. No backoff delays such work.
+func (j *copyJob) hasNewVolume(work copyWork) bool {
+	return work.backlog > 0 && !isSubset(work.volumeIDs, j.scannedIDs)
+}
+
+// superviseCopies copies under the logged settings, with a new throttle after each change of them.
+func (m *Manager) superviseCopies(ctx context.Context) {
+	for ctx.Err() == nil {
+		m.copyUntilSettingsChange(ctx)
+	}
+}
+
+func (m *Manager) copyUntilSettingsChange(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	store := m.config.Store
+	settings := store.GetRepairSettings()
+	c := &copier{Manager: m, throttle: newThrottle(getVolumeBytesPerSecond(settings), store.GetCongestion)}
+	var passes sync.WaitGroup
+	passes.Go(func() { m.runCopyJobs(ctx, c.listCopyJobs()) })
+	passes.Go(func() { m.repeatPass(ctx, store.CountDamaged, c.runDamagePass) })
+	async.RunPeriodically(ctx, pollInterval, func() {
+		if !store.GetRepairSettings().EqualVT(settings) {
+			cancel()
+		}
+	})
+	passes.Wait()
+}
+
+// runCopyJobs runs one pass at a time, of the first of jobs that has work and is not backing off.
+func (m *Manager) runCopyJobs(ctx context.Context, jobs []*copyJob) {
+	async.RunPeriodically(ctx, pollInterval, func() {
+		for index, job := range jobs {
+			work := job.findWork()
+			inputs := passInputs{volumes: m.config.Liveness.GetSnapshot(), backlog: work.backlog}
+			if work.backlog == 0 {
+				job.retry, job.scannedIDs = backoff{}, work.volumeIDs
+			} else if job.hasNewVolume(work) || job.retry.allowsPass(inputs) {
+				// The next job gets its chance in this round, because the backoff of this one can be very short.
+				if repeatsAtOnce := job.runInterruptiblePass(ctx, work, inputs, jobs[:index]); repeatsAtOnce {
+					return
+				}
+			}
+		}
+	})
+}
+
+// runInterruptiblePass ends the pass early if its work is gone, or if one of moreUrgentJobs has a new volume.
+func (j *copyJob) runInterruptiblePass(
+	ctx context.Context, work copyWork, inputs passInputs, moreUrgentJobs []*copyJob,
+) (repeatsAtOnce bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var currentWork atomic.Pointer[copyWork]
+	currentWork.Store(&work)
+	startTime := time.Now()
+	stopWatching := async.StartPeriodic(ctx, pollInterval, func(context.Context) {
+		current := j.findWork()
+		currentWork.Store(&current)
+		isPreempting := func(other *copyJob) bool { return other.hasNewVolume(other.findWork()) }
+		if time.Since(startTime) >= minPassDuration &&
+			(current.backlog == 0 || slices.ContainsFunc(moreUrgentJobs, isPreempting)) {
+			cancel()
+		}
+	})
+	repeatsAtOnce = j.runPass(ctx, currentWork.Load)
+	stopWatching()
+	if ctx.Err() != nil {
+		return true
+	}
+	if j.scannedIDs = work.volumeIDs; repeatsAtOnce {
+		j.retry = backoff{}
+	} else {
+		j.retry.recordFailure(inputs, time.Since(startTime))
+	}
+	return repeatsAtOnce
+}

@@ -1,0 +1,63 @@
+package repair
+
+import (
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// volumeSet holds true for each of its volumes.
+type volumeSet = map[protocol.VolumeID]bool
+
+// selectOccupied returns the volumes that hold replicas and that isSelected accepts.
+func selectOccupied(store *metadata.Store, volumes *liveness.Snapshot, isSelected func(*liveness.Volume) bool) volumeSet {
+	ids := volumeSet{}
+	for _, volume := range volumes.Volumes {
+		if isSelected(volume) && store.GetReplicaCount(volume.VolumeId) > 0 {
+			ids[volume.VolumeId] = true
+		}
+	}
+	return ids
+}
+
+func isUnreadable(volume *liveness.Volume) bool {
+	return !volume.IsServing
+}
+
+func isSubset(subset, superset volumeSet) bool {
+	for id := range subset {
+		if !superset[id] {
+			return false
+		}
+	}
+	return true
+}
+
+func countDomains(volumes *liveness.Snapshot, ids volumeSet) int {
+	return volumes.CountDomains(func(volume *liveness.Volume) bool { return ids[volume.VolumeId] })
+}
+
+// isMassOutage reports whether more than 2 volumes and over a third of all are down (R22). Such an outage is likely to
+// end with the disks intact, and copying everything would fill the remaining volumes. A volume that is not expected back
+// does not count: one that is draining, replaced, or lost and already repaired.
+func isMassOutage(volumes *liveness.Snapshot, getReplicaCount func(protocol.VolumeID) uint64) bool {
+	totalCount, downCount := 0, 0
+	for _, volume := range volumes.Volumes {
+		isGone := volume.IsLost() && (volume.IsReplaced || getReplicaCount(volume.VolumeId) == 0)
+		if isGone || volume.State == protocol.VolumeState_VOLUME_DRAINING {
+			continue
+		}
+		if totalCount++; !volume.IsLive {
+			downCount++
+		}
+	}
+	return downCount > 2 && 3*downCount > totalCount
+}
+
+// selectDeferred returns the lost volumes whose replicas are copied only for chunks with one readable replica (R22).
+func selectDeferred(store *metadata.Store, volumes *liveness.Snapshot) volumeSet {
+	defersAll := isMassOutage(volumes, store.GetReplicaCount)
+	return selectOccupied(store, volumes, func(volume *liveness.Volume) bool {
+		return volume.IsLost() && !volume.IsReplaced && (defersAll || volume.IsInMaintenance())
+	})
+}

@@ -1,0 +1,102 @@
+package repair
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/placement"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// canShareChunk reports whether two of the volumes ids may hold replicas of one chunk.
+func canShareChunk(store *metadata.Store, volumes *liveness.Snapshot, ids volumeSet) bool {
+	if len(ids) < 2 {
+		return false
+	}
+	shared := store.GetSharedChunks()
+	return !shared.IsCounted || shared.Count > 0 || countDomains(volumes, ids) > 1
+}
+
+// findSeparationWork returns the chunks that share a failure domain, while a third domain can be reached (R21).
+func (c *copier) findSeparationWork() copyWork {
+	shared, volumes := c.config.Store.GetSharedChunks(), c.config.Liveness.GetSnapshot()
+	isInService := func(volume *liveness.Volume) bool {
+		return volume.IsServing && volume.State == protocol.VolumeState_VOLUME_ACTIVE
+	}
+	if !shared.IsCounted || shared.Count == 0 || volumes.CountDomains(isInService) < protocol.ReplicaCount {
+		return copyWork{}
+	}
+	return copyWork{backlog: shared.Count}
+}
+
+func (c *copier) runSeparationPass(ctx context.Context, _ func() *copyWork) (repeatsAtOnce bool) {
+	recount := c.startRecount()
+	result := c.runScanPass(ctx, "shared failure domain", recount.countIfShared, planSeparation)
+	// The logged count is an upper bound, which only a scan can lower to the number of chunks that exist.
+	if result.movedCount == 0 && result.hasSeenAllChunks && recount.foundCount.Load() < recount.initial.Count {
+		c.logFailure(ctx, c.logRecount(ctx, recount), "count of the chunks that share a domain was not logged")
+	}
+	return result.movedCount > 0
+}
+
+// recount is a count of the chunks that share a failure domain, in progress.
+type recount struct {
+	initial    *protocol.SharedChunks
+	domains    *placement.Domains
+	foundCount atomic.Uint64
+}
+
+// startRecount reads the generation before the domains, so Apply refuses a count that was made with outdated ones.
+func (m *Manager) startRecount() *recount {
+	initial := m.config.Store.GetSharedChunks()
+	return &recount{initial: initial, domains: placement.NewDomains(m.config.Store.ListVolumes())}
+}
+
+func (r *recount) countIfShared(ids placement.ChunkVolumes) bool {
+	isShared := r.domains.IsShared(ids)
+	if isShared {
+		r.foundCount.Add(1)
+	}
+	return isShared
+}
+
+func (m *Manager) logRecount(ctx context.Context, finished *recount) error {
+	result := &protocol.RecountSharedChunks{
+		Generation: finished.initial.Generation, InitialAddedCount: finished.initial.AddedCount,
+		FoundCount: finished.foundCount.Load(),
+	}
+	_, err := m.config.Proposer.Apply(ctx,
+		&protocol.Command{Operation: &protocol.Command_RecountSharedChunks{RecountSharedChunks: result}})
+	return err
+}
+
+// needsRecount reports whether the raise or a volume's change of domain has invalidated a count that matters.
+func (c *Counter) needsRecount() bool {
+	shared := c.Store.GetSharedChunks()
+	return shared.Generation > 0 && !shared.IsCounted &&
+		c.Liveness.GetSnapshot().Domains.Count() >= protocol.ReplicaCount
+}
+
+// recountSharedChunks runs a recount whenever one is needed, until ctx is done.
+func (m *Manager) recountSharedChunks(ctx context.Context) {
+	countBacklog := func() uint64 {
+		if m.config.Counter.needsRecount() {
+			return m.config.Store.GetSharedChunks().Generation
+		}
+		return 0
+	}
+	m.repeatPass(ctx, countBacklog, func(ctx context.Context) bool {
+		recount := m.startRecount()
+		err := m.config.Counter.scanner.RunCycle(ctx, metadata.ScanJob{Select: func(ids placement.ChunkVolumes) bool {
+			recount.countIfShared(ids)
+			return false
+		}})
+		if err == nil {
+			err = m.logRecount(ctx, recount)
+		}
+		m.logFailure(ctx, err, "chunks that share a failure domain were not counted")
+		return err == nil
+	})
+}

@@ -1,0 +1,31 @@
+package protocol
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// failureDomainPattern admits host names and IP addresses, which are the defaults.
+var failureDomainPattern = regexp.MustCompile(`^[A-Za-z0-9._:/%-]{1,255}$`)
+
+// ValidateFailureDomain refuses a name with quotes, spaces or a comment. Such a name is a mistyped form of another, and
+// would put two replicas of a chunk in one rack without notice.
+func ValidateFailureDomain(name string) error {
+	if !failureDomainPattern.MatchString(name) {
+		return fmt.Errorf("failure domain is %q, expected 1 to 255 ASCII letters, digits and . _ : / %% -, "+
+			"without quotes, spaces or a comment", name)
+	}
+	return nil
+}
+
+// NormalizeFailureDomain returns the form in which names are compared. It changes only ASCII letters, because Apply
+// must not depend on the Unicode tables of a Go release.
+func NormalizeFailureDomain(name string) string {
+	return strings.Map(func(character rune) rune {
+		if 'A' <= character && character <= 'Z' {
+			return character - 'A' + 'a'
+		}
+		return character
+	}, name)
+}
