@@ -27,6 +27,7 @@ type cluster struct {
 	*trace
 	fabric    *rpctest.Fabric
 	agreement agreementChecker
+	domains   domainChecker
 	// processes includes the killed processes whose goroutines have not ended yet.
 	processes sync.WaitGroup
 
@@ -39,7 +40,7 @@ type cluster struct {
 
 func startCluster(settings settings, trace *trace, random generator) *cluster {
 	c := &cluster{settings: settings, trace: trace, fabric: rpctest.NewFabric(), random: random, createdCounts: map[string]int{}}
-	c.agreement.trace = trace
+	c.agreement.trace, c.domains.trace = trace, trace
 	var peers []string
 	for number := range settings.CoordinatorCount {
 		peers = append(peers, formatAddress(formatName("coordinator", number+1)))
@@ -94,6 +95,7 @@ func (c *cluster) addCoordinator(peers []string) *node {
 				// A killed process may still apply entries that are not on the disk of its successor.
 				if added.getProcess() == p {
 					c.agreement.sampleDigest(added.name, store)
+					c.domains.inspectStore(store, c.FailureDomainCount > 0)
 				}
 			},
 		})
@@ -104,11 +106,16 @@ func (c *cluster) addCoordinator(peers []string) *node {
 
 // addVolume returns a node that is down until endOutage is called.
 func (c *cluster) addVolume() *node {
+	return c.addVolumeInDomain("")
+}
+
+// addVolumeInDomain takes the next domain in turn if domain is empty.
+func (c *cluster) addVolumeInDomain(domain string) *node {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	added := c.newNode("volume")
 	if c.FailureDomainCount > 0 {
-		added.failureDomain = formatName("rack", c.createdCounts["volume"]%c.FailureDomainCount)
+		added.failureDomain = cmp.Or(domain, formatName("rack", c.createdCounts["volume"]%c.FailureDomainCount))
 	}
 	added.runRole = func(ctx context.Context, p *process) error {
 		defer c.countMetrics(p.registry)

@@ -145,6 +145,6 @@ func (f *fault) destroyVolume() {
 		f.logStart(target.name)
 		f.destroyNode(target)
 		<-f.ctx.Done()
-		f.addVolume().endOutage()
+		f.addVolumeInDomain(target.failureDomain).endOutage()
 	}
 }

@@ -77,7 +77,7 @@ func (f *fault) retireVolume() {
 		return
 	}
 	f.logStart(target.name)
-	f.addVolume().endOutage()
+	f.addVolumeInDomain(target.failureDomain).endOutage()
 	var volume operator.VolumeReport
 	isRemoved := f.repeatCommand("drain and remove a volume", func(ctx context.Context) (err error) {
 		if volume.ID == 0 {

@@ -18,6 +18,7 @@ var faultKinds = []faultKind{
 	{"crash at a disk operation", 8, (*fault).crashAtDiskOperation},
 	{"crash of several nodes", 3, (*fault).crashSeveralNodes},
 	{"power loss of all nodes", 2, (*fault).crashAllNodes},
+	{"power loss of failure domains", 3, (*fault).cutPowerOfDomains},
 	{"graceful restart", 3, (*fault).restartNode},
 	{"pause", 4, (*fault).pauseNode},
 	{"client crash in a large put", 1, (*fault).abandonLargePut},

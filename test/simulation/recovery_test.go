@@ -81,6 +81,9 @@ func (s *simulation) checkRepair(ctx context.Context) error {
 	case report.Repair.BacklogCount > 0 || report.Repair.IsRebalancing || report.InDoubtCount > 0:
 		return fmt.Errorf("%d transactions are in doubt, and repair reports %+v", report.InDoubtCount, report.Repair)
 	}
+	if err := s.checkSeparation(ctx); err != nil {
+		return err
+	}
 	return s.verifyReplicas(ctx)
 }
 
