@@ -11,8 +11,46 @@ groups:
         annotations:
           summary: Chunks have had fewer than 3 available replicas for 35 minutes.
           action: Restart the volumes that 'zalstore status' lists as down, or raise 'zalstore repair-rate'.
+      # A coordinator that is cut off finds every volume down, so these rules believe only the leader.
+      - alert: ZalstoreChunksUnreadable
+        expr: max(zalstore_chunks_unreadable and zalstore_raft_is_leader == 1) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} chunks have no readable replica, so gets of their objects fail."
+          action: Bring back any of the volumes that 'zalstore status' lists as down, and erase none of their disks.
+      - alert: ZalstoreChunksWithOneReplica
+        expr: max(zalstore_chunks_one_readable and zalstore_raft_is_leader == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} chunks have one readable replica, so the next disk failure can lose them."
+          action: Stop no volume. Restart those that are down, or drain them to begin their repair at once.
+      - alert: ZalstoreMassOutage
+        expr: max(zalstore_repair_mass_outage and zalstore_raft_is_leader == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Over a third of the volumes are down, so only chunks with one readable replica are repaired.
+          action: Restore their power or network, and drain those that will not return.
+      - alert: ZalstoreChunksShareDomain
+        expr: max(zalstore_chunks_sharing_domain + zalstore_chunks_sharing_domain_recounting) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Chunks have had several replicas in one failure domain, or an unknown number may have, for an hour.
+          action: Repair separates them once a third domain has a writable volume. Restart or add one.
+      - alert: ZalstoreVolumesInMaintenance
+        expr: max(zalstore_volumes_in_maintenance) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes have been exempt from repair for an hour."
+          action: When the work is done, run 'zalstore volume maintenance' with --end.
       - alert: ZalstoreRepairStalled
-        expr: max(zalstore_repair_backlog_replicas) > 0 and sum(rate(zalstore_repair_copies_total[5m])) == 0
+        expr: >-
+          max(zalstore_repair_backlog_replicas - zalstore_repair_deferred_replicas) > 0
+          and sum(rate(zalstore_repair_copies_total[5m])) == 0
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -62,11 +100,11 @@ groups:
           summary: There were more than 5 elections in 10 minutes.
           action: Check the coordinators' network and the latency of their log syncs.
       - alert: ZalstoreTooFewWritableVolumes
-        expr: max(zalstore_volumes_writable) < 3
+        expr: max(zalstore_volumes_accept_puts) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: Fewer than 3 volumes are writable, so puts are refused.
+          summary: Fewer than 3 volumes are writable, or all are in one failure domain, so puts are refused.
           action: Restart volumes that are down, or add volumes if the others are full.
       - alert: ZalstoreVolumesUnreachable
         expr: max(zalstore_volumes_unreachable) > 0

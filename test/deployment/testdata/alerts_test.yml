@@ -20,7 +20,14 @@ tests:
       - {series: zalstore_chunks_under_replicated, values: 0+0x150}
       - {series: zalstore_repair_backlog_replicas, values: 90000-100x150}
       - {series: zalstore_repair_copies_total, values: 0+100x150}
-      - {series: zalstore_volumes_writable, values: 3+0x150}
+      - {series: zalstore_volumes_accept_puts, values: 1+0x150}
+      - {series: zalstore_volumes_in_maintenance, values: 0+0x150}
+      - {series: zalstore_chunks_unreadable, values: 0+0x150}
+      - {series: zalstore_chunks_one_readable, values: 0+0x150}
+      - {series: zalstore_chunks_sharing_domain, values: 0+0x150}
+      - {series: zalstore_chunks_sharing_domain_recounting, values: 0+0x150}
+      - {series: zalstore_repair_mass_outage, values: 0+0x150}
+      - {series: zalstore_repair_deferred_replicas, values: 0+0x150}
       - {series: zalstore_volumes_unreachable, values: 0+0x150}
       - {series: zalstore_volume_damaged_replicas, values: 0+0x150}
       - {series: zalstore_volume_free_bytes, values: 20+0x150}
@@ -49,7 +56,14 @@ tests:
       - {series: zalstore_chunks_under_replicated, values: 1+0x150}
       - {series: zalstore_repair_backlog_replicas, values: 1+0x150}
       - {series: zalstore_repair_copies_total, values: 7+0x150}
-      - {series: zalstore_volumes_writable, values: 2+0x150}
+      - {series: zalstore_volumes_accept_puts, values: 0+0x150}
+      - {series: zalstore_volumes_in_maintenance, values: 1+0x150}
+      - {series: zalstore_chunks_unreadable, values: 1+0x150}
+      - {series: zalstore_chunks_one_readable, values: 1+0x150}
+      - {series: zalstore_chunks_sharing_domain, values: 1+0x150}
+      - {series: zalstore_chunks_sharing_domain_recounting, values: 0+0x150}
+      - {series: zalstore_repair_mass_outage, values: 1+0x150}
+      - {series: zalstore_repair_deferred_replicas, values: 0+0x150}
       - {series: zalstore_volumes_unreachable, values: 1+0x150}
       - {series: zalstore_volume_damaged_replicas, values: 0+0x100 1 0+0x50}
       - {series: zalstore_volume_free_bytes, values: 5+0x150}
@@ -63,6 +77,11 @@ tests:
         eval_time: 70m
         exp_samples:
           - {labels: '{alertname="ZalstoreChunksUnderReplicated"}', value: 1}
+          - {labels: '{alertname="ZalstoreChunksUnreadable"}', value: 1}
+          - {labels: '{alertname="ZalstoreChunksWithOneReplica"}', value: 1}
+          - {labels: '{alertname="ZalstoreMassOutage"}', value: 1}
+          - {labels: '{alertname="ZalstoreChunksShareDomain"}', value: 1}
+          - {labels: '{alertname="ZalstoreVolumesInMaintenance"}', value: 1}
           - {labels: '{alertname="ZalstoreRepairStalled"}', value: 1}
           - {labels: '{alertname="ZalstoreReplicasDamaged"}', value: 1}
           - {labels: '{alertname="ZalstoreClusterVersionNotRaised"}', value: 1}
@@ -78,3 +97,16 @@ tests:
           - {labels: '{alertname="ZalstoreWritesStuckInDoubt"}', value: 1}
           - {labels: '{alertname="ZalstoreStagedBytesNotReclaimed"}', value: 1}
           - {labels: '{alertname="ZalstoreDeletionsNotDelivered"}', value: 1}
+
+  - name: unreadable chunks alert within a minute, and only by the leader's count
+    interval: 30s
+    input_series:
+      - {series: 'zalstore_raft_is_leader{instance="a"}', values: 1+0x20}
+      - {series: 'zalstore_raft_is_leader{instance="b"}', values: 0+0x20}
+      - {series: 'zalstore_chunks_unreadable{instance="a"}', values: 0+0x9 32+0x10}
+      - {series: 'zalstore_chunks_unreadable{instance="b"}', values: 1000+0x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="ZalstoreChunksUnreadable"}', value: 1}]
