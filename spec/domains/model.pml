@@ -39,7 +39,9 @@ byte shared_count;
 bool is_counted = true;
 bool is_scanning, has_read_row, was_found, was_added, has_new_generation;
 
-hidden byte k, after, first, second, third;
+/* The volumes that a step has chosen. They are not hidden, because the search must restore them. */
+byte first, second, third;
+hidden byte k, after;
 
 #define DOMAIN_IF(set, v) (HAS_BIT(set, v) << domain[v])
 #define SPAN(set) COUNT_DOMAINS(DOMAIN_IF(set, 0) | DOMAIN_IF(set, 1) | DOMAIN_IF(set, 2) | \
@@ -99,7 +101,8 @@ inline prepare_put() {
 #ifdef WITHOUT_PUT_RULE
     is_allowed = true;
 #endif
-    WHEN(first < second && second < third && (after & ~IN_STATE(ACTIVE)) == 0 && is_allowed, prepared = after)
+    WHEN(first < second && second < third && (after & ~IN_STATE(ACTIVE)) == 0 && is_allowed, prepared = after);
+    first = 0; second = 0; third = 0
   }
 }
 
@@ -120,7 +123,8 @@ inline prepare_copy(job) {
   d_step {
     judge_copy(first, second);
     WHEN(HAS_BIT(chunk, first) && !HAS_BIT(chunk, second) && state[second] == ACTIVE && is_allowed,
-         replaced[job] = first; destination[job] = second)
+         replaced[job] = first; destination[job] = second);
+    first = 0; second = 0
   }
 }
 
@@ -144,7 +148,8 @@ inline commit_copy(job) {
     :: else
     fi
   :: else
-  fi
+  fi;
+  first = 0; second = 0
 }
 
 inline change_volume() {
@@ -161,6 +166,7 @@ inline change_volume() {
     WHEN(HAS_BIT(chunk, first), is_counted = false; shared_count = 0; has_new_generation = is_scanning)
 #endif
   fi;
+  first = 0;
   event_count++
 }
 
