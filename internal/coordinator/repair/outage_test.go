@@ -1,0 +1,50 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/liveness/livenesstest"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func TestMassOutageCountsOnlyVolumesThatAreExpectedBack(t *testing.T) {
+	holdsOne := func(protocol.VolumeID) uint64 { return 1 }
+	for volumes, expected := range map[string]bool{
+		"a:down b:lost c":                           false,
+		"a:down b:lost c:down d e f g h":            true,
+		"a:down b:lost c:down d e f g h i":          false,
+		"a:down b:lost c:down d e f g h i:draining": true,
+	} {
+		require.Equal(t, expected, isMassOutage(livenesstest.ParseSnapshot(volumes), holdsOne), volumes)
+	}
+
+	snapshot := livenesstest.ParseSnapshot("a:lost b:lost c:lost d e f")
+	require.True(t, isMassOutage(snapshot, holdsOne))
+	require.False(t, isMassOutage(snapshot, func(id protocol.VolumeID) uint64 { return uint64(id - 1) }), "repaired")
+	snapshot.Volumes[5].Address = snapshot.Volumes[0].Address
+	require.False(t, isMassOutage(liveness.NewSnapshot(snapshot.Volumes), holdsOne), "replaced")
+}
+
+func TestSeparationCopiesOnlyToGainADomain(t *testing.T) {
+	chunk := newChunk(1, 2, 3)
+	for volumes, expected := range map[string][]move{
+		"a b a c":        {{replica: chunk.Replicas[2], destinationID: 4}, {replica: chunk.Replicas[0], destinationID: 4}},
+		"a:down b a c":   {{replica: chunk.Replicas[0], destinationID: 4}, {replica: chunk.Replicas[2], destinationID: 4}},
+		"a b a c:full b": nil,
+		"a b:lost a c":   nil,
+		"a b c d":        nil,
+	} {
+		require.Equal(t, expected, planSeparation(livenesstest.ParseSnapshot(volumes), testOwner, chunk), volumes)
+	}
+}
+
+func TestDestinationKeepsReplicasThatAreNotLostInTwoDomains(t *testing.T) {
+	chunk := newChunk(1, 2, 3)
+	step := move{replica: chunk.Replicas[1]}
+	require.Nil(t, selectDestination(livenesstest.ParseSnapshot("a b:draining c:lost a"), testOwner, chunk, step))
+	destination := selectDestination(livenesstest.ParseSnapshot("a b:draining c:lost a a a a c"), testOwner, chunk, step)
+	require.EqualValues(t, 8, destination.VolumeId)
+}
