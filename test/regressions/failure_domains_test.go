@@ -27,8 +27,8 @@ func newMachines(machineCount int) clustertest.Config {
 	return clustertest.Config{VolumeCount: machineCount * volumesPerMachine, ConfigureVolume: configure}
 }
 
-// runAtEveryVersion runs test for the rules that the leader enforces before the raise too.
-func runAtEveryVersion(t *testing.T, config clustertest.Config, test func(*testing.T, *fixture)) {
+// runClusterAtEveryVersion runs test for the rules that the leader enforces before the raise too.
+func runClusterAtEveryVersion(t *testing.T, config clustertest.Config, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	for version := range protocol.SupportedClusterVersion + 1 {
 		config := config
@@ -94,7 +94,7 @@ func TestReplicasSpanThreeDomainsAfterOutageOfOneMachine(t *testing.T) {
 }
 
 func TestLossOfOneMachineAfterOutageOfTwoLosesNoKey(t *testing.T) {
-	runAtEveryVersion(t, newMachines(3), func(t *testing.T, f *fixture) {
+	runClusterAtEveryVersion(t, newMachines(3), func(t *testing.T, f *fixture) {
 		keys := f.putKeys("photo/", 100, 1000)
 		killNodes(f.cluster.Volumes[volumesPerMachine:])
 		time.Sleep(protocol.DefaultVolumeLostTimeout + time.Minute)
@@ -113,7 +113,7 @@ func TestLossOfOneMachineAfterOutageOfTwoLosesNoKey(t *testing.T) {
 
 // No mass outage defers the repair here, so only R21 keeps the readable replicas in two domains.
 func TestDrainBesideLostMachineKeepsTwoDomains(t *testing.T) {
-	runAtEveryVersion(t, newMachines(3), func(t *testing.T, f *fixture) {
+	runClusterAtEveryVersion(t, newMachines(3), func(t *testing.T, f *fixture) {
 		keys := f.putKeys("photo/", 50, 1000)
 		for _, node := range f.cluster.Volumes[:volumesPerMachine] {
 			require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(node).ID, true))
@@ -125,7 +125,7 @@ func TestDrainBesideLostMachineKeepsTwoDomains(t *testing.T) {
 }
 
 func TestClientThatReachesOneDomainStoresNothingThere(t *testing.T) {
-	runAtEveryVersion(t, newMachines(3), func(t *testing.T, f *fixture) {
+	runClusterAtEveryVersion(t, newMachines(3), func(t *testing.T, f *fixture) {
 		for _, node := range f.cluster.Volumes[volumesPerMachine:] {
 			f.cluster.Fabric.Block("client", node.Name)
 		}
@@ -148,7 +148,7 @@ func TestPutsOfClientThatReachesTwoDomainsAreSeparated(t *testing.T) {
 }
 
 func TestSlowMachineDoesNotCostFailureDomain(t *testing.T) {
-	runAtEveryVersion(t, newMachines(3), func(t *testing.T, f *fixture) {
+	runClusterAtEveryVersion(t, newMachines(3), func(t *testing.T, f *fixture) {
 		for _, node := range f.cluster.Volumes[:volumesPerMachine] {
 			f.cluster.Fabric.SetDelay("client", node.Name, 150*time.Millisecond)
 		}

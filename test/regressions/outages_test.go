@@ -40,7 +40,7 @@ func newChunkCounts(counts [4]uint64) operator.ChunkCounts {
 }
 
 func TestChunksAreCountedByReadableReplicas(t *testing.T) {
-	runAtEveryVersion(t, newMachines(3), func(t *testing.T, f *fixture) {
+	runClusterAtEveryVersion(t, newMachines(3), func(t *testing.T, f *fixture) {
 		keys := f.putKeys("photo/", 200, 1000)
 		var failed []*clustertest.Node
 		for _, index := range []int{0, 1, volumesPerMachine, 2 * volumesPerMachine} {
@@ -56,7 +56,7 @@ func TestChunksAreCountedByReadableReplicas(t *testing.T) {
 }
 
 func TestLeaderThatIsCutFromMostVolumesGivesWayAndMovesNothing(t *testing.T) {
-	runAtEveryVersion(t, newMachines(6), func(t *testing.T, f *fixture) {
+	runClusterAtEveryVersion(t, newMachines(6), func(t *testing.T, f *fixture) {
 		f.putKeys("photo/", 50, 1000)
 		leader, err := f.cluster.FindLeader(t.Context())
 		require.NoError(t, err)
@@ -168,7 +168,7 @@ func TestFailureDuringMaintenanceGetsSecondReplicas(t *testing.T) {
 }
 
 func TestConcurrentDrainsLeaveThreeWritableVolumes(t *testing.T) {
-	runAtEveryVersion(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *fixture) {
+	runClusterAtEveryVersion(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *fixture) {
 		for _, from := range f.cluster.Coordinators {
 			for _, to := range f.cluster.Coordinators {
 				f.cluster.Fabric.SetDelay(from.Name, to.Name, time.Millisecond)
@@ -185,7 +185,7 @@ func TestConcurrentDrainsLeaveThreeWritableVolumes(t *testing.T) {
 }
 
 func TestDrainBesideDeadVolumeLeavesThreeWritableVolumes(t *testing.T) {
-	runAtEveryVersion(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *fixture) {
+	runClusterAtEveryVersion(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *fixture) {
 		f.putKeys("photo/", 20, 1000)
 		f.cluster.Volumes[0].Kill()
 		time.Sleep(time.Minute)
