@@ -140,6 +140,30 @@ func TestRemovalErasesTheStoreOnlyWithAMajority(t *testing.T) {
 	})
 }
 
+func TestRemovalErasesNeitherAVolumeThatIsAheadNorAnotherDisk(t *testing.T) {
+	for name, change := range map[string]func(*protocol.Volume){
+		"ahead":        func(logged *protocol.Volume) { logged.MarkState = protocol.MarkState_MARK_AHEAD },
+		"another disk": func(logged *protocol.Volume) { logged.DiskId = []byte("another") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithVoters(t, func(t *testing.T, c *fakeCoordinator, voters []*fakeVoter, v *testVolume) {
+				v.commitReplica(1)
+				c.updateVolumes(func(logged *protocol.Volume) {
+					change(logged)
+					logged.State = protocol.VolumeState_VOLUME_REMOVED
+					for _, voter := range voters {
+						voter.answer.IsRemoved = true
+					}
+				})
+				time.Sleep(time.Minute)
+				_ = v.stop() // A volume that is ahead has ended with an error.
+				_, err := v.fs.Stat(firstSegmentPath)
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
 func TestStageOfADistantTermIsRefused(t *testing.T) {
 	runWithVolume(t, func(t *testing.T, _ *fakeCoordinator, v *testVolume) {
 		require.ErrorContains(t, v.tryStage(protocol.NewTransactionID(protocol.MaxTerm, 1)), "expected at most")

@@ -148,7 +148,7 @@ func (s *coordinatorState) registerVolume(request *protocol.RegisterVolume) (*pr
 	s.lastRegistration = request
 	logged := s.volumes[string(request.DiskId)]
 	if logged == nil {
-		logged = &protocol.Volume{VolumeId: protocol.VolumeID(len(s.volumes) + 1)}
+		logged = &protocol.Volume{VolumeId: protocol.VolumeID(len(s.volumes) + 1), DiskId: request.DiskId}
 		s.volumes[string(request.DiskId)] = logged
 	}
 	vote := s.committedVote

@@ -28,8 +28,8 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 			return nil
 		}
 		logged := exchange.response.GetVolume()
-		if logged.GetState() == protocol.VolumeState_VOLUME_REMOVED {
-			if err := v.confirmRemoval(ctx); err != nil {
+		if v.isRemoved(logged) {
+			if err := v.confirmRemoval(ctx, logged); err != nil {
 				return err
 			}
 			continue

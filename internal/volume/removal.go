@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,12 +13,17 @@ import (
 // errRemovalConfirmed ends the services of a volume whose store may be erased.
 var errRemovalConfirmed = errors.New("the volume was removed from the cluster")
 
+// isRemoved compares the disk too, because metadata that was rolled back can give the volume's ID to another one.
+func (v *volume) isRemoved(logged *protocol.Volume) bool {
+	return logged.GetState() == protocol.VolumeState_VOLUME_REMOVED && bytes.Equal(logged.DiskId, v.status.Load().DiskID[:])
+}
+
 // confirmRemoval is called when one coordinator says that the volume has been removed. It returns the error that ends
 // the volume, or nil if it should be called again.
-func (v *volume) confirmRemoval(ctx context.Context) error {
-	if v.getLastRetainedID() != 0 {
-		return fmt.Errorf("the volume was removed from the cluster, and keeps the replicas that it retains in %s",
-			v.config.DataDirectory)
+func (v *volume) confirmRemoval(ctx context.Context, logged *protocol.Volume) error {
+	if v.getLastRetainedID() != 0 || logged.MarkState != protocol.MarkState_MARK_CONTAINED {
+		return fmt.Errorf("the volume was removed from the cluster, but keeps its replicas in %s, "+
+			"because it may hold writes that the metadata lacks", v.config.DataDirectory)
 	}
 	if len(v.history.Load().voters) == 0 {
 		return nil
