@@ -34,6 +34,16 @@ func readRecord(fs vfs.FS, directory string) (*metadatapb.StoreRecord, error) {
 	return record, nil
 }
 
+// ReadRecord returns the record of the store in directory, which may be open, or nil if it has none.
+func ReadRecord(fs vfs.FS, directory string) (*metadatapb.StoreRecord, error) {
+	options := &Options{FS: fs, Directory: directory}
+	number, _, err := findDatabases(options)
+	if err != nil {
+		return nil, err
+	}
+	return readRecord(fs, options.getDatabasePath(number))
+}
+
 func writeRecord(fs vfs.FS, directory string, record *metadatapb.StoreRecord) error {
 	content, err := record.MarshalVT()
 	if err != nil {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zalvora/zalstore/internal/coordinator/statecheck"
 )
 
 // trace collects the logs, the event counts and the violations of one run.
@@ -74,6 +76,10 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	h.trace.mutex.Lock()
 	defer h.trace.mutex.Unlock()
 	h.trace.eventCounts[record.Message]++
+	// The rebuild that follows would hide a rule that keeps the row sum wrongly, or damage that was not found first.
+	if record.Message == statecheck.DifferenceMessage {
+		h.trace.violations = append(h.trace.violations, fmt.Errorf("%s: %s %v", h.source, record.Message, attributes))
+	}
 	fmt.Fprintf(&h.trace.log, "%9.4f %-14s %s %v\n", record.Time.Sub(h.trace.startTime).Seconds(), h.source, record.Message, attributes)
 	return nil
 }

@@ -95,9 +95,11 @@ func dumpState(_ context.Context, dataDirectory string, output io.Writer) error 
 func readCoordinatorState(dataDirectory string) (map[string]any, error) {
 	identity, err := consensus.ReadIdentity(disk.OS, disk.OS.PathJoin(dataDirectory, coordinator.ConsensusDirectoryName))
 	cluster := identity.GetCluster()
+	record, recordErr := metadata.ReadRecord(disk.OS, disk.OS.PathJoin(dataDirectory, coordinator.MetadataDirectoryName))
 	return map[string]any{
-		"cluster_id": protocol.FormatClusterID(cluster.GetClusterId()), "initial_members": cluster.GetInitialMembers(), "address": identity.GetAddress(),
-	}, err
+		"cluster_id": protocol.FormatClusterID(cluster.GetClusterId()), "initial_members": cluster.GetInitialMembers(),
+		"address": identity.GetAddress(), "metadata_record": record,
+	}, errors.Join(err, recordErr)
 }
 
 func dumpLog(fs vfs.FS, directory string, output io.Writer) error {

@@ -27,6 +27,9 @@ const (
 	recountPollInterval = 250 * time.Millisecond
 )
 
+// DifferenceMessage is logged once for each store that begins to differ from the member's own.
+const DifferenceMessage = "metadata differs from another coordinator's"
+
 // Checker compares the state of one member. Its methods are safe for concurrent use.
 type Checker struct {
 	Address   string
@@ -146,7 +149,7 @@ func (c *Checker) noteDifference(own, other *protocol.StateReport) {
 		}
 		c.differentStores[other.Address] = other.StoreId
 		c.isRecountNeeded.Store(true)
-		c.Logger.Error("metadata differs from another coordinator's", "coordinator", other.Address)
+		c.Logger.Error(DifferenceMessage, "coordinator", other.Address)
 	}
 }
 
