@@ -53,3 +53,9 @@ with an unreadable one.
 | `Apply` looks for damage marks | Blind until the audit ends, and even before the volume registers, when the restored state calls it healthy. It needs cluster version 1, and reads up to 25,000 rows in `Apply`. |
 | The client asks the volumes | Another round trip for every completion, and old gateways would not do it. |
 | The leader requires an unmarked replica on a serving volume (chosen) | Works at version 0. It reads rows only while 3 or more volumes are out of service or have marks. |
+
+## Following the procedure
+
+The rewritten procedure was followed on 3 coordinators and 5 volumes, as real processes of an unprivileged user, with one
+volume and one bucket that were newer than the backup. It recovered all 204 later objects, and a second run copied none.
+It has not been timed at scale.
