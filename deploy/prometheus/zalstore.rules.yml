@@ -76,9 +76,35 @@ groups:
         annotations:
           summary: Node {{ $labels.instance }} is down or not ready, so fewer further failures are tolerated.
           action: Read its log and restart it. A restart on an empty disk is safe.
+      - alert: ZalstoreTooFewFailureDomains
+        expr: max(zalstore_failure_domains_writable) < 3
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Fewer than 3 failure domains have a writable volume, so replicas of a new object share one.
+          action: Restart or add volumes in a third domain, or correct their --failure-domain.
+      - alert: ZalstoreBackupOverdue
+        expr: max(zalstore_backup_age_seconds) > 26 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: The metadata has had no verified backup for 26 hours.
+          action: Run 'zalstore backup', and check the job that should have.
+      - alert: ZalstoreReplicasRetained
+        expr: max(zalstore_volumes_retaining) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Volumes retain replicas from before a restore, which are neither repaired nor freed.
+          action: Run 'zalstore retained recover', reinstate what the application confirms, and release the rest.
 
   - name: zalstore-availability
     rules:
+      - alert: ZalstoreCertificateExpiring
+        expr: (zalstore_gateway_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of gateway {{ $labels.instance }} has expired, or does within 14 days.
+          action: Install a new one and restart the gateway.
       - alert: ZalstoreNoLeader
         expr: absent(zalstore_raft_is_leader == 1)
         for: 30s

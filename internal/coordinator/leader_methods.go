@@ -34,6 +34,7 @@ func (c *coordinator) registerLeaderMethods() {
 	handleAdmin(c, protocol.MethodSetMaintenance, (*admin.Service).SetMaintenance)
 	handleAdmin(c, protocol.MethodPreviewRebalance, (*admin.Service).PreviewRebalance)
 	handleAdmin(c, protocol.MethodRebalance, (*admin.Service).Rebalance)
+	handleAdmin(c, protocol.MethodRecordBackup, (*admin.Service).RecordBackup)
 	handleAdmin(c, protocol.MethodSetRepairRate, (*admin.Service).SetRepairRate)
 	handleAdmin(c, protocol.MethodAddCoordinator, (*admin.Service).AddCoordinator)
 	handleAdmin(c, protocol.MethodRemoveCoordinator, (*admin.Service).RemoveCoordinator)

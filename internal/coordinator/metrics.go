@@ -40,6 +40,14 @@ func (c *coordinator) registerMetrics() {
 		func() uint64 { return uint64(protocol.SupportedClusterVersion) })
 	addGauge("zalstore_txns_in_doubt", "Prepared transactions without a decision.",
 		func() uint64 { return uint64(c.store.CountInDoubt()) })
+	addGauge("zalstore_backup_age_seconds",
+		"Time since the last verified backup, or since the cluster formed; 0 at cluster version 0.", func() uint64 {
+			age, _ := c.store.GetBackupAge(c.node.GetStatus().LogTime)
+			return uint64(age.Seconds())
+		})
+	addGauge("zalstore_failure_domains_writable", "Failure domains that have a writable volume.", c.countWritableDomains)
+	addGauge("zalstore_volumes_retaining", "Live volumes that free none of their replicas from before a restore.",
+		c.countRetainingVolumes)
 	addGauge("zalstore_txns_inherited", "In-doubt transactions that a leader of an earlier term prepared.", c.countInheritedTransactions)
 	addGauge("zalstore_volumes_registered", "Volumes that have registered and have not been removed.",
 		func() uint64 { return uint64(len(c.liveness.GetSnapshot().Volumes)) })
@@ -61,6 +69,25 @@ func (c *coordinator) registerMetrics() {
 		func() uint64 { return c.getRepairStatus().CopiedBytes })
 	addCounter("zalstore_repair_failed_copies_total", "Copies that failed or were aborted in the current leader term.",
 		func() uint64 { return c.getRepairStatus().FailedCopyCount })
+}
+
+func (c *coordinator) countWritableDomains() uint64 {
+	domains := map[string]bool{}
+	for _, volume := range c.liveness.GetSnapshot().Volumes {
+		if volume.IsWritable {
+			domains[volume.FailureDomain] = true
+		}
+	}
+	return uint64(len(domains))
+}
+
+func (c *coordinator) countRetainingVolumes() (count uint64) {
+	for _, volume := range c.liveness.GetSnapshot().Volumes {
+		if volume.IsLive && c.liveness.GetHeartbeat(volume.VolumeId).GetIsRetaining() {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *coordinator) countInheritedTransactions() (count uint64) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/http1"
@@ -102,11 +103,16 @@ func Run(ctx context.Context, config Config) error {
 // openListener offers only HTTP/1.1, as S3 does, so a request has its socket to itself.
 func openListener(config *Config) (net.Listener, error) {
 	var tlsConfig *tls.Config
+	expiry := promauto.With(config.Registerer).NewGauge(prometheus.GaugeOpts{
+		Name: "zalstore_gateway_certificate_expiry_timestamp_seconds",
+		Help: "Unix time at which the TLS certificate expires; 0 without one.",
+	})
 	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
 		certificate, err := tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
 		if err != nil {
 			return nil, fmt.Errorf("load TLS certificate %q with key %q: %w", config.TLSCertificateFile, config.TLSKeyFile, err)
 		}
+		expiry.Set(float64(certificate.Leaf.NotAfter.Unix()))
 		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}
 	}
 	listener, err := config.Listen(config.ListenAddress)

@@ -40,8 +40,11 @@ type ClusterStatus struct {
 	ClusterVersion     ClusterVersion `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Why the leader is refusing to register some processes, with one line for each.
 	RefusedRegistrations []string `protobuf:"bytes,11,rep,name=refused_registrations,json=refusedRegistrations,proto3" json:"refused_registrations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Log time since the last verified backup, or since the cluster formed if it has none. 0 at cluster version 0.
+	BackupAgeMillis int64 `protobuf:"varint,21,opt,name=backup_age_millis,json=backupAgeMillis,proto3" json:"backup_age_millis,omitempty"`
+	HasBackup       bool  `protobuf:"varint,22,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -156,6 +159,20 @@ func (x *ClusterStatus) GetRefusedRegistrations() []string {
 		return x.RefusedRegistrations
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetBackupAgeMillis() int64 {
+	if x != nil {
+		return x.BackupAgeMillis
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetHasBackup() bool {
+	if x != nil {
+		return x.HasBackup
+	}
+	return false
 }
 
 type CoordinatorStatus struct {
@@ -1314,7 +1331,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a#internal/protocol/coordinator.proto\x1a\x1dinternal/protocol/types.proto\"\x93\x04\n" +
+	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a#internal/protocol/coordinator.proto\x1a\x1dinternal/protocol/types.proto\"\xde\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1329,7 +1346,10 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x14failure_domain_count\x18\x14 \x01(\rR\x12failureDomainCount\x12'\n" +
 	"\x0fcluster_version\x18\n" +
 	" \x01(\rR\x0eclusterVersion\x123\n" +
-	"\x15refused_registrations\x18\v \x03(\tR\x14refusedRegistrations\"\x8a\x01\n" +
+	"\x15refused_registrations\x18\v \x03(\tR\x14refusedRegistrations\x12*\n" +
+	"\x11backup_age_millis\x18\x15 \x01(\x03R\x0fbackupAgeMillis\x12\x1d\n" +
+	"\n" +
+	"has_backup\x18\x16 \x01(\bR\thasBackup\"\x8a\x01\n" +
 	"\x11CoordinatorStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1d\n" +

@@ -24,6 +24,8 @@ var (
 	MethodTransferLeadership = rpc.NewMethod[CoordinatorRequest, Empty](72, "TransferLeadership", rpc.Control)
 	// MethodRaiseClusterVersion returns once the cluster has at least the requested version (R18).
 	MethodRaiseClusterVersion = rpc.NewMethod[RaiseClusterVersionRequest, Empty](74, "RaiseClusterVersion", rpc.Control)
+	// MethodRecordBackup needs cluster version 1.
+	MethodRecordBackup = rpc.NewMethod[RecordBackup, Empty](76, "RecordBackup", rpc.Control)
 )
 
 // Administrative methods that every coordinator serves.

@@ -35,6 +35,8 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.AcceptsPuts = m.AcceptsPuts
 	r.FailureDomainCount = m.FailureDomainCount
 	r.ClusterVersion = m.ClusterVersion
+	r.BackupAgeMillis = m.BackupAgeMillis
+	r.HasBackup = m.HasBackup
 	if rhs := m.Coordinators; rhs != nil {
 		tmpContainer := make([]*CoordinatorStatus, len(rhs))
 		for k, v := range rhs {
@@ -500,6 +502,12 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		}
 	}
 	if this.FailureDomainCount != that.FailureDomainCount {
+		return false
+	}
+	if this.BackupAgeMillis != that.BackupAgeMillis {
+		return false
+	}
+	if this.HasBackup != that.HasBackup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1056,6 +1064,25 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasBackup {
+		i--
+		if m.HasBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.BackupAgeMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupAgeMillis))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.FailureDomainCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureDomainCount))
@@ -2233,6 +2260,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.FailureDomainCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureDomainCount))
 	}
+	if m.BackupAgeMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupAgeMillis))
+	}
+	if m.HasBackup {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2939,6 +2972,45 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupAgeMillis", wireType)
+			}
+			m.BackupAgeMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupAgeMillis |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,6 +42,7 @@ type Command struct {
 	//	*Command_DismissMark
 	//	*Command_SetMaintenance
 	//	*Command_RecountSharedChunks
+	//	*Command_RecordBackup
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -228,6 +229,15 @@ func (x *Command) GetRecountSharedChunks() *RecountSharedChunks {
 	return nil
 }
 
+func (x *Command) GetRecordBackup() *RecordBackup {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordBackup); ok {
+			return x.RecordBackup
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -296,6 +306,10 @@ type Command_RecountSharedChunks struct {
 	RecountSharedChunks *RecountSharedChunks `protobuf:"bytes,51,opt,name=recount_shared_chunks,json=recountSharedChunks,proto3,oneof"`
 }
 
+type Command_RecordBackup struct {
+	RecordBackup *RecordBackup `protobuf:"bytes,52,opt,name=record_backup,json=recordBackup,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Operation() {}
 
 func (*Command_Commit) isCommand_Operation() {}
@@ -327,6 +341,8 @@ func (*Command_DismissMark) isCommand_Operation() {}
 func (*Command_SetMaintenance) isCommand_Operation() {}
 
 func (*Command_RecountSharedChunks) isCommand_Operation() {}
+
+func (*Command_RecordBackup) isCommand_Operation() {}
 
 // ChunkWrite describes a client's write of one chunk.
 type ChunkWrite struct {
@@ -1281,11 +1297,64 @@ func (*Expire) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{15}
 }
 
+// RecordBackup notes that a verified backup holds the state at applied_index.
+type RecordBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	AppliedIndex  uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordBackup) Reset() {
+	*x = RecordBackup{}
+	mi := &file_internal_protocol_commands_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordBackup) ProtoMessage() {}
+
+func (x *RecordBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_commands_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordBackup.ProtoReflect.Descriptor instead.
+func (*RecordBackup) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RecordBackup) GetClusterId() ClusterID {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *RecordBackup) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
 var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xf6\a\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xb8\b\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -1305,7 +1374,8 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"check_mark\x18\x1f \x01(\v2\x16.zalstore.v1.CheckMarkH\x00R\tcheckMark\x12=\n" +
 	"\fdismiss_mark\x18  \x01(\v2\x18.zalstore.v1.DismissMarkH\x00R\vdismissMark\x12F\n" +
 	"\x0fset_maintenance\x182 \x01(\v2\x1b.zalstore.v1.SetMaintenanceH\x00R\x0esetMaintenance\x12V\n" +
-	"\x15recount_shared_chunks\x183 \x01(\v2 .zalstore.v1.RecountSharedChunksH\x00R\x13recountSharedChunksB\v\n" +
+	"\x15recount_shared_chunks\x183 \x01(\v2 .zalstore.v1.RecountSharedChunksH\x00R\x13recountSharedChunks\x12@\n" +
+	"\rrecord_backup\x184 \x01(\v2\x19.zalstore.v1.RecordBackupH\x00R\frecordBackupB\v\n" +
 	"\toperation\"\xd6\x02\n" +
 	"\n" +
 	"ChunkWrite\x12.\n" +
@@ -1378,7 +1448,11 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x04mark\x18\x02 \x01(\v2\x11.zalstore.v1.MarkR\x04mark\"*\n" +
 	"\vDismissMark\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\"\b\n" +
-	"\x06ExpireB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\x06Expire\"R\n" +
+	"\fRecordBackup\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndexB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_commands_proto_rawDescOnce sync.Once
@@ -1392,7 +1466,7 @@ func file_internal_protocol_commands_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_commands_proto_rawDescData
 }
 
-var file_internal_protocol_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_commands_proto_goTypes = []any{
 	(*Command)(nil),             // 0: zalstore.v1.Command
 	(*ChunkWrite)(nil),          // 1: zalstore.v1.ChunkWrite
@@ -1410,55 +1484,57 @@ var file_internal_protocol_commands_proto_goTypes = []any{
 	(*CheckMark)(nil),           // 13: zalstore.v1.CheckMark
 	(*DismissMark)(nil),         // 14: zalstore.v1.DismissMark
 	(*Expire)(nil),              // 15: zalstore.v1.Expire
-	(*Mutation)(nil),            // 16: zalstore.v1.Mutation
-	(*RepairSettings)(nil),      // 17: zalstore.v1.RepairSettings
-	(*Request)(nil),             // 18: zalstore.v1.Request
-	(*Owner)(nil),               // 19: zalstore.v1.Owner
-	(*Header)(nil),              // 20: zalstore.v1.Header
-	(*Condition)(nil),           // 21: zalstore.v1.Condition
-	(*Digests)(nil),             // 22: zalstore.v1.Digests
-	(*Replica)(nil),             // 23: zalstore.v1.Replica
-	(*Vote)(nil),                // 24: zalstore.v1.Vote
-	(*DirectoryLocation)(nil),   // 25: zalstore.v1.DirectoryLocation
-	(VolumeState)(0),            // 26: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),        // 27: zalstore.v1.OwnedReplica
-	(*Mark)(nil),                // 28: zalstore.v1.Mark
+	(*RecordBackup)(nil),        // 16: zalstore.v1.RecordBackup
+	(*Mutation)(nil),            // 17: zalstore.v1.Mutation
+	(*RepairSettings)(nil),      // 18: zalstore.v1.RepairSettings
+	(*Request)(nil),             // 19: zalstore.v1.Request
+	(*Owner)(nil),               // 20: zalstore.v1.Owner
+	(*Header)(nil),              // 21: zalstore.v1.Header
+	(*Condition)(nil),           // 22: zalstore.v1.Condition
+	(*Digests)(nil),             // 23: zalstore.v1.Digests
+	(*Replica)(nil),             // 24: zalstore.v1.Replica
+	(*Vote)(nil),                // 25: zalstore.v1.Vote
+	(*DirectoryLocation)(nil),   // 26: zalstore.v1.DirectoryLocation
+	(VolumeState)(0),            // 27: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),        // 28: zalstore.v1.OwnedReplica
+	(*Mark)(nil),                // 29: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	2,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
 	3,  // 1: zalstore.v1.Command.commit:type_name -> zalstore.v1.Commit
 	4,  // 2: zalstore.v1.Command.abort:type_name -> zalstore.v1.Abort
-	16, // 3: zalstore.v1.Command.mutation:type_name -> zalstore.v1.Mutation
+	17, // 3: zalstore.v1.Command.mutation:type_name -> zalstore.v1.Mutation
 	5,  // 4: zalstore.v1.Command.register_volume:type_name -> zalstore.v1.RegisterVolume
 	6,  // 5: zalstore.v1.Command.set_volume_state:type_name -> zalstore.v1.SetVolumeState
 	9,  // 6: zalstore.v1.Command.audit_done:type_name -> zalstore.v1.AuditDone
 	10, // 7: zalstore.v1.Command.mark_damaged:type_name -> zalstore.v1.MarkDamaged
 	11, // 8: zalstore.v1.Command.deletions_done:type_name -> zalstore.v1.DeletionsDone
 	15, // 9: zalstore.v1.Command.expire:type_name -> zalstore.v1.Expire
-	17, // 10: zalstore.v1.Command.set_repair_settings:type_name -> zalstore.v1.RepairSettings
+	18, // 10: zalstore.v1.Command.set_repair_settings:type_name -> zalstore.v1.RepairSettings
 	12, // 11: zalstore.v1.Command.set_term_id:type_name -> zalstore.v1.SetTermID
 	13, // 12: zalstore.v1.Command.check_mark:type_name -> zalstore.v1.CheckMark
 	14, // 13: zalstore.v1.Command.dismiss_mark:type_name -> zalstore.v1.DismissMark
 	7,  // 14: zalstore.v1.Command.set_maintenance:type_name -> zalstore.v1.SetMaintenance
 	8,  // 15: zalstore.v1.Command.recount_shared_chunks:type_name -> zalstore.v1.RecountSharedChunks
-	18, // 16: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	19, // 17: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	20, // 18: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	21, // 19: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	22, // 20: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	1,  // 21: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	23, // 22: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	24, // 23: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	18, // 24: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	25, // 25: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
-	26, // 26: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	27, // 27: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	28, // 28: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	16, // 16: zalstore.v1.Command.record_backup:type_name -> zalstore.v1.RecordBackup
+	19, // 17: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	20, // 18: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	21, // 19: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	22, // 20: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	23, // 21: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	1,  // 22: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	24, // 23: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	25, // 24: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	19, // 25: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	26, // 26: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
+	27, // 27: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	28, // 28: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	29, // 29: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -1485,6 +1561,7 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_DismissMark)(nil),
 		(*Command_SetMaintenance)(nil),
 		(*Command_RecountSharedChunks)(nil),
+		(*Command_RecordBackup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1492,7 +1569,7 @@ func file_internal_protocol_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_commands_proto_rawDesc), len(file_internal_protocol_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,6 +13,8 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/backup/backupfile"
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 )
 
 // Create writes a backup to path, which must not exist. The file appears only once it is durable and verified. If a
@@ -88,5 +90,22 @@ func createFromFirstSource(
 	if err := os.Rename(temporary.Name(), path); err != nil {
 		return source.address, nil, err
 	}
-	return source.address, summary, disk.SyncDirectory(disk.OS, filepath.Dir(path))
+	if err := disk.SyncDirectory(disk.OS, filepath.Dir(path)); err != nil {
+		return source.address, nil, err
+	}
+	if err := recordBackup(ctx, admin, &file.Header); err != nil {
+		return source.address, nil, fmt.Errorf("%s is verified, but the cluster has not recorded it: %w", path, err)
+	}
+	return source.address, summary, nil
+}
+
+// recordBackup resets the age that the status and the metrics show.
+func recordBackup(ctx context.Context, admin *operator.Client, header *backupfile.Header) error {
+	status, err := admin.GetLeaderStatus(ctx)
+	if err != nil || status.ClusterVersion < protocol.ClusterVersion1 {
+		return err
+	}
+	request := &protocol.RecordBackup{ClusterId: header.ClusterID, AppliedIndex: header.AppliedIndex}
+	_, err = routing.CallLeader(ctx, admin.Router, protocol.MethodRecordBackup, request)
+	return err
 }

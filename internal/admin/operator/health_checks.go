@@ -45,9 +45,13 @@ var HealthChecks = []HealthCheck{
 	{SeverityProblem, describeSharedDomains, "ZalstoreChunksShareDomain", "Failure domains"},
 	{SeverityWarning, describeDomainRecount, "ZalstoreChunksShareDomain", "Failure domains"},
 	{SeverityProblem, describeUnderReplication, "ZalstoreChunksUnderReplicated", "A volume fails"},
+	{SeverityProblem, describeDamagedReplicas, "ZalstoreReplicasDamaged", "A volume fails"},
+	{SeverityWarning, describeRepairBacklog, "ZalstoreRepairStalled", "A volume fails"},
 
-	{SeverityWarning, describeTooFewDomains, "", "Install"},
+	{SeverityWarning, describeTooFewDomains, "ZalstoreTooFewFailureDomains", "Failure domains"},
 	{SeverityWarning, describePendingRaise, "ZalstoreClusterVersionNotRaised", "Restart or upgrade"},
+	{SeverityWarning, describeOverdueBackup, "ZalstoreBackupOverdue", "Back up the metadata"},
+	{SeverityWarning, describeRetention, "ZalstoreReplicasRetained", "Recover writes after a restore"},
 }
 
 func (r *Report) assessHealth() {

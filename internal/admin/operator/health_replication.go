@@ -98,3 +98,19 @@ func describeTooFewDomains(r *Report) string {
 	return fmt.Sprintf("writable volumes are in only %s, so replicas of a new object share one",
 		english.Plural(len(writableDomains), "failure domain", ""))
 }
+
+func describeDamagedReplicas(r *Report) string {
+	if count := int(r.Repair.DamagedCount); count > 0 {
+		return english.Plural(count, "replica is", "replicas are") + " missing or corrupt"
+	}
+	return ""
+}
+
+func describeRepairBacklog(r *Report) string {
+	if r.Repair.BacklogCount <= r.Repair.DeferredCount {
+		return ""
+	}
+	return fmt.Sprintf("%s to be copied; under this leader %d copies have succeeded and %d failed",
+		english.Plural(int(r.Repair.BacklogCount-r.Repair.DeferredCount), "replica waits", "replicas wait"),
+		r.Repair.CopiedCount, r.Repair.FailedCopyCount)
+}

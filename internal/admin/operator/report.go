@@ -26,6 +26,9 @@ type Report struct {
 	Repair       RepairReport        `json:"repair"`
 	Coordinators []CoordinatorReport `json:"coordinators"`
 	Volumes      []VolumeReport      `json:"volumes"`
+	// BackupAgeSeconds counts from the formation of the cluster unless HasBackup. It is 0 at cluster version 0.
+	BackupAgeSeconds int64 `json:"backup_age_seconds"`
+	HasBackup        bool  `json:"has_backup"`
 
 	clusterID protocol.ClusterID
 }
@@ -143,6 +146,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 		clusterID: status.ClusterId, ClusterVersion: status.ClusterVersion,
 		ClusterID: protocol.FormatClusterID(status.ClusterId), AcceptsPuts: status.AcceptsPuts, Leader: status.LeaderAddress,
 		Term: status.Term, AppliedIndex: status.AppliedIndex, InDoubtCount: status.InDoubtCount, Volumes: []VolumeReport{},
+		BackupAgeSeconds: status.BackupAgeMillis / 1000, HasBackup: status.HasBackup,
 		Repair: RepairReport{
 			UnderReplicatedCount: repair.GetUnderReplicatedCount(), BacklogCount: repair.GetBacklogCount(),
 			DamagedCount: repair.GetDamagedCount(), CopiedCount: repair.GetCopiedCount(), CopiedBytes: repair.GetCopiedBytes(),

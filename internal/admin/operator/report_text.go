@@ -29,8 +29,8 @@ func (r *Report) WriteText(table io.Writer) {
 	fmt.Fprintf(table, "Writes\t%d in doubt, %s staged\n", r.InDoubtCount, humanize.IBytes(r.Usage.StagedBytes))
 	fmt.Fprintf(table, "Repair\t%d replicas to copy, %d copied by this leader, at most %s/s per volume\n",
 		r.Repair.BacklogCount, r.Repair.CopiedCount, humanize.IBytes(r.Repair.VolumeBytesPerSecond))
-	if slices.ContainsFunc(r.Volumes, func(volume VolumeReport) bool { return volume.IsRetaining }) {
-		fmt.Fprintln(table, "Retention\tnothing from before the restore is freed until 'zalstore retained release'")
+	if r.HasBackup {
+		fmt.Fprintf(table, "Backup\t%v ago\n", r.getBackupAge())
 	}
 	if r.Repair.IsRebalancing {
 		fmt.Fprintf(table, "Rebalance\t%d replicas to move\n", r.Repair.RebalanceRemainingCount)

@@ -23,6 +23,8 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 		AcceptsPuts:    volumes.CheckWritable() == nil,
 	}
 	status.FailureDomainCount = uint32(volumes.Domains.Count())
+	backupAge, hasBackup := s.Store.GetBackupAge(group.LogTime)
+	status.BackupAgeMillis, status.HasBackup = backupAge.Milliseconds(), hasBackup
 	for _, member := range group.Members {
 		status.Coordinators = append(status.Coordinators, &protocol.CoordinatorStatus{
 			Address:    member.Address,

@@ -100,9 +100,12 @@ type State struct {
 	// Rises at the raise, and whenever rows are removed without being subtracted from row_sum.
 	SumEpoch uint64 `protobuf:"varint,31,opt,name=sum_epoch,json=sumEpoch,proto3" json:"sum_epoch,omitempty"`
 	// The ID of the applied term, or 0 until it has one (R20).
-	TermId        uint64 `protobuf:"fixed64,13,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermId uint64 `protobuf:"fixed64,13,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	// The applied index of the latest verified backup, and when it was recorded.
+	LastBackupIndex   uint64 `protobuf:"varint,32,opt,name=last_backup_index,json=lastBackupIndex,proto3" json:"last_backup_index,omitempty"`
+	LastBackupLogTime int64  `protobuf:"varint,33,opt,name=last_backup_log_time,json=lastBackupLogTime,proto3" json:"last_backup_log_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -243,6 +246,20 @@ func (x *State) GetSumEpoch() uint64 {
 func (x *State) GetTermId() uint64 {
 	if x != nil {
 		return x.TermId
+	}
+	return 0
+}
+
+func (x *State) GetLastBackupIndex() uint64 {
+	if x != nil {
+		return x.LastBackupIndex
+	}
+	return 0
+}
+
+func (x *State) GetLastBackupLogTime() int64 {
+	if x != nil {
+		return x.LastBackupLogTime
 	}
 	return 0
 }
@@ -885,7 +902,7 @@ var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xfe\x04\n" +
+	"*internal/metadata/metadatapb/records.proto\x12\x14zalstore.metadata.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xdb\x05\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
@@ -904,7 +921,9 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12\x17\n" +
 	"\arow_sum\x18\x1e \x01(\x06R\x06rowSum\x12\x1b\n" +
 	"\tsum_epoch\x18\x1f \x01(\x04R\bsumEpoch\x12\x17\n" +
-	"\aterm_id\x18\r \x01(\x06R\x06termId\"5\n" +
+	"\aterm_id\x18\r \x01(\x06R\x06termId\x12*\n" +
+	"\x11last_backup_index\x18  \x01(\x04R\x0flastBackupIndex\x12/\n" +
+	"\x14last_backup_log_time\x18! \x01(\x03R\x11lastBackupLogTime\"5\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +

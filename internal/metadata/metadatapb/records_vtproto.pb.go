@@ -40,6 +40,8 @@ func (m *State) CloneVT() *State {
 	r.RowSum = m.RowSum
 	r.SumEpoch = m.SumEpoch
 	r.TermId = m.TermId
+	r.LastBackupIndex = m.LastBackupIndex
+	r.LastBackupLogTime = m.LastBackupLogTime
 	if rhs := m.Group; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -339,6 +341,12 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if this.SumEpoch != that.SumEpoch {
+		return false
+	}
+	if this.LastBackupIndex != that.LastBackupIndex {
+		return false
+	}
+	if this.LastBackupLogTime != that.LastBackupLogTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -709,6 +717,20 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastBackupLogTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBackupLogTime))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.LastBackupIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBackupIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.SumEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SumEpoch))
@@ -1447,6 +1469,12 @@ func (m *State) SizeVT() (n int) {
 	if m.SumEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SumEpoch))
 	}
+	if m.LastBackupIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastBackupIndex))
+	}
+	if m.LastBackupLogTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastBackupLogTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2058,6 +2086,44 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SumEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBackupIndex", wireType)
+			}
+			m.LastBackupIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBackupIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBackupLogTime", wireType)
+			}
+			m.LastBackupLogTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBackupLogTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

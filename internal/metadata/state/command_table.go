@@ -53,6 +53,10 @@ var commandTable = []*operation{
 	defineCommand((*protocol.Command).GetRecountSharedChunks, rule[*protocol.RecountSharedChunks]{
 		apply: (*Machine).recountSharedChunks, minVersion: protocol.ClusterVersion1,
 	}),
+	defineCommand((*protocol.Command).GetRecordBackup, rule[*protocol.RecordBackup]{
+		apply: (*Machine).recordBackup, describeWrite: writeNoObject[*protocol.RecordBackup],
+		minVersion: protocol.ClusterVersion1,
+	}),
 
 	defineMutation((*protocol.Mutation).GetCreateBucket, rule[*protocol.CreateBucket]{
 		apply: (*Machine).createBucket, validate: validateBucketCreation,

@@ -5,6 +5,10 @@ tests:
   - name: a busy, healthy cluster raises no alert
     interval: 30s
     input_series:
+      - {series: zalstore_backup_age_seconds, values: 90000+0x150}
+      - {series: zalstore_failure_domains_writable, values: 3+0x150}
+      - {series: zalstore_volumes_retaining, values: 0+0x150}
+      - {series: zalstore_gateway_certificate_expiry_timestamp_seconds, values: 0+0x150}
       - {series: 'up{job="zalstore"}', values: 1+0x150}
       - {series: zalstore_node_ready, values: 1+0x150}
       - {series: zalstore_cluster_version, values: 0+0x20 1+0x130}
@@ -42,6 +46,10 @@ tests:
   - name: each fault raises its alert
     interval: 30s
     input_series:
+      - {series: zalstore_backup_age_seconds, values: 100000+0x150}
+      - {series: zalstore_failure_domains_writable, values: 2+0x150}
+      - {series: zalstore_volumes_retaining, values: 1+0x150}
+      - {series: zalstore_gateway_certificate_expiry_timestamp_seconds, values: 86400+0x150}
       - {series: zalstore_node_ready, values: 0+0x150}
       - {series: zalstore_cluster_version, values: 0+0x150}
       - {series: zalstore_cluster_version_supported, values: 1+0x150}
@@ -76,6 +84,10 @@ tests:
       - expr: group by (alertname) (max_over_time(ALERTS{alertstate="firing"}[70m]))
         eval_time: 70m
         exp_samples:
+          - {labels: '{alertname="ZalstoreBackupOverdue"}', value: 1}
+          - {labels: '{alertname="ZalstoreTooFewFailureDomains"}', value: 1}
+          - {labels: '{alertname="ZalstoreReplicasRetained"}', value: 1}
+          - {labels: '{alertname="ZalstoreCertificateExpiring"}', value: 1}
           - {labels: '{alertname="ZalstoreChunksUnderReplicated"}', value: 1}
           - {labels: '{alertname="ZalstoreChunksUnreadable"}', value: 1}
           - {labels: '{alertname="ZalstoreChunksWithOneReplica"}', value: 1}
