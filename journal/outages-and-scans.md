@@ -27,7 +27,7 @@ The cursors are in memory: an election still costs up to one cycle.
 
 Running all copy jobs at once, with the less urgent ones skipping rows while an urgent copy is in progress, was rejected.
 Among 300 volumes one is always down, so some chunk of a lost volume always has one readable replica, and the ordinary
-repair would skip nearly every row. The jobs take turns instead. Only a newly lost or draining volume interrupts a less urgent
+repair would skip nearly every row. The jobs run one at a time instead. Only a newly lost or draining volume interrupts a less urgent
 job, and only after that has run for 10 s.
 
 ## Counting by readable replicas
