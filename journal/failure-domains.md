@@ -44,8 +44,6 @@ to the 2 s until it is down. An old client marks nothing as slow, and separation
 
 - The first model reported a count of 0 for a shared chunk under the correct rules. Its choices were in hidden variables,
   which Spin does not restore when it backtracks.
-- Three changes of volumes took 31 million states and 265 s, and found nothing that two do not. The check uses two: 246,000
-  states in 3 s.
 - 2 of 100 simulation seeds never became healthy. They destroyed the only volume of a domain and added its replacement to
   another. The lost volume still made a third domain, as R21 says, so `status` was right. The manual says to drain it.
 - Converting names to lower case on the volume looked simplest. During a rolling upgrade, an old leader would then see `Rack-1`
