@@ -111,16 +111,18 @@ func TestLossOfOneMachineAfterOutageOfTwoLosesNoKey(t *testing.T) {
 	})
 }
 
-// No mass outage defers the repair here, so only R21 keeps the readable replicas in two domains.
-func TestDrainBesideLostMachineKeepsTwoDomains(t *testing.T) {
-	runClusterAtEveryVersion(t, newMachines(3), func(t *testing.T, f *fixture) {
-		keys := f.putKeys("photo/", 50, 1000)
-		for _, node := range f.cluster.Volumes[:volumesPerMachine] {
-			require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(node).ID, true))
+// Two volumes are no mass outage, so only R21 keeps repair from gathering the replicas.
+func TestRepairOfTwoSmallDomainsKeepsAReplicaInOne(t *testing.T) {
+	config := clustertest.Config{VolumeCount: 5, ConfigureVolume: func(config *volume.Config) {
+		if config.Name != "volume-1" && config.Name != "volume-2" {
+			config.FailureDomain = "large"
 		}
-		killNodes(f.cluster.Volumes[volumesPerMachine : 2*volumesPerMachine])
+	}}
+	runClusterAtEveryVersion(t, config, func(t *testing.T, f *fixture) {
+		keys := f.putKeys("photo/", 50, 1000)
+		killNodes(f.cluster.Volumes[:2])
 		time.Sleep(protocol.DefaultVolumeLostTimeout + time.Minute)
-		require.Zero(t, f.countKeysByDomainCount(keys)[1])
+		require.Equal(t, [4]int{2: len(keys)}, f.countKeysByDomainCount(keys))
 	})
 }
 
