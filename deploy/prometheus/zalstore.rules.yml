@@ -96,6 +96,34 @@ groups:
         annotations:
           summary: Volumes retain replicas from before a restore, which are neither repaired nor freed.
           action: Run 'zalstore retained recover', reinstate what the application confirms, and release the rest.
+      - alert: ZalstoreVolumeFilesUnlinked
+        expr: zalstore_volume_unlinked_files == 1
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: Volume {{ $labels.instance }} has files that were deleted or moved while it was running.
+          action: Do not stop it until 'zalstore volume list' shows that it holds no replica.
+      - alert: ZalstoreDiskHung
+        expr: zalstore_volume_disk_stall_seconds >= 30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Volume {{ $labels.instance }} completes no disk operation.
+          action: Check the kernel log. The cluster repairs it like a dead disk.
+      - alert: ZalstoreVolumesRefused
+        expr: zalstore_volumes_refused > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A volume cannot join, because of a duplicate address, a cloned directory or a missing mount.
+          action: The command 'zalstore status' names it and the cause.
+      - alert: ZalstoreScrubOverdue
+        expr: zalstore_volume_scrub_pass_age_seconds > 7 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Volume {{ $labels.instance }} has not verified all its replicas within 7 days.
+          action: This is expected after a day of downtime. Otherwise its disk is too slow.
 
   - name: zalstore-availability
     rules:
@@ -182,6 +210,13 @@ groups:
         annotations:
           summary: Volume {{ $labels.instance }} holds staged bytes that are due to be reclaimed within 5 minutes.
           action: Check that it can reach the coordinators.
+      - alert: ZalstoreErasureOverdue
+        expr: zalstore_volume_garbage_age_seconds > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Volume {{ $labels.instance }} still holds bytes of replicas that it removed over an hour ago.
+          action: This is expected after a mass deletion. Otherwise its disk is too slow or full.
       - alert: ZalstoreDeletionsNotDelivered
         # The queue normally holds the deletes of the last 10 minutes, each of which is a command.
         expr: >-

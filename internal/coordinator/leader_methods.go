@@ -129,6 +129,10 @@ func (l *leadership) serveRegistration(request *protocol.RegisterVolume, reply r
 			return
 		}
 	}
+	if err := l.admitRegistration(request); err != nil {
+		reply.Fail(err)
+		return
+	}
 	if !request.IsMoving {
 		l.logRegistration(request, reply)
 		return

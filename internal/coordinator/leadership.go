@@ -26,6 +26,7 @@ type leadership struct {
 	cancel           context.CancelFunc
 
 	unreachableVolumeCount atomic.Uint64
+	refusals               refusalLog
 }
 
 // changeLeadership is serialized with applyEffects, so the transaction manager misses no decision.
@@ -83,7 +84,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 	})
 	leader.admin = &admin.Service{
 		Node: c.node, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer, Repair: leader.repair,
-		Counter: c.repairCounter,
+		Counter: c.repairCounter, ListRefusedRegistrations: leader.refusals.listMessages,
 	}
 	return leader
 }

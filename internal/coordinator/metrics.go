@@ -51,6 +51,8 @@ func (c *coordinator) registerMetrics() {
 	addGauge("zalstore_txns_inherited", "In-doubt transactions that a leader of an earlier term prepared.", c.countInheritedTransactions)
 	addGauge("zalstore_volumes_registered", "Volumes that have registered and have not been removed.",
 		func() uint64 { return uint64(len(c.liveness.GetSnapshot().Volumes)) })
+	addGauge("zalstore_volumes_refused", "Processes that the leader refuses to register as volumes; 0 on a follower.",
+		c.countRefusedVolumes)
 	addGauge("zalstore_volumes_live", "Volumes that send heartbeats to this coordinator and serve reads.",
 		func() uint64 { return uint64(c.liveness.GetSnapshot().ServingCount) })
 	addGauge("zalstore_volumes_writable", "Live volumes that accept new replicas.",

@@ -20,6 +20,7 @@ const (
 func (v *volume) maintainRegistration(ctx context.Context) error {
 	store := v.store.Load()
 	var lastAuditTime time.Time
+	var location locationUpdate
 	for mustRegister := true; ; {
 		var exchange heartbeatExchange
 		select {
@@ -40,8 +41,9 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 			mustRegister = true
 		}
 		isAuditDue := store.GetPosition().UnauditedLossCount > 0 && time.Since(lastAuditTime) >= minAuditInterval
+		isLocationDue := v.location != nil && location.isDue(v.status.Load(), logged)
 		// A registration would bring a lost volume back into service.
-		if (mustRegister || isAuditDue || v.hasStaleEpoch(exchange)) && !v.isDiskHung() {
+		if (mustRegister || isAuditDue || isLocationDue || v.hasStaleEpoch(exchange)) && !v.isDiskHung() {
 			isRegistered, err := v.register(ctx)
 			if err != nil {
 				return err
@@ -93,7 +95,7 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 		Name: v.config.Name, FailureDomain: v.config.FailureDomain, Weight: v.config.Weight,
 		StoredEpoch: position.Epoch, LogPosition: position.Sequence, RequestsAudit: position.UnauditedLossCount > 0,
 		IsMoving: next.isMoving() || isDismissed, LastTransactionId: lastID,
-		SupportedVersion: protocol.SupportedClusterVersion,
+		SupportedVersion: protocol.SupportedClusterVersion, ProcessId: v.processID, Location: v.location,
 	})
 	switch protocol.GetCode(err) {
 	case protocol.Code_OK:

@@ -34,6 +34,8 @@ type volume struct {
 	rpcClient *rpc.Client
 	router    *routing.Router
 	processID uint64
+	// location is nil on a system without a mount table.
+	location *protocol.DirectoryLocation
 
 	probe *disk.Probe
 	// linkedContext ends, through markUnlinked, once a file is known to be unlinked.
@@ -144,6 +146,7 @@ func newVolume(config Config, stored storedState, probe *disk.Probe) *volume {
 		config:             config,
 		logger:             config.Logger,
 		processID:          rand.Uint64() | 1,
+		location:           locateDirectory(config),
 		probe:              probe,
 		rpcClient:          rpc.NewClient(config.Network),
 		sweepLock:          semaphore.NewWeighted(1),

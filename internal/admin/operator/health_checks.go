@@ -30,6 +30,12 @@ var HealthChecks = []HealthCheck{
 
 	{SeverityProblem, describeLostWitnesses, "ZalstoreWitnessMajorityLost", "Most witnesses are lost"},
 
+	{SeverityProblem, describeUnlinkedFiles, "ZalstoreVolumeFilesUnlinked", "A volume's files were deleted"},
+	{SeverityProblem, describeHungDisks, "ZalstoreDiskHung", "A volume fails"},
+	{SeverityProblem, describeRefusedRegistrations, "ZalstoreVolumesRefused", "A node does not start"},
+	{SeverityProblem, describeOverdueErasures, "ZalstoreErasureOverdue", "A volume fails"},
+	{SeverityWarning, describeOverdueScrubs, "ZalstoreScrubOverdue", "A volume fails"},
+
 	{SeverityProblem, describeVolumesIn(StateLost), "ZalstoreNodeDown", "A volume fails"},
 	{SeverityProblem, describeVolumesIn(StateDown), "ZalstoreNodeDown", "A volume fails"},
 	{SeverityProblem, describeVolumesIn(StateAuditing), "ZalstoreNodeDown", "A volume fails"},

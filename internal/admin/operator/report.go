@@ -26,6 +26,8 @@ type Report struct {
 	Repair       RepairReport        `json:"repair"`
 	Coordinators []CoordinatorReport `json:"coordinators"`
 	Volumes      []VolumeReport      `json:"volumes"`
+	// RefusedRegistrations says why the leader does not let some processes join as volumes.
+	RefusedRegistrations []string `json:"refused_registrations,omitempty"`
 	// BackupAgeSeconds counts from the formation of the cluster unless HasBackup. It is 0 at cluster version 0.
 	BackupAgeSeconds int64 `json:"backup_age_seconds"`
 	HasBackup        bool  `json:"has_backup"`
@@ -59,7 +61,8 @@ type VolumeReport struct {
 	// IsAhead means that the volume has seen changes that the metadata lacks.
 	IsAhead bool `json:"ahead"`
 	// MaintenanceSeconds is the time until the end of the volume's maintenance, or 0.
-	MaintenanceSeconds int64 `json:"maintenance_seconds"`
+	MaintenanceSeconds int64      `json:"maintenance_seconds"`
+	Disk               DiskReport `json:"disk"`
 	// ProbeError is the cause of StateUnreachable.
 	ProbeError string `json:"probe_error,omitempty"`
 	Usage
@@ -143,7 +146,8 @@ func (c *Client) GetReport(ctx context.Context) (*Report, error) {
 func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) *Report {
 	repair := status.Repair
 	report := &Report{
-		clusterID: status.ClusterId, ClusterVersion: status.ClusterVersion,
+		RefusedRegistrations: status.RefusedRegistrations,
+		clusterID:            status.ClusterId, ClusterVersion: status.ClusterVersion,
 		ClusterID: protocol.FormatClusterID(status.ClusterId), AcceptsPuts: status.AcceptsPuts, Leader: status.LeaderAddress,
 		Term: status.Term, AppliedIndex: status.AppliedIndex, InDoubtCount: status.InDoubtCount, Volumes: []VolumeReport{},
 		BackupAgeSeconds: status.BackupAgeMillis / 1000, HasBackup: status.HasBackup,
@@ -190,6 +194,7 @@ func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 		FailureDomain: quoteLineBreaks(protocol.NormalizeFailureDomain(volume.FailureDomain)), Weight: volume.Weight,
 		State: getVolumeState(status), IsWitness: status.IsWitness, IsRetaining: status.IsRetaining,
 		IsLive: status.IsLive, IsAhead: status.IsAhead, MaintenanceSeconds: (status.MaintenanceMillis + 999) / 1000,
+		Disk: newDiskReport(status.Heartbeat),
 		Usage: Usage{
 			CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, LiveBytes: status.LiveBytes,
 			StagedBytes: status.StagedBytes, ReplicaCount: status.ReplicaCount,

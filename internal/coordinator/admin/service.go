@@ -21,6 +21,8 @@ type Service struct {
 	Proposer *proposer.Proposer
 	Repair   *repair.Manager
 	Counter  *repair.Counter
+	// ListRefusedRegistrations returns ClusterStatus.RefusedRegistrations.
+	ListRefusedRegistrations func() []string
 }
 
 // PreviewRebalance serves protocol.MethodPreviewRebalance.

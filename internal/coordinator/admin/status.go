@@ -22,6 +22,7 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 		Repair:         s.Repair.GetStatus(),
 		AcceptsPuts:    volumes.CheckWritable() == nil,
 	}
+	status.RefusedRegistrations = s.ListRefusedRegistrations()
 	status.FailureDomainCount = uint32(volumes.Domains.Count())
 	backupAge, hasBackup := s.Store.GetBackupAge(group.LogTime)
 	status.BackupAgeMillis, status.HasBackup = backupAge.Milliseconds(), hasBackup
@@ -54,6 +55,7 @@ func (s *Service) getVolumeStatus(volume *liveness.Volume, witnesses []consensus
 	return &protocol.VolumeStatus{
 		Volume:           volume.Volume,
 		IsLive:           volume.IsLive,
+		Heartbeat:        s.Liveness.GetCurrentHeartbeat(volume.VolumeId),
 		IsWritable:       volume.IsWritable,
 		IsWitness:        slices.ContainsFunc(witnesses, func(witness consensus.Witness) bool { return witness.VolumeID == volume.VolumeId }),
 		CapacityBytes:    heartbeat.GetCapacityBytes(),

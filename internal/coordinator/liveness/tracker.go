@@ -125,7 +125,21 @@ func (t *Tracker) RecordHeartbeat(heartbeat *protocol.Heartbeat, connectionClose
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	history := t.getHistory(heartbeat.VolumeId)
+	if history.isHeartbeatCurrent() && heartbeat.ProcessId != history.heartbeat.ProcessId &&
+		heartbeat.Epoch < history.heartbeat.Epoch {
+		return // The sender runs on a copy of the volume's directory.
+	}
 	history.heartbeat, history.connectionClosed, history.heartbeatAge = heartbeat, connectionClosed, 0
+}
+
+// GetCurrentHeartbeat is GetHeartbeat, but returns nil once the sender has stopped.
+func (t *Tracker) GetCurrentHeartbeat(id protocol.VolumeID) *protocol.Heartbeat {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if history := t.getHistory(id); history.isHeartbeatCurrent() {
+		return history.heartbeat
+	}
+	return nil
 }
 
 // GetHeartbeat returns the volume's last heartbeat, or nil.

@@ -11,6 +11,9 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// maxPathBytes is the limit of Linux.
+const maxPathBytes = 4096
+
 // updateVolume replaces the description of v with a copy that change has modified.
 func (m *Machine) updateVolume(v *volume, change func(*protocol.Volume)) {
 	previous := v.description
@@ -39,6 +42,7 @@ func (m *Machine) registerVolume(registration *protocol.RegisterVolume) *protoco
 	}.IsBefore(v.counters.RequiredPosition)
 	m.updateVolume(v, func(description *protocol.Volume) {
 		description.Address, description.Name = registration.Address, registration.Name
+		description.Location = registration.Location
 		description.FailureDomain, description.Weight = registration.FailureDomain, registration.Weight
 		// The disk's epoch is the higher one if the metadata was restored from a backup.
 		description.Epoch = max(description.Epoch+1, registration.StoredEpoch+1)
@@ -147,6 +151,9 @@ func validateRegistration(registration *protocol.RegisterVolume) error {
 	return cmp.Or(
 		validateRange("length of the disk ID", len(registration.DiskId), 1, maxNameBytes),
 		validateRange("length of the volume address", len(registration.Address), 1, maxNameBytes),
+		validateRange("length of the data directory", len(registration.Location.GetPath()), 0, maxPathBytes),
+		validateRange("length of the data directory in its file system",
+			len(registration.Location.GetPathInFileSystem()), 0, 2*maxPathBytes),
 		validateRange("length of the volume name", len(registration.Name), 0, maxNameBytes),
 		validateRange("length of the failure domain", len(registration.FailureDomain), 0, maxNameBytes))
 }

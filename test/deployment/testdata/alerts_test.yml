@@ -37,6 +37,11 @@ tests:
       - {series: zalstore_volume_free_bytes, values: 20+0x150}
       - {series: zalstore_volume_capacity_bytes, values: 100+0x150}
       - {series: zalstore_volume_staged_bytes, values: 2000000+0x150}
+      - {series: zalstore_volume_unlinked_files, values: 0+0x150}
+      - {series: zalstore_volume_disk_stall_seconds, values: 2+0x150}
+      - {series: zalstore_volumes_refused, values: 0+0x150}
+      - {series: zalstore_volume_scrub_pass_age_seconds, values: 500000+30x150}
+      - {series: zalstore_volume_garbage_age_seconds, values: 700+0x150}
       - {series: zalstore_volume_written_bytes_total, values: 0+3000000000x150}
       - {series: 'zalstore_gateway_errors_total{code="NoSuchKey"}', values: 0+100x150}
       - {series: zalstore_gateway_request_duration_seconds_count, values: 0+1000x150}
@@ -77,6 +82,11 @@ tests:
       - {series: zalstore_volume_free_bytes, values: 5+0x150}
       - {series: zalstore_volume_capacity_bytes, values: 100+0x150}
       - {series: zalstore_volume_staged_bytes, values: 4096+0x150}
+      - {series: zalstore_volume_unlinked_files, values: 1+0x150}
+      - {series: zalstore_volume_disk_stall_seconds, values: 0+30x150}
+      - {series: zalstore_volumes_refused, values: 1+0x150}
+      - {series: zalstore_volume_scrub_pass_age_seconds, values: 604800+30x150}
+      - {series: zalstore_volume_garbage_age_seconds, values: 3000+30x150}
       - {series: zalstore_volume_written_bytes_total, values: 9000+0x150}
       - {series: 'zalstore_gateway_errors_total{code="SlowDown"}', values: 0+2x150}
       - {series: zalstore_gateway_request_duration_seconds_count, values: 0+1000x150}
@@ -108,6 +118,11 @@ tests:
           - {labels: '{alertname="ZalstoreCoordinatorLagging"}', value: 1}
           - {labels: '{alertname="ZalstoreWritesStuckInDoubt"}', value: 1}
           - {labels: '{alertname="ZalstoreStagedBytesNotReclaimed"}', value: 1}
+          - {labels: '{alertname="ZalstoreVolumeFilesUnlinked"}', value: 1}
+          - {labels: '{alertname="ZalstoreDiskHung"}', value: 1}
+          - {labels: '{alertname="ZalstoreVolumesRefused"}', value: 1}
+          - {labels: '{alertname="ZalstoreScrubOverdue"}', value: 1}
+          - {labels: '{alertname="ZalstoreErasureOverdue"}', value: 1}
           - {labels: '{alertname="ZalstoreDeletionsNotDelivered"}', value: 1}
 
   - name: unreadable chunks alert within a minute, and only by the leader's count

@@ -1,0 +1,150 @@
+package coordinator
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// After a power loss, the heartbeat of a volume's previous process stays current for HeartbeatTimeout, so a shorter
+	// conflict is not reported.
+	minReportedConflictDuration = 2 * protocol.HeartbeatTimeout
+	// refusalLifetime exceeds the time between two attempts of a process that exits and is restarted.
+	refusalLifetime = 15 * time.Second
+	maxRefusalCount = 1024
+)
+
+// admitRegistration returns an error if request would displace a running volume, or comes from a mount point whose disk
+// is missing (R12). Otherwise it removes from request what may not be logged.
+func (l *leadership) admitRegistration(request *protocol.RegisterVolume) error {
+	var volumes []*protocol.Volume
+	for _, volume := range l.liveness.GetSnapshot().Volumes {
+		volumes = append(volumes, volume.Volume)
+	}
+	if err := findMissingMount(volumes, request); err != nil {
+		l.refusals.add(request.Address, err, 0)
+		return err
+	}
+	if err := findRunningDuplicate(volumes, l.liveness.GetCurrentHeartbeat, request); err != nil {
+		l.refusals.add(request.Address, err, minReportedConflictDuration)
+		return err
+	}
+	l.refusals.remove(request.Address)
+	if request.ProcessId = 0; l.proposer.GetClusterVersion() == protocol.ClusterVersion0 {
+		request.Location = nil
+	}
+	return nil
+}
+
+// findMissingMount detects a new disk ID in a directory that used to be on a file system of its own, and is now on the
+// one that holds that file system's mount point.
+func findMissingMount(volumes []*protocol.Volume, request *protocol.RegisterVolume) error {
+	isKnownDisk := func(volume *protocol.Volume) bool { return bytes.Equal(volume.DiskId, request.DiskId) }
+	if request.Location == nil || request.IsMoving || slices.ContainsFunc(volumes, isKnownDisk) {
+		return nil
+	}
+	for _, volume := range volumes {
+		if volume.Address != request.Address || volume.Location.GetPath() != request.Location.Path {
+			continue
+		}
+		previous, current := volume.Location.GetPathInFileSystem(), request.Location.PathInFileSystem
+		if previous != current && strings.HasSuffix(current, strings.TrimSuffix(previous, "/")) {
+			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+				"the disk of volume %d is not mounted: %q at %q is empty and is %q of its file system, expected %q; "+
+					"mount a disk there, or choose another data directory",
+				volume.VolumeId, request.Location.Path, request.Address, current, previous)
+		}
+	}
+	return nil
+}
+
+// findRunningDuplicate detects a second process with the disk ID or the address of a volume that sends heartbeats.
+func findRunningDuplicate(
+	volumes []*protocol.Volume, getHeartbeat func(protocol.VolumeID) *protocol.Heartbeat,
+	request *protocol.RegisterVolume,
+) error {
+	for _, volume := range volumes {
+		isSameDisk := bytes.Equal(volume.DiskId, request.DiskId)
+		if !isSameDisk && volume.Address != request.Address {
+			continue
+		}
+		switch heartbeat := getHeartbeat(volume.VolumeId); {
+		case heartbeat.GetEpoch() < volume.Epoch:
+		case !isSameDisk:
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"%q advertises %q, the address of volume %d (%q), which is running",
+				request.Name, request.Address, volume.VolumeId, volume.Name)
+		case heartbeat.ProcessId != request.ProcessId:
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"%q at %q has a copy of the data directory of volume %d, which is running at %q",
+				request.Name, request.Address, volume.VolumeId, volume.Address)
+		}
+	}
+	return nil
+}
+
+// refusalLog holds the recent refusals of registrations, by address. Its zero value is empty.
+type refusalLog struct {
+	mutex    sync.Mutex
+	refusals map[string]refusal
+}
+
+type refusal struct {
+	message              string
+	reportTime, lastTime time.Time
+}
+
+// add records a refusal, which is listed once it has been repeated for reportDelay.
+func (r *refusalLog) add(address string, cause error, reportDelay time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.removeExpired()
+	entry, isKnown := r.refusals[address]
+	if !isKnown {
+		if len(r.refusals) >= maxRefusalCount {
+			return
+		}
+		entry.reportTime = time.Now().Add(reportDelay)
+	}
+	if r.refusals == nil {
+		r.refusals = map[string]refusal{}
+	}
+	r.refusals[address] = refusal{message: cause.Error(), reportTime: entry.reportTime, lastTime: time.Now()}
+}
+
+func (r *refusalLog) remove(address string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.refusals, address)
+}
+
+func (r *refusalLog) removeExpired() {
+	maps.DeleteFunc(r.refusals,
+		func(_ string, entry refusal) bool { return time.Since(entry.lastTime) > refusalLifetime })
+}
+
+func (r *refusalLog) listMessages() (messages []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.removeExpired()
+	for _, entry := range r.refusals {
+		if !entry.lastTime.Before(entry.reportTime) {
+			messages = append(messages, entry.message)
+		}
+	}
+	slices.Sort(messages)
+	return messages
+}
+
+func (c *coordinator) countRefusedVolumes() uint64 {
+	if leader := c.leadership.Load(); leader != nil {
+		return uint64(len(leader.refusals.listMessages()))
+	}
+	return 0
+}
