@@ -83,7 +83,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Logger:            logger,
 	})
 	leader.admin = &admin.Service{
-		Node: c.node, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer, Repair: leader.repair,
+		Node: c.node, StateChecker: c.stateChecker, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer, Repair: leader.repair,
 		Counter: c.repairCounter, ListRefusedRegistrations: leader.refusals.listMessages,
 	}
 	return leader

@@ -82,7 +82,7 @@ func (s *Store) IsRecountDue() bool {
 // It needs no snapshot. Each page is read at its own applied index, and the changes that Apply has since made to the
 // earlier pages bring their total to that index.
 func (s *Store) Recount(ctx context.Context) error {
-	c := &recount{store: s, database: s.current.Load(), epoch: s.getStateRow().SumEpoch, cursor: []byte{}}
+	c := &recount{store: s, database: s.current.Load(), epoch: s.getStateRow().SumEpoch, cursor: []byte{0}}
 	c.database.sumChanges.reset(true)
 	defer c.database.sumChanges.reset(false)
 	waitForCommit(c.database.pebble.lastCommit.Load()) // It may have found the queue closed.

@@ -181,7 +181,9 @@ type CoordinatorStatus struct {
 	IsLeader  bool                   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	IsLearner bool                   `protobuf:"varint,3,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
 	// The number of applied log entries that this coordinator has not acknowledged.
-	LagEntries    uint64 `protobuf:"varint,4,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
+	LagEntries uint64 `protobuf:"varint,4,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
+	// Absent if the coordinator did not answer the last comparison (R19).
+	StateCheck    *StateCheck `protobuf:"bytes,9,opt,name=state_check,json=stateCheck,proto3" json:"state_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *CoordinatorStatus) GetLagEntries() uint64 {
 		return x.LagEntries
 	}
 	return 0
+}
+
+func (x *CoordinatorStatus) GetStateCheck() *StateCheck {
+	if x != nil {
+		return x.StateCheck
+	}
+	return nil
 }
 
 type VolumeStatus struct {
@@ -1331,7 +1340,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a#internal/protocol/coordinator.proto\x1a\x1dinternal/protocol/types.proto\"\xde\x04\n" +
+	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a#internal/protocol/coordinator.proto\x1a#internal/protocol/state_check.proto\x1a\x1dinternal/protocol/types.proto\"\xde\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1349,14 +1358,16 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x15refused_registrations\x18\v \x03(\tR\x14refusedRegistrations\x12*\n" +
 	"\x11backup_age_millis\x18\x15 \x01(\x03R\x0fbackupAgeMillis\x12\x1d\n" +
 	"\n" +
-	"has_backup\x18\x16 \x01(\bR\thasBackup\"\x8a\x01\n" +
+	"has_backup\x18\x16 \x01(\bR\thasBackup\"\xc4\x01\n" +
 	"\x11CoordinatorStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
 	"is_learner\x18\x03 \x01(\bR\tisLearner\x12\x1f\n" +
 	"\vlag_entries\x18\x04 \x01(\x04R\n" +
-	"lagEntries\"\x91\x04\n" +
+	"lagEntries\x128\n" +
+	"\vstate_check\x18\t \x01(\v2\x17.zalstore.v1.StateCheckR\n" +
+	"stateCheck\"\x91\x04\n" +
 	"\fVolumeStatus\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12\x1f\n" +
@@ -1478,25 +1489,27 @@ var file_internal_protocol_admin_proto_goTypes = []any{
 	(*OldCaller)(nil),                  // 15: zalstore.v1.OldCaller
 	(*Activity)(nil),                   // 16: zalstore.v1.Activity
 	(*OperationActivity)(nil),          // 17: zalstore.v1.OperationActivity
-	(*Volume)(nil),                     // 18: zalstore.v1.Volume
-	(*Heartbeat)(nil),                  // 19: zalstore.v1.Heartbeat
+	(*StateCheck)(nil),                 // 18: zalstore.v1.StateCheck
+	(*Volume)(nil),                     // 19: zalstore.v1.Volume
+	(*Heartbeat)(nil),                  // 20: zalstore.v1.Heartbeat
 }
 var file_internal_protocol_admin_proto_depIdxs = []int32{
 	1,  // 0: zalstore.v1.ClusterStatus.coordinators:type_name -> zalstore.v1.CoordinatorStatus
 	2,  // 1: zalstore.v1.ClusterStatus.volumes:type_name -> zalstore.v1.VolumeStatus
 	3,  // 2: zalstore.v1.ClusterStatus.repair:type_name -> zalstore.v1.RepairStatus
-	18, // 3: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
-	19, // 4: zalstore.v1.VolumeStatus.heartbeat:type_name -> zalstore.v1.Heartbeat
-	4,  // 5: zalstore.v1.RepairStatus.chunks:type_name -> zalstore.v1.ChunkCounts
-	4,  // 6: zalstore.v1.MaintenancePreview.chunks:type_name -> zalstore.v1.ChunkCounts
-	9,  // 7: zalstore.v1.RebalancePreview.volumes:type_name -> zalstore.v1.VolumeMoves
-	15, // 8: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
-	17, // 9: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	18, // 3: zalstore.v1.CoordinatorStatus.state_check:type_name -> zalstore.v1.StateCheck
+	19, // 4: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
+	20, // 5: zalstore.v1.VolumeStatus.heartbeat:type_name -> zalstore.v1.Heartbeat
+	4,  // 6: zalstore.v1.RepairStatus.chunks:type_name -> zalstore.v1.ChunkCounts
+	4,  // 7: zalstore.v1.MaintenancePreview.chunks:type_name -> zalstore.v1.ChunkCounts
+	9,  // 8: zalstore.v1.RebalancePreview.volumes:type_name -> zalstore.v1.VolumeMoves
+	15, // 9: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
+	17, // 10: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_admin_proto_init() }
@@ -1505,6 +1518,7 @@ func file_internal_protocol_admin_proto_init() {
 		return
 	}
 	file_internal_protocol_coordinator_proto_init()
+	file_internal_protocol_state_check_proto_init()
 	file_internal_protocol_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

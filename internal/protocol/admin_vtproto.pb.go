@@ -76,6 +76,7 @@ func (m *CoordinatorStatus) CloneVT() *CoordinatorStatus {
 	r.IsLeader = m.IsLeader
 	r.IsLearner = m.IsLearner
 	r.LagEntries = m.LagEntries
+	r.StateCheck = m.StateCheck.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -536,6 +537,9 @@ func (this *CoordinatorStatus) EqualVT(that *CoordinatorStatus) bool {
 		return false
 	}
 	if this.LagEntries != that.LagEntries {
+		return false
+	}
+	if !this.StateCheck.EqualVT(that.StateCheck) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1209,6 +1213,16 @@ func (m *CoordinatorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StateCheck != nil {
+		size, err := m.StateCheck.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.LagEntries != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagEntries))
@@ -2289,6 +2303,10 @@ func (m *CoordinatorStatus) SizeVT() (n int) {
 	if m.LagEntries != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagEntries))
 	}
+	if m.StateCheck != nil {
+		l = m.StateCheck.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3153,6 +3171,42 @@ func (m *CoordinatorStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateCheck", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.StateCheck == nil {
+				m.StateCheck = &StateCheck{}
+			}
+			if err := m.StateCheck.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

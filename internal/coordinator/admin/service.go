@@ -9,18 +9,20 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
+	"github.com/zalvora/zalstore/internal/coordinator/statecheck"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // Service serves the administrative methods during one leader term.
 type Service struct {
-	Node     *consensus.Node
-	Store    *metadata.Store
-	Liveness *liveness.Tracker
-	Proposer *proposer.Proposer
-	Repair   *repair.Manager
-	Counter  *repair.Counter
+	Node         *consensus.Node
+	Store        *metadata.Store
+	StateChecker *statecheck.Checker
+	Liveness     *liveness.Tracker
+	Proposer     *proposer.Proposer
+	Repair       *repair.Manager
+	Counter      *repair.Counter
 	// ListRefusedRegistrations returns ClusterStatus.RefusedRegistrations.
 	ListRefusedRegistrations func() []string
 }
@@ -58,6 +60,9 @@ func (s *Service) AddCoordinator(ctx context.Context, request *protocol.Coordina
 
 // RemoveCoordinator serves protocol.MethodRemoveCoordinator.
 func (s *Service) RemoveCoordinator(ctx context.Context, request *protocol.CoordinatorRequest) (*protocol.Empty, error) {
+	if err := s.StateChecker.CheckRemoval(ctx, request.Address); err != nil {
+		return nil, err
+	}
 	return &protocol.Empty{}, s.Node.RemoveMember(ctx, request.Address)
 }
 

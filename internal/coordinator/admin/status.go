@@ -32,6 +32,7 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 			IsLeader:   member.Address == group.LeaderAddress,
 			IsLearner:  member.IsLearner,
 			LagEntries: member.LagEntries,
+			StateCheck: s.StateChecker.GetCheck(member.Address),
 		})
 	}
 	// The transactions are read before the counters, so one that commits meanwhile is not missed.
