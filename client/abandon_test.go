@@ -220,3 +220,12 @@ func TestOneChunkPutChecksItsSenderOnce(t *testing.T) {
 		require.EqualValues(t, 3, duration/delay, "round trips: Begin, Stage and Commit")
 	})
 }
+
+func TestLargePutChecksItsSenderOnlyAfterItsBody(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		ctx := disconnect.WithDetector(t.Context(), &pausingSender{})
+		body := interruptBody(generateContent(videoBytes), func() { time.Sleep(time.Second) })
+		_, err := store.Put(ctx, bucket, "key", body, &client.PutOptions{Size: videoBytes + 1})
+		require.ErrorIs(t, err, client.ErrSizeMismatch)
+	})
+}

@@ -54,6 +54,8 @@ Deletes, empty puts, parts and completions take one more round trip, which write
 
 - The queue of large writes passes an outage on to the writes behind it. A disconnect looked like one, so a sender that
   closed its connection would have failed other senders' puts.
+- The first version also checked before each chunk of an upload. That raced with the reader of a truncated body, whose
+  sender then got an error about the disconnect instead of `IncompleteBody`. Only the last step of an upload checks now.
 - A void position can answer the repetition of a mutation whose first reply was lost. The position, the check and the
   mutation are therefore one attempt of one routed call, which remembers that the outcome is unknown.
 - After a timeout, a large put sent `AbortUpload`, which overtook its own waiting completion. The completion's refusal

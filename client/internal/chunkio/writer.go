@@ -170,9 +170,8 @@ func (w *chunkWrite) followsAdmittedChunk() bool {
 func (w *chunkWrite) runTransaction(ctx context.Context, placement *protocol.BeginResponse) (*protocol.Outcome, error) {
 	w.writer.keepalives.add(placement.TransactionId)
 	defer w.writer.keepalives.remove(placement.TransactionId)
-	// The transaction is the write's position, and the leader commits any 3 staged replicas by itself (R23).
 	var votes []*protocol.Vote
-	err := disconnect.Check(ctx)
+	err := w.checkSender(ctx)
 	if err == nil {
 		votes, err = w.stage(ctx, placement)
 	}
@@ -185,6 +184,15 @@ func (w *chunkWrite) runTransaction(ctx context.Context, placement *protocol.Beg
 	return w.commit(ctx, &protocol.Commit{
 		TransactionId: placement.TransactionId, Votes: votes, Request: w.description.Request,
 	})
+}
+
+// checkSender runs between Begin, which gives a put its position, and Stage, after which the leader may commit it by
+// itself (R23). The chunk of an upload makes nothing visible, and leaves a truncated body to be reported as such.
+func (w *chunkWrite) checkSender(ctx context.Context) error {
+	if w.description.Owner.UploadId != 0 {
+		return nil
+	}
+	return disconnect.Check(ctx)
 }
 
 func (w *chunkWrite) commit(ctx context.Context, request *protocol.Commit) (*protocol.Outcome, error) {
