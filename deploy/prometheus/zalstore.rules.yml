@@ -83,6 +83,13 @@ groups:
         annotations:
           summary: Fewer than 3 failure domains have a writable volume, so replicas of a new object share one.
           action: Restart or add volumes in a third domain, or correct their --failure-domain.
+      - alert: ZalstoreTooFewCoordinators
+        expr: max(zalstore_raft_voters) < 3
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Fewer than 3 coordinators vote, so the failure of one stops the cluster.
+          action: Run 'zalstore coordinator add'.
       - alert: ZalstoreBackupOverdue
         expr: max(zalstore_backup_age_seconds) > 26 * 3600
         labels: {severity: warning}

@@ -46,6 +46,7 @@ func (c *coordinator) registerMetrics() {
 			return uint64(age.Seconds())
 		})
 	addGauge("zalstore_failure_domains_writable", "Failure domains that have a writable volume.", c.countWritableDomains)
+	addGauge("zalstore_raft_voters", "Coordinators that vote.", c.countVoters)
 	addGauge("zalstore_volumes_retaining", "Live volumes that free none of their replicas from before a restore.",
 		c.countRetainingVolumes)
 	addGauge("zalstore_txns_inherited", "In-doubt transactions that a leader of an earlier term prepared.", c.countInheritedTransactions)
@@ -71,6 +72,15 @@ func (c *coordinator) registerMetrics() {
 		func() uint64 { return c.getRepairStatus().CopiedBytes })
 	addCounter("zalstore_repair_failed_copies_total", "Copies that failed or were aborted in the current leader term.",
 		func() uint64 { return c.getRepairStatus().FailedCopyCount })
+}
+
+func (c *coordinator) countVoters() (count uint64) {
+	for _, member := range c.node.GetStatus().Members {
+		if !member.IsLearner {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *coordinator) countWritableDomains() uint64 {

@@ -744,8 +744,10 @@ type Heartbeat struct {
 	IsScrubOverdue bool `protobuf:"varint,17,opt,name=is_scrub_overdue,json=isScrubOverdue,proto3" json:"is_scrub_overdue,omitempty"`
 	// Bytes of a replica are still on the disk ErasureDeadline after its removal.
 	IsErasureOverdue bool `protobuf:"varint,18,opt,name=is_erasure_overdue,json=isErasureOverdue,proto3" json:"is_erasure_overdue,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A replica has been staged for longer than StagedReplicaDeadline.
+	IsResolutionOverdue bool `protobuf:"varint,19,opt,name=is_resolution_overdue,json=isResolutionOverdue,proto3" json:"is_resolution_overdue,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -900,6 +902,13 @@ func (x *Heartbeat) GetIsScrubOverdue() bool {
 func (x *Heartbeat) GetIsErasureOverdue() bool {
 	if x != nil {
 		return x.IsErasureOverdue
+	}
+	return false
+}
+
+func (x *Heartbeat) GetIsResolutionOverdue() bool {
+	if x != nil {
+		return x.IsResolutionOverdue
 	}
 	return false
 }
@@ -1166,7 +1175,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
-	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\x85\x05\n" +
+	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xb9\x05\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1192,7 +1201,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x10 \x01(\x06R\tprocessId\x12(\n" +
 	"\x10is_scrub_overdue\x18\x11 \x01(\bR\x0eisScrubOverdue\x12,\n" +
-	"\x12is_erasure_overdue\x18\x12 \x01(\bR\x10isErasureOverdue\"\xbd\x02\n" +
+	"\x12is_erasure_overdue\x18\x12 \x01(\bR\x10isErasureOverdue\x122\n" +
+	"\x15is_resolution_overdue\x18\x13 \x01(\bR\x13isResolutionOverdue\"\xbd\x02\n" +
 	"\x11HeartbeatResponse\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.zalstore.v1.ViewR\x04view\x12+\n" +
 	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12%\n" +

@@ -280,6 +280,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.ProcessId = m.ProcessId
 	r.IsScrubOverdue = m.IsScrubOverdue
 	r.IsErasureOverdue = m.IsErasureOverdue
+	r.IsResolutionOverdue = m.IsResolutionOverdue
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -744,6 +745,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.IsErasureOverdue != that.IsErasureOverdue {
+		return false
+	}
+	if this.IsResolutionOverdue != that.IsResolutionOverdue {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1512,6 +1516,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsResolutionOverdue {
+		i--
+		if m.IsResolutionOverdue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.IsErasureOverdue {
 		i--
 		if m.IsErasureOverdue {
@@ -2135,6 +2151,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsErasureOverdue {
+		n += 3
+	}
+	if m.IsResolutionOverdue {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4004,6 +4023,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsErasureOverdue = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsResolutionOverdue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsResolutionOverdue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,6 +58,8 @@ const (
 	SlowDomainVoteMargin = time.Second
 	// ResolveInterval is the time between two attempts of a volume to resolve its staged replicas.
 	ResolveInterval = 2 * time.Second
+	// StagedReplicaDeadline is the promised time within which a staged replica is published or freed.
+	StagedReplicaDeadline = 5 * time.Minute
 	// CopyTimeout bounds the time in which a destination must read, stage and vote on one batch of copies.
 	CopyTimeout = 15 * time.Second
 	// CopyStepTimeout bounds the destination's wait for memory, and its read from each source.

@@ -96,9 +96,10 @@ func (v *volume) startHeartbeats(
 		IsRetaining:      v.getLastRetainedID() != 0,
 		IsWritable:       v.isReady() && !usage.IsFull && !v.isDiskStalled(usage),
 		ProcessId:        v.processID, IsDiskHung: v.isDiskHung(), HasUnlinkedFiles: v.hasUnlinkedFiles(),
-		IsScrubOverdue:   v.getScrubPassAge() > protocol.ScrubPeriod,
-		IsErasureOverdue: usage.GarbageAge > protocol.ErasureDeadline,
-		CapacityBytes:    uint64(usage.CapacityBytes), FreeBytes: uint64(usage.FreeBytes),
+		IsScrubOverdue:      v.getScrubPassAge() > protocol.ScrubPeriod,
+		IsErasureOverdue:    usage.GarbageAge > protocol.ErasureDeadline,
+		IsResolutionOverdue: v.stagedAge.isOverdue.Load(),
+		CapacityBytes:       uint64(usage.CapacityBytes), FreeBytes: uint64(usage.FreeBytes),
 		LiveBytes: uint64(usage.LiveBytes), StagedBytes: uint64(usage.StagedBytes),
 		ReplicaCount: uint64(usage.ReplicaCount),
 	}

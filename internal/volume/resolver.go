@@ -32,6 +32,7 @@ func (v *volume) runResolver(ctx context.Context) {
 		var err error
 		select {
 		case <-stagedTicker.C:
+			v.stagedAge.update(v.store.Load())
 			if v.canResolve() {
 				lastOverdueID, err = v.resolveStagedReplicas(ctx, lastOverdueID)
 			}

@@ -78,6 +78,8 @@ type volume struct {
 	heartbeatExchanges chan heartbeatExchange
 	readJobs           chan func()
 	copyBytes          *semaphore.Weighted
+	// stagedAge is updated by runResolver.
+	stagedAge stagedAgeMonitor
 }
 
 // Run serves the volume until ctx is done, its disk fails or the cluster refuses it.

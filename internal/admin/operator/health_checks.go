@@ -23,6 +23,7 @@ type HealthCheck struct {
 // HealthChecks lists every check in the order of the output.
 var HealthChecks = []HealthCheck{
 	{SeverityProblem, describeAheadVolumes, "ZalstoreVolumesAhead", "The coordinators were rolled back"},
+	{SeverityProblem, describeFailedLookup, "ZalstoreNoLeader", "Requests fail"},
 	{SeverityProblem, describeRefusedPuts, "ZalstoreTooFewWritableVolumes", "Requests fail"},
 
 	{SeverityProblem, describeCoordinatorsIn(StateDown), "ZalstoreNodeDown", "A coordinator fails"},
@@ -33,6 +34,7 @@ var HealthChecks = []HealthCheck{
 	{SeverityProblem, describeUnlinkedFiles, "ZalstoreVolumeFilesUnlinked", "A volume's files were deleted"},
 	{SeverityProblem, describeHungDisks, "ZalstoreDiskHung", "A volume fails"},
 	{SeverityProblem, describeRefusedRegistrations, "ZalstoreVolumesRefused", "A node does not start"},
+	{SeverityProblem, describeOverdueResolutions, "ZalstoreStagedBytesNotReclaimed", "A volume fails"},
 	{SeverityProblem, describeOverdueErasures, "ZalstoreErasureOverdue", "A volume fails"},
 	{SeverityWarning, describeOverdueScrubs, "ZalstoreScrubOverdue", "A volume fails"},
 
@@ -55,6 +57,7 @@ var HealthChecks = []HealthCheck{
 	{SeverityWarning, describeRepairBacklog, "ZalstoreRepairStalled", "A volume fails"},
 
 	{SeverityWarning, describeTooFewDomains, "ZalstoreTooFewFailureDomains", "Failure domains"},
+	{SeverityWarning, describeTooFewVoters, "ZalstoreTooFewCoordinators", "Change coordinators"},
 	{SeverityWarning, describePendingRaise, "ZalstoreClusterVersionNotRaised", "Restart or upgrade"},
 	{SeverityWarning, describeOverdueBackup, "ZalstoreBackupOverdue", "Back up the metadata"},
 	{SeverityWarning, describeRetention, "ZalstoreReplicasRetained", "Recover writes after a restore"},

@@ -8,16 +8,18 @@ import (
 
 // DiskReport is what a volume says about its disk. It is the zero value for a volume that sends no heartbeats.
 type DiskReport struct {
-	IsHung           bool `json:"hung"`
-	HasUnlinkedFiles bool `json:"unlinked_files"`
-	IsScrubOverdue   bool `json:"scrub_overdue"`
-	IsErasureOverdue bool `json:"erasure_overdue"`
+	IsHung              bool `json:"hung"`
+	HasUnlinkedFiles    bool `json:"unlinked_files"`
+	IsScrubOverdue      bool `json:"scrub_overdue"`
+	IsErasureOverdue    bool `json:"erasure_overdue"`
+	IsResolutionOverdue bool `json:"resolution_overdue"`
 }
 
 func newDiskReport(heartbeat *protocol.Heartbeat) DiskReport {
 	return DiskReport{
 		IsHung: heartbeat.GetIsDiskHung(), HasUnlinkedFiles: heartbeat.GetHasUnlinkedFiles(),
 		IsScrubOverdue: heartbeat.GetIsScrubOverdue(), IsErasureOverdue: heartbeat.GetIsErasureOverdue(),
+		IsResolutionOverdue: heartbeat.GetIsResolutionOverdue(),
 	}
 }
 
@@ -39,6 +41,11 @@ func describeOverdueScrubs(r *Report) string {
 func describeOverdueErasures(r *Report) string {
 	return describeDisks(r, "volumes that hold bytes of replicas removed over an hour ago",
 		func(disk DiskReport) bool { return disk.IsErasureOverdue })
+}
+
+func describeOverdueResolutions(r *Report) string {
+	return describeDisks(r, "volumes with a replica that has been staged for over 5 minutes",
+		func(disk DiskReport) bool { return disk.IsResolutionOverdue })
 }
 
 func describeDisks(r *Report, condition string, isAffected func(DiskReport) bool) string {

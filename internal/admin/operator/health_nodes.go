@@ -43,3 +43,25 @@ func describeUnreachableVolumes(r *Report) string {
 	}
 	return fmt.Sprintf("%s despite heartbeats: %s", describeVolumesIn(StateUnreachable)(r), r.Volumes[index].ProbeError)
 }
+
+func describeFailedLookup(r *Report) string {
+	if r.LookupError == "" {
+		return ""
+	}
+	return "gets fail: " + r.LookupError
+}
+
+func describeTooFewVoters(r *Report) string {
+	const minVoterCount = 3
+	voterCount := 0
+	for _, coordinator := range r.Coordinators {
+		if coordinator.IsVoter {
+			voterCount++
+		}
+	}
+	if voterCount == 0 || voterCount >= minVoterCount {
+		return ""
+	}
+	return fmt.Sprintf("the cluster has only %s, so the failure of one stops it",
+		english.Plural(voterCount, "voting coordinator", ""))
+}

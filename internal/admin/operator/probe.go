@@ -11,7 +11,11 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-const coordinatorProbeTimeout = time.Second
+const (
+	coordinatorProbeTimeout = time.Second
+	// lookupProbeTimeout covers an election.
+	lookupProbeTimeout = 3 * time.Second
+)
 
 // probeCoordinators returns either an activity or an error for each address. clusterID is 0 for configured addresses,
 // and otherwise that of the cluster whose members they are.
@@ -44,7 +48,8 @@ func (c *Client) probeCoordinator(
 	return activity, err
 }
 
-// ProbeCluster is GetReport that also marks the volumes that are in service but do not answer this client.
+// ProbeCluster is GetReport that also makes a lookup, and marks the volumes that are in service but do not answer this
+// client.
 func (c *Client) ProbeCluster(ctx context.Context) (*Report, error) {
 	report, err := c.GetReport(ctx)
 	if err != nil {
@@ -63,6 +68,23 @@ func (c *Client) ProbeCluster(ctx context.Context) (*Report, error) {
 			volume.State, volume.ProbeError = StateUnreachable, err.Error()
 		}
 	}
+	if err := c.probeLookup(ctx); err != nil {
+		report.LookupError = getFirstLine(err)
+	}
 	report.assessHealth()
 	return report, ctx.Err()
+}
+
+// probeLookup returns nil if the cluster answers a get now. The leader's status comes from its memory, so it can look
+// healthy while that leader has no majority.
+func (c *Client) probeLookup(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, lookupProbeTimeout)
+	defer cancel()
+	_, err := routing.CallAny(ctx, c.Router, protocol.MethodLookup, &protocol.LookupRequest{
+		Bucket: "zalstore-status", Key: "probe", OmitChunks: true, SupportedVersion: protocol.SupportedClusterVersion,
+	})
+	if code := protocol.GetCode(err); code == protocol.Code_BUCKET_NOT_FOUND || code == protocol.Code_KEY_NOT_FOUND {
+		return nil
+	}
+	return err
 }

@@ -31,6 +31,8 @@ type Report struct {
 	// BackupAgeSeconds counts from the formation of the cluster unless HasBackup. It is 0 at cluster version 0.
 	BackupAgeSeconds int64 `json:"backup_age_seconds"`
 	HasBackup        bool  `json:"has_backup"`
+	// LookupError is set by ProbeCluster if a linearizable lookup failed.
+	LookupError string `json:"lookup_error,omitempty"`
 
 	clusterID protocol.ClusterID
 }

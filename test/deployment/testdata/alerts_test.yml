@@ -6,6 +6,7 @@ tests:
     interval: 30s
     input_series:
       - {series: zalstore_backup_age_seconds, values: 90000+0x150}
+      - {series: zalstore_raft_voters, values: 3+0x150}
       - {series: zalstore_failure_domains_writable, values: 3+0x150}
       - {series: zalstore_volumes_retaining, values: 0+0x150}
       - {series: zalstore_gateway_certificate_expiry_timestamp_seconds, values: 0+0x150}
@@ -52,6 +53,7 @@ tests:
     interval: 30s
     input_series:
       - {series: zalstore_backup_age_seconds, values: 100000+0x150}
+      - {series: zalstore_raft_voters, values: 2+0x150}
       - {series: zalstore_failure_domains_writable, values: 2+0x150}
       - {series: zalstore_volumes_retaining, values: 1+0x150}
       - {series: zalstore_gateway_certificate_expiry_timestamp_seconds, values: 86400+0x150}
@@ -95,6 +97,7 @@ tests:
         eval_time: 70m
         exp_samples:
           - {labels: '{alertname="ZalstoreBackupOverdue"}', value: 1}
+          - {labels: '{alertname="ZalstoreTooFewCoordinators"}', value: 1}
           - {labels: '{alertname="ZalstoreTooFewFailureDomains"}', value: 1}
           - {labels: '{alertname="ZalstoreReplicasRetained"}', value: 1}
           - {labels: '{alertname="ZalstoreCertificateExpiring"}', value: 1}

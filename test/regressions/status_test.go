@@ -1,0 +1,53 @@
+package regressions
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+)
+
+// Every node still answers the operator, and the leader has not yet noticed that it has no majority.
+func TestStatusIsUnhealthyAsSoonAsGetsFail(t *testing.T) {
+	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.admin.WaitUntilHealthy(t.Context(), ignoreProgress))
+		for _, node := range f.cluster.Coordinators {
+			for _, other := range f.cluster.Coordinators {
+				if node != other {
+					f.cluster.Fabric.Block(node.Name, other.Name)
+				}
+			}
+		}
+		require.ErrorContains(t, f.getReport().GetError(), "gets fail")
+	})
+}
+
+func TestStatusIsUnhealthyWhileStagedReplicaIsOverdue(t *testing.T) {
+	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+		status, err := f.admin.GetLeaderStatus(t.Context())
+		require.NoError(t, err)
+		// No coordinator decides a transaction of a later term.
+		volume, payload := status.Volumes[0].Volume, []byte("payload")
+		_, _, err = protocol.MethodStage.CallWithPayload(t.Context(), f.admin.RPC.GetPeer(volume.Address), &protocol.StageRequest{
+			ClusterId: status.ClusterId, VolumeId: volume.VolumeId, TransactionId: protocol.NewTransactionID(status.Term+1, 1),
+			Owner: &protocol.Owner{Bucket: bucket, Key: "key"}, Checksum: protocol.ComputeChunkChecksum(payload),
+		}, buffer.Wrap(payload))
+		require.NoError(t, err)
+
+		time.Sleep(protocol.StagedReplicaDeadline - time.Minute)
+		require.NoError(t, f.getReport().GetError())
+		time.Sleep(2 * time.Minute)
+		require.ErrorContains(t, f.getReport().GetError(), "staged")
+	})
+}
+
+func TestStatusWarnsOfSingleCoordinator(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
+		require.Contains(t, strings.Join(f.getReport().Warnings, "\n"), "only 1 voting coordinator")
+	})
+}
