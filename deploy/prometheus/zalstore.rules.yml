@@ -190,6 +190,33 @@ groups:
         annotations:
           summary: More than 0.1% of S3 requests fail with a server error.
           action: SlowDown means overload. For other codes, read 'zalstore status' and the gateways' logs.
+      - alert: ZalstoreMetadataDiffers
+        expr: zalstore_metadata_differs == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The metadata of {{ $labels.instance }} differs from another coordinator's, and no majority decides.
+          action: Start every coordinator that is down, then follow "A coordinator's metadata is damaged" in the manual.
+      - alert: ZalstoreMetadataRebuilding
+        expr: zalstore_metadata_rebuilding == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Coordinator {{ $labels.instance }} has damaged metadata, and serves nothing until it has a copy.
+          action: Keep the other coordinators running, and check that its disk has room for a second copy.
+      - alert: ZalstoreMetadataUnverified
+        expr: zalstore_metadata_verified == 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: The metadata of {{ $labels.instance }} is a copy that has not been verified.
+          action: Start every coordinator that is down. No space is freed while most voters are down or unverified.
+      - alert: ZalstoreMetadataWasRebuilt
+        expr: zalstore_metadata_evidence_kept == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Coordinator {{ $labels.instance }} found damage in its data directory.
+          action: Check its disk and memory, then delete the subdirectory 'damaged'.
       - alert: ZalstoreCoordinatorLagging
         expr: zalstore_raft_applied_index < scalar(max(zalstore_raft_applied_index offset 2m))
         for: 5m

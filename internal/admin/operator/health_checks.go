@@ -28,6 +28,10 @@ var HealthChecks = []HealthCheck{
 
 	{SeverityProblem, describeCoordinatorsIn(StateDown), "ZalstoreNodeDown", "A coordinator fails"},
 	{SeverityProblem, describeCoordinatorsIn(StateLagging), "ZalstoreCoordinatorLagging", "A coordinator fails"},
+	{SeverityProblem, describeDifferentMetadata, "ZalstoreMetadataDiffers", "A coordinator's metadata is damaged"},
+	{SeverityProblem, describeRebuildingCoordinators, "ZalstoreMetadataRebuilding", "A coordinator's metadata is damaged"},
+	{SeverityProblem, describeUnverifiedCoordinators, "ZalstoreMetadataUnverified", "A coordinator's metadata is damaged"},
+	{SeverityWarning, describeRebuildEvidence, "ZalstoreMetadataWasRebuilt", "A coordinator's metadata is damaged"},
 
 	{SeverityProblem, describeLostWitnesses, "ZalstoreWitnessMajorityLost", "Most witnesses are lost"},
 

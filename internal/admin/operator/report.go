@@ -43,6 +43,8 @@ type CoordinatorReport struct {
 	State      State  `json:"state"`
 	IsVoter    bool   `json:"voter"`
 	LagEntries uint64 `json:"lag_entries"`
+	// StateCheck is nil if the leader has not compared its metadata with this coordinator's.
+	StateCheck *protocol.StateCheck `json:"state_check,omitempty"`
 	// Activity is nil if the coordinator is down.
 	Activity *protocol.Activity `json:"-"`
 }
@@ -166,7 +168,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 	for index, coordinator := range status.Coordinators {
 		report.Coordinators = append(report.Coordinators, CoordinatorReport{
 			Address: coordinator.Address, State: getCoordinatorState(coordinator, activities[index]),
-			IsVoter: !coordinator.IsLearner, LagEntries: coordinator.LagEntries, Activity: activities[index],
+			IsVoter: !coordinator.IsLearner, LagEntries: coordinator.LagEntries, StateCheck: coordinator.StateCheck, Activity: activities[index],
 		})
 	}
 	for _, volumeStatus := range status.Volumes {

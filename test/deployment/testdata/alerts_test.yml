@@ -16,6 +16,10 @@ tests:
       - {series: zalstore_cluster_version_supported, values: 1+0x150}
       - {series: zalstore_raft_is_leader, values: 1+0x150}
       - {series: zalstore_raft_term, values: 2+0x150}
+      - {series: zalstore_metadata_differs, values: 0+0x150}
+      - {series: zalstore_metadata_rebuilding, values: 0+0x150}
+      - {series: zalstore_metadata_evidence_kept, values: 0+0x150}
+      - {series: zalstore_metadata_verified, values: 0+0x100 1+0x50}
       - {series: zalstore_raft_witness_majority_lost, values: 0+0x150}
       - {series: 'zalstore_raft_applied_index{instance="a"}', values: 1000+9000x150}
       - {series: 'zalstore_raft_applied_index{instance="b"}', values: 0+9000x150}
@@ -49,6 +53,16 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 70m, exp_samples: []}
 
+  - name: a copy that stays unverified raises its alert
+    interval: 1m
+    input_series:
+      - {series: zalstore_metadata_verified, values: 0+0x400}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing", alertname=~"ZalstoreMetadata.*"})
+        eval_time: 370m
+        exp_samples:
+          - {labels: '{alertname="ZalstoreMetadataUnverified"}', value: 1}
+
   - name: each fault raises its alert
     interval: 30s
     input_series:
@@ -62,6 +76,10 @@ tests:
       - {series: zalstore_cluster_version_supported, values: 1+0x150}
       - {series: zalstore_raft_is_leader, values: 1+0x100 0+0x50}
       - {series: zalstore_raft_term, values: 2+1x150}
+      - {series: zalstore_metadata_differs, values: 1+0x150}
+      - {series: zalstore_metadata_rebuilding, values: 1+0x150}
+      - {series: zalstore_metadata_evidence_kept, values: 1+0x150}
+      - {series: zalstore_metadata_verified, values: 1+0x150}
       - {series: zalstore_raft_witness_majority_lost, values: 1+0x150}
       - {series: 'zalstore_raft_applied_index{instance="a"}', values: 0+9000x150}
       - {series: 'zalstore_raft_applied_index{instance="b"}', values: 0+0x150}
@@ -118,6 +136,9 @@ tests:
           - {labels: '{alertname="ZalstoreVolumesUnreachable"}', value: 1}
           - {labels: '{alertname="ZalstoreVolumeAlmostFull"}', value: 1}
           - {labels: '{alertname="ZalstoreRequestsFailing"}', value: 1}
+          - {labels: '{alertname="ZalstoreMetadataDiffers"}', value: 1}
+          - {labels: '{alertname="ZalstoreMetadataRebuilding"}', value: 1}
+          - {labels: '{alertname="ZalstoreMetadataWasRebuilt"}', value: 1}
           - {labels: '{alertname="ZalstoreCoordinatorLagging"}', value: 1}
           - {labels: '{alertname="ZalstoreWritesStuckInDoubt"}', value: 1}
           - {labels: '{alertname="ZalstoreStagedBytesNotReclaimed"}', value: 1}
