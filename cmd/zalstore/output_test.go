@@ -22,6 +22,6 @@ func TestNamesCannotActOnTheTerminalOrForgeALine(t *testing.T) {
 	require.NoError(t, output.printLine(nil, "Removed volume %s", report.Volumes[0].Name))
 
 	require.Contains(t, text.String(), `Removed volume a\x1b[2J\r\u009b`)
-	require.Contains(t, text.String(), `"b\nHealth\thealthy"`)
+	require.Contains(t, text.String(), `"b\nhealth\thealthy"`)
 	require.False(t, strings.ContainsAny(text.String(), "\x1b\r\u009b"), text.String())
 }

@@ -45,3 +45,7 @@ func (r *Result) addSharedDomains(report *ObjectReport) {
 		}
 	}
 }
+
+func (v *volumeHandle) isInDomain(name string) bool {
+	return v.FailureDomain == protocol.NormalizeFailureDomain(name)
+}

@@ -78,7 +78,7 @@ func (s Scope) validateFailureDomains(ctx context.Context, admin *operator.Clien
 		return err
 	}
 	for _, domain := range s.FailureDomains {
-		if !slices.ContainsFunc(volumes, func(volume *volumeHandle) bool { return volume.FailureDomain == domain }) {
+		if !slices.ContainsFunc(volumes, func(volume *volumeHandle) bool { return volume.isInDomain(domain) }) {
 			return fmt.Errorf("failure domain %q has no volumes", domain)
 		}
 	}
@@ -86,5 +86,5 @@ func (s Scope) validateFailureDomains(ctx context.Context, admin *operator.Clien
 }
 
 func (s Scope) selectsVolume(volume *volumeHandle) bool {
-	return s.isWholeCluster() || slices.Contains(s.FailureDomains, volume.FailureDomain)
+	return s.isWholeCluster() || slices.ContainsFunc(s.FailureDomains, volume.isInDomain)
 }

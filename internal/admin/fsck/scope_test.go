@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +19,7 @@ func TestScopeSelectsKeysAndVolumes(t *testing.T) {
 		require.Equal(t, &Result{KeyCount: 2, ChunkCount: 2, ObjectBytes: 2, Problems: []Problem{}}, actual)
 		actual = f.checkCluster(Options{Scope: Scope{Prefixes: []Prefix{{Bucket: "photos", KeyPrefix: "b"}}}})
 		require.Equal(t, 1, actual.ProblemCount)
-		actual = f.checkCluster(Options{Scope: Scope{FailureDomains: []string{replica.FailureDomain}}})
+		actual = f.checkCluster(Options{Scope: Scope{FailureDomains: []string{strings.ToUpper(replica.FailureDomain)}}})
 		require.Equal(t, &Result{StoredReplicaCount: 2, Problems: []Problem{}}, actual)
 	})
 }

@@ -73,3 +73,15 @@ func TestNamesAndErrorsStayText(t *testing.T) {
 		})
 	}
 }
+
+func TestPageTellsChunksApartByReadableReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chunks := &protocol.ChunkCounts{TwoReadableCount: 9000, OneReadableCount: 600, UnreadableCount: 32, IsComplete: true}
+		status := &protocol.ClusterStatus{Repair: &protocol.RepairStatus{UnderReplicatedCount: 9632, Chunks: chunks}}
+		page := fetchPage(NewHandler(func(context.Context) (*operator.Report, error) {
+			return operator.NewReport(status, nil), nil
+		}))
+		require.Contains(t, page, "9,000 · 600 · 32")
+		require.Contains(t, page, "<li>32 chunks have no readable replica</li>")
+	})
+}
