@@ -20,6 +20,8 @@ Only the chosen ones were built; the others were rejected on paper.
 The counts cannot tell that two missing replicas belong to one chunk, so the gauge overstates while several volumes are
 down. Exact figures would need a counter per triple of volumes: 4.5 million at 300 volumes.
 
+The restart after a second loss and the overstated gauge were later [replaced](outages-and-scans.md).
+
 ## Measurements
 
 Single runs of real processes on one 32-core machine with one disk, which other work was also loading. The rate was the
