@@ -125,6 +125,21 @@ func TestMassOutageCopiesOnlySingleReplicasUntilItsVolumesAreDrained(t *testing.
 	})
 }
 
+func TestDrainOfDestroyedDomainsResumesPutsAndRepair(t *testing.T) {
+	runWithCluster(t, newMachines(3), func(t *testing.T, f *fixture) {
+		keys, failed := f.putKeys("photo/", 20, 1000), f.cluster.Volumes[volumesPerMachine:]
+		killNodes(failed)
+		time.Sleep(time.Second)
+		require.Error(t, f.tryPut("new"))
+		for _, id := range f.listVolumeIDs(failed) {
+			require.NoError(t, f.admin.SetDraining(t.Context(), id, true))
+		}
+		require.NoError(t, f.tryPut("new"))
+		time.Sleep(20 * time.Second)
+		require.Equal(t, [4]uint64{3: 20}, f.countKeysByReplicasOutside(keys, failed))
+	})
+}
+
 func TestMaintenanceDefersRepairAcrossElectionsUntilItEnds(t *testing.T) {
 	runWithCluster(t, newMachines(4), func(t *testing.T, f *fixture) {
 		keys, machine := f.putKeys("photo/", 100, 1000), f.cluster.Volumes[:volumesPerMachine]

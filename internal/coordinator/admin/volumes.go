@@ -24,23 +24,26 @@ func (s *Service) DrainVolume(ctx context.Context, request *protocol.DrainVolume
 	})
 }
 
-// checkDrain refuses a drain after which the live volumes could not take a put. Only the leader knows which are live,
+// checkDrain refuses a drain after which the other volumes could not take a put. Only the leader knows which are live,
 // so Apply repeats just the count of the active ones.
 func (s *Service) checkDrain(id protocol.VolumeID) error {
 	current := s.Liveness.GetSnapshot()
 	var remaining []*liveness.Volume
 	for _, volume := range s.Store.ListVolumes() {
 		if volume.VolumeId != id {
-			remaining = append(remaining, &liveness.Volume{Volume: volume, Health: current.GetVolume(volume.VolumeId).Health})
+			health := current.GetVolume(volume.VolumeId).Health
+			remaining = append(remaining, &liveness.Volume{Volume: volume, Health: health})
 		}
 	}
-	err := liveness.NewSnapshot(remaining).CheckPuts("active and live", func(volume *liveness.Volume) bool {
-		return volume.State == protocol.VolumeState_VOLUME_ACTIVE && volume.IsLive
-	})
-	if err != nil {
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "volume %d cannot be drained: without it, %v", id, err)
+	isActive := func(volume *liveness.Volume) bool { return volume.State == protocol.VolumeState_VOLUME_ACTIVE }
+	isUsable := func(volume *liveness.Volume) bool { return isActive(volume) && volume.IsLive }
+	err := liveness.NewSnapshot(remaining).CheckPuts("active and live", isUsable)
+	// Draining the volumes that are gone is how an operator ends an outage in which puts are refused.
+	activeCount := len(slices.DeleteFunc(remaining, func(volume *liveness.Volume) bool { return !isActive(volume) }))
+	if err == nil || !current.GetVolume(id).IsLive && activeCount >= protocol.ReplicaCount {
+		return nil
 	}
-	return nil
+	return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "volume %d cannot be drained: without it, %v", id, err)
 }
 
 // RemoveVolume serves protocol.MethodRemoveVolume. The state machine refuses it while the volume holds a replica.
