@@ -84,8 +84,8 @@ func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
 			return fmt.Errorf("volume %s is %s and holds %d replicas; run 'zalstore volume drain %d' first",
 				volume.Name, volume.State, volume.ReplicaCount, volume.ID)
 		}
-		preview := fmt.Sprintf("This permanently removes the %s volume %s (ID %d, %s), on which no key has a replica.\n"+
-			"Its data directory cannot join the cluster again.\n%s",
+		preview := fmt.Sprintf("This permanently removes the %s volume %s (ID %d, %s).\n"+
+			"No key has a replica on it. Its data directory cannot join the cluster again.\n%s",
 			volume.State, volume.Name, volume.ID, volume.Address, describeRemovedDisk(volume))
 		if err := confirmation.confirmPreview(ctx, volume, preview); err != nil {
 			return err
@@ -105,9 +105,9 @@ func describeRemovedDisk(volume operator.VolumeReport) string {
 	case volume.IsRetaining || volume.IsAhead:
 		return "Its disk keeps its content, because it may hold writes that the metadata lacks."
 	case volume.IsLive:
-		return fmt.Sprintf("Once a majority of the coordinators confirms the removal, it erases the %s still on its disk, "+
-			"and exits.", humanize.IBytes(volume.LiveBytes+volume.StagedBytes))
+		return fmt.Sprintf("Once a majority of the coordinators confirms the removal, it erases the %s "+
+			"still on its disk, and exits.", humanize.IBytes(volume.LiveBytes+volume.StagedBytes))
 	default:
-		return "It is not running, so its disk keeps its content until the volume is started again. Otherwise wipe the disk."
+		return "It is not running, so its disk keeps its content until it is started again or the disk is wiped."
 	}
 }

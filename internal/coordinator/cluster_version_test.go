@@ -73,15 +73,19 @@ func TestRaiseNeedsEveryCoordinator(t *testing.T) {
 	runBeforeRaise(t, func(t *testing.T, c *testCluster) {
 		c.Coordinators[2].Kill()
 		time.Sleep(5 * time.Second)
-		require.Equal(t, []string{"coordinator " + c.Coordinators[2].Address + " is down"}, c.getVersionReport().ListObstacles())
-		require.ErrorContains(t, c.admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1), c.Coordinators[2].Address)
+		require.Equal(t, []string{"coordinator " + c.Coordinators[2].Address + " is down"},
+			c.getVersionReport().ListObstacles())
+		require.ErrorContains(t, c.admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1),
+			c.Coordinators[2].Address)
 		require.Equal(t, protocol.ClusterVersion0, c.getStatus().ClusterVersion)
 	})
 }
 
 func TestOldVolumeBlocksTheRaiseWhileLiveAndIsRefusedAfterIt(t *testing.T) {
 	runBeforeRaise(t, func(t *testing.T, c *testCluster) {
-		registration := &protocol.RegisterVolume{DiskId: []byte(rand.Text())[:16], Address: "old:1", Name: "old", Weight: 1}
+		registration := &protocol.RegisterVolume{
+			DiskId: []byte(rand.Text())[:16], Address: "old:1", Name: "old", Weight: 1,
+		}
 		registered := callLeader(c, protocol.MethodRegister, registration)
 		heartbeat := &protocol.Heartbeat{
 			ClusterId: registered.ClusterId, VolumeId: registered.Volume.VolumeId, Epoch: registered.Volume.Epoch,
@@ -89,7 +93,8 @@ func TestOldVolumeBlocksTheRaiseWhileLiveAndIsRefusedAfterIt(t *testing.T) {
 		callLeader(c, protocol.MethodHeartbeat, heartbeat)
 		time.Sleep(protocol.HeartbeatInterval)
 		require.Len(t, c.getVersionReport().ListObstacles(), 1)
-		require.ErrorContains(t, c.admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1), "at old:1 supports only")
+		require.ErrorContains(t, c.admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1),
+			"at old:1 supports only")
 
 		time.Sleep(10 * protocol.HeartbeatInterval)
 		c.raiseVersion()

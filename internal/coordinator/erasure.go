@@ -6,7 +6,9 @@ import (
 )
 
 // confirmErasure serves protocol.MethodConfirmErasure from this coordinator's own store (R20).
-func (c *coordinator) confirmErasure(request *protocol.ConfirmErasureRequest) (*protocol.ConfirmErasureResponse, error) {
+func (c *coordinator) confirmErasure(
+	request *protocol.ConfirmErasureRequest,
+) (*protocol.ConfirmErasureResponse, error) {
 	status := c.node.GetStatus()
 	if err := checkClusterID(request.ClusterId, status.ClusterID); err != nil {
 		return nil, err
@@ -31,7 +33,8 @@ func (c *coordinator) checkMayConfirm(request *protocol.ConfirmErasureRequest) e
 	isContained, _ := c.store.CheckMark(request.Mark)
 	switch {
 	case !c.countsInMajority():
-		return protocol.Errorf(protocol.Code_UNAVAILABLE, "coordinator %s is not a verified voter", c.config.AdvertiseAddress)
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "coordinator %s is not a verified voter",
+			c.config.AdvertiseAddress)
 	case !isContained || c.store.GetVolume(request.VolumeId).GetMarkState() != protocol.MarkState_MARK_CONTAINED:
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d has seen changes that the metadata of %s lacks",
 			request.VolumeId, c.config.AdvertiseAddress)

@@ -62,7 +62,8 @@ func (l *leadership) exchangeMarks(heartbeat *protocol.Heartbeat, response *prot
 func (c *coordinator) checkNotRolledBack() error {
 	if count := c.store.CountAheadVolumes(); count >= protocol.RollbackVolumeCount {
 		return protocol.Errorf(protocol.Code_UNAVAILABLE,
-			"the coordinators were rolled back: %d volumes have seen changes that the metadata lacks; see 'zalstore status'",
+			"the coordinators were rolled back: %d volumes have seen changes that the metadata lacks; "+
+				"see 'zalstore status'",
 			count)
 	}
 	return nil

@@ -40,8 +40,8 @@ func (s *Store) GetRequiredPosition(id protocol.VolumeID) (epoch, logPosition ui
 	return position.Epoch, position.LogPosition
 }
 
-// ListErasableReplicas returns those of replicas that are dead, and the entries of the volume's deletion queues that lie
-// in queueRanges.
+// ListErasableReplicas returns those of replicas that are dead, and the entries of the volume's deletion queues that
+// lie in queueRanges.
 func (s *Store) ListErasableReplicas(
 	volumeID protocol.VolumeID, replicas []*protocol.OwnedReplica, queueRanges []*protocol.QueueRange,
 ) ([]protocol.TransactionID, error) {

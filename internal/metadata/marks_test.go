@@ -10,7 +10,8 @@ import (
 )
 
 func (f *fixture) setTermID(id uint64) *protocol.Outcome {
-	return f.apply(&protocol.Command{Operation: &protocol.Command_SetTermId{SetTermId: &protocol.SetTermID{TermId: id}}})
+	operation := &protocol.Command_SetTermId{SetTermId: &protocol.SetTermID{TermId: id}}
+	return f.apply(&protocol.Command{Operation: operation})
 }
 
 func (f *fixture) logMark(id protocol.VolumeID, mark *protocol.Mark) *protocol.Volume {
@@ -85,11 +86,13 @@ func TestOnlyDeadAndQueuedReplicasAreErasable(t *testing.T) {
 	f.applyEntries(f.appendEntry(wrapPrepare(aborted), wrapPrepare(inDoubt), newAbort(aborted.TransactionId)))
 	var replicas []*protocol.OwnedReplica
 	for _, prepare := range []*protocol.Prepare{first, second, live, aborted, inDoubt} {
-		replicas = append(replicas, &protocol.OwnedReplica{TransactionId: prepare.TransactionId, Owner: prepare.Write.Owner})
+		replicas = append(replicas,
+			&protocol.OwnedReplica{TransactionId: prepare.TransactionId, Owner: prepare.Write.Owner})
 	}
 	actual, err := f.ListErasableReplicas(1, replicas, nil)
 	require.NoError(t, err)
-	require.Equal(t, []protocol.TransactionID{aborted.TransactionId}, actual, "queued replicas wait for the grace period")
+	require.Equal(t, []protocol.TransactionID{aborted.TransactionId}, actual,
+		"queued replicas wait for the grace period")
 	actual, err = f.ListErasableReplicas(1, nil, []*protocol.QueueRange{{End: 9}, {Start: 1, End: 9}, {End: 9}})
 	require.NoError(t, err)
 	require.Equal(t, []protocol.TransactionID{second.TransactionId}, actual)

@@ -5,7 +5,8 @@ import "github.com/zalvora/zalstore/internal/rpc"
 // Methods of R20.
 var (
 	// MethodConfirmErasure is a linearizable read that every coordinator serves.
-	MethodConfirmErasure = rpc.NewMethod[ConfirmErasureRequest, ConfirmErasureResponse](24, "ConfirmErasure", rpc.Control)
+	MethodConfirmErasure = rpc.NewMethod[ConfirmErasureRequest, ConfirmErasureResponse](
+		24, "ConfirmErasure", rpc.Control)
 	// MethodDismissVolumes is served by the leader. It ignores the volumes that are not ahead.
 	MethodDismissVolumes = rpc.NewMethod[DismissVolumesRequest, Empty](84, "DismissVolumes", rpc.Control)
 )

@@ -67,7 +67,8 @@ func (v *volume) confirmErasure(
 	if err != nil {
 		unconfirmedCount := len(ids) - len(confirmedIDs)
 		v.metrics.unconfirmedErasures.Add(float64(unconfirmedCount))
-		err = protocol.WithCode(protocol.Code_UNAVAILABLE, fmt.Errorf("%d replicas are kept: %w", unconfirmedCount, err))
+		err = protocol.WithCode(protocol.Code_UNAVAILABLE,
+			fmt.Errorf("%d replicas are kept: %w", unconfirmedCount, err))
 	}
 	return confirmedIDs, err
 }
@@ -108,8 +109,9 @@ func (v *volume) askVoters(
 		case received.err != nil:
 			failures = append(failures, received.err)
 		case index < 0 || answer.ClusterId != current.ClusterID || !slices.Equal(answer.VoterAddresses, history.voters):
-			failures = append(failures, fmt.Errorf("an answer of %s, in cluster %016x with the voters %q, does not count",
-				answer.Address, answer.ClusterId, answer.VoterAddresses))
+			failures = append(failures,
+				fmt.Errorf("an answer of %s, in cluster %016x with the voters %q, does not count",
+					answer.Address, answer.ClusterId, answer.VoterAddresses))
 		case addAnswer(answer):
 			return nil
 		default:

@@ -93,7 +93,9 @@ func TestErasureNeedsAMajorityOfDistinctVoters(t *testing.T) {
 				v.requireReplicaCounts(1, 2)
 
 				c.fabric.Isolate("voter-1")
-				c.withState(func(*coordinatorState) { voters[2].answer.ErasableTransactionIds = []protocol.TransactionID{1, 2, 3} })
+				c.withState(func(*coordinatorState) {
+					voters[2].answer.ErasableTransactionIds = []protocol.TransactionID{1, 2, 3}
+				})
 				require.NoError(t, deleteQueued())
 				require.NoError(t, v.deleteReplicas(testClusterID, 2))
 				time.Sleep(time.Minute)

@@ -15,7 +15,8 @@ var errRemovalConfirmed = errors.New("the volume was removed from the cluster")
 
 // isRemoved compares the disk too, because metadata that was rolled back can give the volume's ID to another one.
 func (v *volume) isRemoved(logged *protocol.Volume) bool {
-	return logged.GetState() == protocol.VolumeState_VOLUME_REMOVED && bytes.Equal(logged.DiskId, v.status.Load().DiskID[:])
+	return logged.GetState() == protocol.VolumeState_VOLUME_REMOVED &&
+		bytes.Equal(logged.DiskId, v.status.Load().DiskID[:])
 }
 
 // confirmRemoval is called when one coordinator says that the volume has been removed. It returns the error that ends

@@ -125,7 +125,9 @@ func (v *volume) resolveReplicas(ctx context.Context, replicas []*protocol.Owned
 	return v.eraseDeadReplicas(ctx, dead)
 }
 
-func (v *volume) requestResolutions(ctx context.Context, replicas []*protocol.OwnedReplica) ([]protocol.Resolution, error) {
+func (v *volume) requestResolutions(
+	ctx context.Context, replicas []*protocol.OwnedReplica,
+) ([]protocol.Resolution, error) {
 	ctx, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
 	defer cancel()
 	current := v.status.Load()
@@ -140,7 +142,9 @@ func (v *volume) requestResolutions(ctx context.Context, replicas []*protocol.Ow
 }
 
 // eraseDeadReplicas has the voters look up the owners of replicas.
-func (v *volume) eraseDeadReplicas(ctx context.Context, replicas []*protocol.OwnedReplica) (erasedCount int, err error) {
+func (v *volume) eraseDeadReplicas(
+	ctx context.Context, replicas []*protocol.OwnedReplica,
+) (erasedCount int, err error) {
 	ids := make([]protocol.TransactionID, len(replicas))
 	for index, replica := range replicas {
 		ids[index] = replica.TransactionId

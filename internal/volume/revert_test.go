@@ -24,7 +24,8 @@ func TestRunningVolumeThatWasRevertedRequestsAnAudit(t *testing.T) {
 			runWithVolume(t, func(t *testing.T, c *fakeCoordinator, v *testVolume) {
 				vote := v.mustStage(1)
 				c.setHeartbeatAdditions(&protocol.HeartbeatResponse{
-					RequiredEpoch: vote.Epoch, RequiredLogPosition: vote.LogPosition, HighestSequence: c.getLastHeartbeat().Sequence,
+					RequiredEpoch: vote.Epoch, RequiredLogPosition: vote.LogPosition,
+					HighestSequence: c.getLastHeartbeat().Sequence,
 				})
 				time.Sleep(time.Minute)
 				require.Equal(t, vote.Epoch, c.getLastHeartbeat().Epoch)
@@ -44,7 +45,9 @@ func TestVolumeRegistersAgainWithALeaderThatHasALowerEpoch(t *testing.T) {
 		c.withState(func(state *coordinatorState) { state.lastRegistration = nil })
 		c.updateVolumes(func(logged *protocol.Volume) { logged.Epoch-- })
 		time.Sleep(2 * protocol.HeartbeatInterval)
-		c.withState(func(state *coordinatorState) { require.EqualValues(t, 2, state.lastRegistration.GetStoredEpoch()) })
+		c.withState(func(state *coordinatorState) {
+			require.EqualValues(t, 2, state.lastRegistration.GetStoredEpoch())
+		})
 		v.mustStage(1)
 	})
 }

@@ -34,7 +34,8 @@ func TestOneCallerErasesNoLiveReplica(t *testing.T) {
 			})
 			for _, ranges := range [][]*protocol.QueueRange{nil, {{End: 50}, {End: 50}}} {
 				_, err = protocol.MethodDeleteReplicas.Call(t.Context(), peer, &protocol.DeleteReplicasRequest{
-					ClusterId: view.ClusterId, VolumeId: route.VolumeId, TransactionIds: page.TransactionIds, QueueRanges: ranges,
+					ClusterId: view.ClusterId, VolumeId: route.VolumeId, TransactionIds: page.TransactionIds,
+					QueueRanges: ranges,
 				})
 				require.ErrorContains(t, err, "no majority confirms the erasure")
 			}
@@ -146,7 +147,8 @@ func TestRemovedVolumeHoldsNoContent(t *testing.T) {
 		require.NoError(t, f.admin.RemoveVolume(t.Context(), volume.ID))
 		time.Sleep(5 * time.Second)
 
-		require.Zero(t, countStoredKeys(), "of %d replicas before the drain, those on the removed disk", volume.ReplicaCount)
+		require.Zero(t, countStoredKeys(), "of %d replicas before the drain, those on the removed disk",
+			volume.ReplicaCount)
 		require.ErrorContains(t, node.Stop(), "was removed from the cluster, and has erased its replicas")
 		require.Zero(t, f.countUnreadableKeys(keys))
 		node.Start()

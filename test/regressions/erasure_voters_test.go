@@ -61,7 +61,8 @@ func TestErasureFollowsAChangeOfVoters(t *testing.T) {
 			require.NoError(t, f.admin.RemoveCoordinator(t.Context(), node.Address))
 			node.Kill()
 			remainingCount := len(keys) - 5
-			require.EqualValues(t, remainingCount*protocol.ReplicaCount*1000, f.deleteAndCountKeptBytes(keys[remainingCount:]))
+			require.EqualValues(t, remainingCount*protocol.ReplicaCount*1000,
+				f.deleteAndCountKeptBytes(keys[remainingCount:]))
 			keys = keys[:remainingCount]
 		}
 	})
@@ -79,7 +80,8 @@ func TestCoordinatorTellsARevertedVolumeHowFarItHasBeen(t *testing.T) {
 			SupportedVersion: protocol.SupportedClusterVersion,
 		}
 		for range 2 {
-			response, err := protocol.MethodHeartbeat.Call(t.Context(), f.admin.RPC.GetPeer(status.LeaderAddress), heartbeat)
+			response, err := protocol.MethodHeartbeat.Call(t.Context(),
+				f.admin.RPC.GetPeer(status.LeaderAddress), heartbeat)
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, response.HighestSequence, uint64(20))
 			require.Equal(t, heartbeat.Epoch, response.RequiredEpoch)

@@ -159,7 +159,8 @@ func TestOneVolumeThatIsAheadStopsOnlyItself(t *testing.T) {
 		status, err := f.admin.GetLeaderStatus(t.Context())
 		require.NoError(t, err)
 		ahead := status.Volumes[0].Volume
-		_, err = protocol.MethodHeartbeat.Call(t.Context(), f.admin.RPC.GetPeer(status.LeaderAddress), &protocol.Heartbeat{
+		leader := f.admin.RPC.GetPeer(status.LeaderAddress)
+		_, err = protocol.MethodHeartbeat.Call(t.Context(), leader, &protocol.Heartbeat{
 			ClusterId: status.ClusterId, VolumeId: ahead.VolumeId, SupportedVersion: protocol.SupportedClusterVersion,
 			Mark: &protocol.Mark{ClusterId: status.ClusterId, TermId: 2, Index: 1},
 		})
@@ -176,6 +177,7 @@ func TestOneVolumeThatIsAheadStopsOnlyItself(t *testing.T) {
 		}
 		time.Sleep(protocol.DefaultDeletionGrace + time.Minute)
 		require.Equal(t, expectedBytes, f.getVolumeReport(f.findVolumeNode(ahead.Name)).LiveBytes)
-		require.EqualValues(t, len(keys)*protocol.ReplicaCount*rollbackKeyBytes, f.getReport().Usage.LiveBytes-expectedBytes)
+		require.EqualValues(t, len(keys)*protocol.ReplicaCount*rollbackKeyBytes,
+			f.getReport().Usage.LiveBytes-expectedBytes)
 	})
 }

@@ -59,7 +59,8 @@ func (c *Client) GetVersionReport(ctx context.Context) (*VersionReport, error) {
 	isGatewayByHost := map[string]bool{}
 	for index, answer := range c.collectVersionReports(ctx, status.Coordinators) {
 		report.Coordinators = append(report.Coordinators, CoordinatorVersion{
-			Address: status.Coordinators[index].Address, IsDown: answer == nil, SupportedVersion: answer.GetSupportedVersion(),
+			Address: status.Coordinators[index].Address, IsDown: answer == nil,
+			SupportedVersion: answer.GetSupportedVersion(),
 		})
 		for _, caller := range answer.GetOldCallers() {
 			isGatewayByHost[caller.Host] = isGatewayByHost[caller.Host] || caller.IsGateway
@@ -105,7 +106,8 @@ func (r *VersionReport) ListObstacles() (obstacles []string) {
 			obstacles = append(obstacles, fmt.Sprintf("coordinator %s is down", coordinator.Address))
 		} else if coordinator.SupportedVersion < r.SupportedVersion {
 			obstacles = append(obstacles,
-				fmt.Sprintf("coordinator %s supports only version %d", coordinator.Address, coordinator.SupportedVersion))
+				fmt.Sprintf("coordinator %s supports only version %d",
+					coordinator.Address, coordinator.SupportedVersion))
 		}
 	}
 	if len(obstacles) > 0 {

@@ -7,7 +7,9 @@ import (
 )
 
 // DismissVolumes serves protocol.MethodDismissVolumes.
-func (s *Service) DismissVolumes(ctx context.Context, request *protocol.DismissVolumesRequest) (*protocol.Empty, error) {
+func (s *Service) DismissVolumes(
+	ctx context.Context, request *protocol.DismissVolumesRequest,
+) (*protocol.Empty, error) {
 	if version := s.Store.GetClusterVersion(); version < protocol.ClusterVersion1 {
 		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"the metadata was rolled back to cluster version %d: run 'zalstore cluster-version raise' first", version)

@@ -37,7 +37,8 @@ func (t EndedTerms) ContainsMark(mark *protocol.Mark, currentTermID, appliedInde
 // endPreviousTerm records the last index of the current term ID if entry begins another term. Waiting for that term's
 // own ID would count its first entries for the old one, although they differ after a rollback.
 func (m *Machine) endPreviousTerm(entry Entry) {
-	if currentTerm, _ := protocol.SplitTransactionID(m.state.Watermark); m.state.TermId == 0 || entry.Term == currentTerm {
+	currentTerm, _ := protocol.SplitTransactionID(m.state.Watermark)
+	if m.state.TermId == 0 || entry.Term == currentTerm {
 		return
 	}
 	term := &metadatapb.Term{Id: m.state.TermId, LastIndex: entry.Index - 1}
