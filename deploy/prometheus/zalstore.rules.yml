@@ -62,6 +62,19 @@ groups:
         annotations:
           summary: Replicas on {{ $labels.instance }} have failed verification.
           action: Repair replaces them. If it recurs, drain the volume and replace its disk.
+      - alert: ZalstoreVolumesAhead
+        expr: max(zalstore_volumes_ahead) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Volumes have seen changes that the metadata lacks, so the coordinators were probably rolled back.
+          action: Restore the newest metadata or, if there is none, run 'zalstore volume dismiss'.
+      - alert: ZalstoreErasuresUnconfirmed
+        expr: sum(increase(zalstore_volume_unconfirmed_erasures_total[5m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: No majority of the coordinators confirms erasures, so disk space is not freed.
+          action: Resolve what 'zalstore status' reports about the coordinators, and check that volumes reach all of them.
       - alert: ZalstoreClusterVersionNotRaised
         expr: max(zalstore_cluster_version) < min(zalstore_cluster_version_supported)
         for: 1h

@@ -54,6 +54,8 @@ func (c *coordinator) registerMetrics() {
 		func() uint64 { return uint64(len(c.liveness.GetSnapshot().Volumes)) })
 	addGauge("zalstore_volumes_refused", "Processes that the leader refuses to register as volumes; 0 on a follower.",
 		c.countRefusedVolumes)
+	addGauge("zalstore_volumes_ahead", "Volumes that have seen changes that the metadata lacks.",
+		c.store.CountAheadVolumes)
 	addGauge("zalstore_volumes_live", "Volumes that send heartbeats to this coordinator and serve reads.",
 		func() uint64 { return uint64(c.liveness.GetSnapshot().ServingCount) })
 	addGauge("zalstore_volumes_writable", "Live volumes that accept new replicas.",

@@ -12,6 +12,8 @@ tests:
       - {series: zalstore_gateway_certificate_expiry_timestamp_seconds, values: 0+0x150}
       - {series: 'up{job="zalstore"}', values: 1+0x150}
       - {series: zalstore_node_ready, values: 1+0x150}
+      - {series: zalstore_volumes_ahead, values: 0+0x150}
+      - {series: zalstore_volume_unconfirmed_erasures_total, values: 0+0x100 9+0x50}
       - {series: zalstore_cluster_version, values: 0+0x20 1+0x130}
       - {series: zalstore_cluster_version_supported, values: 1+0x150}
       - {series: zalstore_raft_is_leader, values: 1+0x150}
@@ -72,6 +74,8 @@ tests:
       - {series: zalstore_volumes_retaining, values: 1+0x150}
       - {series: zalstore_gateway_certificate_expiry_timestamp_seconds, values: 86400+0x150}
       - {series: zalstore_node_ready, values: 0+0x150}
+      - {series: zalstore_volumes_ahead, values: 2+0x150}
+      - {series: zalstore_volume_unconfirmed_erasures_total, values: 0+9x150}
       - {series: zalstore_cluster_version, values: 0+0x150}
       - {series: zalstore_cluster_version_supported, values: 1+0x150}
       - {series: zalstore_raft_is_leader, values: 1+0x100 0+0x50}
@@ -127,6 +131,8 @@ tests:
           - {labels: '{alertname="ZalstoreVolumesInMaintenance"}', value: 1}
           - {labels: '{alertname="ZalstoreRepairStalled"}', value: 1}
           - {labels: '{alertname="ZalstoreReplicasDamaged"}', value: 1}
+          - {labels: '{alertname="ZalstoreVolumesAhead"}', value: 1}
+          - {labels: '{alertname="ZalstoreErasuresUnconfirmed"}', value: 1}
           - {labels: '{alertname="ZalstoreClusterVersionNotRaised"}', value: 1}
           - {labels: '{alertname="ZalstoreNodeDown"}', value: 1}
           - {labels: '{alertname="ZalstoreNoLeader"}', value: 1}
