@@ -167,6 +167,12 @@ groups:
         annotations:
           summary: Most witnesses do not answer, so service stops if a coordinator is down or most restart.
           action: Start the volumes that 'zalstore status' names, or see "Most witnesses are lost" in the manual.
+      - alert: ZalstoreCoordinatorFilesDeleted
+        expr: increase(zalstore_coordinator_restored_files_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Something deleted files of the running coordinator {{ $labels.instance }}, which restored them.
+          action: Stop whatever deletes them. The files of a stopped coordinator would be lost.
       - alert: ZalstoreFrequentElections
         expr: max(delta(zalstore_raft_term[10m]) and zalstore_raft_term offset 10m > 0) > 5
         labels: {severity: warning}

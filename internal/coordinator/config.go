@@ -42,6 +42,8 @@ type Config struct {
 	GetWallTime func() time.Time
 	// InspectStore, if not nil, is called after each change of the metadata and before the next. It is for tests.
 	InspectStore func(*metadata.Store)
+
+	getRestoredFileCount func() uint64
 }
 
 func (c Config) withDefaults() Config {

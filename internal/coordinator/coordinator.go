@@ -70,7 +70,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	return runWithRebuilds(ctx, config)
+	return runWithPinnedFiles(ctx, config, runWithRebuilds)
 }
 
 // runComponents is Run for a locked data directory, up to the first damage that it finds there.

@@ -123,7 +123,7 @@ func (c *coordinator) getRepairStatus() *protocol.RepairStatus {
 }
 
 func (c *coordinator) getActivity(context.Context, *protocol.Empty) (*protocol.Activity, error) {
-	activity := &protocol.Activity{IsReady: c.isReady.Load()}
+	activity := &protocol.Activity{IsReady: c.isReady.Load(), RestoredFileCount: c.config.getRestoredFileCount()}
 	for _, operation := range []string{operationPut, operationLookup, operationMutation} {
 		var metric model.Metric
 		if err := c.durations.WithLabelValues(operation).(prometheus.Metric).Write(&metric); err != nil {

@@ -1215,10 +1215,12 @@ func (x *OldCaller) GetIsGateway() bool {
 type Activity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The coordinator can serve linearizable reads.
-	IsReady       bool                 `protobuf:"varint,1,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
-	Operations    []*OperationActivity `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReady    bool                 `protobuf:"varint,1,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	Operations []*OperationActivity `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
+	// Files that were deleted under the running coordinator and written back.
+	RestoredFileCount uint64 `protobuf:"varint,9,opt,name=restored_file_count,json=restoredFileCount,proto3" json:"restored_file_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Activity) Reset() {
@@ -1263,6 +1265,13 @@ func (x *Activity) GetOperations() []*OperationActivity {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *Activity) GetRestoredFileCount() uint64 {
+	if x != nil {
+		return x.RestoredFileCount
+	}
+	return 0
 }
 
 // OperationActivity is a latency histogram.
@@ -1445,12 +1454,13 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12+\n" +
 	"\x11supported_version\x18\x02 \x01(\rR\x10supportedVersion\x12\x1d\n" +
 	"\n" +
-	"is_gateway\x18\x03 \x01(\bR\tisGateway\"e\n" +
+	"is_gateway\x18\x03 \x01(\bR\tisGateway\"\x95\x01\n" +
 	"\bActivity\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12>\n" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x1e.zalstore.v1.OperationActivityR\n" +
-	"operations\"\xa6\x01\n" +
+	"operations\x12.\n" +
+	"\x13restored_file_count\x18\t \x01(\x04R\x11restoredFileCount\"\xa6\x01\n" +
 	"\x11OperationActivity\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\tR\toperation\x120\n" +
 	"\x14bucket_upper_seconds\x18\x02 \x03(\x01R\x12bucketUpperSeconds\x12+\n" +

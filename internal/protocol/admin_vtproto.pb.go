@@ -383,6 +383,7 @@ func (m *Activity) CloneVT() *Activity {
 	}
 	r := new(Activity)
 	r.IsReady = m.IsReady
+	r.RestoredFileCount = m.RestoredFileCount
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*OperationActivity, len(rhs))
 		for k, v := range rhs {
@@ -988,6 +989,9 @@ func (this *Activity) EqualVT(that *Activity) bool {
 				return false
 			}
 		}
+	}
+	if this.RestoredFileCount != that.RestoredFileCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2121,6 +2125,11 @@ func (m *Activity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoredFileCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredFileCount))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Operations) > 0 {
 		for iNdEx := len(m.Operations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Operations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2636,6 +2645,9 @@ func (m *Activity) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RestoredFileCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoredFileCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5170,6 +5182,25 @@ func (m *Activity) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredFileCount", wireType)
+			}
+			m.RestoredFileCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredFileCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,8 +12,8 @@ import (
 
 const (
 	lockFileName = "LOCK"
-	// roleFileName is a state file that holds the role's name. Its format version is that of the directory layout.
-	roleFileName = "ROLE"
+	// RoleFileName is a state file that holds the role's name. Its format version is that of the directory layout.
+	RoleFileName = "ROLE"
 	// A directory has firstDirectoryVersion plus the highest cluster version that its node has followed (R18).
 	firstDirectoryVersion = 1
 	lastDirectoryVersion  = 2
@@ -26,7 +26,7 @@ func LockDataDirectory(fs vfs.FS, directory, role string) (io.Closer, error) {
 	if directory == "" {
 		return nil, errors.New("data directory is not set")
 	}
-	if _, err := fs.Stat(fs.PathJoin(directory, roleFileName)); errors.Is(err, os.ErrNotExist) {
+	if _, err := fs.Stat(fs.PathJoin(directory, RoleFileName)); errors.Is(err, os.ErrNotExist) {
 		if err := checkMounted(fs, directory); err != nil {
 			return nil, err
 		}
@@ -48,7 +48,7 @@ func LockDataDirectory(fs vfs.FS, directory, role string) (io.Closer, error) {
 
 // ReadRole returns the role to which a data directory belongs.
 func ReadRole(fs vfs.FS, directory string) (string, error) {
-	path := fs.PathJoin(directory, roleFileName)
+	path := fs.PathJoin(directory, RoleFileName)
 	role, _, err := readVersionedStateFile(fs, path, firstDirectoryVersion, lastDirectoryVersion)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		err = fmt.Errorf("%s is not a data directory: %w", directory, err)
@@ -70,7 +70,7 @@ func CheckRole(fs vfs.FS, directory, role string) error {
 func claimRole(fs vfs.FS, directory, role string) error {
 	err := CheckRole(fs, directory, role)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt) {
-		return WriteStateFile(fs, fs.PathJoin(directory, roleFileName), firstDirectoryVersion, []byte(role))
+		return WriteStateFile(fs, fs.PathJoin(directory, RoleFileName), firstDirectoryVersion, []byte(role))
 	}
 	return err
 }
@@ -78,7 +78,7 @@ func claimRole(fs vfs.FS, directory, role string) error {
 // RaiseDirectoryVersion durably gives a locked data directory at least the format version of clusterVersion, after
 // which a release that does not support clusterVersion refuses it.
 func RaiseDirectoryVersion(fs vfs.FS, directory string, clusterVersion uint32) error {
-	path := fs.PathJoin(directory, roleFileName)
+	path := fs.PathJoin(directory, RoleFileName)
 	role, version, err := readVersionedStateFile(fs, path, firstDirectoryVersion, lastDirectoryVersion)
 	switch {
 	case clusterVersion > lastDirectoryVersion-firstDirectoryVersion:

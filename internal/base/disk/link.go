@@ -27,6 +27,11 @@ func NewLink(fs vfs.FS, path string) (Link, error) {
 	return Link{fs: fs, path: path, info: info}, convertMissingFile(path, err)
 }
 
+// NewLinkTo is NewLink for the open file that info describes.
+func NewLinkTo(fs vfs.FS, path string, info vfs.FileInfo) Link {
+	return Link{fs: fs, path: path, info: info}
+}
+
 // Check returns an error that wraps ErrUnlinked unless the path still names the recorded file. Unlike a link count,
 // that also detects a moved directory and a mount over it.
 func (l Link) Check() error {

@@ -18,6 +18,7 @@ tests:
       - {series: zalstore_cluster_version_supported, values: 1+0x150}
       - {series: zalstore_raft_is_leader, values: 1+0x150}
       - {series: zalstore_raft_term, values: 2+0x150}
+      - {series: zalstore_coordinator_restored_files_total, values: 0+0x150}
       - {series: zalstore_metadata_differs, values: 0+0x150}
       - {series: zalstore_metadata_rebuilding, values: 0+0x150}
       - {series: zalstore_metadata_evidence_kept, values: 0+0x150}
@@ -80,6 +81,7 @@ tests:
       - {series: zalstore_cluster_version_supported, values: 1+0x150}
       - {series: zalstore_raft_is_leader, values: 1+0x100 0+0x50}
       - {series: zalstore_raft_term, values: 2+1x150}
+      - {series: zalstore_coordinator_restored_files_total, values: 0+0x100 3+0x50}
       - {series: zalstore_metadata_differs, values: 1+0x150}
       - {series: zalstore_metadata_rebuilding, values: 1+0x150}
       - {series: zalstore_metadata_evidence_kept, values: 1+0x150}
@@ -137,6 +139,7 @@ tests:
           - {labels: '{alertname="ZalstoreNodeDown"}', value: 1}
           - {labels: '{alertname="ZalstoreNoLeader"}', value: 1}
           - {labels: '{alertname="ZalstoreWitnessMajorityLost"}', value: 1}
+          - {labels: '{alertname="ZalstoreCoordinatorFilesDeleted"}', value: 1}
           - {labels: '{alertname="ZalstoreFrequentElections"}', value: 1}
           - {labels: '{alertname="ZalstoreTooFewWritableVolumes"}', value: 1}
           - {labels: '{alertname="ZalstoreVolumesUnreachable"}', value: 1}
