@@ -32,8 +32,11 @@ func (c *coordinator) registerRiskMetrics(factory promauto.Factory) {
 		func(status *protocol.RepairStatus) uint64 { return toGauge(status.IsRecountingSharedChunks) })
 	addGauge("zalstore_repair_mass_outage", "1 while more than 2 volumes and over a third of all are down.",
 		func(status *protocol.RepairStatus) uint64 { return toGauge(status.IsMassOutage) })
-	addGauge("zalstore_repair_deferred_replicas", "Replicas whose repair waits for maintenance or a mass outage to end.",
-		func(status *protocol.RepairStatus) uint64 { return status.DeferredCount })
+	addGauge(
+		"zalstore_repair_deferred_replicas",
+		"Replicas whose repair waits for maintenance or a mass outage to end.",
+		func(status *protocol.RepairStatus) uint64 { return status.DeferredCount },
+	)
 	addGauge("zalstore_volumes_in_maintenance", "Volumes that an operator has exempted from repair.",
 		func(*protocol.RepairStatus) (count uint64) {
 			for _, volume := range c.liveness.GetSnapshot().Volumes {

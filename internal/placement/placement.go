@@ -76,7 +76,11 @@ func (t *Table) SelectInNewDomains(
 }
 
 func (t *Table) selectInRounds(
-	roundCount int, bucket, key string, count int, existing []protocol.VolumeID, isEligible func(protocol.VolumeID) bool,
+	roundCount int,
+	bucket, key string,
+	count int,
+	existing []protocol.VolumeID,
+	isEligible func(protocol.VolumeID) bool,
 ) []protocol.VolumeID {
 	var domainBuffer [2 * protocol.ReplicaCount]int32
 	var rankingBuffer [protocol.ReplicaCount]rankedVolume
@@ -112,7 +116,12 @@ type rankedVolume struct {
 }
 
 // rankDomains fills ranking with the best accepted volume of each of the count best failure domains, best first.
-func (t *Table) rankDomains(ranking []rankedVolume, keyHash uint64, count int, accepts func(*volume) bool) []rankedVolume {
+func (t *Table) rankDomains(
+	ranking []rankedVolume,
+	keyHash uint64,
+	count int,
+	accepts func(*volume) bool,
+) []rankedVolume {
 	cutoff := math.Inf(1)
 	for index := range t.volumes {
 		candidate := &t.volumes[index]

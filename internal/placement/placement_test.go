@@ -16,7 +16,10 @@ import (
 func makeCandidates(volumeCount, domainCount int) []Candidate {
 	var candidates []Candidate
 	for id := 1; id <= volumeCount; id++ {
-		candidates = append(candidates, Candidate{VolumeID: protocol.VolumeID(id), FailureDomain: strconv.Itoa(id % domainCount), Weight: 1})
+		candidates = append(
+			candidates,
+			Candidate{VolumeID: protocol.VolumeID(id), FailureDomain: strconv.Itoa(id % domainCount), Weight: 1},
+		)
 	}
 	return candidates
 }
@@ -79,7 +82,13 @@ func selectSlowly(candidates []Candidate, ranking, existing []protocol.VolumeID,
 	for range count {
 		ranking = slices.DeleteFunc(ranking, func(id protocol.VolumeID) bool { return slices.Contains(held, id) })
 		if len(ranking) > 0 {
-			held = append(held, slices.MinFunc(ranking, func(a, b protocol.VolumeID) int { return countInDomain(a) - countInDomain(b) }))
+			held = append(
+				held,
+				slices.MinFunc(
+					ranking,
+					func(a, b protocol.VolumeID) int { return countInDomain(a) - countInDomain(b) },
+				),
+			)
 		}
 	}
 	return append([]protocol.VolumeID{}, held[len(existing):]...)
@@ -88,7 +97,10 @@ func selectSlowly(candidates []Candidate, ranking, existing []protocol.VolumeID,
 func TestSelectSpreadsOverFailureDomains(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		candidates := makeCandidates(rapid.IntRange(3, 12).Draw(t, "volumeCount"), 100)
-		idGenerator := rapid.Map(rapid.IntRange(1, len(candidates)), func(id int) protocol.VolumeID { return protocol.VolumeID(id) })
+		idGenerator := rapid.Map(
+			rapid.IntRange(1, len(candidates)),
+			func(id int) protocol.VolumeID { return protocol.VolumeID(id) },
+		)
 		ineligible := rapid.SliceOfN(idGenerator, 0, 3).Draw(t, "ineligible")
 		isEligible := func(id protocol.VolumeID) bool { return !slices.Contains(ineligible, id) }
 		existing := rapid.SliceOfNDistinct(idGenerator, 0, 2, rapid.ID).Draw(t, "existing")
@@ -103,7 +115,11 @@ func TestSelectSpreadsOverFailureDomains(t *testing.T) {
 		for keyNumber := range 50 {
 			key := strconv.Itoa(keyNumber)
 			ranking := withoutDomains.Select("photos", key, len(candidates), nil, isEligible)
-			require.Equal(t, selectSlowly(candidates, ranking, existing, count), table.Select("photos", key, count, existing, isEligible))
+			require.Equal(
+				t,
+				selectSlowly(candidates, ranking, existing, count),
+				table.Select("photos", key, count, existing, isEligible),
+			)
 		}
 	})
 }

@@ -43,6 +43,7 @@ func TestTimeoutOrder(t *testing.T) {
 		{3 * HeartbeatInterval, HeartbeatTimeout, "a follower, which gets every second heartbeat, tolerates a late one"},
 		{VolumeDrainDuration, HeartbeatTimeout, "a stopping volume closes its connections before it counts as silent"},
 		{HeartbeatTimeout, WitnessDownTimeout, "a flap does not change the witnesses"},
+		{HungDiskTimeout, DefaultVolumeLostTimeout, "a hung disk is repaired nearly as soon as a dead one"},
 		{WitnessDownTimeout, DefaultVolumeLostTimeout, "a witness is replaced before repair loads the cluster"},
 
 		{UnavailableTimeout, BaseRequestTimeout, "a mutation can still apply at its last retry"},

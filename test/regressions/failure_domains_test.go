@@ -98,7 +98,12 @@ func TestLossOfOneMachineAfterOutageOfTwoLosesNoKey(t *testing.T) {
 		keys := f.putKeys("photo/", 100, 1000)
 		killNodes(f.cluster.Volumes[volumesPerMachine:])
 		time.Sleep(protocol.DefaultVolumeLostTimeout + time.Minute)
-		require.Equal(t, [4]int{2: len(keys)}, f.countKeysByDomainCount(keys), "each key gets a second readable replica")
+		require.Equal(
+			t,
+			[4]int{2: len(keys)},
+			f.countKeysByDomainCount(keys),
+			"each key gets a second readable replica",
+		)
 		require.ErrorContains(t, f.tryPut("new"), "in 1 of 3 failure domains")
 
 		f.startVolumes(f.cluster.Volumes[volumesPerMachine:])

@@ -82,7 +82,11 @@ func TestVolumeThatOnlyTheLeaderMissesIsNotLost(t *testing.T) {
 		}
 		time.Sleep(protocol.DefaultVolumeLostTimeout + time.Minute)
 		report := f.getReport()
-		require.Equal(t, map[operator.State]int{operator.StateWritable: 5, operator.StateDown: 1}, report.CountVolumes())
+		require.Equal(
+			t,
+			map[operator.State]int{operator.StateWritable: 5, operator.StateDown: 1},
+			report.CountVolumes(),
+		)
 		require.Zero(t, report.Repair.CopiedCount)
 		require.Equal(t, term, report.Term)
 	})
@@ -152,7 +156,11 @@ func TestMaintenanceDefersRepairAcrossElectionsUntilItEnds(t *testing.T) {
 		others := []*clustertest.Node{f.cluster.Volumes[volumesPerMachine], f.cluster.Volumes[2*volumesPerMachine]}
 		preview, err = f.admin.PreviewMaintenance(t.Context(), f.listVolumeIDs(others))
 		require.NoError(t, err)
-		require.Equal(t, newChunkCounts(f.countKeysByReplicasOutside(keys, slices.Concat(machine, others))), preview.Chunks)
+		require.Equal(
+			t,
+			newChunkCounts(f.countKeysByReplicasOutside(keys, slices.Concat(machine, others))),
+			preview.Chunks,
+		)
 		require.Positive(t, preview.Chunks.UnreadableCount)
 
 		killNodes(machine)

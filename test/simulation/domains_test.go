@@ -63,7 +63,12 @@ func (d *domainChecker) inspectStore(store *metadata.Store, hasNamedDomains bool
 		return
 	}
 	// An injected disk fault may fail the scan.
-	if found, _ := findChunkInFewerDomains(context.Background(), store, 2); found != nil && !d.wasOneDomainPermitted.Load() {
+	if found, _ := findChunkInFewerDomains(
+		context.Background(),
+		store,
+		2,
+	); found != nil &&
+		!d.wasOneDomainPermitted.Load() {
 		d.trace.reportViolation("%w", found)
 	}
 	d.trace.countEvent("checked failure domains", 1)
@@ -103,15 +108,26 @@ func TestOutagesOfDomainsDuringChangesOfMembership(t *testing.T) {
 			random := newGenerator(seed)
 			settings := generateSettings(random)
 			settings.CoordinatorCount, settings.VolumeCount, settings.FailureDomainCount = 3, 9, 3
-			settings.VolumeLostTimeout, settings.LargeWriteInterval, settings.HasFaultyFormation = 3*time.Second, 0, false
+			settings.VolumeLostTimeout = 3 * time.Second
+			settings.LargeWriteInterval, settings.HasFaultyFormation = 0, false
 			schedule := func(name string, inject func(*fault), offset, duration time.Duration) scheduledFault {
 				return scheduledFault{faultKind{name: name, inject: inject}, offset, duration, random.Uint64()}
 			}
 			faults := []scheduledFault{
-				schedule("outage of two domains", func(f *fault) { f.holdDomainOutage(true) }, 4*time.Second, 10*time.Second),
+				schedule(
+					"outage of two domains",
+					func(f *fault) { f.holdDomainOutage(true) },
+					4*time.Second,
+					10*time.Second,
+				),
 				schedule("coordinator replacement", (*fault).replaceCoordinator, 9*time.Second, time.Second),
 				schedule("volume retirement", (*fault).retireVolume, 13*time.Second, time.Second),
-				schedule("outage of one domain", func(f *fault) { f.holdDomainOutage(false) }, 18*time.Second, 8*time.Second),
+				schedule(
+					"outage of one domain",
+					func(f *fault) { f.holdDomainOutage(false) },
+					18*time.Second,
+					8*time.Second,
+				),
 			}
 			rounds := []round{{duration: 28 * time.Second, faults: faults}}
 

@@ -41,7 +41,10 @@ func (c *Client) ListDomainVolumes(ctx context.Context, domain string) (volumes 
 		return nil, err
 	}
 	for _, volumeStatus := range status.Volumes {
-		if volume := NewVolumeReport(volumeStatus); strings.EqualFold(volume.FailureDomain, domain) && !volume.IsRetired() {
+		if volume := NewVolumeReport(
+			volumeStatus,
+		); strings.EqualFold(volume.FailureDomain, domain) &&
+			!volume.IsRetired() {
 			volumes = append(volumes, volume)
 		}
 	}

@@ -50,7 +50,11 @@ func (s *Service) checkDrain(id protocol.VolumeID) error {
 func (s *Service) RemoveVolume(ctx context.Context, request *protocol.RemoveVolumeRequest) (*protocol.Volume, error) {
 	return s.changeVolumeState(ctx, request.VolumeId, func(volume *protocol.Volume) (protocol.VolumeState, error) {
 		if volume.State == protocol.VolumeState_VOLUME_ACTIVE {
-			return 0, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "volume %d is active: drain it first", volume.VolumeId)
+			return 0, protocol.Errorf(
+				protocol.Code_INVALID_ARGUMENT,
+				"volume %d is active: drain it first",
+				volume.VolumeId,
+			)
 		}
 		return protocol.VolumeState_VOLUME_REMOVED, nil
 	})

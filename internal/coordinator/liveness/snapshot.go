@@ -57,9 +57,17 @@ func NewSnapshot(volumes []*Volume) *Snapshot {
 	routesHash := xxh3.New()
 	for index, volume := range volumes {
 		descriptions[index] = volume.Volume
-		volume.Route = &protocol.VolumeRoute{VolumeId: volume.VolumeId, Address: volume.Address, IsLive: volume.IsServing}
+		volume.Route = &protocol.VolumeRoute{
+			VolumeId: volume.VolumeId,
+			Address:  volume.Address,
+			IsLive:   volume.IsServing,
+		}
 		_, _ = fmt.Fprintln(routesHash, volume.VolumeId, volume.Address, volume.IsServing)
-		candidates[index] = placement.Candidate{VolumeID: volume.VolumeId, FailureDomain: volume.FailureDomain, Weight: volume.Weight}
+		candidates[index] = placement.Candidate{
+			VolumeID:      volume.VolumeId,
+			FailureDomain: volume.FailureDomain,
+			Weight:        volume.Weight,
+		}
 		snapshot.volumeByID[volume.VolumeId] = volume
 		snapshot.Routes = append(snapshot.Routes, volume.Route)
 		if volume.IsServing {

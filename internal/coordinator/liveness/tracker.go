@@ -198,7 +198,15 @@ func (t *Tracker) updateHealth(volume *protocol.Volume) (hasChanged bool) {
 	previous := history.health
 	history.updateHealth(volume)
 	if history.health.IsLive != previous.IsLive {
-		t.logger.Info("volume liveness changed", "volume_id", volume.VolumeId, "name", volume.Name, "is_live", history.health.IsLive)
+		t.logger.Info(
+			"volume liveness changed",
+			"volume_id",
+			volume.VolumeId,
+			"name",
+			volume.Name,
+			"is_live",
+			history.health.IsLive,
+		)
 	}
 	return history.health != previous
 }

@@ -61,7 +61,11 @@ func TestRecoveryDelayDoublesWithEachFlapAndIsForgotten(t *testing.T) {
 		t.Helper()
 		runTicks(tracker, protocol.HeartbeatTimeout, 1)
 		runTicks(tracker, expected, 1, 2)
-		require.Equal(t, Health{IsLive: true, IsServing: true, IsWritable: true}, tracker.GetSnapshot().GetVolume(2).Health)
+		require.Equal(
+			t,
+			Health{IsLive: true, IsServing: true, IsWritable: true},
+			tracker.GetSnapshot().GetVolume(2).Health,
+		)
 		runTicks(tracker, tickInterval, 1, 2)
 		require.True(t, tracker.GetSnapshot().GetVolume(2).IsPreferred)
 	}

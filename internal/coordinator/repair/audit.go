@@ -143,7 +143,10 @@ func (a *volumeAudit) checkBatch(ctx context.Context, batch auditBatch) error {
 	for _, id := range response.DamagedTransactionIds {
 		mark.Replicas = append(mark.Replicas, &protocol.OwnedReplica{TransactionId: id, Owner: batch[id]})
 	}
-	_, err = a.config.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_MarkDamaged{MarkDamaged: mark}})
+	_, err = a.config.Proposer.Apply(
+		ctx,
+		&protocol.Command{Operation: &protocol.Command_MarkDamaged{MarkDamaged: mark}},
+	)
 	return err
 }
 

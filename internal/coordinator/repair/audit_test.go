@@ -25,12 +25,15 @@ func (s *slowStore) auditWithOutage(outageDuration time.Duration) {
 	listener, err := host.Listen(volume.Address)
 	require.NoError(s.t, err)
 	getFirstCallTime := sync.OnceValue(time.Now)
-	protocol.MethodCheckReplicas.Handle(server, func(context.Context, *protocol.CheckReplicasRequest) (*protocol.CheckReplicasResponse, error) {
-		if time.Since(getFirstCallTime()) < outageDuration {
-			return nil, errors.New("injected outage")
-		}
-		return &protocol.CheckReplicasResponse{Epoch: volume.Epoch}, nil
-	})
+	protocol.MethodCheckReplicas.Handle(
+		server,
+		func(context.Context, *protocol.CheckReplicasRequest) (*protocol.CheckReplicasResponse, error) {
+			if time.Since(getFirstCallTime()) < outageDuration {
+				return nil, errors.New("injected outage")
+			}
+			return &protocol.CheckReplicasResponse{Epoch: volume.Epoch}, nil
+		},
+	)
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(s.t.Context(), listener) })
 	s.t.Cleanup(serving.Wait)

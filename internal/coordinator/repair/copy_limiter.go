@@ -23,7 +23,8 @@ const (
 // copyLimiter gives copies the capacity of Apply that clients leave unused (journal/repair-pacing.md).
 type copyLimiter struct {
 	getCongestion func() float64
-	// reservationLock lets one caller at a time reserve tokens, so that a change of the rate affects all that are waiting.
+	// reservationLock lets one caller at a time reserve tokens, so that a change of the rate affects all that are
+	// waiting.
 	reservationLock *semaphore.Weighted
 	limiter         *rate.Limiter
 }
@@ -43,7 +44,8 @@ func (l *copyLimiter) admitCopies(ctx context.Context, copyCount int) error {
 	}
 	defer l.reservationLock.Release(1)
 	// A rate that is not reached is untested, so it does not rise.
-	if headroom := metadata.TargetCongestion - l.getCongestion(); headroom < 0 || l.limiter.Tokens() < float64(copyCount) {
+	if headroom := metadata.TargetCongestion - l.getCongestion(); headroom < 0 ||
+		l.limiter.Tokens() < float64(copyCount) {
 		copiesPerSecond := float64(l.limiter.Limit())
 		seconds := float64(copyCount) / copiesPerSecond
 		l.limiter.SetLimit(rate.Limit(max(copiesPerSecond*math.Exp(copyRateGain*headroom*seconds), minCopiesPerSecond)))

@@ -27,7 +27,12 @@ func TestCopyLimiterFollowsSpareCapacity(t *testing.T) {
 		})
 		for _, spareCopiesPerSecond = range []float64{50_000, 10_000, 0, 20_000} {
 			countAdmittedCopies(t, p, 4*time.Second)
-			require.InEpsilon(t, max(spareCopiesPerSecond, minCopiesPerSecond), countAdmittedCopies(t, p, time.Second), 0.05)
+			require.InEpsilon(
+				t,
+				max(spareCopiesPerSecond, minCopiesPerSecond),
+				countAdmittedCopies(t, p, time.Second),
+				0.05,
+			)
 		}
 	})
 }

@@ -99,10 +99,14 @@ func (c *Counter) countChunks() *protocol.ChunkCounts {
 		scanned, isComplete = last.countOverlap(current.unreadableIDs), last.covers(current.unreadableIDs)
 		isComplete = isComplete && !last.isOverflowed
 		running := c.runningScan.Load().countOverlap(current.unreadableIDs)
-		scanned = overlap{max(scanned.twoOrMoreCount, running.twoOrMoreCount), max(scanned.threeCount, running.threeCount)}
+		scanned = overlap{
+			max(scanned.twoOrMoreCount, running.twoOrMoreCount),
+			max(scanned.threeCount, running.threeCount),
+		}
 	}
 	if current.damagedCount > 0 {
-		if last := c.lastDamagePass.Load(); last != nil && maps.Equal(last.initial.unreadableIDs, current.unreadableIDs) {
+		if last := c.lastDamagePass.Load(); last != nil &&
+			maps.Equal(last.initial.unreadableIDs, current.unreadableIDs) {
 			damage = last.overlap
 		} else {
 			isComplete = false
@@ -150,7 +154,8 @@ func (c *Counter) repeatScan(ctx context.Context) {
 			c.lastScan.Store(nil) // Puts will outdate it.
 			return
 		}
-		if !isStable || last.isValidFor(current) || last.covers(current.unreadableIDs) && startTime.Before(nextScanTime) {
+		if !isStable || last.isValidFor(current) ||
+			last.covers(current.unreadableIDs) && startTime.Before(nextScanTime) {
 			return
 		}
 		c.runScan(ctx, current)

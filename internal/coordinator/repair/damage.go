@@ -19,7 +19,8 @@ const (
 func (c *copier) runDamagePass(ctx context.Context) (hasProgressed bool) {
 	return c.runPipeline(ctx, "damaged", func(submit submitFunc) error {
 		return visitDamaged(ctx, c.config.Store, func(damaged metadata.DamagedReplica, chunk *protocol.Chunk) error {
-			isBacklogLarge := c.config.Store.CountDamaged()*minCopyCostBytes/maxInPlaceSeconds > c.throttle.bytesPerSecond
+			backlogBytes := c.config.Store.CountDamaged() * minCopyCostBytes
+			isBacklogLarge := backlogBytes/maxInPlaceSeconds > c.throttle.bytesPerSecond
 			submit(damaged.Owner, chunk, planReplacement(damaged.Replica, isBacklogLarge))
 			return nil
 		})
@@ -27,7 +28,11 @@ func (c *copier) runDamagePass(ctx context.Context) (hasProgressed bool) {
 }
 
 // visitDamaged skips a replica whose row is removed meanwhile.
-func visitDamaged(ctx context.Context, store *metadata.Store, visit func(metadata.DamagedReplica, *protocol.Chunk) error) error {
+func visitDamaged(
+	ctx context.Context,
+	store *metadata.Store,
+	visit func(metadata.DamagedReplica, *protocol.Chunk) error,
+) error {
 	var startAfter *protocol.Replica
 	for ctx.Err() == nil {
 		page, err := store.ListDamaged(startAfter, damagePageSize)

@@ -14,8 +14,8 @@ import (
 
 const (
 	deletionInterval = time.Second
-	// Applying DeletionsDone deletes two rows per replica, which delays the puts behind it. Batches are therefore small,
-	// and the volumes are served round-robin in deletionGroupCount groups.
+	// Applying DeletionsDone deletes two rows per replica, which delays the puts behind it. Batches are therefore
+	// small, and the volumes are served round-robin in deletionGroupCount groups.
 	deletionBatchSize  = 1024
 	deletionGroupCount = 20
 	// batchCallTimeout bounds a call that makes a volume delete or check one batch of replicas.
@@ -47,7 +47,13 @@ func (m *Manager) deliverDeletions(ctx context.Context) {
 			}
 			running.Go(func() {
 				defer delivery.isRunning.Store(false)
-				m.logFailure(ctx, m.deliverVolumeDeletions(ctx, volume, delivery), "deletions were not delivered", "volume_id", volume.VolumeId)
+				m.logFailure(
+					ctx,
+					m.deliverVolumeDeletions(ctx, volume, delivery),
+					"deletions were not delivered",
+					"volume_id",
+					volume.VolumeId,
+				)
 			})
 		}
 	})
@@ -62,9 +68,18 @@ func (m *Manager) canDelete(volume *liveness.Volume) bool {
 
 // deliverVolumeDeletions sends at least one request per epoch, even an empty one. Its queue positions tell the volume
 // whether it has restarted on a disk that lacks confirmed deletions.
-func (m *Manager) deliverVolumeDeletions(ctx context.Context, volume *liveness.Volume, delivery *deletionDelivery) error {
+func (m *Manager) deliverVolumeDeletions(
+	ctx context.Context,
+	volume *liveness.Volume,
+	delivery *deletionDelivery,
+) error {
 	for {
-		due, err := m.config.Store.ListDueDeletions(volume.VolumeId, m.config.Proposer.GetLogTime(), m.config.DeletionGrace, deletionBatchSize)
+		due, err := m.config.Store.ListDueDeletions(
+			volume.VolumeId,
+			m.config.Proposer.GetLogTime(),
+			m.config.DeletionGrace,
+			deletionBatchSize,
+		)
 		dueCount := len(due.TransactionIDs)
 		if err != nil || dueCount == 0 && delivery.confirmedEpoch == volume.Epoch {
 			return err
@@ -76,7 +91,10 @@ func (m *Manager) deliverVolumeDeletions(ctx context.Context, volume *liveness.V
 			return nil
 		}
 		done := &protocol.DeletionsDone{VolumeId: volume.VolumeId, Cursor: due.Cursor}
-		_, err = m.config.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_DeletionsDone{DeletionsDone: done}})
+		_, err = m.config.Proposer.Apply(
+			ctx,
+			&protocol.Command{Operation: &protocol.Command_DeletionsDone{DeletionsDone: done}},
+		)
 		if err != nil || dueCount < deletionBatchSize {
 			return err
 		}
@@ -86,8 +104,15 @@ func (m *Manager) deliverVolumeDeletions(ctx context.Context, volume *liveness.V
 func (m *Manager) deleteReplicas(ctx context.Context, volume *liveness.Volume, due metadata.DueDeletions) error {
 	ctx, cancel := context.WithTimeout(ctx, batchCallTimeout)
 	defer cancel()
-	_, err := protocol.MethodDeleteReplicas.Call(ctx, m.config.Client.GetPeer(volume.Address), &protocol.DeleteReplicasRequest{
-		ClusterId: m.config.ClusterID, VolumeId: volume.VolumeId, TransactionIds: due.TransactionIDs, QueueRanges: due.QueueRanges,
-	})
+	_, err := protocol.MethodDeleteReplicas.Call(
+		ctx,
+		m.config.Client.GetPeer(volume.Address),
+		&protocol.DeleteReplicasRequest{
+			ClusterId:      m.config.ClusterID,
+			VolumeId:       volume.VolumeId,
+			TransactionIds: due.TransactionIDs,
+			QueueRanges:    due.QueueRanges,
+		},
+	)
 	return err
 }

@@ -47,32 +47,62 @@ func runWithSlowStore(t *testing.T, test func(*testing.T, *slowStore)) {
 			return nil
 		})
 		startTime := time.Now()
-		require.NoError(t, store.ScanChunks(t.Context(), getScanParallelism(), func(protocol.VolumeID) bool { return false }, nil))
+		require.NoError(
+			t,
+			store.ScanChunks(t.Context(), getScanParallelism(), func(protocol.VolumeID) bool { return false }, nil),
+		)
 		s.scanDuration = time.Since(startTime)
 		test(t, s)
 	})
 }
 
 func newRegistration(id protocol.VolumeID, requestsAudit bool) *protocol.Command {
-	registration := &protocol.RegisterVolume{DiskId: []byte{byte(id)}, Address: fmt.Sprint("volume-", id), RequestsAudit: requestsAudit}
+	registration := &protocol.RegisterVolume{
+		DiskId:        []byte{byte(id)},
+		Address:       fmt.Sprint("volume-", id),
+		RequestsAudit: requestsAudit,
+	}
 	return &protocol.Command{Operation: &protocol.Command_RegisterVolume{RegisterVolume: registration}}
 }
 
 func (s *slowStore) putChunks(chunkCount uint64) {
 	newRequest := func(number uint64) *protocol.Request { return &protocol.Request{Id: fmt.Appendf(nil, "%016d", number)} }
-	creation := &protocol.Mutation{Request: newRequest(0), Operation: &protocol.Mutation_CreateBucket{CreateBucket: &protocol.CreateBucket{Bucket: "photos"}}}
+	creation := &protocol.Mutation{
+		Request:   newRequest(0),
+		Operation: &protocol.Mutation_CreateBucket{CreateBucket: &protocol.CreateBucket{Bucket: "photos"}},
+	}
 	commands := []*protocol.Command{{Operation: &protocol.Command_Mutation{Mutation: creation}}}
 	volumeIDs := []protocol.VolumeID{1, 2, 3}
 	var votes []*protocol.Vote
 	for _, id := range volumeIDs {
-		commands, votes = append(commands, newRegistration(id, false)), append(votes, &protocol.Vote{VolumeId: id, Epoch: 1})
+		commands, votes = append(
+			commands,
+			newRegistration(id, false),
+		), append(
+			votes,
+			&protocol.Vote{VolumeId: id, Epoch: 1},
+		)
 	}
 	for number := uint64(1); number <= chunkCount; number++ {
 		id, request := protocol.NewTransactionID(1, number), newRequest(number)
-		write := &protocol.ChunkWrite{Request: request, Owner: &protocol.Owner{Bucket: "photos", Key: fmt.Sprint(number)}, Size: 1}
-		commands = append(commands,
-			&protocol.Command{Operation: &protocol.Command_Prepare{Prepare: &protocol.Prepare{TransactionId: id, Write: write, VolumeIds: volumeIDs}}},
-			&protocol.Command{Operation: &protocol.Command_Commit{Commit: &protocol.Commit{TransactionId: id, Votes: votes, Request: request}}})
+		write := &protocol.ChunkWrite{
+			Request: request,
+			Owner:   &protocol.Owner{Bucket: "photos", Key: fmt.Sprint(number)},
+			Size:    1,
+		}
+		commands = append(
+			commands,
+			&protocol.Command{
+				Operation: &protocol.Command_Prepare{
+					Prepare: &protocol.Prepare{TransactionId: id, Write: write, VolumeIds: volumeIDs},
+				},
+			},
+			&protocol.Command{
+				Operation: &protocol.Command_Commit{
+					Commit: &protocol.Commit{TransactionId: id, Votes: votes, Request: request},
+				},
+			},
+		)
 	}
 	s.applyCommands(commands...)
 	require.Equal(s.t, chunkCount, s.GetReplicaCount(1))
@@ -91,7 +121,10 @@ func (s *slowStore) applyCommands(commands ...*protocol.Command) {
 
 func (s *slowStore) applyEntry(commands ...[]byte) ([]any, error) {
 	index := s.GetAppliedState().Index + 1
-	return s.StartApply([]consensus.Entry{{Index: index, Term: 1, Commands: commands}}, consensus.AppliedState{Index: index, Term: 1})()
+	return s.StartApply(
+		[]consensus.Entry{{Index: index, Term: 1, Commands: commands}},
+		consensus.AppliedState{Index: index, Term: 1},
+	)()
 }
 
 func (s *slowStore) Propose(_ uint64, command []byte, proposal consensus.Proposal) error {

@@ -30,7 +30,13 @@ func (m *Manager) declareLostVolumes(ctx context.Context) {
 			confirmationStartTimes[volume.VolumeId] = startTime
 			isOverdue := m.config.Liveness.GetDowntime(volume.VolumeId) >= m.config.VolumeLostTimeout
 			if isOverdue && time.Since(startTime) >= confirmationDuration {
-				m.logFailure(ctx, m.declareLost(ctx, volume), "volume was not declared lost", "volume_id", volume.VolumeId)
+				m.logFailure(
+					ctx,
+					m.declareLost(ctx, volume),
+					"volume was not declared lost",
+					"volume_id",
+					volume.VolumeId,
+				)
 			}
 		}
 	})
@@ -41,7 +47,8 @@ func (m *Manager) listConfirmedDown(ctx context.Context) []*liveness.Volume {
 	var candidates []*liveness.Volume
 	for _, volume := range m.config.Liveness.GetSnapshot().Volumes {
 		isActiveAndDown := volume.State == protocol.VolumeState_VOLUME_ACTIVE && !volume.IsLive
-		if isActiveAndDown && m.config.Liveness.GetDowntime(volume.VolumeId)+confirmationDuration >= m.config.VolumeLostTimeout {
+		if isActiveAndDown &&
+			m.config.Liveness.GetDowntime(volume.VolumeId)+confirmationDuration >= m.config.VolumeLostTimeout {
 			candidates = append(candidates, volume)
 		}
 	}

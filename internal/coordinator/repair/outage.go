@@ -10,7 +10,11 @@ import (
 type volumeSet = map[protocol.VolumeID]bool
 
 // selectOccupied returns the volumes that hold replicas and that isSelected accepts.
-func selectOccupied(store *metadata.Store, volumes *liveness.Snapshot, isSelected func(*liveness.Volume) bool) volumeSet {
+func selectOccupied(
+	store *metadata.Store,
+	volumes *liveness.Snapshot,
+	isSelected func(*liveness.Volume) bool,
+) volumeSet {
 	ids := volumeSet{}
 	for _, volume := range volumes.Volumes {
 		if isSelected(volume) && store.GetReplicaCount(volume.VolumeId) > 0 {
@@ -38,8 +42,8 @@ func countDomains(volumes *liveness.Snapshot, ids volumeSet) int {
 }
 
 // isMassOutage reports whether more than 2 volumes and over a third of all are down (R22). Such an outage is likely to
-// end with the disks intact, and copying everything would fill the remaining volumes. A volume that is not expected back
-// does not count: one that is draining, replaced, or lost and already repaired.
+// end with the disks intact, and copying everything would fill the remaining volumes. A volume that is not expected
+// back does not count: one that is draining, replaced, or lost and already repaired.
 func isMassOutage(volumes *liveness.Snapshot, getReplicaCount func(protocol.VolumeID) uint64) bool {
 	totalCount, downCount := 0, 0
 	for _, volume := range volumes.Volumes {

@@ -30,9 +30,11 @@ func TestMassOutageCountsOnlyVolumesThatAreExpectedBack(t *testing.T) {
 
 func TestSeparationCopiesOnlyToGainADomain(t *testing.T) {
 	chunk := newChunk(1, 2, 3)
+	first := move{replica: chunk.Replicas[0], destinationID: 4}
+	third := move{replica: chunk.Replicas[2], destinationID: 4}
 	for volumes, expected := range map[string][]move{
-		"a b a c":        {{replica: chunk.Replicas[2], destinationID: 4}, {replica: chunk.Replicas[0], destinationID: 4}},
-		"a:down b a c":   {{replica: chunk.Replicas[0], destinationID: 4}, {replica: chunk.Replicas[2], destinationID: 4}},
+		"a b a c":        {third, first},
+		"a:down b a c":   {first, third},
 		"a b a c:full b": nil,
 		"a b:lost a c":   nil,
 		"a b c d":        nil,
@@ -45,6 +47,11 @@ func TestDestinationKeepsReplicasThatAreNotLostInTwoDomains(t *testing.T) {
 	chunk := newChunk(1, 2, 3)
 	step := move{replica: chunk.Replicas[1]}
 	require.Nil(t, selectDestination(livenesstest.ParseSnapshot("a b:draining c:lost a"), testOwner, chunk, step))
-	destination := selectDestination(livenesstest.ParseSnapshot("a b:draining c:lost a a a a c"), testOwner, chunk, step)
+	destination := selectDestination(
+		livenesstest.ParseSnapshot("a b:draining c:lost a a a a c"),
+		testOwner,
+		chunk,
+		step,
+	)
 	require.EqualValues(t, 8, destination.VolumeId)
 }

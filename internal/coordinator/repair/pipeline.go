@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// pipelineDepth is the number of chunks that one pass moves at a time. It sustains 34,000 copies per second at 240 ms
-	// per copy, and it bounds memory, because a scan waits while the pipeline is full.
+	// pipelineDepth is the number of chunks that one pass moves at a time. It sustains 34,000 copies per second at 240
+	// ms per copy, and it bounds memory, because a scan waits while the pipeline is full.
 	pipelineDepth = 8192
 	// A batch of copies to one volume starts when its cost reaches fullBatchCostBytes, or after maxBatchDelay.
 	fullBatchCostBytes = 32 * minCopyCostBytes
@@ -200,7 +200,10 @@ func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
 		job := batch.copies[index]
 		if task.volumes != volumes {
 			task = p.planTask(task.owner, task.chunk, task.plan)
-			isPlanned := slices.ContainsFunc(task.moves, func(step move) bool { return step.replica.EqualVT(job.Replaces) })
+			isPlanned := slices.ContainsFunc(
+				task.moves,
+				func(step move) bool { return step.replica.EqualVT(job.Replaces) },
+			)
 			if !isPlanned || !canCopyTo(volumes, task.chunk, job.Replaces, batch.destinationID) {
 				p.startTask(ctx, task)
 				continue

@@ -37,7 +37,12 @@ func TestDestinationKeepsVolumesAndFailureDomainsDistinct(t *testing.T) {
 	chunk := newChunk(1, 2, 3)
 	step := move{replica: chunk.Replicas[2]}
 	for volumes, expectedID := range map[string]protocol.VolumeID{"a b c:lost a b c": 6, "a b c:lost a": 4, "a b c": 3} {
-		require.Equal(t, expectedID, selectDestination(livenesstest.ParseSnapshot(volumes), testOwner, chunk, step).VolumeId, volumes)
+		require.Equal(
+			t,
+			expectedID,
+			selectDestination(livenesstest.ParseSnapshot(volumes), testOwner, chunk, step).VolumeId,
+			volumes,
+		)
 	}
 	require.Nil(t, selectDestination(livenesstest.ParseSnapshot("a b c:lost d:full"), testOwner, chunk, step))
 }
@@ -48,7 +53,12 @@ func TestOwnVolumeIsAvoidedOnlyIfThatCostsNoFailureDomain(t *testing.T) {
 	for volumes, expectedID := range map[string]protocol.VolumeID{"a b c c": 4, "a b c a d": 5, "a b c a": 3, "a b c": 3} {
 		for index := range 20 {
 			owner := &protocol.Owner{Bucket: "photos", Key: strconv.Itoa(index)}
-			require.Equal(t, expectedID, selectDestination(livenesstest.ParseSnapshot(volumes), owner, chunk, step).VolumeId, volumes)
+			require.Equal(
+				t,
+				expectedID,
+				selectDestination(livenesstest.ParseSnapshot(volumes), owner, chunk, step).VolumeId,
+				volumes,
+			)
 		}
 	}
 }
@@ -72,7 +82,10 @@ func TestRebalanceMovesOnlyToNewVolumesAndWithinFailureDomains(t *testing.T) {
 		require.Empty(t, planRebalance(before, owner, newChunk(volumeIDs...)))
 		for _, step := range planRebalance(after, owner, newChunk(volumeIDs...)) {
 			require.Greater(t, int(step.destinationID), len(before.Volumes))
-			require.True(t, after.GetVolume(step.destinationID).SharesFailureDomain(after.GetVolume(step.replica.VolumeId)))
+			require.True(
+				t,
+				after.GetVolume(step.destinationID).SharesFailureDomain(after.GetVolume(step.replica.VolumeId)),
+			)
 			volumeIDs[slices.Index(volumeIDs, step.replica.VolumeId)] = step.destinationID
 			moveCount++
 		}

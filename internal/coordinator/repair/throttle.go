@@ -37,7 +37,11 @@ type throttle struct {
 }
 
 func newThrottle(bytesPerSecond uint64, getCongestion func() float64) *throttle {
-	return &throttle{bytesPerSecond: bytesPerSecond, copyLimiter: newCopyLimiter(getCongestion), limits: map[protocol.VolumeID]*volumeLimits{}}
+	return &throttle{
+		bytesPerSecond: bytesPerSecond,
+		copyLimiter:    newCopyLimiter(getCongestion),
+		limits:         map[protocol.VolumeID]*volumeLimits{},
+	}
 }
 
 func (t *throttle) getLimits(id protocol.VolumeID) *volumeLimits {
@@ -60,7 +64,12 @@ func computeCostBytes(job txn.Copy) int {
 }
 
 // runCopies calls run once the limits of the destination, of each copy's first source and of the leader allow copies.
-func (t *throttle) runCopies(ctx context.Context, destinationID protocol.VolumeID, copies []txn.Copy, run func() error) error {
+func (t *throttle) runCopies(
+	ctx context.Context,
+	destinationID protocol.VolumeID,
+	copies []txn.Copy,
+	run func() error,
+) error {
 	destination := t.getLimits(destinationID)
 	var weight int64
 	for _, job := range copies {
@@ -72,7 +81,12 @@ func (t *throttle) runCopies(ctx context.Context, destinationID protocol.VolumeI
 	defer destination.incomingWindow.Release(weight)
 	for _, job := range copies {
 		source := t.getLimits(job.Sources[0].Replica.VolumeId)
-		if err := waitForBytes(ctx, computeCostBytes(job), source.outgoingBytes, destination.incomingBytes); err != nil {
+		if err := waitForBytes(
+			ctx,
+			computeCostBytes(job),
+			source.outgoingBytes,
+			destination.incomingBytes,
+		); err != nil {
 			return err
 		}
 	}

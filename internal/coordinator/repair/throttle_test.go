@@ -31,8 +31,16 @@ func TestThrottleLimitsEachVolume(t *testing.T) {
 				for index := range protocol.VolumeID(copyCount) {
 					copies.Go(func() error {
 						source := &protocol.CopySource{Replica: &protocol.Replica{VolumeId: index % test.sourceCount}}
-						job := txn.Copy{Chunk: &protocol.Chunk{Size: test.sizeBytes}, Sources: []*protocol.CopySource{source}}
-						return limits.runCopies(t.Context(), index%test.destinationCount, []txn.Copy{job}, func() error { return nil })
+						job := txn.Copy{
+							Chunk:   &protocol.Chunk{Size: test.sizeBytes},
+							Sources: []*protocol.CopySource{source},
+						}
+						return limits.runCopies(
+							t.Context(),
+							index%test.destinationCount,
+							[]txn.Copy{job},
+							func() error { return nil },
+						)
 					})
 				}
 				require.NoError(t, copies.Wait())

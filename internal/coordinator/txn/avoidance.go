@@ -75,7 +75,10 @@ func (a avoidance) listIrreplaceable(selectedIDs []protocol.VolumeID) (ids []pro
 	}
 	// A domain with two of the selected volumes is not needed for either.
 	return slices.DeleteFunc(ids, func(id protocol.VolumeID) bool {
-		otherIDs := slices.DeleteFunc(slices.Clone(selectedIDs), func(other protocol.VolumeID) bool { return other == id })
+		otherIDs := slices.DeleteFunc(
+			slices.Clone(selectedIDs),
+			func(other protocol.VolumeID) bool { return other == id },
+		)
 		return a.volumes.Domains.CountSpanned(otherIDs) == a.volumes.Domains.CountSpanned(selectedIDs)
 	})
 }

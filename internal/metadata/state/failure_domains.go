@@ -29,8 +29,15 @@ func (m *Machine) checkPutDomains(prepare *protocol.Prepare) *protocol.Outcome {
 	}
 	domains := m.volumes.getDomains()
 	if count, required := domains.CountSpanned(prepare.VolumeIds), domains.CountRequiredForPut(); count < required {
-		return newAborted(prepare.TransactionId,
-			fmt.Sprintf("volumes %v are in %d failure domain, expected at least %d", prepare.VolumeIds, count, required))
+		return newAborted(
+			prepare.TransactionId,
+			fmt.Sprintf(
+				"volumes %v are in %d failure domain, expected at least %d",
+				prepare.VolumeIds,
+				count,
+				required,
+			),
+		)
 	}
 	return nil
 }
@@ -43,7 +50,11 @@ func (m *Machine) checkCopyDomains(prepare *protocol.Prepare, chunk *schema.Chun
 		return nil
 	}
 	return newAborted(prepare.TransactionId, fmt.Sprintf(
-		"replacing volume %d with %d would leave the chunk on %v in one failure domain", replacedID, destinationID, ids))
+		"replacing volume %d with %d would leave the chunk on %v in one failure domain",
+		replacedID,
+		destinationID,
+		ids,
+	))
 }
 
 // countAddedChunk and countRemovedChunk see every change of the volumes that an owner row names.

@@ -22,7 +22,13 @@ func (m *Machine) checkVolumeTransition(v *volume, next protocol.VolumeState) *p
 	}
 	id, current := v.description.VolumeId, v.description.State
 	if !slices.Contains(previousVolumeStates[next], current) {
-		return newRefusal(protocol.Code_PRECONDITION_FAILED, "volume %d is %s, so it cannot become %s", id, current, next)
+		return newRefusal(
+			protocol.Code_PRECONDITION_FAILED,
+			"volume %d is %s, so it cannot become %s",
+			id,
+			current,
+			next,
+		)
 	}
 	if next != protocol.VolumeState_VOLUME_DRAINING {
 		return nil

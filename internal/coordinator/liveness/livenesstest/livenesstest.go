@@ -17,7 +17,13 @@ func ParseSnapshot(description string) *liveness.Snapshot {
 		domain, condition, _ := strings.Cut(word, ":")
 		id := protocol.VolumeID(index + 1)
 		volume := &liveness.Volume{
-			Volume: &protocol.Volume{VolumeId: id, Address: fmt.Sprintf("volume-%d", id), FailureDomain: domain, Weight: 1, Epoch: 1},
+			Volume: &protocol.Volume{
+				VolumeId:      id,
+				Address:       fmt.Sprintf("volume-%d", id),
+				FailureDomain: domain,
+				Weight:        1,
+				Epoch:         1,
+			},
 		}
 		switch condition {
 		case "":
@@ -27,7 +33,10 @@ func ParseSnapshot(description string) *liveness.Snapshot {
 		case "full":
 			volume.Health = liveness.Health{IsLive: true, IsServing: true}
 		case "draining":
-			volume.Health, volume.State = liveness.Health{IsLive: true, IsServing: true}, protocol.VolumeState_VOLUME_DRAINING
+			volume.Health, volume.State = liveness.Health{
+				IsLive:    true,
+				IsServing: true,
+			}, protocol.VolumeState_VOLUME_DRAINING
 		case "lost":
 			volume.State = protocol.VolumeState_VOLUME_LOST
 		case "down":
