@@ -27,6 +27,18 @@ func loadMarker(fs vfs.FS, directory string, hasSegments bool) (marker, error) {
 	return loaded, disk.RepairMirroredFile(fs, fs.PathJoin(directory, markerFileName), formatVersion, loaded[:])
 }
 
+// restoreMarker writes the marker again if it has been deleted while the store was running.
+func (s *Store) restoreMarker() error {
+	path := s.fs.PathJoin(s.directory, markerFileName)
+	if !disk.IsCopyMissing(s.fs, path) {
+		return nil
+	}
+	if err := s.directoryLink.Check(); err != nil {
+		return err
+	}
+	return disk.RepairMirroredFile(s.fs, path, formatVersion, s.marker[:])
+}
+
 func readMarker(fs vfs.FS, directory string) (marker, error) {
 	contents, err := disk.ReadMirroredFile(fs, fs.PathJoin(directory, markerFileName), formatVersion)
 	if err != nil {

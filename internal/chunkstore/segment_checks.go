@@ -36,5 +36,5 @@ func (s *Store) checkSegments(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	return s.restoreMarker()
 }

@@ -59,6 +59,19 @@ func TestDamageToOneCopyOfAStateFileLosesNeitherIdentityNorRetention(t *testing.
 	}
 }
 
+func TestRunningVolumeRestoresDeletedIdentityAndMarker(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, coordinator *fakeCoordinator, v *testVolume) {
+		v.commitReplica(1)
+		for _, file := range []string{"/identity", "/identity.copy", "/chunks/marker", "/chunks/marker.copy"} {
+			require.NoError(t, v.fs.Remove(dataDirectory+file))
+		}
+		require.NoError(t, disk.SyncDirectory(v.fs, dataDirectory))
+		require.NoError(t, disk.SyncDirectory(v.fs, dataDirectory+"/chunks"))
+		time.Sleep(10 * time.Second)
+		require.NoError(t, coordinator.startVolume(1, v.losePower()).tryRead(1))
+	})
+}
+
 func TestVolumeWithUnlinkedFileReadsAndAcknowledgesNothing(t *testing.T) {
 	for _, path := range []string{firstSegmentPath, dataDirectory + "/LOCK", dataDirectory} {
 		runWithVolume(t, func(t *testing.T, coordinator *fakeCoordinator, v *testVolume) {

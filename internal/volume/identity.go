@@ -46,3 +46,15 @@ func ensureIdentity(fs vfs.FS, directory string) error {
 	_, _ = rand.Read(created.DiskID[:]) // It never fails.
 	return identityFile.write(fs, directory, created)
 }
+
+// restoreIdentity writes the identity of a registered volume again if it has been deleted while the volume was running.
+func (v *volume) restoreIdentity(current identity) {
+	fs, directory := v.config.FS, v.config.DataDirectory
+	if current.VolumeID == 0 || v.hasUnlinkedFiles() ||
+		!disk.IsCopyMissing(fs, fs.PathJoin(directory, identityFile.name)) {
+		return
+	}
+	if err := identityFile.write(fs, directory, current); err != nil && !disk.IsFull(err) {
+		v.logger.Warn("deleted identity was not restored", "error", err)
+	}
+}

@@ -50,3 +50,10 @@ func RepairMirroredFile(fs vfs.FS, path string, formatVersion uint32, content []
 	}
 	return nil
 }
+
+// IsCopyMissing reports whether a copy of a mirrored file has been deleted. It reads neither.
+func IsCopyMissing(fs vfs.FS, path string) bool {
+	_, firstErr := fs.Stat(path)
+	_, secondErr := fs.Stat(path + MirrorSuffix)
+	return errors.Is(errors.Join(firstErr, secondErr), os.ErrNotExist)
+}
