@@ -12,6 +12,8 @@ import (
 func TestLostCompletionRecordIsProblemButNoLostKey(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		f.putObject("video", protocol.MaxChunkBytes+1)
+		intact := f.checkCluster(Options{})
+		require.Equal(t, protocol.ReplicaCount*intact.ChunkCount, intact.StoredReplicaCount)
 		report, err := InspectObject(t.Context(), f.admin, "photos", "video")
 		require.NoError(t, err)
 		for _, replica := range report.CompletionRecord.Replicas {

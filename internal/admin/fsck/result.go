@@ -52,7 +52,8 @@ type Result struct {
 	KeyCount    int    `json:"key_count"`
 	ChunkCount  int    `json:"chunk_count"`
 	ObjectBytes uint64 `json:"object_bytes"`
-	// OpenPartCount is the number of finished parts of open multipart uploads. ChunkCount includes their chunks.
+	// OpenPartCount is the number of finished parts of open multipart uploads. ChunkCount includes their chunks,
+	// and the completion records of objects.
 	OpenPartCount int `json:"open_part_count"`
 	// StoredReplicaCount is the number of replicas that the search for orphans found on the volumes.
 	StoredReplicaCount int `json:"stored_replica_count"`
@@ -86,7 +87,7 @@ func (r *Result) addObject(report *ObjectReport) {
 		r.KeyCount++
 		r.ObjectBytes += report.entry.Object.Size
 	}
-	if r.ChunkCount += len(report.Chunks); report.IsHealthy {
+	if r.ChunkCount += len(report.listChunks()); report.IsHealthy {
 		return
 	}
 	r.addSharedDomains(report)
