@@ -32,7 +32,8 @@ func TestMemberThatAnswersAtTwoAddressesCountsOnce(t *testing.T) {
 		}
 		c.restartOn(stale, earlier)
 		c.requireUnavailable(survivors...)
-		report, err := consensuspb.MethodReport.Call(t.Context(), c.newRPCClient().GetPeer(stale.name), &consensuspb.ReportRequest{})
+		report, err := consensuspb.MethodReport.Call(t.Context(), c.newRPCClient().GetPeer(stale.name),
+			&consensuspb.ReportRequest{})
 		require.NoError(t, err)
 		require.False(t, report.HasJoined)
 	})
@@ -42,13 +43,18 @@ func TestCloneOfARunningMemberDoesNotJoin(t *testing.T) {
 	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
 		_, followers := c.waitForRoles()
 		original := followers[0]
-		clone := &member{process: process{name: original.name, fs: original.fs.Clone(), listenAddress: "clone"}, peers: original.peers}
+		clone := &member{
+			process: process{
+				name: original.name, fs: original.fs.Clone(), listenAddress: "clone",
+			}, peers: original.peers,
+		}
 		c.start(clone)
 		defer c.kill(clone)
 		client := c.newRPCClient()
 		for range 2 {
 			time.Sleep(10 * time.Second)
-			report, err := consensuspb.MethodReport.Call(t.Context(), client.GetPeer("clone"), &consensuspb.ReportRequest{})
+			report, err := consensuspb.MethodReport.Call(t.Context(), client.GetPeer("clone"),
+				&consensuspb.ReportRequest{})
 			require.NoError(t, err)
 			require.False(t, report.HasJoined)
 			c.kill(original)

@@ -42,7 +42,8 @@ type Entry struct {
 	// LogTime is the number of milliseconds for which the cluster has had a leader (R5), without the time between
 	// the last command of a term and its end. It never falls.
 	LogTime int64
-	// UnixMillis is the time of the proposal by the wall clocks of a majority of the voters. It can fall, and is 0 in an entry without commands.
+	// UnixMillis is the time of the proposal by the wall clocks of a majority of the voters. It can fall, and is 0 in
+	// an entry without commands.
 	UnixMillis int64
 	// ClusterVersion is the version in force for this entry (R18). It never falls. The first entry of a version has no
 	// commands.
@@ -56,9 +57,9 @@ type Entry struct {
 // DecodedCommands is the state machine's own form of the commands of an entry.
 type DecodedCommands interface {
 	// VisitWriteScopes calls visit with each scope that the committed commands can change. It omits commands that
-	// affect only reads of WholeState. It is called in log order, before the entry's Apply and concurrently with earlier
-	// ones, except for the entries that a node applies while it catches up. While the leader cannot commit, it is also
-	// called in advance for entries that may never commit. It must not wait for I/O.
+	// affect only reads of WholeState. It is called in log order, before the entry's Apply and concurrently with
+	// earlier ones, except for the entries that a node applies while it catches up. While the leader cannot commit, it
+	// is also called in advance for entries that may never commit. It must not wait for I/O.
 	VisitWriteScopes(visit func(Scope))
 }
 

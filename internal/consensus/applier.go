@@ -55,7 +55,8 @@ type applier struct {
 
 func (s *storage) newApplier() (*applier, error) {
 	result := &applier{
-		stateMachine: s.config.StateMachine, onLeadership: s.config.OnLeadership, prepareVersion: s.prepareClusterVersion,
+		stateMachine: s.config.StateMachine, onLeadership: s.config.OnLeadership,
+		prepareVersion:    s.prepareClusterVersion,
 		getInitialVersion: func() protocol.ClusterVersion { return s.cluster.Load().InitialClusterVersion },
 	}
 	return result, result.loadState()
@@ -195,7 +196,8 @@ func (g *appliedGroup) advance(logEntries []*raftpb.Entry, entries []Entry) (App
 			return AppliedState{}, err
 		}
 		if version := entries[i].ClusterVersion; version != g.version {
-			return AppliedState{}, fmt.Errorf("entry %d has cluster version %d, expected %d", g.index+1, version, g.version)
+			return AppliedState{}, fmt.Errorf("entry %d has cluster version %d, expected %d", g.index+1, version,
+				g.version)
 		}
 		g.index, g.term, g.logTime = entries[i].Index, entries[i].Term, entries[i].LogTime
 	}

@@ -39,14 +39,17 @@ func TestMemberCatchesUpUnderLoad(t *testing.T) {
 		c.start(c.members...)
 		leader, followers := c.waitForRoles()
 		node := leader.getNode()
-		require.NoError(t, node.SetWitnesses(t.Context(), describeWitnesses([]*process{c.addWitness(), c.addWitness(), c.addWitness()})))
+		require.NoError(t, node.SetWitnesses(t.Context(),
+			describeWitnesses([]*process{c.addWitness(), c.addWitness(), c.addWitness()})))
 		receiver, source, term := followers[0], followers[1], node.GetStatus().Term
 		c.kill(receiver)
 
 		ctx, stopLoad := context.WithCancel(t.Context())
 		defer stopLoad()
 		command := []byte(strings.Repeat(" ", 64<<10))
-		go async.RunPeriodically(ctx, 8*time.Millisecond, func() { assert.NoError(t, node.Propose(term, command, nil)) })
+		go async.RunPeriodically(ctx, 8*time.Millisecond, func() {
+			assert.NoError(t, node.Propose(term, command, nil))
+		})
 		time.Sleep(outageDuration)
 
 		delayOperations(source.fs, disktest.Read, 14*time.Millisecond)   // A batch takes 7 reads.

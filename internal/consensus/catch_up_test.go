@@ -130,7 +130,9 @@ func TestCheckpointTransferResumesAfterARestart(t *testing.T) {
 			time.Sleep(time.Duration(readCount.Add(1)) * time.Second)
 		})
 		c.restartOn(followers[0], disktest.New())
-		c.waitUntil("all files are in transit", func() bool { return int(readCount.Load()) == len(checkpointFileNames) })
+		c.waitUntil("all files are in transit", func() bool {
+			return int(readCount.Load()) == len(checkpointFileNames)
+		})
 		time.Sleep(2500 * time.Millisecond) // Only the last file is incomplete.
 		c.restartOn(followers[0], followers[0].fs.Clone())
 		c.waitForConvergence()

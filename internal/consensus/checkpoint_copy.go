@@ -41,7 +41,8 @@ func (j *joiner) copyCheckpoint(ctx context.Context, source string) error {
 	if err != nil {
 		return err
 	}
-	j.config.Logger.Info("copying a checkpoint", "source", source, "index", checkpoint.Applied.Index, "bytes", getCheckpointBytes(checkpoint))
+	j.config.Logger.Info("copying a checkpoint", "source", source, "index", checkpoint.Applied.Index, "bytes",
+		getCheckpointBytes(checkpoint))
 	fs, directory := j.config.FS, j.getPath(incomingDirectoryName, fmt.Sprintf("%016x", checkpoint.Id))
 	if _, err := fs.Stat(directory); err != nil {
 		if err := errors.Join(j.removeIncomingCheckpoint(), disk.CreateDirectory(fs, directory)); err != nil {
@@ -61,10 +62,13 @@ func (j *joiner) copyCheckpoint(ctx context.Context, source string) error {
 
 // startLeaseRenewal makes source retain the log after checkpoint until stop is called. Restoring a large checkpoint
 // takes longer than checkpointIdleTimeout, because every block is verified.
-func (j *joiner) startLeaseRenewal(ctx context.Context, source string, checkpoint *consensuspb.Checkpoint) (stop func()) {
+func (j *joiner) startLeaseRenewal(
+	ctx context.Context, source string, checkpoint *consensuspb.Checkpoint,
+) (stop func()) {
 	request := &consensuspb.ReadCheckpointRequest{CheckpointId: checkpoint.Id, IsRenewal: true}
 	return async.StartPeriodic(ctx, leaseRenewalInterval, func(ctx context.Context) {
-		_, part, _ := consensuspb.MethodReadCheckpoint.CallWithPayload(ctx, j.config.Client.GetPeer(source), request, nil)
+		_, part, _ := consensuspb.MethodReadCheckpoint.CallWithPayload(ctx, j.config.Client.GetPeer(source), request,
+			nil)
 		part.Release()
 	})
 }
@@ -76,7 +80,9 @@ func (j *joiner) removeIncomingCheckpoint() error {
 func (j *joiner) openCheckpoint(ctx context.Context, source string) (*consensuspb.Checkpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, openCheckpointTimeout)
 	defer cancel()
-	request := &consensuspb.OpenCheckpointRequest{ClusterId: j.getClusterID(), AppliedIndex: j.getUselessCheckpointIndex()}
+	request := &consensuspb.OpenCheckpointRequest{
+		ClusterId: j.getClusterID(), AppliedIndex: j.getUselessCheckpointIndex(),
+	}
 	checkpoint, err := consensuspb.MethodOpenCheckpoint.Call(ctx, j.config.Client.GetPeer(source), request)
 	if err != nil {
 		return nil, retryableError{err}
@@ -92,7 +98,9 @@ func (j *joiner) openCheckpoint(ctx context.Context, source string) (*consensusp
 	return checkpoint, nil
 }
 
-func (j *joiner) copyMissingFiles(ctx context.Context, source string, checkpoint *consensuspb.Checkpoint, directory string) error {
+func (j *joiner) copyMissingFiles(
+	ctx context.Context, source string, checkpoint *consensuspb.Checkpoint, directory string,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentFileCount)
 	for fileIndex, file := range checkpoint.Files {
@@ -111,7 +119,9 @@ func (j *joiner) copyMissingFiles(ctx context.Context, source string, checkpoint
 	return group.Wait()
 }
 
-func (j *joiner) copyFile(ctx context.Context, source string, request *consensuspb.ReadCheckpointRequest, size int64, path string) error {
+func (j *joiner) copyFile(
+	ctx context.Context, source string, request *consensuspb.ReadCheckpointRequest, size int64, path string,
+) error {
 	partialPath := j.getPath(incomingDirectoryName, fmt.Sprint(partialFilePrefix, request.FileIndex))
 	file, err := j.config.FS.Create(partialPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -138,7 +148,9 @@ func (j *joiner) copyFile(ctx context.Context, source string, request *consensus
 }
 
 // fetchPart returns the verified bytes at the request's offset.
-func (j *joiner) fetchPart(ctx context.Context, source string, request *consensuspb.ReadCheckpointRequest) (*buffer.Buffer, error) {
+func (j *joiner) fetchPart(
+	ctx context.Context, source string, request *consensuspb.ReadCheckpointRequest,
+) (*buffer.Buffer, error) {
 	for deadline := time.Now().Add(partRetryTimeout); ; {
 		response, part, err := fetchPayload(ctx, j, consensuspb.MethodReadCheckpoint, source, request)
 		if err == nil && part.Len() > 0 && xxh3.Hash(part.Bytes()) == response.Checksum {
@@ -146,7 +158,8 @@ func (j *joiner) fetchPart(ctx context.Context, source string, request *consensu
 		}
 		part.Release()
 		if err == nil {
-			err = newRetryableError("offset %d of checkpoint file %d from %s fails its checksum", request.Offset, request.FileIndex, source)
+			err = newRetryableError("offset %d of checkpoint file %d from %s fails its checksum", request.Offset,
+				request.FileIndex, source)
 		}
 		if time.Now().After(deadline) || !async.Sleep(ctx, joinRetryDelay) {
 			return nil, err

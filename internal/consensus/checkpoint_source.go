@@ -16,7 +16,8 @@ import (
 
 const (
 	outgoingDirectoryName = "checkpoint-out"
-	// checkpointPartBytes, times concurrentFileCount, bounds the bytes that can queue ahead of the source's other traffic.
+	// checkpointPartBytes, times concurrentFileCount, bounds the bytes that can queue ahead of the source's other
+	// traffic.
 	checkpointPartBytes = 512 << 10
 	// checkpointIdleTimeout is how long an unused checkpoint is kept, and so how long a transfer can be interrupted.
 	checkpointIdleTimeout = time.Minute
@@ -63,7 +64,9 @@ func (l *checkpointLease) renew(checkpointID, copiedIndex uint64) *consensuspb.C
 	return l.checkpoint
 }
 
-func (s *catchUpSource) handleOpenCheckpoint(ctx context.Context, request *consensuspb.OpenCheckpointRequest) (*consensuspb.Checkpoint, error) {
+func (s *catchUpSource) handleOpenCheckpoint(
+	ctx context.Context, request *consensuspb.OpenCheckpointRequest,
+) (*consensuspb.Checkpoint, error) {
 	if err := s.checkClusterID(request.ClusterId); err != nil {
 		return nil, err
 	}
@@ -75,7 +78,8 @@ func (s *catchUpSource) handleOpenCheckpoint(ctx context.Context, request *conse
 			return errors.New("another backup or a coordinator is copying a checkpoint")
 		}
 		checkpoint, _, _ = s.checkpoints.getCheckpoint()
-		if index := checkpoint.GetApplied().GetIndex(); request.IsBackup || index <= request.AppliedIndex || index+1 < s.log.GetState().FirstIndex {
+		if index := checkpoint.GetApplied().GetIndex(); request.IsBackup || index <= request.AppliedIndex ||
+			index+1 < s.log.GetState().FirstIndex {
 			if checkpoint, err = s.createCheckpoint(); err != nil {
 				return errors.Join(err, s.reportFailure(s.removeCheckpoint()))
 			}
@@ -109,7 +113,9 @@ func (s *catchUpSource) createCheckpoint() (*consensuspb.Checkpoint, error) {
 		return nil, err
 	}
 	slices.Sort(names)
-	checkpoint := &consensuspb.Checkpoint{Id: consensuspb.GenerateID(), Applied: &consensuspb.Position{Term: applied.Term, Index: applied.Index}}
+	checkpoint := &consensuspb.Checkpoint{
+		Id: consensuspb.GenerateID(), Applied: &consensuspb.Position{Term: applied.Term, Index: applied.Index},
+	}
 	for _, name := range names {
 		info, err := s.config.FS.Stat(s.getPath(outgoingDirectoryName, name))
 		if err != nil {
@@ -136,7 +142,8 @@ func (s *catchUpSource) handleReadCheckpoint(
 		return &consensuspb.ReadCheckpointResponse{}, nil, nil
 	}
 	if int(request.FileIndex) >= len(files) || request.Offset < 0 || request.Offset >= files[request.FileIndex].Size {
-		return nil, nil, fmt.Errorf("checkpoint %016x has expired or has no offset %d in file %d", request.CheckpointId, request.Offset, request.FileIndex)
+		return nil, nil, fmt.Errorf("checkpoint %016x has expired or has no offset %d in file %d", request.CheckpointId,
+			request.Offset, request.FileIndex)
 	}
 	description := files[request.FileIndex]
 	file, err := s.config.FS.Open(s.getPath(outgoingDirectoryName, description.Name))

@@ -95,7 +95,10 @@ type cluster struct {
 func runWithStoppedCluster(t *testing.T, memberCount int, scenario func(*testing.T, *cluster)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{t: t, fabric: rpctest.NewFabric(), history: history{leaders: map[uint64]string{}}, logRetentionBytes: logRetentionBytes}
+		c := &cluster{
+			t: t, fabric: rpctest.NewFabric(), history: history{leaders: map[uint64]string{}},
+			logRetentionBytes: logRetentionBytes,
+		}
 		c.fabric.SetDelay(rpctest.AnyHost, rpctest.AnyHost, networkDelay)
 		var peers []string
 		for range memberCount {
@@ -193,7 +196,9 @@ func (c *cluster) start(members ...*member) {
 			node := &incarnation{machine: machine, registry: prometheus.NewRegistry()}
 			node.Node, err = consensus.Open(consensus.Config{
 				FS: m.fs, Directory: "/raft", Address: m.name, Peers: m.peers, Client: client, Server: server,
-				StateMachine: machine, GetVolumeClusterID: func() protocol.ClusterID { return protocol.ClusterID(c.volumeClusterID.Load()) },
+				StateMachine: machine, GetVolumeClusterID: func() protocol.ClusterID {
+					return protocol.ClusterID(c.volumeClusterID.Load())
+				},
 				LogRetentionBytes: c.logRetentionBytes, Versions: m.versions,
 				Logger: c.newLogger(m.name), Registerer: node.registry,
 				OnLeadership: func(term uint64, isLeader bool) {
@@ -296,7 +301,8 @@ var errNoOutcome = errors.New("proposal has no outcome yet")
 func (c *cluster) startWrite(m *member) (waitForOutcome func(timeout time.Duration) error) {
 	node, proposal := m.getNode(), make(channelProposal, 1)
 	command := fmt.Sprint(c.commandCount.Add(1))
-	if err := node.Propose(node.leaderTerm.Load(), []byte(command+strings.Repeat(" ", commandBytes)), proposal); err != nil {
+	if err := node.Propose(node.leaderTerm.Load(), []byte(command+strings.Repeat(" ", commandBytes)),
+		proposal); err != nil {
 		proposal.OnApplied(nil, err)
 	}
 	return func(timeout time.Duration) error {

@@ -36,7 +36,8 @@ func TestNewClusterHasHighestVersionFromFirstEntry(t *testing.T) {
 	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
 		require.Equal(t, []uint64{1}, c.requireVersion(protocol.ClusterVersion1))
 		require.ErrorIs(t, c.raiseVersion(protocol.ClusterVersion0), consensus.ErrChangeRefused)
-		require.ErrorContains(t, c.raiseVersion(protocol.SupportedClusterVersion+1), "supports cluster version 1, not 2")
+		require.ErrorContains(t, c.raiseVersion(protocol.SupportedClusterVersion+1),
+			"supports cluster version 1, not 2")
 	})
 }
 

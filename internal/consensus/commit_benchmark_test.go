@@ -55,7 +55,9 @@ func listenOnLoopback(b *testing.B, network rpc.Network, count int) (servers []*
 	for range count {
 		listener, err := network.Listen("127.0.0.1:0")
 		require.NoError(b, err)
-		servers = append(servers, &loopbackServer{Server: rpc.NewServer(slog.New(slog.DiscardHandler)), listener: listener})
+		servers = append(servers, &loopbackServer{
+			Server: rpc.NewServer(slog.New(slog.DiscardHandler)), listener: listener,
+		})
 		addresses = append(addresses, listener.Addr().String())
 	}
 	return servers, addresses
@@ -99,7 +101,9 @@ func startLoopbackCluster(b *testing.B, witnessCount int, isFollowerDown bool) *
 	}
 	var leaderIndex int
 	require.Eventually(b, func() bool {
-		leaderIndex = slices.IndexFunc(coordinators, func(server *loopbackServer) bool { return server.node.GetStatus().IsLeader })
+		leaderIndex = slices.IndexFunc(coordinators, func(server *loopbackServer) bool {
+			return server.node.GetStatus().IsLeader
+		})
 		return leaderIndex >= 0
 	}, time.Minute, 10*time.Millisecond)
 	require.NoError(b, coordinators[leaderIndex].node.SetWitnesses(b.Context(), witnesses))
@@ -116,7 +120,9 @@ func BenchmarkCommit(b *testing.B) {
 			b.Run(fmt.Sprintf("follower_down=%t/witnesses=%d", isFollowerDown, witnessCount), func(b *testing.B) {
 				leader := startLoopbackCluster(b, witnessCount, isFollowerDown)
 				for _, writerCount := range []int{1, 256} {
-					b.Run(fmt.Sprintf("writers=%d", writerCount), func(b *testing.B) { measureCommits(b, leader, writerCount) })
+					b.Run(fmt.Sprintf("writers=%d", writerCount), func(b *testing.B) {
+						measureCommits(b, leader, writerCount)
+					})
 				}
 			})
 		}

@@ -79,7 +79,8 @@ func (g *commitGate) scheduleWrite(index uint64, delay time.Duration) {
 
 // stepThroughGate passes message to Raft, with a follower's acknowledgment lowered to the safe index.
 func (r *raftLoop) stepThroughGate(message *raftpb.Message) {
-	if r.leader != nil && message.GetType() == raftpb.MsgAppResp && message.GetTerm() == r.state.term && !message.GetReject() {
+	if r.leader != nil && message.GetType() == raftpb.MsgAppResp && message.GetTerm() == r.state.term &&
+		!message.GetReject() {
 		gate, memberID := &r.leader.gate, message.GetFrom()
 		gate.durableIndexes[memberID] = max(gate.durableIndexes[memberID], message.GetIndex())
 		if !r.configurations.hasWitnesses() {
@@ -120,7 +121,8 @@ func (l *leaderState) releaseAcknowledgments() {
 func (l *leaderState) refreshWitnesses() {
 	gate := &l.gate
 	gate.idleTicks++
-	if gate.idleTicks >= witnessRefreshTicks && gate.writeCount == 0 && l.isEstablishedLeader() && l.configurations.hasWitnesses() {
+	if gate.idleTicks >= witnessRefreshTicks && gate.writeCount == 0 && l.isEstablishedLeader() &&
+		l.configurations.hasWitnesses() {
 		l.recordIndex(l.appends.hardState.Commit)
 	}
 }

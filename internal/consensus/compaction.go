@@ -28,7 +28,8 @@ func (s *catchUpSource) runCompaction(ctx context.Context) error {
 func (s *catchUpSource) compactLog() error {
 	stateMachine, retentionBytes := s.config.StateMachine, s.config.LogRetentionBytes
 	flushedIndex := stateMachine.GetFlushedIndex()
-	if flushedIndex < s.applier.getState().index && s.log.GetBytesAfter(flushedIndex) > retentionBytes/flushesPerRetention {
+	if flushedIndex < s.applier.getState().index &&
+		s.log.GetBytesAfter(flushedIndex) > retentionBytes/flushesPerRetention {
 		if err := stateMachine.Flush(); err != nil {
 			return fmt.Errorf("flush the state machine: %w", err)
 		}

@@ -87,7 +87,9 @@ func removeAddress(addresses []string, removed string) []string {
 
 // hasWitnesses reports whether R17 applies. Without witnesses, a starting member waits for all others instead.
 func (c configurations) hasWitnesses() bool {
-	return slices.ContainsFunc(c, func(configuration *consensuspb.Configuration) bool { return len(configuration.Witnesses) > 0 })
+	return slices.ContainsFunc(c, func(configuration *consensuspb.Configuration) bool {
+		return len(configuration.Witnesses) > 0
+	})
 }
 
 func (c configurations) holdsForAllVoters(predicate func(address string) bool) bool {
@@ -113,9 +115,10 @@ func (s *storage) getAppliedConfiguration() *consensuspb.Configuration {
 // loadConfigurations reads the active configurations from the log. No Raft loop may be running.
 func (s *storage) loadConfigurations() (configurations, error) {
 	active := configurations{s.getAppliedConfiguration()}
-	err := s.scanLog(s.applier.getState().index+1, s.log.GetState().LastIndex, func(entries []*raftpb.Entry) (err error) {
-		active, err = active.withEntries(entries)
-		return err
-	})
+	err := s.scanLog(s.applier.getState().index+1, s.log.GetState().LastIndex,
+		func(entries []*raftpb.Entry) (err error) {
+			active, err = active.withEntries(entries)
+			return err
+		})
 	return active, err
 }

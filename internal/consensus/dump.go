@@ -13,12 +13,15 @@ import (
 
 // DumpLog writes the log of a node's directory as lines of JSON: each record, followed by its entries. It includes
 // entries that a later record has replaced.
-func DumpLog(fs vfs.FS, directory string, output io.Writer, describeCommand func([]byte) (json.RawMessage, error)) error {
+func DumpLog(
+	fs vfs.FS, directory string, output io.Writer, describeCommand func([]byte) (json.RawMessage, error),
+) error {
 	encoder := json.NewEncoder(output)
 	return raftlog.ScanDirectory(fs, fs.PathJoin(directory, logDirectoryName), func(record raftlog.StoredRecord) error {
 		err := encoder.Encode(map[string]any{
-			"kind": "record", "file": record.FileName, "offset": record.Offset, "damaged_bytes_before": record.DamagedBytes,
-			"term": record.Term, "vote": record.Vote, "commit": record.Commit, "previous_index": record.PreviousIndex,
+			"kind": "record", "file": record.FileName, "offset": record.Offset,
+			"damaged_bytes_before": record.DamagedBytes,
+			"term":                 record.Term, "vote": record.Vote, "commit": record.Commit, "previous_index": record.PreviousIndex,
 		})
 		for _, entry := range record.Entries {
 			fields, decodeErr := describeEntry(entry, describeCommand)
@@ -28,7 +31,9 @@ func DumpLog(fs vfs.FS, directory string, output io.Writer, describeCommand func
 	})
 }
 
-func describeEntry(logEntry *raftpb.Entry, describeCommand func([]byte) (json.RawMessage, error)) (fields map[string]any, err error) {
+func describeEntry(
+	logEntry *raftpb.Entry, describeCommand func([]byte) (json.RawMessage, error),
+) (fields map[string]any, err error) {
 	fields = map[string]any{"kind": "entry", "index": logEntry.GetIndex(), "term": logEntry.GetTerm()}
 	if logEntry.GetType() == raftpb.EntryConfChange {
 		_, fields["configuration"], err = decodeConfigurationEntry(logEntry)

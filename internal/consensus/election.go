@@ -77,7 +77,8 @@ func (r *raftLoop) tickElection() {
 	if timer.lastLeaderID != r.id {
 		candidates = removeAddress(candidates, r.addresses[timer.lastLeaderID])
 	}
-	if rank := slices.Index(candidates, r.node.config.Address); rank >= 0 && timer.remainingTicks <= -rank*staggerTicks {
+	if rank := slices.Index(candidates, r.node.config.Address); rank >= 0 &&
+		timer.remainingTicks <= -rank*staggerTicks {
 		timer.remainingTicks = preVoteRetryTicks + rand.IntN(preVoteRetryTicks)
 		_ = r.raft.Campaign()
 	}
@@ -97,7 +98,9 @@ func (r *raftLoop) requestVotes() {
 		return
 	}
 	term := requests[len(requests)-1].GetTerm()
-	startTask(r, func() witness.Outcome { return r.node.recordTerm(r.ctx, active, term) }, func(outcome witness.Outcome) error {
+	startTask(r, func() witness.Outcome {
+		return r.node.recordTerm(r.ctx, active, term)
+	}, func(outcome witness.Outcome) error {
 		r.raiseTerm(outcome.Term)
 		if outcome.IsAccepted(term) {
 			for _, request := range requests {

@@ -56,7 +56,9 @@ func (s *faultSchedule) run() {
 	s.repairAll(nil)
 	s.administration.Wait()
 	stopClients()
-	s.waitUntil("all members vote", func() bool { return s.waitForLeader().getNode().AddMember(s.t.Context(), optionalMember.name) == nil })
+	s.waitUntil("all members vote", func() bool {
+		return s.waitForLeader().getNode().AddMember(s.t.Context(), optionalMember.name) == nil
+	})
 	s.waitForConvergence()
 }
 
@@ -68,7 +70,9 @@ func (s *faultSchedule) startClients() (stop func()) {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var clients sync.WaitGroup
 	for _, m := range s.members {
-		for _, operation := range []func(){func() { _ = s.startWrite(m)(time.Second) }, func() { _ = s.readWithin(m, time.Second) }} {
+		for _, operation := range []func(){
+			func() { _ = s.startWrite(m)(time.Second) }, func() { _ = s.readWithin(m, time.Second) },
+		} {
 			clients.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(7 * time.Millisecond) {
 					if m.getNode() != nil {
@@ -128,7 +132,9 @@ func (s *faultSchedule) slowDisk(m *member) {
 }
 
 func (s *faultSchedule) disturbNetwork(m *member) {
-	other := pickRandom(s.random, []string{pickRandom(s.random, s.members).name, pickRandom(s.random, s.witnesses).name, rpctest.AnyHost})
+	other := pickRandom(s.random, []string{
+		pickRandom(s.random, s.members).name, pickRandom(s.random, s.witnesses).name, rpctest.AnyHost,
+	})
 	switch s.random.IntN(4) {
 	case 0:
 		s.fabric.Isolate(m.name)

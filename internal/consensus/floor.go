@@ -123,14 +123,19 @@ func (j *joiner) checkWitnesses(outcome witness.Outcome, voters voterCount) erro
 
 func (j *joiner) checkWitnessesCanSubstitute(active configurations, rounds ...reports) error {
 	hasLog := func(address string) bool {
-		return address == j.config.Address || quorum.HoldsForAll(rounds, func(received reports) bool { return received[address].GetLast().GetIndex() > 0 })
+		return address == j.config.Address || quorum.HoldsForAll(rounds, func(received reports) bool {
+			return received[address].GetLast().GetIndex() > 0
+		})
 	}
 	missing := slices.DeleteFunc(active.listMembers(), hasLog)
 	if !active.holdsForVoterMajorities(hasLog) {
 		return newRetryableError("there is no majority while the coordinators %q are unreachable or empty", missing)
 	}
-	if !quorum.HoldsForAll(active, func(configuration *consensuspb.Configuration) bool { return len(configuration.Witnesses) > 0 }) {
-		return newRetryableError("the coordinators %q are unreachable or empty, and the cluster has no witnesses", missing)
+	if !quorum.HoldsForAll(active, func(configuration *consensuspb.Configuration) bool {
+		return len(configuration.Witnesses) > 0
+	}) {
+		return newRetryableError("the coordinators %q are unreachable or empty, and the cluster has no witnesses",
+			missing)
 	}
 	return nil
 }
@@ -154,7 +159,9 @@ func (j *joiner) fenceTerms(ctx context.Context, active configurations, term uin
 
 // reachPosition copies the log up to target. It fails if that reveals a configuration that is not among active,
 // because target was derived from their quorums.
-func (j *joiner) reachPosition(ctx context.Context, active configurations, received reports, target *consensuspb.Position) error {
+func (j *joiner) reachPosition(
+	ctx context.Context, active configurations, received reports, target *consensuspb.Position,
+) error {
 	if err := j.copyThrough(ctx, received, target); err != nil {
 		return err
 	}

@@ -60,7 +60,8 @@ func (j *joiner) formCluster(received reports) error {
 
 func (j *joiner) checkFormation(received reports) error {
 	if !slices.Contains(j.config.Peers, j.config.Address) {
-		return newRetryableError("none of the coordinators %q belongs to a cluster that this one could join", j.config.Peers)
+		return newRetryableError("none of the coordinators %q belongs to a cluster that this one could join",
+			j.config.Peers)
 	}
 	volumeClusterID := j.config.GetVolumeClusterID()
 	for _, address := range removeAddress(j.config.Peers, j.config.Address) {
@@ -69,7 +70,8 @@ func (j *joiner) checkFormation(received reports) error {
 			return newRetryableError("a new cluster needs every coordinator, but %s is unreachable", address)
 		}
 		if members := report.GetCluster().GetInitialMembers(); !slices.Equal(members, j.config.Peers) {
-			return newRetryableError("coordinator %s has the peers %q, but this one has %q", address, members, j.config.Peers)
+			return newRetryableError("coordinator %s has the peers %q, but this one has %q", address, members,
+				j.config.Peers)
 		}
 		volumeClusterID = max(volumeClusterID, report.VolumeClusterId)
 	}

@@ -36,7 +36,8 @@ func TestNoClusterFormsWithAnEvenMemberCount(t *testing.T) {
 	runWithStoppedCluster(t, 2, func(t *testing.T, c *cluster) {
 		c.start(c.members...)
 		time.Sleep(5 * time.Second)
-		require.ErrorContains(t, errors.Join(c.members[0].shutDown(), c.members[1].shutDown()), "1, 3 or 5 coordinators")
+		require.ErrorContains(t, errors.Join(c.members[0].shutDown(), c.members[1].shutDown()),
+			"1, 3 or 5 coordinators")
 	})
 }
 
@@ -55,7 +56,9 @@ func TestInterruptedFormationResumes(t *testing.T) {
 			runWithStoppedCluster(t, 3, func(_ *testing.T, c *cluster) {
 				c.start(c.members...)
 				resume := c.members[2].fs.Stall()
-				c.waitUntil("two members have recorded the ID", func() bool { return c.members[1].getNode().GetStatus().ClusterID != 0 })
+				c.waitUntil("two members have recorded the ID", func() bool {
+					return c.members[1].getNode().GetStatus().ClusterID != 0
+				})
 				c.requireUnavailable(c.members...)
 				time.AfterFunc(time.Millisecond, resume)
 				c.kill(c.members...)
@@ -92,7 +95,9 @@ func TestOpenRefusesAnInvalidConfig(t *testing.T) {
 			"duplicate address":                {"a", "a", "b"},
 			"belongs to the coordinator at c1": {"a"},
 		} {
-			_, err := consensus.Open(consensus.Config{FS: c.members[0].fs.Clone(), Directory: "/raft", Address: "a", Peers: peers})
+			_, err := consensus.Open(consensus.Config{
+				FS: c.members[0].fs.Clone(), Directory: "/raft", Address: "a", Peers: peers,
+			})
 			require.ErrorContains(t, err, expected)
 		}
 	})

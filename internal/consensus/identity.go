@@ -58,7 +58,8 @@ func (s *storage) loadIdentity() error {
 		return err
 	}
 	if identity.Address != s.config.Address {
-		return fmt.Errorf("%s belongs to the coordinator at %s, but this coordinator's address is %s", s.config.Directory, identity.Address, s.config.Address)
+		return fmt.Errorf("%s belongs to the coordinator at %s, but this coordinator's address is %s",
+			s.config.Directory, identity.Address, s.config.Address)
 	}
 	s.cluster.Store(identity.Cluster)
 	return s.config.Versions.checkSupported(identity.Cluster.GetInitialClusterVersion())
@@ -83,7 +84,8 @@ func (s *storage) adoptCluster(cluster *consensuspb.Cluster) error {
 
 func (s *storage) checkClusterID(clusterID protocol.ClusterID) error {
 	if clusterID == 0 || clusterID != s.getClusterID() {
-		return fmt.Errorf("request is for cluster %016x, but this coordinator belongs to %016x", clusterID, s.getClusterID())
+		return fmt.Errorf("request is for cluster %016x, but this coordinator belongs to %016x", clusterID,
+			s.getClusterID())
 	}
 	return nil
 }

@@ -37,8 +37,8 @@ func isRetryable(err error) bool {
 
 var errNotMember = newRetryableError("this coordinator is not a member of the cluster")
 
-// joiner brings a node that distrusts its disk up to its floor (R16, R17). Afterwards the node is equivalent to one that
-// never lost anything, so Raft needs no further rule.
+// joiner brings a node that distrusts its disk up to its floor (R16, R17). Afterwards the node is equivalent to one
+// that never lost anything, so Raft needs no further rule.
 type joiner struct {
 	*Node
 	startTime time.Time
@@ -119,8 +119,9 @@ func (j *joiner) attemptJoin(ctx context.Context) error {
 	})
 }
 
-// checkOwnAddress fails while another process of the same name answers at the node's address, as the original of a cloned
-// directory does. Two processes would give one member two votes. Some networks do not let a host reach its own address.
+// checkOwnAddress fails while another process of the same name answers at the node's address, as the original of a
+// cloned directory does. Two processes would give one member two votes. Some networks do not let a host reach its own
+// address.
 func (j *joiner) checkOwnAddress(ctx context.Context) error {
 	if j.isAddressChecked {
 		return nil

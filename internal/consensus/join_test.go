@@ -46,7 +46,9 @@ func TestPowerLossOfAllNodes(t *testing.T) {
 }
 
 func TestKillTwoOfThreeAndRestartOne(t *testing.T) {
-	for name, order := range map[string][2]int{"leader returns": {0, 1}, "leader stays down": {1, 0}, "leader survives": {1, 2}} {
+	for name, order := range map[string][2]int{
+		"leader returns": {0, 1}, "leader stays down": {1, 0}, "leader survives": {1, 2},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, 3, 3, func(_ *testing.T, c *cluster) {
 				leader, followers := c.waitForRoles()
@@ -89,7 +91,8 @@ func TestMemberRejoinsAfterDiskLoss(t *testing.T) {
 				leader, followers := c.waitForRoles()
 				term := leader.getNode().GetStatus().Term
 				for _, m := range append(followers, leader) {
-					require.Equal(t, term, c.waitForLeader().getNode().GetStatus().Term, "a follower's restart caused an election")
+					require.Equal(t, term, c.waitForLeader().getNode().GetStatus().Term,
+						"a follower's restart caused an election")
 					earlier := m.fs.Clone()
 					c.write(20)
 					c.restartOn(m, loseDisk(earlier))

@@ -72,7 +72,9 @@ func (r *raftLoop) endLeadership() {
 		return
 	}
 	r.leader.gate.timer.Stop()
-	r.applies.queue = append(r.applies.queue, &applyTask{proposals: r.leader.takeProposals(math.MaxUint64), dropped: r.node.proposals.reset(0)})
+	r.applies.queue = append(r.applies.queue, &applyTask{
+		proposals: r.leader.takeProposals(math.MaxUint64), dropped: r.node.proposals.reset(0),
+	})
 	r.leader = nil
 	r.publishMembership()
 }

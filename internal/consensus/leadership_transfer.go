@@ -14,7 +14,9 @@ import (
 // TransferLeadership hands leadership to the voter at address, or to the most suitable one if address is empty, and
 // returns once another member leads. Commands that were accepted but not yet logged fail with ErrNotLeader.
 func (n *Node) TransferLeadership(ctx context.Context, address string) error {
-	if err := n.callLeader(ctx, func(l *leaderState) error { return l.startTransfer(address) }); err != nil || address == n.config.Address {
+	if err := n.callLeader(ctx, func(l *leaderState) error {
+		return l.startTransfer(address)
+	}); err != nil || address == n.config.Address {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, protocol.LeadershipTransferTimeout)

@@ -53,7 +53,8 @@ func fetchPayload[Request, Response rpc.Message](
 ) (Response, *buffer.Buffer, error) {
 	callContext, cancel := context.WithTimeout(ctx, copyCallTimeout)
 	defer cancel()
-	response, payload, err := method.CallWithPayload(callContext, j.config.Client.GetPeer(source).WithReplySize(copyBatchBytes), request, nil)
+	response, payload, err := method.CallWithPayload(callContext,
+		j.config.Client.GetPeer(source).WithReplySize(copyBatchBytes), request, nil)
 	if err == nil {
 		j.metrics.copiedBytes.Add(float64(payload.Len()))
 		err = j.limiter.WaitN(ctx, payload.Len())
@@ -116,7 +117,8 @@ func (j *joiner) copyThrough(ctx context.Context, received reports, target *cons
 			}
 		}
 		if !isReached() && time.Now().After(deadline) {
-			return false, newRetryableError("no reachable coordinator provides %s, which may be committed", target.Describe())
+			return false, newRetryableError("no reachable coordinator provides %s, which may be committed",
+				target.Describe())
 		}
 		return isReached(), nil
 	})
@@ -190,7 +192,8 @@ func (j *joiner) storeBatches(ctx context.Context, fetched <-chan entryBatch, st
 		case len(batch.entries) == 0:
 			return nil
 		}
-		if err := j.storeEntries(ctx, batch.entries, batch.Last.GetTerm(), min(batch.CommitIndex, batch.getEndPosition().Index)); err != nil {
+		if err := j.storeEntries(ctx, batch.entries, batch.Last.GetTerm(),
+			min(batch.CommitIndex, batch.getEndPosition().Index)); err != nil {
 			return err
 		}
 		if err := send(ctx, stored, struct{}{}); err != nil {
@@ -201,7 +204,9 @@ func (j *joiner) storeBatches(ctx context.Context, fetched <-chan entryBatch, st
 }
 
 func (j *joiner) fetchBatch(ctx context.Context, source string, previous *consensuspb.Position) (entryBatch, error) {
-	request := &consensuspb.FetchEntriesRequest{ClusterId: j.getClusterID(), Previous: previous, CheckpointId: j.checkpointID}
+	request := &consensuspb.FetchEntriesRequest{
+		ClusterId: j.getClusterID(), Previous: previous, CheckpointId: j.checkpointID,
+	}
 	response, payload, err := fetchPayload(ctx, j, consensuspb.MethodFetchEntries, source, request)
 	if err != nil {
 		return entryBatch{}, err

@@ -24,14 +24,18 @@ func TestSourceThatFellBehindOverwritesNoEntry(t *testing.T) {
 	defer log.Close()
 	newBatch := func(term uint64) entryBatch {
 		last := &consensuspb.Position{Term: term, Index: 1}
-		return entryBatch{&consensuspb.FetchEntriesResponse{Last: last}, []*raftpb.Entry{{Index: &last.Index, Term: &term}}}
+		return entryBatch{
+			&consensuspb.FetchEntriesResponse{Last: last}, []*raftpb.Entry{{Index: &last.Index, Term: &term}},
+		}
 	}
 	fetched := make(chan entryBatch, 2)
 	fetched <- newBatch(3)
 	fetched <- newBatch(2)
 	close(fetched)
 
-	j := &joiner{Node: &Node{storage: &storage{log: log, logLock: newLock(), applier: &applier{stateMachine: idleMachine{}}}}}
+	j := &joiner{
+		Node: &Node{storage: &storage{log: log, logLock: newLock(), applier: &applier{stateMachine: idleMachine{}}}},
+	}
 	require.ErrorIs(t, j.storeBatches(t.Context(), fetched, make(chan struct{}, 2)), errSourceBehind)
 	require.True(t, log.HasEntry(1, 3))
 }

@@ -41,7 +41,9 @@ func (s *catchUpSource) handleFetchEntries(
 	}
 	slice, err := s.log.ReadEntries(previous.GetIndex()+1, copyBatchBytes)
 	entries := limitEntries(slice.Entries, copyBatchBytes)
-	response := &consensuspb.FetchEntriesResponse{Last: getLastPosition(slice.State), CommitIndex: max(slice.State.Commit, appliedIndex)}
+	response := &consensuspb.FetchEntriesResponse{
+		Last: getLastPosition(slice.State), CommitIndex: max(slice.State.Commit, appliedIndex),
+	}
 	switch {
 	case errors.Is(err, raftlog.ErrCorrupt):
 		// A starting member waits for these entries as long as this one reports them.

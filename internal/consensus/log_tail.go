@@ -53,8 +53,10 @@ func (s *storage) loadTail() (*logTail, error) {
 	state.Commit = max(state.Commit, appliedIndex)
 	tail := &logTail{
 		initialHardState: state.HardState,
-		initialConfState: &raftpb.ConfState{Voters: getMemberIDs(configuration.Voters), Learners: getMemberIDs(configuration.Learners)},
-		baseIndex:        min(appliedIndex, s.log.FindTailIndex(s.getTailBytes())-1),
+		initialConfState: &raftpb.ConfState{
+			Voters: getMemberIDs(configuration.Voters), Learners: getMemberIDs(configuration.Learners),
+		},
+		baseIndex: min(appliedIndex, s.log.FindTailIndex(s.getTailBytes())-1),
 	}
 	tail.baseTerm, _ = s.log.GetTerm(tail.baseIndex)
 	return tail, s.scanLog(tail.baseIndex+1, state.LastIndex, func(entries []*raftpb.Entry) error {
@@ -92,14 +94,17 @@ func (t *logTail) trimEntries(appliedIndex uint64, maxBytes int) {
 
 func (t *logTail) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := t.initialHardState
-	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, raftpb.EnsureConfState(t.initialConfState), nil
+	return &raftpb.HardState{
+		Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit,
+	}, raftpb.EnsureConfState(t.initialConfState), nil
 }
 
 func (t *logTail) Entries(firstIndex, endIndex, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if firstIndex <= t.baseIndex {
 		return nil, raft.ErrCompacted
 	}
-	return limitEntries(t.entries[firstIndex-t.baseIndex-1:endIndex-t.baseIndex-1], int(min(maxBytes, math.MaxInt))), nil
+	return limitEntries(t.entries[firstIndex-t.baseIndex-1:endIndex-t.baseIndex-1],
+		int(min(maxBytes, math.MaxInt))), nil
 }
 
 func (t *logTail) Term(index uint64) (uint64, error) {

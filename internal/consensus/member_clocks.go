@@ -12,8 +12,9 @@ const (
 	clockWindowTicks    = ticksPerSecond
 )
 
-// clockOffset is a member's wall clock minus the leader's monotonic one, in milliseconds. A delayed message gives too low
-// a value, so the highest one of the last two windows with a message counts. That of a member which is down stays valid.
+// clockOffset is a member's wall clock minus the leader's monotonic one, in milliseconds. A delayed message gives too
+// low a value, so the highest one of the last two windows with a message counts. That of a member which is down stays
+// valid.
 type clockOffset struct {
 	window            int
 	current, previous int64
@@ -41,8 +42,9 @@ func (c *memberClocks) addSample(memberID uint64, unixMillis int64, tickCount in
 	}
 }
 
-// getUnixMillis returns the date of a new entry. Unless the leader's clock is close to it, that is the latest time which
-// the clocks of a majority of the voters have reached. Members that support only cluster version 0 report no clock.
+// getUnixMillis returns the date of a new entry. Unless the leader's clock is close to it, that is the latest time
+// which the clocks of a majority of the voters have reached. Members that support only cluster version 0 report no
+// clock.
 func (l *leaderState) getUnixMillis() int64 {
 	ownMillis, elapsedMillis := l.node.config.GetWallTime().UnixMilli(), time.Since(l.clocks.startTime).Milliseconds()
 	voters := l.configurations.getApplied().Voters

@@ -86,7 +86,9 @@ func (n *Node) RemoveMember(ctx context.Context, address string) error {
 
 // changeConfiguration logs the result of edit, which may change at most one member, after any change that is in
 // progress, and returns once it has been applied.
-func (n *Node) changeConfiguration(ctx context.Context, edit func(*leaderState, *consensuspb.Configuration) error) error {
+func (n *Node) changeConfiguration(
+	ctx context.Context, edit func(*leaderState, *consensuspb.Configuration) error,
+) error {
 	var proposer *leaderState
 	err := pollUntil(ctx, func() (isDone bool, err error) {
 		err = n.callLeader(ctx, func(l *leaderState) error {
@@ -129,7 +131,8 @@ func (l *leaderState) checkConfiguration(next *consensuspb.Configuration) error 
 		return fmt.Errorf("%w: a cluster has at most %d coordinators", ErrChangeRefused, maxMemberCount)
 	}
 	if !quorum.HoldsForMajority(next.Voters, l.isResponsive) {
-		return fmt.Errorf("%w: only %d of the coordinators %q respond, which is no majority", ErrChangeRefused, quorum.Count(next.Voters, l.isResponsive), next.Voters)
+		return fmt.Errorf("%w: only %d of the coordinators %q respond, which is no majority", ErrChangeRefused,
+			quorum.Count(next.Voters, l.isResponsive), next.Voters)
 	}
 	return nil
 }
@@ -165,12 +168,14 @@ func (l *leaderState) promoteLearner() {
 	applied := l.configurations.getApplied()
 	for _, address := range applied.Learners {
 		durableIndex := l.gate.durableIndexes[getMemberID(address)]
-		if !l.canChangeConfiguration() || durableIndex < max(l.tickCommitIndex, applied.Index) || !l.isResponsive(address) ||
+		if !l.canChangeConfiguration() || durableIndex < max(l.tickCommitIndex, applied.Index) ||
+			!l.isResponsive(address) ||
 			l.getSupportedVersion(address) < applied.ClusterVersion {
 			continue
 		}
 		next := applied.CloneVT()
-		next.Voters, next.Learners = mergeAddresses(next.Voters, []string{address}), removeAddress(next.Learners, address)
+		next.Voters, next.Learners = mergeAddresses(next.Voters, []string{address}), removeAddress(next.Learners,
+			address)
 		l.stop(l.proposeConfiguration(next))
 		return
 	}

@@ -35,7 +35,8 @@ func TestTransferLeadership(t *testing.T) {
 
 		c.kill(leader)
 		time.Sleep(time.Second)
-		require.ErrorContains(t, followers[0].getNode().TransferLeadership(t.Context(), leader.name), "does not respond")
+		require.ErrorContains(t, followers[0].getNode().TransferLeadership(t.Context(), leader.name),
+			"does not respond")
 		require.NoError(t, followers[0].getNode().TransferLeadership(t.Context(), ""))
 		require.Equal(t, followers[1].name, c.waitForLeader().name)
 	})

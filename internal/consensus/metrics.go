@@ -20,13 +20,17 @@ type metrics struct {
 func newMetrics(node *Node) *metrics {
 	factory := promauto.With(node.config.Registerer)
 	addGauge := func(name, help string, getValue func() uint64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: metricPrefix + name, Help: help,
+		}, func() float64 { return float64(getValue()) })
 	}
 	addCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
 	addHistogram := func(name, help string) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Name: metricPrefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15)})
+		return factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15),
+		})
 	}
 	addGauge("is_leader", "1 on the leader, else 0.", func() uint64 {
 		if node.GetStatus().IsLeader {
@@ -44,12 +48,16 @@ func newMetrics(node *Node) *metrics {
 		})
 	addGauge("applied_index", "Last applied log index.", func() uint64 { return node.GetStatus().AppliedIndex })
 	addGauge("term", "Current Raft term.", func() uint64 { return node.GetStatus().Term })
-	addGauge("log_bytes", "Disk space of the log's entries.", func() uint64 { return uint64(node.log.GetBytesAfter(0)) })
+	addGauge("log_bytes", "Disk space of the log's entries.", func() uint64 {
+		return uint64(node.log.GetBytesAfter(0))
+	})
 	return &metrics{
-		syncSeconds:         addHistogram("log_sync_seconds", "Duration of one synced log write."),
-		readRoundSeconds:    addHistogram("read_round_seconds", "Duration of one ReadIndex round."),
-		readWaitSeconds:     addHistogram("read_wait_seconds", "Time from the end of a ReadIndex round until its last read may run."),
-		witnessWrites:       addCounter("witness_writes_total", "Witness writes that a commit waited for because a member was late."),
+		syncSeconds:      addHistogram("log_sync_seconds", "Duration of one synced log write."),
+		readRoundSeconds: addHistogram("read_round_seconds", "Duration of one ReadIndex round."),
+		readWaitSeconds: addHistogram("read_wait_seconds",
+			"Time from the end of a ReadIndex round until its last read may run."),
+		witnessWrites: addCounter("witness_writes_total",
+			"Witness writes that a commit waited for because a member was late."),
 		restoredCheckpoints: addCounter("checkpoints_restored_total", "Checkpoints restored from another member."),
 		sentBytes:           addCounter("sent_bytes_total", "Bytes of Raft messages sent."),
 		copiedBytes:         addCounter("copied_bytes_total", "Bytes of log and checkpoints copied to catch up."),

@@ -62,7 +62,8 @@ func Open(config Config) (node *Node, err error) {
 		startID: consensuspb.GenerateID(),
 		storage: stored, source: &catchUpSource{storage: stored},
 		witnesses: witness.NewClient(config.Client, stored.getClusterID),
-		inbox:     make(chan incomingMessage, maxQueuedMessages), wakeup: async.NewSignal(), actions: make(chan func(*raftLoop)),
+		inbox:     make(chan incomingMessage, maxQueuedMessages), wakeup: async.NewSignal(),
+		actions: make(chan func(*raftLoop)),
 	}
 	if node.wasEmptyAtStart, err = stored.markIfEmpty(); err != nil {
 		return nil, err
@@ -73,8 +74,9 @@ func Open(config Config) (node *Node, err error) {
 	node.publishMembership(configurations{node.getAppliedConfiguration()}, nil)
 	node.metrics = newMetrics(node)
 	node.reads = readindex.NewService(readindex.Config{
-		Address: config.Address, Client: config.Client, GetClusterID: stored.getClusterID, MaxMemberCount: maxMemberCount,
-		RoundSeconds: node.metrics.readRoundSeconds, WaitSeconds: node.metrics.readWaitSeconds,
+		Address: config.Address, Client: config.Client, GetClusterID: stored.getClusterID,
+		MaxMemberCount: maxMemberCount,
+		RoundSeconds:   node.metrics.readRoundSeconds, WaitSeconds: node.metrics.readWaitSeconds,
 	})
 	node.reads.Serve(config.Server)
 	node.source.serve(config.Server)

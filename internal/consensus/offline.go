@@ -34,7 +34,8 @@ func ReplayWholeLog(fs vfs.FS, directory string, stateMachine StateMachine) (*co
 
 // CreateDirectory creates the directory of a member with identity, whose state machine has applied last.
 func CreateDirectory(fs vfs.FS, directory string, identity *consensuspb.Identity, last Entry) error {
-	log, err := raftlog.Open(fs, fs.PathJoin(directory, logDirectoryName), defaultLogRetentionBytes/segmentsPerRetention)
+	log, err := raftlog.Open(fs, fs.PathJoin(directory, logDirectoryName),
+		defaultLogRetentionBytes/segmentsPerRetention)
 	if err != nil {
 		return err
 	}

@@ -12,8 +12,9 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
 )
 
-// These tests state what the Raft loop assumes of etcd/raft where it forges, rewrites or delays a message. They drive the
-// library alone, with the loop's configuration and storage, so that an upgrade which breaks an assumption fails here.
+// These tests state what the Raft loop assumes of etcd/raft where it forges, rewrites or delays a message. They drive
+// the library alone, with the loop's configuration and storage, so that an upgrade which breaks an assumption fails
+// here.
 
 const contractTerm = 1
 
@@ -92,9 +93,12 @@ func TestRaftContractForgedStorageResponseOnlyRaisesTheTerm(t *testing.T) {
 	require.NoError(t, n.Step(newTermMessage(7)))
 	ready := n.Ready()
 	require.Equal(t, raft.StateFollower, ready.RaftState)
-	require.Equal(t, []raftpb.MessageType{raftpb.MsgStorageAppend}, listTypes(ready.Messages), "the term must be stored")
+	require.Equal(t, []raftpb.MessageType{raftpb.MsgStorageAppend}, listTypes(ready.Messages),
+		"the term must be stored")
 	stored := ready.Messages[0]
-	require.Equal(t, []uint64{7, raft.None, before.GetCommit()}, []uint64{stored.GetTerm(), stored.GetVote(), stored.GetCommit()})
+	require.Equal(t, []uint64{
+		7, raft.None, before.GetCommit(),
+	}, []uint64{stored.GetTerm(), stored.GetVote(), stored.GetCommit()})
 	require.Empty(t, stored.Entries)
 }
 
@@ -164,7 +168,8 @@ func TestRaftContractEmptySnapshotIsRepeatedOnlyOnAHeartbeatResponse(t *testing.
 	}
 	// The member has caught up by itself, and answers the snapshot with its commit index.
 	n.ReportSnapshot(2, raft.SnapshotFailure)
-	require.Equal(t, []raftpb.MessageType{raftpb.MsgApp}, listTypes(n.receive(2, newAcknowledgment(2, n.BasicStatus().GetTerm(), 10))))
+	require.Equal(t, []raftpb.MessageType{raftpb.MsgApp},
+		listTypes(n.receive(2, newAcknowledgment(2, n.BasicStatus().GetTerm(), 10))))
 }
 
 // The loop passes on a snapshot, which has no data and no members, only if the member has committed its index.

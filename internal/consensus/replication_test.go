@@ -54,13 +54,16 @@ func TestProposeRefusals(t *testing.T) {
 		term := node.GetStatus().Term
 		require.ErrorIs(t, followers[0].getNode().Propose(term, []byte("x"), nil), consensus.ErrNotLeader)
 		require.ErrorIs(t, node.Propose(term+1, []byte("x"), nil), consensus.ErrNotLeader)
-		require.ErrorIs(t, node.Propose(term, make([]byte, consensus.MaxCommandBytes+1), nil), consensus.ErrCommandTooLarge)
+		require.ErrorIs(t, node.Propose(term, make([]byte, consensus.MaxCommandBytes+1), nil),
+			consensus.ErrCommandTooLarge)
 
 		resume := leader.fs.Stall()
 		c.startWrite(leader)
 		synctest.Wait()
 		largest := append([]byte("largest "), make([]byte, consensus.MaxCommandBytes-8)...)
-		errs := []error{node.Propose(term, largest, nil), node.Propose(term, largest, nil), node.Propose(term, largest, nil)}
+		errs := []error{
+			node.Propose(term, largest, nil), node.Propose(term, largest, nil), node.Propose(term, largest, nil),
+		}
 		resume()
 		require.Equal(t, []error{nil, nil, consensus.ErrOverloaded}, errs)
 		c.waitForConvergence()
@@ -109,7 +112,9 @@ func TestFollowerFaultsCauseNoElection(t *testing.T) {
 	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
 		leader, followers := c.waitForRoles()
 		term, follower := leader.getNode().GetStatus().Term, followers[0].name
-		for _, link := range [][2]string{{leader.name, follower}, {follower, leader.name}, {rpctest.AnyHost, follower}} {
+		for _, link := range [][2]string{
+			{leader.name, follower}, {follower, leader.name}, {rpctest.AnyHost, follower},
+		} {
 			c.fabric.Block(link[0], link[1])
 			time.Sleep(3 * time.Second)
 			c.write(5)

@@ -30,7 +30,8 @@ func (n *Node) newReport() *consensuspb.Report {
 	report := &consensuspb.Report{
 		Cluster: n.cluster.Load(), VolumeClusterId: n.config.GetVolumeClusterID(),
 		Members: n.membership.Load().activeAddresses, SupportedVersion: n.config.Versions.getSupported(),
-		Address: n.config.Address, StartId: n.startID, HasJoined: n.hasJoined.Load(), IsDiskAsserted: n.isDiskAsserted(),
+		Address: n.config.Address, StartId: n.startID, HasJoined: n.hasJoined.Load(),
+		IsDiskAsserted: n.isDiskAsserted(),
 	}
 	if state := n.raftState.Load(); state != nil {
 		report.Term, report.Last = state.term, &consensuspb.Position{Term: state.lastTerm, Index: state.lastIndex}
@@ -107,10 +108,14 @@ func (n *Node) removeForeignReports(received reports) {
 
 // raiseMemberTerms durably raises the term of this node and of the members at addresses to at least term, until
 // hasQuorum accepts the set of those that have done so.
-func (n *Node) raiseMemberTerms(ctx context.Context, addresses []string, term uint64, hasQuorum func(func(address string) bool) bool) (reports, bool) {
+func (n *Node) raiseMemberTerms(
+	ctx context.Context, addresses []string, term uint64, hasQuorum func(func(address string) bool) bool,
+) (reports, bool) {
 	isEnough := func(received reports) bool {
 		n.removeForeignReports(received)
-		return hasQuorum(func(address string) bool { return address == n.config.Address || received[address].GetTerm() >= term })
+		return hasQuorum(func(address string) bool {
+			return address == n.config.Address || received[address].GetTerm() >= term
+		})
 	}
 	received, _ := n.requestReports(ctx, addresses, term, quorum.SyncTimeout, isEnough)
 	return received, isEnough(received) && n.RaiseTerm(ctx, term) == nil

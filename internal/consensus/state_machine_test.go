@@ -114,7 +114,9 @@ func (m *listMachine) StartApply(entries []consensus.Entry, applied consensus.Ap
 	return func() ([]any, error) { return m.applyEntries(entries, applied) }
 }
 
-func (m *listMachine) applyEntries(entries []consensus.Entry, applied consensus.AppliedState) (results []any, err error) {
+func (m *listMachine) applyEntries(
+	entries []consensus.Entry, applied consensus.AppliedState,
+) (results []any, err error) {
 	time.Sleep(time.Duration(m.applyDelay.Load()))
 	for _, entry := range entries {
 		time.Sleep(time.Duration(len(entry.Commands)) * m.commandDuration)
@@ -123,7 +125,8 @@ func (m *listMachine) applyEntries(entries []consensus.Entry, applied consensus.
 	defer m.mutex.Unlock()
 	for _, entry := range entries {
 		if entry.Index != m.state.Applied.Index+1 || entry.LogTime < m.state.LogTime {
-			return nil, fmt.Errorf("entry %d at log time %d follows %d at %d", entry.Index, entry.LogTime, m.state.Applied.Index, m.state.LogTime)
+			return nil, fmt.Errorf("entry %d at log time %d follows %d at %d", entry.Index, entry.LogTime,
+				m.state.Applied.Index, m.state.LogTime)
 		}
 		m.state.Applied.Index, m.state.LogTime = entry.Index, entry.LogTime
 		if version := int(entry.ClusterVersion); version < len(m.state.VersionIndexes) {

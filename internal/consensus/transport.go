@@ -22,7 +22,9 @@ type incomingMessage struct {
 }
 
 // handleRaftMessage drops what it cannot queue, which Raft tolerates.
-func (n *Node) handleRaftMessage(_ context.Context, request *consensuspb.RaftMessage, _ *buffer.Buffer, reply rpc.Reply[*consensuspb.Empty]) {
+func (n *Node) handleRaftMessage(
+	_ context.Context, request *consensuspb.RaftMessage, _ *buffer.Buffer, reply rpc.Reply[*consensuspb.Empty],
+) {
 	defer reply.Send(nil, nil)
 	if request.ClusterId != n.getClusterID() || n.raftState.Load() == nil {
 		n.noteSender(request.ClusterId, request.Sender)
@@ -34,7 +36,8 @@ func (n *Node) handleRaftMessage(_ context.Context, request *consensuspb.RaftMes
 		return
 	}
 	async.TrySend(n.inbox, incomingMessage{
-		sender: request.Sender, supportedVersion: request.SupportedVersion, unixMillis: request.UnixMs, message: message,
+		sender: request.Sender, supportedVersion: request.SupportedVersion, unixMillis: request.UnixMs,
+		message: message,
 	})
 }
 
@@ -53,7 +56,8 @@ func (r *raftLoop) receiveMessage(incoming incomingMessage) {
 		if incoming.unixMillis != 0 {
 			r.leader.clocks.addSample(message.GetFrom(), incoming.unixMillis, r.leader.tickCount)
 		}
-		if kind == raftpb.MsgHeartbeatResp && message.GetTerm() == r.state.term && r.leader.isProbing(message.GetFrom()) {
+		if kind == raftpb.MsgHeartbeatResp && message.GetTerm() == r.state.term &&
+			r.leader.isProbing(message.GetFrom()) {
 			r.leader.probeTriggers[message.GetFrom()] = message
 			return
 		}
@@ -80,7 +84,8 @@ func (r *raftLoop) checkLogIsReachable(message *raftpb.Message) error {
 	}
 	// etcd/raft would panic. Joining prevents this unless more members lost their disks than R16 tolerates.
 	if message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > r.state.lastIndex {
-		return newRetryableError("the leader expects index %d, but the log ends at %d", message.GetCommit(), r.state.lastIndex)
+		return newRetryableError("the leader expects index %d, but the log ends at %d", message.GetCommit(),
+			r.state.lastIndex)
 	}
 	return nil
 }
@@ -118,7 +123,8 @@ func (r *raftLoop) sendMessage(message *raftpb.Message) {
 	if r.leader == nil {
 		request.UnixMs = config.GetWallTime().UnixMilli()
 	}
-	if err := consensuspb.MethodRaft.Send(config.Client.GetPeer(r.addresses[message.GetTo()]), request, nil); err != nil {
+	if err := consensuspb.MethodRaft.Send(config.Client.GetPeer(r.addresses[message.GetTo()]), request,
+		nil); err != nil {
 		r.raft.ReportUnreachable(message.GetTo())
 	}
 }

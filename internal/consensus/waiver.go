@@ -9,8 +9,9 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 )
 
-// waiver lets the surviving voters stand for all voters in R16 and R17, so that they need no witness. It lives in memory
-// only: a restart may bring another disk, of which the operator has asserted nothing. It is immutable, and may be nil.
+// waiver lets the surviving voters stand for all voters in R16 and R17, so that they need no witness. It lives in
+// memory only: a restart may bring another disk, of which the operator has asserted nothing. It is immutable, and may
+// be nil.
 type waiver struct {
 	abandoned     []string
 	isDiskCurrent bool
@@ -36,7 +37,8 @@ func (n *Node) getWaiver() *waiver {
 	return current
 }
 
-// restrictWaiver forgets the abandoned voters that are not among members, because a new member may take such an address.
+// restrictWaiver forgets the abandoned voters that are not among members, because a new member may take such an
+// address.
 func (n *Node) restrictWaiver(members []string) {
 	if current := n.waiver.Load(); current != nil {
 		restricted := *current

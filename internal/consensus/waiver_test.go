@@ -22,7 +22,8 @@ func (c *cluster) waive(members []*member, waiver *consensuspb.Waiver) {
 	c.t.Helper()
 	client := c.newRPCClient()
 	for _, m := range members {
-		report, err := consensuspb.MethodReport.Call(c.t.Context(), client.GetPeer(m.name), &consensuspb.ReportRequest{})
+		report, err := consensuspb.MethodReport.Call(c.t.Context(), client.GetPeer(m.name),
+			&consensuspb.ReportRequest{})
 		require.NoError(c.t, err)
 		waiver.StartId = report.StartId
 		_, err = consensuspb.MethodWaive.Call(c.t.Context(), client.GetPeer(m.name), waiver)
@@ -108,7 +109,9 @@ func TestEmptiedSurvivorNeverCounts(t *testing.T) {
 		gone, survivors := c.loseLeaderAndWitnesses()
 		waiver := abandon(gone)
 		waiver.IsDiskCurrent = true
-		for _, getDisk := range []func() *disktest.FS{disktest.New, func() *disktest.FS { return survivors[0].fs.Clone() }} {
+		for _, getDisk := range []func() *disktest.FS{
+			disktest.New, func() *disktest.FS { return survivors[0].fs.Clone() },
+		} {
 			c.restartOn(survivors[0], getDisk())
 			c.waive(survivors, waiver)
 			c.requireUnavailable(survivors...)

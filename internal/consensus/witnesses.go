@@ -53,10 +53,14 @@ func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*con
 		if registerID == 0 {
 			return nil, fmt.Errorf("witness %s is unreachable", witness.Address)
 		}
-		if slices.ContainsFunc(enrolled, func(other *consensuspb.Witness) bool { return other.RegisterId == registerID }) {
+		if slices.ContainsFunc(enrolled, func(other *consensuspb.Witness) bool {
+			return other.RegisterId == registerID
+		}) {
 			return nil, fmt.Errorf("witness %s occurs twice in the set", witness.Address)
 		}
-		enrolled = append(enrolled, &consensuspb.Witness{VolumeId: witness.VolumeID, Address: witness.Address, RegisterId: registerID})
+		enrolled = append(enrolled, &consensuspb.Witness{
+			VolumeId: witness.VolumeID, Address: witness.Address, RegisterId: registerID,
+		})
 	}
 	// Commits need a majority of a set as soon as it is in the log, whenever a voter is down.
 	if len(witnesses) > 0 && len(registers) <= len(witnesses)/2 {
@@ -90,7 +94,8 @@ func (l *leaderState) renewWitnessRegisters() {
 		next.Witnesses, err = l.node.enrollWitnesses(l.ctx, witnesses)
 		return err
 	}, func(err error) error {
-		if err != nil || next.EqualVT(configuration) || !l.canChangeConfiguration() || l.configurations.getApplied() != configuration {
+		if err != nil || next.EqualVT(configuration) || !l.canChangeConfiguration() ||
+			l.configurations.getApplied() != configuration {
 			return nil
 		}
 		return l.proposeConfiguration(next)

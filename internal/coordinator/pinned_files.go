@@ -26,7 +26,8 @@ func runWithPinnedFiles(ctx context.Context, config Config, run func(context.Con
 			config.Logger.Error("files were deleted while in use and are not restored yet, so nothing is acknowledged; "+
 				"stopping this coordinator would destroy them", "count", len(paths), "first_path", paths[0], "error", err)
 		} else {
-			config.Logger.Warn("restored files that were deleted while in use", "count", len(paths), "first_path", paths[0])
+			config.Logger.Warn("restored files that were deleted while in use", "count", len(paths), "first_path",
+				paths[0])
 		}
 	}
 	keptNames := []string{disk.RoleFileName, MetadataDirectoryName, ConsensusDirectoryName}
@@ -36,7 +37,8 @@ func runWithPinnedFiles(ctx context.Context, config Config, run func(context.Con
 	}
 	defer fs.Close()
 	promauto.With(config.Registerer).NewCounterFunc(prometheus.CounterOpts{
-		Name: "zalstore_coordinator_restored_files_total", Help: "Files that were deleted while in use and written back.",
+		Name: "zalstore_coordinator_restored_files_total",
+		Help: "Files that were deleted while in use and written back.",
 	}, func() float64 { return float64(fs.GetRestoredCount()) })
 	config.FS, config.getRestoredFileCount = fs, fs.GetRestoredCount
 

@@ -41,7 +41,8 @@ type witnessCandidate struct {
 func (l *leadership) maintainWitnesses(ctx context.Context) {
 	async.RunPeriodically(ctx, witnessCheckInterval, func() {
 		current := l.node.GetStatus().Witnesses
-		selected := selectWitnesses(current, l.liveness.GetSnapshot(), l.liveness.GetDownDuration, l.node.GetWitnessFailure)
+		selected := selectWitnesses(current, l.liveness.GetSnapshot(), l.liveness.GetDownDuration,
+			l.node.GetWitnessFailure)
 		if selected == nil {
 			return
 		}
@@ -90,8 +91,8 @@ func selectWitnesses(
 	return selected
 }
 
-// orderWitnessCandidates returns up to maxWitnessCount of candidates, which it consumes, so that each prefix is the best
-// set of its size.
+// orderWitnessCandidates returns up to maxWitnessCount of candidates, which it consumes, so that each prefix is the
+// best set of its size.
 func orderWitnessCandidates(candidates []*witnessCandidate) (ordered []*witnessCandidate) {
 	for len(candidates) > 0 && len(ordered) < maxWitnessCount {
 		best := slices.MinFunc(candidates, func(a, b *witnessCandidate) int {

@@ -25,20 +25,30 @@ func TestSelectWitnesses(t *testing.T) {
 		"small cluster":       {volumes: "a b c d", expected: ids{1, 2, 3}},
 		"grown cluster":       {volumes: "a b c d e f", current: ids{4, 5, 6}, expected: ids{1, 2, 4, 5, 6}},
 		"new failure domains": {volumes: "a a a a a b b c", current: ids{1, 2, 3, 4, 5}, expected: ids{1, 2, 6, 7, 8}},
-		"brief outage":        {volumes: "a:down b:flapping c a b c", downDuration: 29 * time.Second, current: ids{1, 2, 3, 4, 5}},
-		"long outage":         {volumes: "a:down b c a b c", downDuration: 30 * time.Second, current: ids{1, 2, 3, 4, 5}, expected: ids{2, 3, 4, 5, 6}},
-		"lost or draining":    {volumes: "a:lost b:draining c d e", current: ids{1, 2, 3, 4, 5}, expected: ids{3, 4, 5}},
-		"5 domains":           {volumes: "a a b b c c d d e e", expected: ids{1, 3, 5, 7, 9}},
-		"4 domains":           {volumes: "a a b b c c d d d", expected: ids{1, 2, 3, 4, 5, 6, 7}},
-		"3 domains":           {volumes: "a a a a b b b c c c", expected: ids{1, 2, 3, 5, 6, 7, 8, 9, 10}},
-		"2 domains":           {volumes: "a a a a a b b b b b", expected: ids{1, 2, 3, 6, 7}},
-		"uneven domains":      {volumes: "a a a a a a b b c d", expected: ids{1, 2, 7, 9, 10}},
+		"brief outage": {
+			volumes: "a:down b:flapping c a b c", downDuration: 29 * time.Second, current: ids{1, 2, 3, 4, 5},
+		},
+		"long outage": {
+			volumes: "a:down b c a b c", downDuration: 30 * time.Second, current: ids{1, 2, 3, 4, 5},
+			expected: ids{2, 3, 4, 5, 6},
+		},
+		"lost or draining": {
+			volumes: "a:lost b:draining c d e", current: ids{1, 2, 3, 4, 5}, expected: ids{3, 4, 5},
+		},
+		"5 domains":      {volumes: "a a b b c c d d e e", expected: ids{1, 3, 5, 7, 9}},
+		"4 domains":      {volumes: "a a b b c c d d d", expected: ids{1, 2, 3, 4, 5, 6, 7}},
+		"3 domains":      {volumes: "a a a a b b b c c c", expected: ids{1, 2, 3, 5, 6, 7, 8, 9, 10}},
+		"2 domains":      {volumes: "a a a a a b b b b b", expected: ids{1, 2, 3, 6, 7}},
+		"uneven domains": {volumes: "a a a a a a b b c d", expected: ids{1, 2, 7, 9, 10}},
 		"fewer suffice": {
 			volumes: "a a b b c c d e", current: ids{1, 2, 3, 4, 5, 6, 7}, expected: ids{1, 3, 5, 7, 8},
 		},
-		"briefly hung witness": {volumes: "a b c d", downDuration: 29 * time.Second, failing: ids{1}, current: ids{1, 2, 3}},
+		"briefly hung witness": {
+			volumes: "a b c d", downDuration: 29 * time.Second, failing: ids{1}, current: ids{1, 2, 3},
+		},
 		"hung witness": {
-			volumes: "a b c d", downDuration: 30 * time.Second, failing: ids{1}, current: ids{1, 2, 3}, expected: ids{2, 3, 4},
+			volumes: "a b c d", downDuration: 30 * time.Second, failing: ids{1}, current: ids{1, 2, 3},
+			expected: ids{2, 3, 4},
 		},
 		"hung candidate":         {volumes: "a b c d", failing: ids{2}, expected: ids{1, 3, 4}},
 		"no healthy replacement": {volumes: "a:lost b c d:flapping", current: ids{1, 2, 3}},
@@ -53,7 +63,9 @@ func TestSelectWitnesses(t *testing.T) {
 			}
 			getDownDuration := func(protocol.VolumeID) time.Duration { return test.downDuration }
 			getFailure := func(address string) (time.Duration, bool) {
-				if slices.ContainsFunc(test.failing, func(id protocol.VolumeID) bool { return volumes.GetVolume(id).Address == address }) {
+				if slices.ContainsFunc(test.failing, func(id protocol.VolumeID) bool {
+					return volumes.GetVolume(id).Address == address
+				}) {
 					return test.downDuration, true
 				}
 				return 0, false
@@ -61,7 +73,8 @@ func TestSelectWitnesses(t *testing.T) {
 			actual := selectWitnesses(listWitnesses(test.current), volumes, getDownDuration, getFailure)
 			require.ElementsMatch(t, listWitnesses(test.expected), actual)
 			if actual != nil {
-				require.Nil(t, selectWitnesses(actual, volumes, getDownDuration, getFailure), "the selection must be stable")
+				require.Nil(t, selectWitnesses(actual, volumes, getDownDuration, getFailure),
+					"the selection must be stable")
 			}
 		})
 	}

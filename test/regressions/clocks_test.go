@@ -15,7 +15,9 @@ import (
 )
 
 // runWithClockErrors gives each coordinator a wall clock that is wrong by the duration that setError has last set.
-func runWithClockErrors(t *testing.T, test func(t *testing.T, f *fixture, setError func(*clustertest.Node, time.Duration))) {
+func runWithClockErrors(
+	t *testing.T, test func(t *testing.T, f *fixture, setError func(*clustertest.Node, time.Duration)),
+) {
 	var clockErrors sync.Map
 	config := clustertest.Config{ConfigureCoordinator: func(config *coordinator.Config) {
 		address := config.ListenAddress
@@ -25,7 +27,9 @@ func runWithClockErrors(t *testing.T, test func(t *testing.T, f *fixture, setErr
 		}
 	}}
 	runWithCluster(t, config, func(t *testing.T, f *fixture) {
-		test(t, f, func(node *clustertest.Node, clockError time.Duration) { clockErrors.Store(node.Address, clockError) })
+		test(t, f, func(node *clustertest.Node, clockError time.Duration) {
+			clockErrors.Store(node.Address, clockError)
+		})
 	})
 }
 
@@ -48,7 +52,8 @@ func TestOneWrongClockDatesNoObject(t *testing.T) {
 				for _, delay := range []time.Duration{0, 5 * time.Second} {
 					time.Sleep(delay)
 					date := f.putAndGetDate(fmt.Sprint(wrong.Name, clockError, delay), 100)
-					require.WithinDuration(t, time.Now(), date, time.Second, "%s is wrong by %v", wrong.Name, clockError)
+					require.WithinDuration(t, time.Now(), date, time.Second, "%s is wrong by %v", wrong.Name,
+						clockError)
 				}
 			}
 			setError(wrong, 0)

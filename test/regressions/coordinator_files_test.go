@@ -43,7 +43,8 @@ func TestFilesDeletedUnderAllRunningCoordinatorsLoseNothing(t *testing.T) {
 					status, err := f.admin.GetLeaderStatus(t.Context())
 					require.NoError(t, err)
 					request := &consensuspb.OpenCheckpointRequest{ClusterId: status.ClusterId, IsBackup: true}
-					_, err = consensuspb.MethodOpenCheckpoint.Call(t.Context(), f.admin.RPC.GetPeer(node.Address), request)
+					_, err = consensuspb.MethodOpenCheckpoint.Call(t.Context(), f.admin.RPC.GetPeer(node.Address),
+						request)
 					require.NoError(t, err)
 				}
 				keys = append(keys, f.putKeys("logged/", 8, 1000)...)
@@ -58,7 +59,8 @@ func TestFilesDeletedUnderAllRunningCoordinatorsLoseNothing(t *testing.T) {
 				if pattern != "*.log" {
 					time.Sleep(2 * time.Second) // No write depends on these files, so only the periodic search finds them.
 				}
-				require.Contains(t, strings.Join(f.getReport().Warnings, "\n"), "deleted files of the running coordinators")
+				require.Contains(t, strings.Join(f.getReport().Warnings, "\n"),
+					"deleted files of the running coordinators")
 
 				for _, node := range f.cluster.Coordinators {
 					f.cluster.Fabric.Isolate(node.Name)

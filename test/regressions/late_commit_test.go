@@ -11,8 +11,8 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// An entry has the log time of its proposal, and one that a majority holds commits however late. So no read may show the
-// key after the delete's deadline unless the key survives, and no download may begin with less than the grace left.
+// An entry has the log time of its proposal, and one that a majority holds commits however late. So no read may show
+// the key after the delete's deadline unless the key survives, and no download may begin with less than the grace left.
 func TestDeleteThatCommitsLateRespectsDeadlineAndGrace(t *testing.T) {
 	runWithCluster(t, newWitnessedRackConfig(), func(t *testing.T, f *fixture) {
 		time.Sleep(10 * time.Second)

@@ -35,7 +35,8 @@ func (f *fixture) listWitnessMajority() (nodes []*clustertest.Node) {
 	witnessesByDomain, witnessCount := map[string][]*clustertest.Node{}, 0
 	for _, report := range f.getReport().Volumes {
 		if report.IsWitness {
-			witnessesByDomain[report.FailureDomain] = append(witnessesByDomain[report.FailureDomain], f.findVolumeNode(report.Name))
+			witnessesByDomain[report.FailureDomain] = append(witnessesByDomain[report.FailureDomain],
+				f.findVolumeNode(report.Name))
 			witnessCount++
 		}
 	}
@@ -194,7 +195,8 @@ func TestServiceResumesAfterLossOfLeaderAndWitnessMajority(t *testing.T) {
 				}
 				f.resumeService(false, leader)
 
-				assert.Zero(t, f.countUnreadableKeys(keys), "of %d keys, those unreadable 15 minutes after the loss of 1 coordinator and %d volumes", len(keys), len(witnesses))
+				assert.Zero(t, f.countUnreadableKeys(keys),
+					"of %d keys, those unreadable 15 minutes after the loss of 1 coordinator and %d volumes", len(keys), len(witnesses))
 				if liveCount := len(f.cluster.Volumes) - len(witnesses); liveCount >= protocol.ReplicaCount {
 					_, err = f.store.Put(t.Context(), bucket, "new", bytes.NewReader([]byte("content")), nil)
 					assert.NoError(t, err, "put with %d live volumes", liveCount)
@@ -257,7 +259,8 @@ func TestFencedCoordinatorsServeNothingWhileTheyCannotReachTheVolumes(t *testing
 		time.Sleep(5 * time.Second)
 		survivor := f.cluster.Coordinators[0]
 		plan, err := recovery.RecoverCoordinator(t.Context(), recovery.Config{
-			FS: survivor.FS.(*disktest.FS).Clone(), DataDirectory: "/successor", Coordinators: []string{"127.0.0.1:8001"}, Address: "127.0.0.1:8001",
+			FS: survivor.FS.(*disktest.FS).Clone(), DataDirectory: "/successor",
+			Coordinators: []string{"127.0.0.1:8001"}, Address: "127.0.0.1:8001",
 			Client: f.admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil }, OnProgress: func(string) {},
 		}, survivor.DataDirectory)
 		require.NoError(t, err)

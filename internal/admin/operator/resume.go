@@ -31,8 +31,8 @@ type Resumption struct {
 	startIDs map[string]uint64
 }
 
-// PlanResumption changes nothing. abandoned must name exactly the voters that do not answer. areDisksCurrent asserts that
-// no survivor has restarted on an old copy of its disk.
+// PlanResumption changes nothing. abandoned must name exactly the voters that do not answer. areDisksCurrent asserts
+// that no survivor has restarted on an old copy of its disk.
 func (c *Client) PlanResumption(ctx context.Context, abandoned []string, areDisksCurrent bool) (*Resumption, error) {
 	state := c.diagnoseOutage(ctx, nil)
 	if state.latest == nil {
@@ -44,14 +44,17 @@ func (c *Client) PlanResumption(ctx context.Context, abandoned []string, areDisk
 	}
 	plan := &Resumption{
 		Abandoned: missing, AssertedDisks: []string{}, LastIndex: state.latest.Report.Last.GetIndex(),
-		Survivors: slices.DeleteFunc(state.listVoters(), func(address string) bool { return slices.Contains(missing, address) }),
-		startIDs:  map[string]uint64{},
+		Survivors: slices.DeleteFunc(state.listVoters(), func(address string) bool {
+			return slices.Contains(missing, address)
+		}),
+		startIDs: map[string]uint64{},
 	}
 	var restarted []string
 	for _, address := range plan.Survivors {
 		diagnosis, expectedID := state.diagnoses[address], state.latest.Report.Cluster.GetClusterId()
 		if clusterID := diagnosis.Report.Cluster.GetClusterId(); clusterID != expectedID && clusterID != 0 {
-			return nil, fmt.Errorf("coordinator %s belongs to cluster %016x, not to %016x", address, clusterID, expectedID)
+			return nil, fmt.Errorf("coordinator %s belongs to cluster %016x, not to %016x", address, clusterID,
+				expectedID)
 		}
 		if diagnosis.IsSuperseded {
 			return nil, fmt.Errorf("a restored cluster has replaced that of coordinator %s", address)
@@ -88,7 +91,8 @@ func (o outage) checkAbandoned(abandoned []string) error {
 	}
 	for _, address := range o.listMissingVoters() {
 		if !slices.Contains(abandoned, address) {
-			return fmt.Errorf("coordinator %s does not answer; start it, or name it as one that will not return", address)
+			return fmt.Errorf("coordinator %s does not answer; start it, or name it as one that will not return",
+				address)
 		}
 	}
 	return nil

@@ -52,7 +52,8 @@ type FS struct {
 	pins  map[string]*pin
 }
 
-// New pins the existing directory and its entries with keptNames. The caller calls Restore periodically, and then Close.
+// New pins the existing directory and its entries with keptNames. The caller calls Restore periodically, and then
+// Close.
 func New(
 	ctx context.Context, fs vfs.FS, directory string, keptNames []string, onRestore func(paths []string, err error),
 ) (*FS, error) {

@@ -93,7 +93,9 @@ func TestSyncRestoresWhatWasUnlinked(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulated := disktest.New()
-			for _, f := range []*fixture{newFixture(t, simulated, "/data"), newFixture(t, disk.OS, t.TempDir()+"/data")} {
+			for _, f := range []*fixture{
+				newFixture(t, simulated, "/data"), newFixture(t, disk.OS, t.TempDir()+"/data"),
+			} {
 				for _, text := range []string{" second", " third"} {
 					require.NoError(t, damage(f))
 					f.appendText(f.open, text)

@@ -17,7 +17,9 @@ func FuzzRecovery(f *testing.F) {
 	const salt = 7
 	encodeSeed := func(previousIndex uint64) []byte {
 		entries := []*raftpb.Entry{makeEntry(previousIndex+1, 1), makeEntry(previousIndex+2, 1)}
-		encoded, err := encodeRecord(nil, record{previousIndex: previousIndex, previousTerm: 1, entries: entries}, salt, 0)
+		encoded, err := encodeRecord(nil, record{
+			previousIndex: previousIndex, previousTerm: 1, entries: entries,
+		}, salt, 0)
 		require.NoError(f, err)
 		return encoded[recordHeaderBytes:]
 	}

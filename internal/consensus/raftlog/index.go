@@ -68,7 +68,8 @@ func (x *logIndex) addRecord(r record, size int) error {
 		x.extents, x.termRuns = nil, []termRun{{firstIndex: r.previousIndex, term: r.previousTerm}}
 	}
 	if term, ok := x.getTerm(r.previousIndex); !ok || term != r.previousTerm {
-		return fmt.Errorf("it follows index %d of term %d, which the log does not hold", r.previousIndex, r.previousTerm)
+		return fmt.Errorf("it follows index %d of term %d, which the log does not hold", r.previousIndex,
+			r.previousTerm)
 	}
 	isOverwrite := r.previousIndex < x.state.LastIndex
 	if isOverwrite {
@@ -84,7 +85,9 @@ func (x *logIndex) addRecord(r record, size int) error {
 	}
 	last := x.getLastSegment()
 	if len(r.entries) > 0 {
-		x.addExtent(extent{firstIndex: r.previousIndex + 1, segment: last, offset: last.length, size: size}, isOverwrite)
+		x.addExtent(extent{
+			firstIndex: r.previousIndex + 1, segment: last, offset: last.length, size: size,
+		}, isOverwrite)
 	}
 	last.length += int64(size)
 	return nil

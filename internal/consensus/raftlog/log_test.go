@@ -32,7 +32,10 @@ func openLog(t testing.TB, fs vfs.FS) *Log {
 
 // makeEntry derives the data from the position, so that a reader can verify it.
 func makeEntry(index, term uint64) *raftpb.Entry {
-	return &raftpb.Entry{Index: &index, Term: &term, Data: bytes.Repeat([]byte{byte(index), byte(term)}, int((index*index*31+term)%2000))}
+	return &raftpb.Entry{
+		Index: &index, Term: &term, Data: bytes.Repeat([]byte{byte(index), byte(term)},
+			int((index*index*31+term)%2000)),
+	}
 }
 
 // model is the expected content of a log. terms[i] is the term of index i, and entries after baseIndex must exist.
@@ -111,7 +114,8 @@ func TestCrashBeforeEveryDiskOperation(t *testing.T) {
 						expected = before
 					}
 					requireContent(t, recovered, expected)
-					require.Equal(t, recovered.GetState(), openLog(t, crashed.Crash(nil)).GetState(), "recovery is durable")
+					require.Equal(t, recovered.GetState(), openLog(t, crashed.Crash(nil)).GetState(),
+						"recovery is durable")
 				}
 				return nil
 			}

@@ -35,9 +35,12 @@ func (l *Log) Append(hardState HardState, entries []*raftpb.Entry) error {
 	}
 	previousTerm, ok := l.GetTerm(previousIndex)
 	if !ok {
-		return fmt.Errorf("entry %d does not adjoin the log [%d, %d]", previousIndex+1, state.FirstIndex, state.LastIndex)
+		return fmt.Errorf("entry %d does not adjoin the log [%d, %d]", previousIndex+1, state.FirstIndex,
+			state.LastIndex)
 	}
-	return l.commitRecord(record{hardState: hardState, previousIndex: previousIndex, previousTerm: previousTerm, entries: entries})
+	return l.commitRecord(record{
+		hardState: hardState, previousIndex: previousIndex, previousTerm: previousTerm, entries: entries,
+	})
 }
 
 // Reset atomically stores hardState and replaces the log with an empty one that follows the given entry.

@@ -57,7 +57,8 @@ func (s *Service) Serve(server *rpc.Server) {
 	consensuspb.MethodReadIndexReply.HandleInline(server, s.handleReply)
 }
 
-// AddRead queues a read for the next round, and reports whether it is the first. After an error, callback is not called.
+// AddRead queues a read for the next round, and reports whether it is the first. After an error, callback is not
+// called.
 func (s *Service) AddRead(scope Scope, callback func(error)) (wasEmpty bool, err error) {
 	return s.queue.addRead(read{scope, callback})
 }

@@ -1,5 +1,5 @@
-// Package restore replaces a cluster that has lost its majority, the predecessor, with a new cluster that continues from
-// one of its applied states.
+// Package restore replaces a cluster that has lost its majority, the predecessor, with a new cluster that continues
+// from one of its applied states.
 package restore
 
 import (
@@ -121,7 +121,8 @@ func (s *Successor) ProbePredecessor(ctx context.Context) PredecessorStatus {
 func (s *Successor) requestReports(ctx context.Context) map[string]*consensuspb.Report {
 	start := func(address string, callback func(*consensuspb.Report, *buffer.Buffer, error)) rpc.Call {
 		// The request names no cluster, so that an empty coordinator does not take the sender for a member.
-		return consensuspb.MethodReport.Start(s.config.Client.GetPeer(address), &consensuspb.ReportRequest{}, nil, callback)
+		return consensuspb.MethodReport.Start(s.config.Client.GetPeer(address), &consensuspb.ReportRequest{}, nil,
+			callback)
 	}
 	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.configuration.Voters, s.config.Peers))))
 	reports, _ := quorum.Gather(ctx, quorum.SyncTimeout, addresses, start, nil)
@@ -143,7 +144,9 @@ func (s *Successor) Fence(ctx context.Context, addresses []string) error {
 	}
 	for deadline := time.Now().Add(fenceTimeout); ; {
 		enrolled := s.newWitnessClient(s.ClusterID).Enroll(ctx, addresses)
-		count := quorum.Count(witnesses, func(logged *consensuspb.Witness) bool { return enrolled[logged.Address] != nil })
+		count := quorum.Count(witnesses, func(logged *consensuspb.Witness) bool {
+			return enrolled[logged.Address] != nil
+		})
 		switch {
 		case len(witnesses) == 0 || count > len(witnesses)/2:
 			return nil

@@ -56,7 +56,8 @@ func summarizeReplies(active []*consensuspb.Configuration, received replies) Out
 	return outcome
 }
 
-// Client calls the witnesses of one cluster. Its methods take the active configurations of a log, the applied one first.
+// Client calls the witnesses of one cluster. Its methods take the active configurations of a log, the applied one
+// first.
 type Client struct {
 	rpc          *rpc.Client
 	getClusterID func() protocol.ClusterID

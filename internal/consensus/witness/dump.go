@@ -17,7 +17,8 @@ func Dump(fs vfs.FS, directory string, output io.Writer) error {
 		return err
 	}
 	return json.NewEncoder(output).Encode(map[string]any{
-		"cluster_id": protocol.FormatClusterID(w.state.clusterID), "register_id": fmt.Sprint(w.state.registerID), "sequence": w.sequence,
-		"term": w.state.term, "position_term": w.state.positionTerm, "position_index": w.state.positionIndex,
+		"cluster_id": protocol.FormatClusterID(w.state.clusterID), "register_id": fmt.Sprint(w.state.registerID),
+		"sequence": w.sequence,
+		"term":     w.state.term, "position_term": w.state.positionTerm, "position_index": w.state.positionIndex,
 	})
 }

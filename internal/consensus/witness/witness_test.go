@@ -36,7 +36,8 @@ func startWitness(t *testing.T, fs *disktest.FS) (rpc.Peer, *errgroup.Group) {
 }
 
 func enrollWitness(t *testing.T, peer rpc.Peer, clusterID protocol.ClusterID) uint64 {
-	response, err := consensuspb.MethodEnrollWitness.Call(t.Context(), peer, &consensuspb.EnrollWitnessRequest{ClusterId: clusterID})
+	response, err := consensuspb.MethodEnrollWitness.Call(t.Context(), peer,
+		&consensuspb.EnrollWitnessRequest{ClusterId: clusterID})
 	require.NoError(t, err)
 	return response.RegisterId
 }
