@@ -66,6 +66,9 @@ func selectWitnesses(
 	for _, volume := range volumes.Volumes {
 		isWitness := volume.State == protocol.VolumeState_VOLUME_ACTIVE && slices.Contains(current, newWitness(volume))
 		downDuration, isFailing := getFailure(volume.Address)
+		if volume.HasUnlinkedFiles {
+			continue // Its register may not survive a restart.
+		}
 		if isWitness && !volume.IsLive {
 			downDuration, isFailing = max(downDuration, getDownDuration(volume.VolumeId)), true
 		}

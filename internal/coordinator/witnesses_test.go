@@ -79,3 +79,14 @@ func TestSelectWitnesses(t *testing.T) {
 		})
 	}
 }
+
+func TestWitnessWithUnlinkedFilesIsReplaced(t *testing.T) {
+	volumes := livenesstest.ParseSnapshot("a b c d")
+	var witnesses []consensus.Witness
+	for _, volume := range volumes.Volumes {
+		witnesses = append(witnesses, newWitness(volume))
+	}
+	volumes.Volumes[0].HasUnlinkedFiles = true
+	getFailure := func(string) (time.Duration, bool) { return 0, false }
+	require.ElementsMatch(t, witnesses[1:], selectWitnesses(witnesses[:3], volumes, nil, getFailure))
+}
