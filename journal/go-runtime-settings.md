@@ -55,3 +55,10 @@ assume the whole machine keep waking idle threads. `dev` now gives each role hal
 
 Pinning was not kept: two local clusters would collide, and the other stores are not pinned. The gateways' headroom has
 since changed ([gateway-garbage-collection.md](gateway-garbage-collection.md)).
+
+## Headroom that was resident
+
+A test of a gateway's memory sometimes saw it grow by 298 MiB instead of about 100. The first guess was a change to the
+write path. But an idle gateway of the first release had over 200 MiB resident in 3 of 150 starts. The runtime clears a
+whole allocation if any of its pages has been used before, so the headroom was not always untouched. With
+`MADV_DONTNEED` after each allocation, that happened in 0 of 450 starts.

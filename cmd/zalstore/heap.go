@@ -3,6 +3,9 @@ package main
 import (
 	"os"
 	"runtime/debug"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/metadata"
@@ -36,7 +39,17 @@ func configureHeap(role manifest.Role, gcHeadroom byteSize) [][]byte {
 func allocateUntouched(byteCount int64) (allocations [][]byte) {
 	const maxAllocationBytes = 256 << 20
 	for ; byteCount > 0; byteCount -= maxAllocationBytes {
-		allocations = append(allocations, make([]byte, min(byteCount, maxAllocationBytes)))
+		allocation := make([]byte, min(byteCount, maxAllocationBytes))
+		// The runtime clears a whole allocation, and so makes it resident, if any page of it has been used before.
+		releasePages(allocation)
+		allocations = append(allocations, allocation)
 	}
 	return allocations
+}
+
+// releasePages returns the pages that lie wholly within zeros to the kernel. A failure only leaves them resident.
+func releasePages(zeros []byte) {
+	pageBytes := os.Getpagesize()
+	start := min(int(-uintptr(unsafe.Pointer(unsafe.SliceData(zeros)))%uintptr(pageBytes)), len(zeros))
+	_ = unix.Madvise(zeros[start:][:(len(zeros)-start)/pageBytes*pageBytes], unix.MADV_DONTNEED)
 }
