@@ -746,8 +746,10 @@ type Heartbeat struct {
 	IsErasureOverdue bool `protobuf:"varint,18,opt,name=is_erasure_overdue,json=isErasureOverdue,proto3" json:"is_erasure_overdue,omitempty"`
 	// A replica has been staged for longer than StagedReplicaDeadline.
 	IsResolutionOverdue bool `protobuf:"varint,19,opt,name=is_resolution_overdue,json=isResolutionOverdue,proto3" json:"is_resolution_overdue,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For over a minute, no majority of the voters has confirmed the erasures that the volume asks about (R20).
+	HasUnconfirmedErasures bool `protobuf:"varint,20,opt,name=has_unconfirmed_erasures,json=hasUnconfirmedErasures,proto3" json:"has_unconfirmed_erasures,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -909,6 +911,13 @@ func (x *Heartbeat) GetIsErasureOverdue() bool {
 func (x *Heartbeat) GetIsResolutionOverdue() bool {
 	if x != nil {
 		return x.IsResolutionOverdue
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHasUnconfirmedErasures() bool {
+	if x != nil {
+		return x.HasUnconfirmedErasures
 	}
 	return false
 }
@@ -1175,7 +1184,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
-	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xb9\x05\n" +
+	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xf3\x05\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1202,7 +1211,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"process_id\x18\x10 \x01(\x06R\tprocessId\x12(\n" +
 	"\x10is_scrub_overdue\x18\x11 \x01(\bR\x0eisScrubOverdue\x12,\n" +
 	"\x12is_erasure_overdue\x18\x12 \x01(\bR\x10isErasureOverdue\x122\n" +
-	"\x15is_resolution_overdue\x18\x13 \x01(\bR\x13isResolutionOverdue\"\xbd\x02\n" +
+	"\x15is_resolution_overdue\x18\x13 \x01(\bR\x13isResolutionOverdue\x128\n" +
+	"\x18has_unconfirmed_erasures\x18\x14 \x01(\bR\x16hasUnconfirmedErasures\"\xbd\x02\n" +
 	"\x11HeartbeatResponse\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.zalstore.v1.ViewR\x04view\x12+\n" +
 	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12%\n" +

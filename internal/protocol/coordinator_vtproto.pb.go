@@ -281,6 +281,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.IsScrubOverdue = m.IsScrubOverdue
 	r.IsErasureOverdue = m.IsErasureOverdue
 	r.IsResolutionOverdue = m.IsResolutionOverdue
+	r.HasUnconfirmedErasures = m.HasUnconfirmedErasures
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -748,6 +749,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.IsResolutionOverdue != that.IsResolutionOverdue {
+		return false
+	}
+	if this.HasUnconfirmedErasures != that.HasUnconfirmedErasures {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1516,6 +1520,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnconfirmedErasures {
+		i--
+		if m.HasUnconfirmedErasures {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IsResolutionOverdue {
 		i--
 		if m.IsResolutionOverdue {
@@ -2154,6 +2170,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsResolutionOverdue {
+		n += 3
+	}
+	if m.HasUnconfirmedErasures {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4043,6 +4062,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsResolutionOverdue = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnconfirmedErasures", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnconfirmedErasures = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

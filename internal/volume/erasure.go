@@ -64,6 +64,7 @@ func (v *volume) confirmErasure(
 		}
 		return len(missingCounts) == 0
 	})
+	v.confirmationFailures.recordResult(err)
 	if err != nil {
 		unconfirmedCount := len(ids) - len(confirmedIDs)
 		v.metrics.unconfirmedErasures.Add(float64(unconfirmedCount))

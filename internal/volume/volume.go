@@ -79,7 +79,8 @@ type volume struct {
 	readJobs           chan func()
 	copyBytes          *semaphore.Weighted
 	// stagedAge is updated by runResolver.
-	stagedAge stagedAgeMonitor
+	stagedAge            stagedAgeMonitor
+	confirmationFailures failureStreak
 }
 
 // Run serves the volume until ctx is done, its disk fails or the cluster refuses it.

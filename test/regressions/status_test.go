@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
@@ -49,5 +50,28 @@ func TestStatusIsUnhealthyWhileStagedReplicaIsOverdue(t *testing.T) {
 func TestStatusWarnsOfSingleCoordinator(t *testing.T) {
 	runWithCluster(t, clustertest.Config{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
 		require.Contains(t, strings.Join(f.getReport().Warnings, "\n"), "only 1 voting coordinator")
+	})
+}
+
+func TestStatusIsUnhealthyWhileErasuresAreUnconfirmed(t *testing.T) {
+	config := clustertest.Config{
+		VolumeCount: 3, ConfigureCoordinator: func(config *coordinator.Config) { config.DeletionGrace = time.Second },
+	}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		key := f.putKeys("photo/", 1, 100)[0]
+		leader, err := f.cluster.FindLeader(t.Context())
+		require.NoError(t, err)
+		for _, node := range f.cluster.Coordinators {
+			if node != leader {
+				f.cluster.Fabric.Block(f.cluster.Volumes[0].Name, node.Name)
+			}
+		}
+		require.NoError(t, f.store.Delete(t.Context(), bucket, key, nil))
+		time.Sleep(3 * time.Minute)
+		require.ErrorContains(t, f.getReport().GetError(), "confirms erasures")
+
+		f.cluster.Fabric.Heal()
+		time.Sleep(time.Minute)
+		require.NoError(t, f.getReport().GetError())
 	})
 }

@@ -39,6 +39,7 @@ var HealthChecks = []HealthCheck{
 	{SeverityProblem, describeHungDisks, "ZalstoreDiskHung", "A volume fails"},
 	{SeverityProblem, describeRefusedRegistrations, "ZalstoreVolumesRefused", "A node does not start"},
 	{SeverityProblem, describeOverdueResolutions, "ZalstoreStagedBytesNotReclaimed", "A volume fails"},
+	{SeverityProblem, describeUnconfirmedErasures, "ZalstoreErasuresUnconfirmed", "A volume fails"},
 	{SeverityProblem, describeOverdueErasures, "ZalstoreErasureOverdue", "A volume fails"},
 	{SeverityWarning, describeOverdueScrubs, "ZalstoreScrubOverdue", "A volume fails"},
 

@@ -8,18 +8,20 @@ import (
 
 // DiskReport is what a volume says about its disk. It is the zero value for a volume that sends no heartbeats.
 type DiskReport struct {
-	IsHung              bool `json:"hung"`
-	HasUnlinkedFiles    bool `json:"unlinked_files"`
-	IsScrubOverdue      bool `json:"scrub_overdue"`
-	IsErasureOverdue    bool `json:"erasure_overdue"`
-	IsResolutionOverdue bool `json:"resolution_overdue"`
+	IsHung                 bool `json:"hung"`
+	HasUnlinkedFiles       bool `json:"unlinked_files"`
+	IsScrubOverdue         bool `json:"scrub_overdue"`
+	IsErasureOverdue       bool `json:"erasure_overdue"`
+	IsResolutionOverdue    bool `json:"resolution_overdue"`
+	HasUnconfirmedErasures bool `json:"unconfirmed_erasures"`
 }
 
 func newDiskReport(heartbeat *protocol.Heartbeat) DiskReport {
 	return DiskReport{
 		IsHung: heartbeat.GetIsDiskHung(), HasUnlinkedFiles: heartbeat.GetHasUnlinkedFiles(),
 		IsScrubOverdue: heartbeat.GetIsScrubOverdue(), IsErasureOverdue: heartbeat.GetIsErasureOverdue(),
-		IsResolutionOverdue: heartbeat.GetIsResolutionOverdue(),
+		IsResolutionOverdue:    heartbeat.GetIsResolutionOverdue(),
+		HasUnconfirmedErasures: heartbeat.GetHasUnconfirmedErasures(),
 	}
 }
 
@@ -46,6 +48,11 @@ func describeOverdueErasures(r *Report) string {
 func describeOverdueResolutions(r *Report) string {
 	return describeDisks(r, "volumes with a replica that has been staged for over 5 minutes",
 		func(disk DiskReport) bool { return disk.IsResolutionOverdue })
+}
+
+func describeUnconfirmedErasures(r *Report) string {
+	return describeDisks(r, "volumes that free nothing, because no majority of the coordinators confirms erasures",
+		func(disk DiskReport) bool { return disk.HasUnconfirmedErasures })
 }
 
 func describeDisks(r *Report, condition string, isAffected func(DiskReport) bool) string {
