@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/quorum"
@@ -19,7 +21,7 @@ import (
 var (
 	// ErrStateBehindLog means that the log no longer has the entries that follow the state. The log is kept.
 	ErrStateBehindLog = errors.New("state is older than the start of the log")
-	// ErrDamagedDirectory means that the log or the identity is damaged. The caller removes Config.Directory.
+	// ErrDamagedDirectory means that the log or the identity is damaged. The caller calls SetAsideDirectory.
 	ErrDamagedDirectory = errors.New("raft directory is damaged")
 )
 
@@ -29,6 +31,19 @@ func classifyDamage(err error) error {
 		return fmt.Errorf("%w: %w", ErrDamagedDirectory, err)
 	}
 	return err
+}
+
+// SetAsideDirectory moves the directory of a closed node to evidencePath, without the checkpoints in transit.
+func SetAsideDirectory(fs vfs.FS, directory, evidencePath string) error {
+	for _, name := range []string{incomingDirectoryName, outgoingDirectoryName} {
+		if err := fs.RemoveAll(fs.PathJoin(directory, name)); err != nil {
+			return err
+		}
+	}
+	if err := disk.SyncDirectory(fs, directory); err != nil {
+		return err
+	}
+	return disk.SetAside(fs, directory, evidencePath)
 }
 
 // ListVoters returns the voters that a state machine has applied, or nil if they are still the initial members.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/metadata"
 )
@@ -49,7 +48,7 @@ func (c *coordinator) prepareRebuild(cause error) error {
 	// The store is invalidated first, so that a crash never leaves a member that has lost its log unaware of that.
 	err := c.store.Invalidate(cause)
 	if err == nil && errors.Is(cause, consensus.ErrDamagedDirectory) {
-		err = disk.SetAside(
+		err = consensus.SetAsideDirectory(
 			c.config.FS, c.getPath(ConsensusDirectoryName), c.getPath(EvidenceDirectoryName, ConsensusDirectoryName))
 	}
 	if err != nil {

@@ -73,17 +73,17 @@ func TestLeaderDiskStallsFailsAndFillsUp(t *testing.T) {
 	s.verifyPromises()
 }
 
-func TestCorruptCoordinatorStopsAndIsRebuilt(t *testing.T) {
+func TestCorruptCoordinatorRebuildsByItself(t *testing.T) {
 	s := startScenario(t, scenarioOptions{})
 	leader, _, _ := s.findLeader()
 	leader.Kill()
 	s.corruptFiles(leader, "*", 1009)
 	leader.Start()
-	leader.WaitForExit()
-	require.Regexp(t, "corrupt|damaged", leader.ReadLog())
 	s.waitForService()
-	leader.WipeData()
-	leader.Start()
+	s.waitUntilHealthy()
+	require.Contains(t, leader.ReadLog(), "metadata must be copied from another coordinator")
+	// The rebuilt coordinator now has to decide transactions and to judge which replicas are garbage.
+	testcluster.WaitUntil(t, func() error { return s.admin.TransferLeadership(t.Context(), leader.Address) })
 	s.verifyPromises()
 }
 

@@ -126,8 +126,12 @@ func TestCoordinatorWithADamagedLogOrIdentityRebuilds(t *testing.T) {
 				require.NoError(t, damaged.Stop())
 				require.NoError(t,
 					damaged.FS.(*disktest.FS).FlipBit(f.findCoordinatorFile(damaged, directory, prefix), 4))
+				require.NoError(t, damaged.FS.MkdirAll(path.Join(damaged.DataDirectory, "raft/checkpoint-in"), 0o700))
 				damaged.Start()
 				f.requireRebuildOf(damaged)
+				evidence, err := damaged.FS.List(path.Join(damaged.DataDirectory, coordinator.EvidenceDirectoryName, "raft"))
+				require.NoError(t, err)
+				require.ElementsMatch(t, []string{"identity", "log"}, evidence)
 				require.Zero(t, f.countUnreadableKeys(keys))
 			})
 		})
