@@ -21,7 +21,8 @@ func (c *Client) writeCompletionRecord(ctx context.Context, upload *protocol.Upl
 	for index, part := range parts {
 		partIDs[index] = part.PartId
 		record.Parts = append(record.Parts, &protocol.Part{
-			Number: part.Number, PartId: part.PartId, Size: part.Size, Digests: &protocol.Digests{Md5: part.Digests.GetMd5()},
+			Number: part.Number, PartId: part.PartId, Size: part.Size,
+			Digests: &protocol.Digests{Md5: part.Digests.GetMd5()},
 		})
 	}
 	payload := buffer.Get(record.SizeVT())

@@ -29,14 +29,17 @@ A repeated command copies only what is missing, and prints all lines again.`,
 	output := addJSONFlag(command)
 	etagsPath := command.Flags().String("etags", "",
 		"`file` with the bucket, key and etag of large objects as lines of JSON, for those that are unproven")
-	command.RunE = cluster.withRestoredCluster(func(ctx context.Context, restored retained.Cluster, _ []string) (err error) {
+	command.RunE = cluster.withRestoredCluster(func(
+		ctx context.Context, restored retained.Cluster, _ []string,
+	) (err error) {
 		var expected []retained.Entry
 		if *etagsPath != "" {
 			if expected, err = readEntryList(*etagsPath); err != nil {
 				return err
 			}
 		}
-		summary, err := restored.Recover(ctx, expected, func(entry retained.Entry) error { return output.printJSON(entry) })
+		summary, err := restored.Recover(ctx, expected,
+			func(entry retained.Entry) error { return output.printJSON(entry) })
 		if err != nil {
 			return err
 		}
@@ -62,7 +65,9 @@ absent if the line has none. An interrupted command can be repeated.`,
 	}
 	output := addJSONFlag(command)
 	confirmation := addYesFlag(command, output)
-	command.RunE = cluster.withRestoredCluster(func(ctx context.Context, restored retained.Cluster, arguments []string) error {
+	command.RunE = cluster.withRestoredCluster(func(
+		ctx context.Context, restored retained.Cluster, arguments []string,
+	) error {
 		entries, err := readEntryList(arguments[0])
 		if err != nil {
 			return err
@@ -105,7 +110,8 @@ func (f *clusterFlags) withRestoredCluster(run func(context.Context, retained.Cl
 	return func(command *cobra.Command, arguments []string) error {
 		return f.withOperator(func(_ context.Context, admin *operator.Client, _ []string) error {
 			return f.withStore(func(ctx context.Context, store *client.Client, _ []string) error {
-				return run(ctx, retained.Cluster{Admin: admin, Store: store, OnProgress: progress.showMessage}, arguments)
+				return run(ctx, retained.Cluster{Admin: admin, Store: store, OnProgress: progress.showMessage},
+					arguments)
 			})(command, arguments)
 		})(command, arguments)
 	}

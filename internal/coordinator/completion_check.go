@@ -28,7 +28,8 @@ func (l *leadership) checkCompletion(mutation *protocol.Mutation, callback propo
 	}
 	if l.completionCheckCount.Add(1) > maxCompletionChecks {
 		l.completionCheckCount.Add(-1)
-		callback(nil, protocol.Errorf(protocol.Code_OVERLOADED, "%d completions are being checked", maxCompletionChecks))
+		callback(nil,
+			protocol.Errorf(protocol.Code_OVERLOADED, "%d completions are being checked", maxCompletionChecks))
 		return
 	}
 	l.goroutines.Go(func() {

@@ -29,5 +29,6 @@ func (s *failureStreak) recordResult(err error) {
 func (s *failureStreak) isPersistent() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.lastTime.Sub(s.firstTime) > persistentFailureDuration && time.Since(s.lastTime) <= persistentFailureDuration
+	return s.lastTime.Sub(s.firstTime) > persistentFailureDuration &&
+		time.Since(s.lastTime) <= persistentFailureDuration
 }

@@ -45,7 +45,9 @@ func TestLostKeysListsKeysOfReplacedDisks(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 
 		var output lockedBuffer
-		result, err := fsck.CheckCluster(t.Context(), f.admin, fsck.Options{LostKeys: &output, OnProgress: func(string) {}})
+		result, err := fsck.CheckCluster(t.Context(), f.admin, fsck.Options{
+			LostKeys: &output, OnProgress: func(string) {},
+		})
 		require.NoError(t, err)
 		var problemKeys []string
 		for _, problem := range result.Problems {
@@ -53,7 +55,8 @@ func TestLostKeysListsKeysOfReplacedDisks(t *testing.T) {
 		}
 		unreadableCount := f.countUnreadableKeys(keys)
 		t.Logf("unreadable keys %d, LostKeyCount %d, keys in the truncated problem list %d, status %q",
-			unreadableCount, result.LostKeyCount, len(slices.Compact(slices.Sorted(slices.Values(problemKeys)))), f.getReport().Problems)
+			unreadableCount, result.LostKeyCount, len(slices.Compact(slices.Sorted(slices.Values(problemKeys)))),
+			f.getReport().Problems)
 		require.Equal(t, unreadableCount, strings.Count(output.content.String(), "\n"), "lines of --lost-keys")
 	})
 }

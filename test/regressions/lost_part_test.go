@@ -27,7 +27,8 @@ func TestCompletionAfterRestoreKeepsKeyReadable(t *testing.T) {
 		// The chunks of one key are on the same volumes.
 		otherVolumes := slices.DeleteFunc(slices.Clone(f.cluster.Volumes), func(node *clustertest.Node) bool {
 			id := f.getVolumeReport(node).ID
-			return slices.ContainsFunc(f.listReplicas(key), func(replica *protocol.Replica) bool { return replica.VolumeId == id })
+			return slices.ContainsFunc(f.listReplicas(key),
+				func(replica *protocol.Replica) bool { return replica.VolumeId == id })
 		})
 		complete := func() error {
 			_, err := f.store.CompleteUpload(t.Context(), upload, []client.Part{part}, nil)

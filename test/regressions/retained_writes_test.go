@@ -29,7 +29,8 @@ func (f *restoreFixture) recoverWrites(expected ...retained.Entry) (map[string][
 	entries := map[string][]retained.Entry{}
 	summary, err := f.getRestoredCluster().Recover(f.t.Context(), expected, func(entry retained.Entry) error {
 		entries[entry.Key] = append(entries[entry.Key], entry)
-		slices.SortFunc(entries[entry.Key], func(a, b retained.Entry) int { return strings.Compare(a.Transaction, b.Transaction) })
+		slices.SortFunc(entries[entry.Key],
+			func(a, b retained.Entry) int { return strings.Compare(a.Transaction, b.Transaction) })
 		return nil
 	})
 	require.NoError(f.t, err)
@@ -39,14 +40,17 @@ func (f *restoreFixture) recoverWrites(expected ...retained.Entry) (map[string][
 func (f *restoreFixture) reinstate(entries ...retained.Entry) (refusals []error) {
 	plan, err := retained.NewReinstatement(entries)
 	require.NoError(f.t, err)
-	movedCount, err := f.getRestoredCluster().Reinstate(f.t.Context(), plan, func(err error) { refusals = append(refusals, err) })
+	movedCount, err := f.getRestoredCluster().Reinstate(f.t.Context(), plan,
+		func(err error) { refusals = append(refusals, err) })
 	require.NoError(f.t, err)
 	require.Equal(f.t, plan.ObjectCount, movedCount+len(refusals))
 	return refusals
 }
 
 func (f *restoreFixture) putContent(key string, content []byte) client.ObjectInfo {
-	info, err := f.store.Put(f.t.Context(), bucket, key, bytes.NewReader(content), &client.PutOptions{Headers: videoHeaders})
+	info, err := f.store.Put(f.t.Context(), bucket, key, bytes.NewReader(content), &client.PutOptions{
+		Headers: videoHeaders,
+	})
 	require.NoError(f.t, err)
 	return info
 }
@@ -80,7 +84,8 @@ func (f *restoreFixture) uploadAcrossBackup() (backupPath string, content []byte
 	parts := []client.Part{f.putPart(upload, 1, content[:partBytes])}
 	backupPath, _ = f.createBackup()
 	f.putPart(upload, 4, []byte("an earlier attempt"))
-	parts = append(parts, f.putPart(upload, 4, content[partBytes:2*partBytes]), f.putPart(upload, 9, content[2*partBytes:]))
+	parts = append(parts, f.putPart(upload, 4, content[partBytes:2*partBytes]),
+		f.putPart(upload, 9, content[2*partBytes:]))
 	info, err := f.store.CompleteUpload(f.t.Context(), upload, parts, nil)
 	require.NoError(f.t, err)
 	f.putPart(f.createUpload("unfinished"), 1, []byte("the first part of many"))
@@ -104,7 +109,8 @@ func TestUploadThatSpansBackupIsRecoveredWhole(t *testing.T) {
 
 		require.Empty(t, f.reinstate(entries["video"][0], entries["large"][0]))
 		for etag, actual := range map[string]client.ObjectInfo{
-			info.ETag: f.requireObject(bucket, "video", content), largeInfo.ETag: f.requireObject(bucket, "large", largeContent),
+			info.ETag:      f.requireObject(bucket, "video", content),
+			largeInfo.ETag: f.requireObject(bucket, "large", largeContent),
 		} {
 			require.Equal(t, etag, actual.ETag)
 			require.Equal(t, videoHeaders, actual.Headers)
@@ -241,7 +247,9 @@ func TestObjectsThatMovedAfterBackupAreRecoveredOnlyIfUnreadable(t *testing.T) {
 	for _, drainedCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(drainedCount, " replicas"), func(t *testing.T) {
 			runAtEveryVersion(t, func(t *testing.T, f *restoreFixture) {
-				contents := map[string][]byte{"photo": []byte("photo"), "video": generateContent(1, protocol.MaxChunkBytes+1)}
+				contents := map[string][]byte{
+					"photo": []byte("photo"), "video": generateContent(1, protocol.MaxChunkBytes+1),
+				}
 				for _, node := range f.cluster.Volumes[3:] {
 					require.NoError(t, node.Stop())
 				}

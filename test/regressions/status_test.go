@@ -34,9 +34,11 @@ func TestStatusIsUnhealthyWhileStagedReplicaIsOverdue(t *testing.T) {
 		require.NoError(t, err)
 		// No coordinator decides a transaction of a later term.
 		volume, payload := status.Volumes[0].Volume, []byte("payload")
-		_, _, err = protocol.MethodStage.CallWithPayload(t.Context(), f.admin.RPC.GetPeer(volume.Address), &protocol.StageRequest{
-			ClusterId: status.ClusterId, VolumeId: volume.VolumeId, TransactionId: protocol.NewTransactionID(status.Term+1, 1),
-			Owner: &protocol.Owner{Bucket: bucket, Key: "key"}, Checksum: protocol.ComputeChunkChecksum(payload),
+		peer := f.admin.RPC.GetPeer(volume.Address)
+		_, _, err = protocol.MethodStage.CallWithPayload(t.Context(), peer, &protocol.StageRequest{
+			ClusterId: status.ClusterId, VolumeId: volume.VolumeId,
+			TransactionId: protocol.NewTransactionID(status.Term+1, 1),
+			Owner:         &protocol.Owner{Bucket: bucket, Key: "key"}, Checksum: protocol.ComputeChunkChecksum(payload),
 		}, buffer.Wrap(payload))
 		require.NoError(t, err)
 

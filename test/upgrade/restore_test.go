@@ -18,10 +18,13 @@ import (
 // The previous release stores the objects and writes the backup. This release restores it and runs every node.
 func TestBackupOfPreviousReleaseRestoresAtVersion0(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{VolumeCount: 3, Executable: testcluster.GetPreviousExecutable(t)})
+	cluster := testcluster.Start(t, testcluster.Options{
+		VolumeCount: 3, Executable: testcluster.GetPreviousExecutable(t),
+	})
 	cluster.MustRun("bucket", "create", "archive")
 	gateway, contents := testcluster.NewS3Client(cluster.Manifest.S3), map[string][]byte{}
-	for key, size := range map[string]int{"empty": 0, "icon": 700, "photo": 400_000, "video": protocol.MaxChunkBytes + 1} {
+	sizes := map[string]int{"empty": 0, "icon": 700, "photo": 400_000, "video": protocol.MaxChunkBytes + 1}
+	for key, size := range sizes {
 		contents[key] = testcluster.GenerateContent(size)
 		require.NoError(t, gateway.PutBytes(t.Context(), "archive", key, contents[key]))
 	}

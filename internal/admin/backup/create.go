@@ -19,7 +19,9 @@ import (
 
 // Create writes a backup to path, which must not exist. The file appears only once it is durable and verified. If a
 // coordinator fails or its metadata is damaged, the next one is used.
-func Create(ctx context.Context, admin *operator.Client, path string, onProgress operator.ProgressFunc) (*Summary, error) {
+func Create(
+	ctx context.Context, admin *operator.Client, path string, onProgress operator.ProgressFunc,
+) (*Summary, error) {
 	if _, err := os.Lstat(path); err == nil {
 		return nil, fmt.Errorf("%s already exists; choose a new file name", path)
 	}

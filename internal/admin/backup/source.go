@@ -113,7 +113,9 @@ func (s *source) copyFiles(ctx context.Context, output io.Writer, onProgress ope
 	return nil
 }
 
-func (s *source) readPart(ctx context.Context, request *consensuspb.ReadCheckpointRequest) (part *buffer.Buffer, err error) {
+func (s *source) readPart(
+	ctx context.Context, request *consensuspb.ReadCheckpointRequest,
+) (part *buffer.Buffer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, partTimeout)
 	defer cancel()
 	err = operator.WaitUntil(ctx, func() error {

@@ -85,7 +85,9 @@ func (r *ReplicaReader) ScanRetainedWrites(
 }
 
 func (s *writeStream) readPages(ctx context.Context, admin *operator.Client) error {
-	request := &protocol.ListReplicasRequest{ClusterId: s.volume.clusterID, VolumeId: s.volume.ID, Limit: maxBatchReplicas}
+	request := &protocol.ListReplicasRequest{
+		ClusterId: s.volume.clusterID, VolumeId: s.volume.ID, Limit: maxBatchReplicas,
+	}
 	for {
 		page, err := callVolume(ctx, s.volume, protocol.MethodListReplicas, request)
 		if err != nil || len(page.RetainedSizes) == 0 {
@@ -143,8 +145,8 @@ func mergePages(streams []*writeStream) (merged []RetainedWrite) {
 	}
 	var replicas []RetainedWrite
 	for _, stream := range streams {
-		for ; len(stream.pending) > 0 && stream.pending[0].TransactionID <= lastID; stream.pending = stream.pending[1:] {
-			replicas = append(replicas, stream.pending[0])
+		for len(stream.pending) > 0 && stream.pending[0].TransactionID <= lastID {
+			replicas, stream.pending = append(replicas, stream.pending[0]), stream.pending[1:]
 		}
 	}
 	slices.SortFunc(replicas, func(a, b RetainedWrite) int { return cmp.Compare(a.TransactionID, b.TransactionID) })
@@ -184,7 +186,9 @@ func (r *ReplicaReader) readReplica(ctx context.Context, replica *protocol.Repli
 	}
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request := &protocol.ReadRequest{ClusterId: volume.clusterID, VolumeId: volume.ID, TransactionId: replica.TransactionId}
+	request := &protocol.ReadRequest{
+		ClusterId: volume.clusterID, VolumeId: volume.ID, TransactionId: replica.TransactionId,
+	}
 	response, payload, err := protocol.MethodRead.CallWithPayload(callContext, volume.peer, request, nil)
 	if err != nil {
 		if callContext.Err() != nil && ctx.Err() == nil {

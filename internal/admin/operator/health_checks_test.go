@@ -38,12 +38,15 @@ func readAlertRules(t *testing.T, groupPrefix string) map[string]string {
 // test/deployment that the alerts fire.
 func TestEveryCheckHasMetricAlertAndProcedure(t *testing.T) {
 	rules, metrics := readAlertRules(t, "zalstore-"), readProjectFile(t, "docs/configuration.md")
-	manual, alertTests := readProjectFile(t, "docs/operations.md"), readProjectFile(t, "test/deployment/testdata/alerts_test.yml")
+	manual := readProjectFile(t, "docs/operations.md")
+	alertTests := readProjectFile(t, "test/deployment/testdata/alerts_test.yml")
 	for index, check := range HealthChecks {
 		names := regexp.MustCompile(`zalstore_\w+`).FindAllString(rules[check.Alert], -1)
-		assert.NotEmpty(t, names, "check %d has the alert %q, which does not exist or reads no metric", index, check.Alert)
+		assert.NotEmpty(t, names, "check %d has the alert %q, which does not exist or reads no metric", index,
+			check.Alert)
 		for _, name := range names {
-			assert.True(t, strings.Contains(metrics, "`"+name+"`"), "metric %s of %s is not documented", name, check.Alert)
+			assert.True(t, strings.Contains(metrics, "`"+name+"`"), "metric %s of %s is not documented", name,
+				check.Alert)
 		}
 		assert.True(t, strings.Contains(alertTests, `alertname="`+check.Alert+`"`), "no test fires %q", check.Alert)
 		assert.True(t, strings.Contains(manual, "# "+check.Procedure+"\n"), "manual has no heading %q", check.Procedure)

@@ -19,9 +19,11 @@ func RestoreBackup(ctx context.Context, config Config, path string) (*Plan, erro
 	return restoreFile(ctx, config, file)
 }
 
-// RehearseRestore takes every step of RestoreBackup that depends on the file, in memory and without the network. It also
-// decodes every row, which a restore leaves to later reads, and returns the number of objects.
-func RehearseRestore(ctx context.Context, file *backupfile.File, onProgress func(string)) (objectCount uint64, err error) {
+// RehearseRestore takes every step of RestoreBackup that depends on the file, in memory and without the network. It
+// also decodes every row, which a restore leaves to later reads, and returns the number of objects.
+func RehearseRestore(
+	ctx context.Context, file *backupfile.File, onProgress func(string),
+) (objectCount uint64, err error) {
 	const address, rowsDirectory = "127.0.0.1:1", "/rows"
 	fs := backupfile.NewOverlayFS()
 	if _, err := restoreFile(ctx, Config{

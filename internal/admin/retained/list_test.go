@@ -8,7 +8,8 @@ import (
 )
 
 func TestListAsEditorsSaveItEqualsCleanList(t *testing.T) {
-	entries, err := ReadList(strings.NewReader("\ufeff" + `{"bucket":"photos","key":"a","etag":"\"AB-2\""}` + "\r\n\r\n"))
+	entries, err := ReadList(
+		strings.NewReader("\ufeff" + `{"bucket":"photos","key":"a","etag":"\"AB-2\""}` + "\r\n\r\n"))
 	require.NoError(t, err)
 	require.Equal(t, []Entry{{Bucket: "photos", Key: "a", ETag: "ab-2"}}, entries)
 }

@@ -122,7 +122,7 @@ func (r *recovery) prepareBucket(ctx context.Context) (err error) {
 		return err
 	}
 	if count := report.CountVolumes()[operator.StateAuditing]; count > 0 {
-		return fmt.Errorf("%s being audited and cannot be read yet; repeat the command when 'zalstore status' shows none",
+		return fmt.Errorf("%s being audited and cannot be read yet; repeat the command afterwards",
 			english.Plural(count, "volume is", "volumes are"))
 	}
 	if !report.IsRetaining() {

@@ -54,7 +54,9 @@ func (p *Reinstatement) FormatPreview() string {
 // Reinstate moves each object of plan from the recovery bucket to its key, provided that the key still has the version
 // of Entry.CurrentETag. It calls onRefusal, never concurrently, for each of the others. It can be repeated: a moved
 // object is gone from the recovery bucket, so a later delete of its key stays in effect.
-func (c Cluster) Reinstate(ctx context.Context, plan *Reinstatement, onRefusal func(error)) (movedCount int, err error) {
+func (c Cluster) Reinstate(
+	ctx context.Context, plan *Reinstatement, onRefusal func(error),
+) (movedCount int, err error) {
 	bucket, err := c.getRecoveryBucket(ctx)
 	if err != nil {
 		return 0, err

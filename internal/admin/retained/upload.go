@@ -161,8 +161,9 @@ func (u *upload) listChunks(partID uint64) (chunks [][]*protocol.Replica, size i
 func (r *recovery) proveByETag(ctx context.Context, u *upload) (*proof, error) {
 	expectedETags := r.expectedETags[u.objectName]
 	if len(expectedETags) == 0 {
-		return nil, newUnrecoverableError(StateUnproven, "the upload has no completion record, so it may be unfinished; "+
-			"--etags can prove it complete")
+		return nil,
+			newUnrecoverableError(StateUnproven, "the upload has no completion record, so it may be unfinished; "+
+				"--etags can prove it complete")
 	}
 	p, partIDs := &proof{}, slices.Sorted(maps.Keys(u.parts))
 	for index, partID := range partIDs {

@@ -60,7 +60,8 @@ func Encode(output io.Writer, header *Header, writeContent func(io.Writer) error
 	if err != nil {
 		return err
 	}
-	prefix := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32([]byte(magic), formatVersion), uint32(len(encodedHeader)))
+	prefix := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32([]byte(magic), formatVersion),
+		uint32(len(encodedHeader)))
 	hasher := sha256.New()
 	hashed := io.MultiWriter(output, hasher)
 	if _, err := hashed.Write(append(prefix, encodedHeader...)); err != nil {
@@ -139,7 +140,8 @@ func (f *File) readHeader() error {
 
 func (f *File) verifyChecksum(ctx context.Context) error {
 	hasher, expected := sha256.New(), make([]byte, sha256.Size)
-	if _, err := io.Copy(hasher, io.NewSectionReader(f.newProgressReader(ctx, "verifying the checksum"), 0, f.size-sha256.Size)); err != nil {
+	content := io.NewSectionReader(f.newProgressReader(ctx, "verifying the checksum"), 0, f.size-sha256.Size)
+	if _, err := io.Copy(hasher, content); err != nil {
 		return err
 	}
 	if _, err := f.file.ReadAt(expected, f.size-sha256.Size); err != nil {

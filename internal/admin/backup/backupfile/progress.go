@@ -14,7 +14,8 @@ const progressInterval = 100 * time.Millisecond
 
 // FormatProgress returns a line such as "copying: 1 GiB of 3 GiB".
 func FormatProgress(activity string, doneBytes, totalBytes int64) string {
-	return fmt.Sprintf("%s: %s of %s", activity, humanize.IBytes(uint64(min(doneBytes, totalBytes))), humanize.IBytes(uint64(totalBytes)))
+	return fmt.Sprintf("%s: %s of %s", activity, humanize.IBytes(uint64(min(doneBytes, totalBytes))),
+		humanize.IBytes(uint64(totalBytes)))
 }
 
 // progressReader reports the reads of a backup, and fails them once ctx is done.
@@ -36,7 +37,8 @@ func (r *progressReader) ReadAt(destination []byte, offset int64) (int, error) {
 	}
 	readBytes, size := r.readBytes.Add(int64(len(destination))), r.backup.size
 	r.limiter.Do(func() {
-		r.backup.onProgress(FormatProgress(fmt.Sprintf("%s, pass %d", r.activity, readBytes/size+1), readBytes%size, size))
+		r.backup.onProgress(FormatProgress(fmt.Sprintf("%s, pass %d", r.activity, readBytes/size+1), readBytes%size,
+			size))
 	})
 	return r.backup.file.ReadAt(destination, offset)
 }
