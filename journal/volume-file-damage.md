@@ -40,3 +40,8 @@ Only the scrubber's pass asked the cluster about a replica in the damaged state.
 to a week. `TestCorruptVolumes` waits 2 minutes for such replicas to go, and a loaded machine aborts more writes, so this
 is the likely cause of its reported failures. It did not fail in 72 runs under load here. In the slowest, the end state
 took 50 s instead of 2. A separate loop now verifies, reports and resolves damaged replicas within seconds.
+
+## Results
+
+`TestFileDamage` passed seeds 1 to 4,000, half of which damage two volumes. A temporary variant that made one page of a
+file unreadable on two volumes passed 300 seeds.
