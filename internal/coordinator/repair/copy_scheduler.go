@@ -14,6 +14,9 @@ import (
 // all the time cannot starve the work on the others.
 const minPassDuration = 10 * time.Second
 
+// minDurationBeforeRetry is the same for a job that only repeats a failed pass, which it may have to do for ever.
+const minDurationBeforeRetry = 5 * time.Minute
+
 // copyWork is what a copyJob has to do at one moment.
 type copyWork struct {
 	// volumeIDs holds the volumes whose replicas must move. It is nil for a job that concerns all volumes.
@@ -37,6 +40,14 @@ type copyJob struct {
 // hasNewVolume reports whether work includes a volume that no pass has covered. No backoff delays such work.
 func (j *copyJob) hasNewVolume(work copyWork) bool {
 	return work.backlog > 0 && !isSubset(work.volumeIDs, j.scannedIDs)
+}
+
+// mayInterrupt reports whether j takes precedence over a less urgent pass that has run for passDuration. That pass can
+// take days, so a retry does not wait for its end.
+func (j *copyJob) mayInterrupt(passDuration time.Duration) bool {
+	work := j.findWork()
+	isRetryDue := passDuration >= max(minDurationBeforeRetry, repeatedScanPacer.ComputePause(j.retry.passDuration))
+	return j.hasNewVolume(work) || work.backlog > 0 && isRetryDue
 }
 
 // superviseCopies copies under the logged settings, with a new throttle after each change of them.
@@ -81,7 +92,7 @@ func (m *Manager) runCopyJobs(ctx context.Context, jobs []*copyJob) {
 	})
 }
 
-// runInterruptiblePass ends the pass early if its work is gone, or if one of moreUrgentJobs has a new volume.
+// runInterruptiblePass ends the pass early if its work is gone, or if one of moreUrgentJobs may interrupt it.
 func (j *copyJob) runInterruptiblePass(
 	ctx context.Context, work copyWork, inputs passInputs, moreUrgentJobs []*copyJob,
 ) (repeatsAtOnce bool) {
@@ -93,7 +104,7 @@ func (j *copyJob) runInterruptiblePass(
 	stopWatching := async.StartPeriodic(ctx, pollInterval, func(context.Context) {
 		current := j.findWork()
 		currentWork.Store(&current)
-		isPreempting := func(other *copyJob) bool { return other.hasNewVolume(other.findWork()) }
+		isPreempting := func(other *copyJob) bool { return other.mayInterrupt(time.Since(startTime)) }
 		if time.Since(startTime) >= minPassDuration &&
 			(current.backlog == 0 || slices.ContainsFunc(moreUrgentJobs, isPreempting)) {
 			cancel()
