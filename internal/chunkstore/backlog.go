@@ -41,9 +41,9 @@ func (g *segment) markAllAsGarbage() {
 	g.garbage.add(time.Now().Add(-sharedPageDelay), extent{start: 0, end: g.size.Load()})
 }
 
-// needsReclamation requires the mutex.
+// needsReclamation requires the mutex. Nothing was erased from a segment that could not be opened.
 func (g *segment) needsReclamation() bool {
-	return g.isSparse || !g.garbage.isEmpty() || !g.shared.isEmpty() || !g.dirty.isEmpty()
+	return g.link == nil || g.isSparse || !g.garbage.isEmpty() || !g.shared.isEmpty() || !g.dirty.isEmpty()
 }
 
 func (s *Store) updateOldestGarbageTime() {

@@ -1,5 +1,10 @@
 package chunkstore
 
+import (
+	"github.com/zalvora/zalstore/internal/chunkstore/index"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
 // Position identifies how recent the content of a store is (R12). Only Stage and StartEpoch advance it.
 type Position struct {
 	Epoch uint64
@@ -34,4 +39,26 @@ func (s *Store) RequestAudit() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state.UnauditedLossCount++
+}
+
+// RequestAuditOf is RequestAudit for a replica that is damaged, unless IsAuditRequested.
+func (s *Store) RequestAuditOf(id protocol.TransactionID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.requestAuditOf(id)
+}
+
+// requestAuditOf requires the mutex.
+func (s *Store) requestAuditOf(id protocol.TransactionID) {
+	if s.index.Get(id).State == index.Damaged && !s.auditRequestedIDs[id] {
+		s.auditRequestedIDs[id] = true
+		s.state.UnauditedLossCount++
+	}
+}
+
+// IsAuditRequested reports whether the replica has been damaged ever since this process requested an audit for it.
+func (s *Store) IsAuditRequested(id protocol.TransactionID) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.auditRequestedIDs[id]
 }

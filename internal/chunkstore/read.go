@@ -3,6 +3,7 @@ package chunkstore
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/chunkstore/index"
@@ -175,7 +176,7 @@ func (s *Store) markUnreadable(entry index.Entry, cause error) {
 	s.mutex.Lock()
 	isNew := s.setDamaged(entry, true)
 	if isNew {
-		s.state.UnauditedLossCount++
+		s.requestAuditOf(entry.TransactionID)
 		s.segments[entry.SegmentID].needsFooterCheck.Store(true)
 	}
 	s.mutex.Unlock()
@@ -193,9 +194,13 @@ func (s *Store) setDamaged(entry index.Entry, isDamaged bool) bool {
 		(current.State == index.Damaged) == isDamaged {
 		return false
 	}
-	current.State = index.Staged
 	if isDamaged {
 		current.State = index.Damaged
+	} else {
+		current.State = index.Staged
+		delete(s.auditRequestedIDs, current.TransactionID)
+		// The record could not move while it was damaged, so its pages may still hold removed neighbours.
+		s.segments[current.SegmentID].garbage.add(time.Now(), getExtent(current))
 	}
 	s.index.Set(current)
 	return true

@@ -74,6 +74,8 @@ type Store struct {
 	state    logState
 	// savedMetadata is the metadata of the last checkpoint.
 	savedMetadata []byte
+	// auditRequestedIDs holds the damaged replicas for which this process has requested an audit since their damage.
+	auditRequestedIDs map[protocol.TransactionID]bool
 }
 
 // Open recovers the store in options.Directory, or creates it. Replicas are readable at once; all else needs Run.
@@ -92,6 +94,8 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 		longTailSignal: async.NewSignal(),
 		stopped:        make(chan struct{}),
 		segments:       map[uint32]*segment{},
+
+		auditRequestedIDs: map[protocol.TransactionID]bool{},
 	}
 	s.writer = writer{store: s, segmentBytes: cmp.Or(options.SegmentBytes, defaultSegmentBytes)}
 	if err := s.recoverFromDisk(ctx); err != nil {

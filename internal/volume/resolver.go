@@ -106,6 +106,7 @@ func (v *volume) resolveReplicas(ctx context.Context, replicas []*protocol.Owned
 	if len(replicas) == 0 {
 		return 0, nil
 	}
+	unauditedIDs := v.findUnauditedLosses(replicas)
 	resolutions, err := v.requestResolutions(ctx, replicas)
 	if err != nil {
 		return 0, err
@@ -117,12 +118,29 @@ func (v *volume) resolveReplicas(ctx context.Context, replicas []*protocol.Owned
 		case protocol.Resolution_RESOLUTION_LIVE:
 			liveIDs = append(liveIDs, replicas[index].TransactionId)
 		case protocol.Resolution_RESOLUTION_DEAD:
-			dead = append(dead, replicas[index])
+			if id := replicas[index].TransactionId; unauditedIDs[id] {
+				v.store.Load().RequestAuditOf(id)
+			} else {
+				dead = append(dead, replicas[index])
+			}
 		default:
 		}
 	}
 	v.store.Load().Publish(liveIDs)
 	return v.eraseDeadReplicas(ctx, dead)
+}
+
+// findUnauditedLosses returns those of replicas without an owner that no finished audit has covered. A row may name
+// them although they resolve as dead. The loss of a footer requests no audit if the payload was damaged before it.
+func (v *volume) findUnauditedLosses(replicas []*protocol.OwnedReplica) map[protocol.TransactionID]bool {
+	ids := map[protocol.TransactionID]bool{}
+	for _, replica := range replicas {
+		id := replica.TransactionId
+		if replica.IsAuditedWithoutOwner && (!v.store.Load().IsAuditRequested(id) || !v.areLossesAudited()) {
+			ids[id] = true
+		}
+	}
+	return ids
 }
 
 func (v *volume) requestResolutions(
@@ -150,11 +168,5 @@ func (v *volume) eraseDeadReplicas(
 		ids[index] = replica.TransactionId
 	}
 	erasedIDs, err := v.eraseReplicas(ctx, ids, &protocol.ConfirmErasureRequest{Replicas: replicas})
-	for _, replica := range replicas {
-		if replica.IsAuditedWithoutOwner && slices.Contains(erasedIDs, replica.TransactionId) {
-			// If the payload was damaged first, the loss of the footer caused no audit, and a row may still name it.
-			v.store.Load().RequestAudit()
-		}
-	}
 	return len(erasedIDs), err
 }

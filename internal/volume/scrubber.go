@@ -110,8 +110,9 @@ func (v *volume) verifyReplicas(ids []protocol.TransactionID) (resolvable, damag
 		wasIntact := store.HasReplica(id)
 		description, err := store.Verify(id)
 		if description.Owner == nil {
-			// The replica is gone, or its footer is lost and the store has requested an audit.
-			if protocol.GetCode(err) != protocol.Code_REPLICA_NOT_FOUND && v.isLossAudited(id) {
+			// The replica is gone, or its footer is lost.
+			if protocol.GetCode(err) != protocol.Code_REPLICA_NOT_FOUND && id > v.getLastRetainedID() &&
+				!store.HasReplica(id) && v.areLossesAudited() {
 				resolvable = append(resolvable, &protocol.OwnedReplica{TransactionId: id, IsAuditedWithoutOwner: true})
 			}
 			continue
@@ -138,10 +139,8 @@ func (v *volume) reportDamage(ctx context.Context, damaged []*protocol.OwnedRepl
 	return err
 }
 
-// isLossAudited reports whether an audit has finished since the store marked the replica id as damaged.
-func (v *volume) isLossAudited(id protocol.TransactionID) bool {
+// areLossesAudited reports whether every audit that the store has requested has finished.
+func (v *volume) areLossesAudited() bool {
 	// A registration suspends voting before it clears the loss count, so the status must be read last.
-	store := v.store.Load()
-	return id > v.getLastRetainedID() && !store.HasReplica(id) && store.GetPosition().UnauditedLossCount == 0 &&
-		v.status.Load().access == accessVote
+	return v.store.Load().GetPosition().UnauditedLossCount == 0 && v.status.Load().access == accessVote
 }
