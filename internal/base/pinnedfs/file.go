@@ -28,6 +28,7 @@ func (fs *FS) openWriter(name string, open func() (vfs.File, error)) (vfs.File, 
 	}
 	w := &writer{fs: fs}
 	err := fs.changeEntries(func() (err error) {
+		defer fs.beginUnlinking(name)()
 		if w.File, err = open(); err != nil {
 			return err
 		}

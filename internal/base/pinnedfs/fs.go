@@ -50,6 +50,8 @@ type FS struct {
 	// mutex is never held during I/O.
 	mutex sync.Mutex
 	pins  map[string]*pin
+	// unlinkingPaths holds the paths that a change in progress may have unlinked without having updated pins.
+	unlinkingPaths []string
 }
 
 // New pins the existing directory and its entries with keptNames. The caller calls Restore periodically, and then
@@ -82,7 +84,7 @@ func (fs *FS) isKept(path string) bool {
 	relativePath, err := filepath.Rel(fs.root, path)
 	firstName, _, _ := strings.Cut(relativePath, "/")
 	return err == nil && (firstName == "." || slices.Contains(fs.keptNames, firstName)) &&
-		filepath.Base(path) != lockFileName
+		filepath.Base(path) != lockFileName && filepath.Base(path) != copyFileName
 }
 
 // pinTree pins what is kept of path and of its content.
@@ -156,13 +158,33 @@ func (fs *FS) takeTree(path string) (taken []*pin) {
 		return []*pin{held}
 	}
 	maps.DeleteFunc(fs.pins, func(candidate string, held *pin) bool {
-		isInTree := candidate == path || path == "." || strings.HasPrefix(candidate, strings.TrimSuffix(path, "/")+"/")
-		if isInTree {
+		isTaken := isInTree(candidate, path)
+		if isTaken {
 			taken = append(taken, held)
 		}
-		return isInTree
+		return isTaken
 	})
 	return taken
+}
+
+// isInTree takes clean paths.
+func isInTree(path, root string) bool {
+	return path == root || root == "." || strings.HasPrefix(path, strings.TrimSuffix(root, "/")+"/")
+}
+
+// beginUnlinking keeps the search for unlinked files away from the tree at path until end is called. A restoration that
+// finds nothing to do would still make every write wait for the slowest sync in progress.
+func (fs *FS) beginUnlinking(path string) (end func()) {
+	path = filepath.Clean(path)
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.unlinkingPaths = append(fs.unlinkingPaths, path)
+	return func() {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		index := slices.Index(fs.unlinkingPaths, path)
+		fs.unlinkingPaths = slices.Delete(fs.unlinkingPaths, index, index+1)
+	}
 }
 
 func (fs *FS) unpinTree(path string) (wasPinned bool) {
@@ -286,6 +308,8 @@ func (fs *FS) Link(oldName, newName string) error {
 // Rename implements vfs.FS.
 func (fs *FS) Rename(oldName, newName string) error {
 	return fs.changeEntries(func() error {
+		defer fs.beginUnlinking(oldName)()
+		defer fs.beginUnlinking(newName)()
 		if err := fs.FS.Rename(oldName, newName); err != nil {
 			return err
 		}
@@ -323,6 +347,7 @@ func (fs *FS) MkdirAll(name string, mode os.FileMode) error {
 // Remove implements vfs.FS.
 func (fs *FS) Remove(name string) error {
 	return fs.runChange(func() error {
+		defer fs.beginUnlinking(name)()
 		err := fs.FS.Remove(name)
 		if err == nil || errors.Is(err, os.ErrNotExist) {
 			if fs.unpinTree(name) {
@@ -336,6 +361,7 @@ func (fs *FS) Remove(name string) error {
 // RemoveAll implements vfs.FS.
 func (fs *FS) RemoveAll(name string) error {
 	return fs.runChange(func() error {
+		defer fs.beginUnlinking(name)()
 		defer fs.unpinTree(name)
 		return fs.FS.RemoveAll(name)
 	})

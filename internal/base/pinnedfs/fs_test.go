@@ -194,3 +194,81 @@ func TestNothingIsRestoredIntoAnotherDirectory(t *testing.T) {
 	require.ErrorIs(t, f.open.Sync(), pinnedfs.ErrDirectoryReplaced)
 	require.Equal(t, "of another disk", f.readFile(f.inner, "old"))
 }
+
+// lateReturnFS calls beforeReturn once a change of entries has taken effect, as when an unlink frees a large file.
+type lateReturnFS struct {
+	vfs.FS
+	beforeReturn func()
+}
+
+func (fs *lateReturnFS) Remove(name string) error {
+	defer fs.beforeReturn()
+	return fs.FS.Remove(name)
+}
+
+func (fs *lateReturnFS) RemoveAll(name string) error {
+	defer fs.beforeReturn()
+	return fs.FS.RemoveAll(name)
+}
+
+func (fs *lateReturnFS) Rename(oldName, newName string) error {
+	defer fs.beforeReturn()
+	return fs.FS.Rename(oldName, newName)
+}
+
+func (fs *lateReturnFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer fs.beforeReturn()
+	return fs.FS.Create(name, category)
+}
+
+// A restoration waits for every change in progress, and all later writes wait for it.
+func TestOwnChangeInProgressStartsNoRestoration(t *testing.T) {
+	for name, change := range map[string]func(*fixture) error{
+		"remove":      func(f *fixture) error { return f.pinned.Remove(f.getPath("old")) },
+		"remove tree": func(f *fixture) error { return f.pinned.RemoveAll(f.getPath("sub")) },
+		"rename":      func(f *fixture) error { return f.pinned.Rename(f.getPath("old"), f.getPath("sub/closed")) },
+		"create":      func(f *fixture) error { return f.createFile(f.pinned, "old", "new").Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				inner := &lateReturnFS{FS: disktest.New(), beforeReturn: func() {}}
+				f := newFixture(t, inner, "/data")
+				inner.beforeReturn = func() { time.Sleep(time.Hour) }
+				changeError := make(chan error, 1)
+				go func() { changeError <- change(f) }()
+				synctest.Wait()
+
+				startTime := time.Now()
+				require.NoError(t, f.pinned.Restore())
+				assert.Zero(t, time.Since(startTime), "Restore waited for the change")
+				require.NoError(t, <-changeError)
+				require.Zero(t, f.pinned.GetRestoredCount())
+			})
+		})
+	}
+}
+
+// mountedFS has another file system at mountPoint.
+type mountedFS struct {
+	vfs.FS
+	mountPoint string
+}
+
+func (fs *mountedFS) Rename(oldName, newName string) error {
+	if fs.mountPoint != "" && (filepath.Dir(oldName) == fs.mountPoint) != (filepath.Dir(newName) == fs.mountPoint) {
+		return syscall.EXDEV
+	}
+	return fs.FS.Rename(oldName, newName)
+}
+
+func TestFileOnAnotherFileSystemIsRestored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inner := &mountedFS{FS: disktest.New()}
+		f := newFixture(t, inner, "/data")
+		inner.mountPoint = f.getPath("sub")
+		require.NoError(t, inner.Remove(f.getPath("sub/open")))
+		go f.pinned.Restore() //nolint:errcheck // It returns no error before the test ends.
+		time.Sleep(time.Minute)
+		f.requireContent(inner, "first")
+	})
+}

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// copyFileName, in the root, holds a file until its copy is durable.
+	// copyFileName holds a file until its copy is durable. It is in the file's own directory, which may be on another
+	// file system than the root.
 	copyFileName      = "restoring" + disk.TemporarySuffix
 	restoreRetryDelay = time.Second
 )
@@ -48,11 +49,7 @@ func (fs *FS) listUnlinked() (paths []string) {
 	}
 	fs.mutex.Unlock()
 	for _, held := range pins {
-		if !errors.Is(fs.checkLink(held), disk.ErrUnlinked) {
-			continue
-		}
-		// The process may have removed the file since the search began.
-		if current, _ := fs.getPin(held.path); current.file == held.file {
+		if errors.Is(fs.checkLink(held), disk.ErrUnlinked) && !fs.isChangedByProcess(held) {
 			paths = append(paths, held.path)
 		}
 	}
@@ -60,11 +57,19 @@ func (fs *FS) listUnlinked() (paths []string) {
 	return paths
 }
 
+// isChangedByProcess reports whether the process is unlinking the file of held, or has done so since that was copied.
+func (fs *FS) isChangedByProcess(held pin) bool {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	current := fs.pins[held.path]
+	return current == nil || current.file != held.file ||
+		slices.ContainsFunc(fs.unlinkingPaths, func(root string) bool { return isInTree(held.path, root) })
+}
+
 // Restore returns once every pinned file is durable at its path. Writes and syncs wait meanwhile, and open files stay
 // readable. An exit would destroy the files, so it retries after a failure, such as a full disk, until the context of
 // New is done.
 func (fs *FS) Restore() error {
-	// A change in progress can look like an unlinked file, so the search is repeated without any.
 	if len(fs.listUnlinked()) == 0 {
 		return nil
 	}
@@ -143,7 +148,7 @@ func (fs *FS) restorePath(path string) (err error) {
 }
 
 func (fs *FS) copyBack(held pin) error {
-	copyPath := filepath.Join(fs.root, copyFileName)
+	copyPath := filepath.Join(filepath.Dir(held.path), copyFileName)
 	file, err := fs.FS.Create(copyPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
