@@ -101,6 +101,7 @@ func (c *Checker) ServeComparison(_ context.Context, other *protocol.StateReport
 func (c *Checker) runRound(ctx context.Context) *round {
 	latest := &round{own: c.getOwnReport()}
 	status := c.GetStatus()
+	latest.hasCurrentVoters = status.LeaderAddress != ""
 	var addresses []string
 	for _, member := range status.Members {
 		if !member.IsLearner {
@@ -125,6 +126,9 @@ func (c *Checker) runRound(ctx context.Context) *round {
 func (c *Checker) actOnRound(latest *round) error {
 	for _, other := range latest.others {
 		c.noteDifference(latest.own, other)
+	}
+	if !latest.hasCurrentVoters {
+		return nil
 	}
 	if evidence := latest.findMajorityAgainst(); evidence != nil {
 		return c.Store.MarkOutvoted(latest.own, evidence)

@@ -36,6 +36,11 @@ func (r *round) listRemovalBlockers(removed string) []string {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(r.voters), func(address string) bool {
-		return address == removed || r.others[address].GetIsVerified() || address == r.own.Address && r.own.IsVerified
+		report := r.others[address]
+		if address == r.own.Address {
+			report = r.own
+		}
+		// A store without samples is empty or older than the raise, and may be about to install a checkpoint.
+		return address == removed || report.GetIsVerified() && len(report.Samples) > 0
 	})
 }

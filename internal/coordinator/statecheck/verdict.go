@@ -56,7 +56,10 @@ type round struct {
 	own *protocol.StateReport
 	// voters includes the member itself, unless it is a learner.
 	voters []string
-	others reports
+	// hasCurrentVoters means that the member follows a leader or leads. Until then voters can be those of an old log, or
+	// the initial members.
+	hasCurrentVoters bool
+	others           reports
 }
 
 // isVerified reports whether the member matches verified voters that are a majority of the other voters, or all other

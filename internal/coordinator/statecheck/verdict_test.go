@@ -91,6 +91,7 @@ func TestRemovalOfARunningVoterNeedsAllOthersVerified(t *testing.T) {
 		"00 00l 00?":    "",
 		"00 00 00 00?l": "",
 		"00 00 00?":     "c",
+		"00 00 --":      "c",
 		"00? 00 00":     "a",
 		"00 00 00 down": "d",
 	} {
