@@ -10,6 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/consensus/raftlog"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -19,7 +20,7 @@ type reports = map[string]*consensuspb.Report
 func (n *Node) handleReport(ctx context.Context, request *consensuspb.ReportRequest) (*consensuspb.Report, error) {
 	n.noteSender(request.ClusterId, request.Sender)
 	if request.ClusterId != 0 && request.ClusterId == n.getClusterID() {
-		if err := n.RaiseTerm(ctx, request.MinTerm); err != nil {
+		if err := n.RaiseTerm(ctx, protocol.LimitTerm(n.log.GetState().Term, request.MinTerm)); err != nil {
 			return nil, err
 		}
 	}

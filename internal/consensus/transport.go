@@ -46,6 +46,10 @@ func (r *raftLoop) receiveMessage(incoming incomingMessage) {
 	if message.GetTo() != r.id {
 		return
 	}
+	if term := protocol.LimitTerm(r.state.term, message.GetTerm()); term < message.GetTerm() {
+		r.raiseTerm(term)
+		return
+	}
 	if id := message.GetFrom(); r.addresses[id] == "" {
 		r.addresses[id] = incoming.sender
 	}

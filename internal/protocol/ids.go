@@ -24,9 +24,16 @@ const (
 	MaxSequence = 1<<sequenceBits - 1
 	// MaxTerm is the highest term that fits in a TransactionID.
 	MaxTerm = 1<<(64-sequenceBits) - 1
-	// MaxTermDistance is how far the term of a replica may exceed that of its cluster. It allows for many restores.
+	// MaxTermDistance is how far the term of a replica may exceed that of its cluster, and how far one message can raise
+	// a term. It allows for many restores.
 	MaxTermDistance = 1 << 16
 )
+
+// LimitTerm returns the term that a node in currentTerm takes for a message with requestedTerm, so that no message can
+// exhaust the terms. A message above the result has no other effect, and a correct sender repeats it.
+func LimitTerm(currentTerm, requestedTerm uint64) uint64 {
+	return min(requestedTerm, currentTerm+MaxTermDistance)
+}
 
 // FormatClusterID returns id as the 16 hexadecimal digits that operators see.
 func FormatClusterID(id ClusterID) string {

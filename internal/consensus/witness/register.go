@@ -45,14 +45,18 @@ func (r *register) enroll(clusterID protocol.ClusterID) {
 	}
 }
 
-func (r *register) update(request *consensuspb.WitnessRegister) {
+// update returns an error if it has raised the term by only a part of the requested distance.
+func (r *register) update(request *consensuspb.WitnessRegister) error {
 	if r.registerID == 0 || request.RegisterId != r.registerID || request.Term < r.term {
-		return
+		return nil
 	}
-	r.term = request.Term
+	if r.term = protocol.LimitTerm(r.term, request.Term); r.term < request.Term {
+		return fmt.Errorf("witness has advanced only to term %d of the requested %d", r.term, request.Term)
+	}
 	if r.toMessage().Position.IsBehind(request.Position) {
 		r.positionTerm, r.positionIndex = request.Position.Term, request.Position.Index
 	}
+	return nil
 }
 
 func encodeSlot(sequence uint64, state register) []byte {

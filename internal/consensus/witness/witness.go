@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,7 +24,7 @@ const maxQueuedRequests = 256
 type registerReply = rpc.Reply[*consensuspb.WitnessRegister]
 
 type request struct {
-	mutate func(*register)
+	mutate func(*register) error
 	reply  registerReply
 }
 
@@ -95,11 +96,14 @@ func (w *Witness) Serve(server *rpc.Server) {
 					return
 				}
 			}
-			w.enqueueRequest(request{mutate: func(state *register) { state.enroll(message.ClusterId) }, reply: reply})
+			w.enqueueRequest(request{reply: reply, mutate: func(state *register) error {
+				state.enroll(message.ClusterId)
+				return nil
+			}})
 		})
 	consensuspb.MethodUpdateWitness.HandleInline(server,
 		func(_ context.Context, message *consensuspb.WitnessRegister, _ *buffer.Buffer, reply registerReply) {
-			w.enqueueRequest(request{mutate: func(state *register) { state.update(message) }, reply: reply})
+			w.enqueueRequest(request{mutate: func(state *register) error { return state.update(message) }, reply: reply})
 		})
 }
 
@@ -157,9 +161,13 @@ func (w *Witness) serveBatch(file vfs.File, first request) error {
 		batch = append(batch, <-w.requests)
 	}
 	previous := w.state
-	for _, request := range batch {
-		request.mutate(&w.state)
-	}
+	batch = slices.DeleteFunc(batch, func(request request) bool {
+		err := request.mutate(&w.state)
+		if err != nil {
+			request.reply.Fail(err)
+		}
+		return err != nil
+	})
 	if w.state != previous {
 		if err := w.writeState(file); err != nil {
 			return err
