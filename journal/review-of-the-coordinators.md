@@ -5,7 +5,7 @@ state check, the pinned files and the volume's erasure path against the rules' w
 
 ## Found and fixed
 
-Each has a test that failed before the fix.
+Each has a test. Those of the first four were run before the fix, and failed.
 
 | fault | cause | fix |
 |---|---|---|
@@ -14,6 +14,7 @@ Each has a test that failed before the fix.
 | A file that the process itself was removing, renaming or replacing looked deleted, and all writes then waited for every change in progress. With a stalled simulated disk, Pebble would wait while holding its mutex, which stops a fake clock. | The pins were updated after the system call. | The search skips the paths of changes in progress. |
 | A deleted file was never restored if its directory was on another file system than the data directory. | The copy was renamed from the root. | It is made in the file's own directory. |
 | An empty voter counted as verified when another was removed. | A store before the raise is verified, and an empty one is at version 0. | The removal needs a sample from each. |
+| After a rollback to before the raise, `status` said that requests were refused, although they were answered. | Nothing about a mark can be logged at version 0. | It says that the answers come from the old metadata. |
 
 Options for the voters: taking them from the store's own applied state still trusts a checkpoint that may predate a change
 of members. Waiting for a leader costs nothing, because no read, erasure or removal happens without one.
@@ -46,7 +47,6 @@ All come from reading.
 - A holder of the secret can still exhaust the terms with 256 messages, or give the witnesses a position that no log reaches.
 - A store that was copied under the first release counts as verified at the raise. A damaged store and such a copy outvote
   the third voter, which keeps its own as evidence.
-- After a rollback to before the raise, `status` says that requests are refused, although lookups are answered.
 - If the log of a grown cluster's first coordinator is damaged before its store has flushed the new members, it takes itself
   for the only voter and does not rebuild. Starting it on an empty directory works.
 - With one voter silent since the election, one clock that is behind dates the entries. Dates still rise per key.

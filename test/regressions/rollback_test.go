@@ -144,6 +144,7 @@ func TestRollbackToBeforeTheRaiseErasesNothing(t *testing.T) {
 		require.Equal(t, expectedBytes, r.countSurvivingBytes())
 		ahead := f.getReport().ListAheadVolumes()
 		require.Len(t, ahead, survivorCount)
+		require.Contains(t, f.getReport().Problems[0], "answer from the old metadata")
 		require.ErrorContains(t, f.admin.DismissVolumes(t.Context(), ahead), "cluster-version raise")
 		require.NoError(t, f.admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1))
 		time.Sleep(5 * time.Second)
