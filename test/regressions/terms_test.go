@@ -35,7 +35,8 @@ func TestNoConsensusMessageExhaustsTheTerms(t *testing.T) {
 		"witness": func(f *fixture, _ *protocol.ClusterStatus) {
 			for _, node := range f.cluster.Volumes {
 				peer := f.admin.RPC.GetPeer(node.Address)
-				register, err := consensuspb.MethodUpdateWitness.Call(f.t.Context(), peer, &consensuspb.WitnessRegister{})
+				query := new(consensuspb.WitnessRegister)
+				register, err := consensuspb.MethodUpdateWitness.Call(f.t.Context(), peer, query)
 				require.NoError(f.t, err)
 				register.Term = protocol.MaxTerm
 				_, _ = consensuspb.MethodUpdateWitness.Call(f.t.Context(), peer, register)
