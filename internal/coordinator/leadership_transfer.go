@@ -57,10 +57,10 @@ func (l *leadership) isPartitioned(volume *liveness.Volume) bool {
 // that number, so members with different partitions do not pass leadership back and forth.
 func (l *leadership) countGainedVolumes(view *liveness.VoterView) (count int) {
 	for _, volume := range l.liveness.GetSnapshot().Volumes {
-		switch isServingThere := view.IsServing[volume.VolumeId]; {
-		case isServingThere && l.isPartitioned(volume):
+		switch isLiveThere := view.IsLive[volume.VolumeId]; {
+		case isLiveThere && l.isPartitioned(volume):
 			count++
-		case !isServingThere && volume.IsServing:
+		case !isLiveThere && volume.IsLive:
 			count--
 		}
 	}

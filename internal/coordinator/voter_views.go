@@ -38,8 +38,11 @@ func (l *leadership) fetchVoterView(ctx context.Context, address string) *livene
 	if err != nil || view.ClusterId != l.clusterID {
 		return nil
 	}
-	result := &liveness.VoterView{Address: address, IsServing: map[protocol.VolumeID]bool{}}
+	result := &liveness.VoterView{
+		Address: address, IsLive: map[protocol.VolumeID]bool{}, IsServing: map[protocol.VolumeID]bool{},
+	}
 	for _, route := range view.Volumes {
+		result.IsLive[route.VolumeId] = route.IsLive || route.IsAuditing
 		result.IsServing[route.VolumeId] = route.IsLive
 	}
 	return result

@@ -257,10 +257,12 @@ func (x *View) GetClusterVersion() ClusterVersion {
 }
 
 type VolumeRoute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	IsLive        bool                   `protobuf:"varint,3,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Address  string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	IsLive   bool                   `protobuf:"varint,3,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	// The volume is not down, but is_live is false until its audit has finished. Only coordinators use it (R22).
+	IsAuditing    bool `protobuf:"varint,4,opt,name=is_auditing,json=isAuditing,proto3" json:"is_auditing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +314,13 @@ func (x *VolumeRoute) GetAddress() string {
 func (x *VolumeRoute) GetIsLive() bool {
 	if x != nil {
 		return x.IsLive
+	}
+	return false
+}
+
+func (x *VolumeRoute) GetIsAuditing() bool {
+	if x != nil {
+		return x.IsAuditing
 	}
 	return false
 }
@@ -1150,11 +1159,13 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\blog_time\x18\x05 \x01(\x03R\alogTime\x12'\n" +
 	"\x0fvolumes_version\x18\x06 \x01(\x06R\x0evolumesVersion\x122\n" +
 	"\avolumes\x18\a \x03(\v2\x18.zalstore.v1.VolumeRouteR\avolumes\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"]\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"~\n" +
 	"\vVolumeRoute\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
-	"\ais_live\x18\x03 \x01(\bR\x06isLive\"\xb4\x01\n" +
+	"\ais_live\x18\x03 \x01(\bR\x06isLive\x12\x1f\n" +
+	"\vis_auditing\x18\x04 \x01(\bR\n" +
+	"isAuditing\"\xb4\x01\n" +
 	"\fBeginRequest\x12-\n" +
 	"\x05write\x18\x01 \x01(\v2\x17.zalstore.v1.ChunkWriteR\x05write\x12,\n" +
 	"\x12avoided_volume_ids\x18\x02 \x03(\rR\x10avoidedVolumeIds\x12&\n" +

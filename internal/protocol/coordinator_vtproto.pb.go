@@ -95,6 +95,7 @@ func (m *VolumeRoute) CloneVT() *VolumeRoute {
 	r.VolumeId = m.VolumeId
 	r.Address = m.Address
 	r.IsLive = m.IsLive
+	r.IsAuditing = m.IsAuditing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -475,6 +476,9 @@ func (this *VolumeRoute) EqualVT(that *VolumeRoute) bool {
 		return false
 	}
 	if this.IsLive != that.IsLive {
+		return false
+	}
+	if this.IsAuditing != that.IsAuditing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1063,6 +1067,16 @@ func (m *VolumeRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAuditing {
+		i--
+		if m.IsAuditing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsLive {
 		i--
@@ -1963,6 +1977,9 @@ func (m *VolumeRoute) SizeVT() (n int) {
 	if m.IsLive {
 		n += 2
 	}
+	if m.IsAuditing {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2696,6 +2713,26 @@ func (m *VolumeRoute) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLive = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAuditing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAuditing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

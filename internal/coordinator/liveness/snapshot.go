@@ -39,7 +39,7 @@ type Snapshot struct {
 	// Volumes and Routes are in ascending volume ID.
 	Volumes []*Volume
 	Routes  []*protocol.VolumeRoute
-	// RoutesVersion is a hash of Routes, so coordinators that agree on them report the same version.
+	// RoutesVersion is a hash of what clients use of Routes, so coordinators that agree report the same version.
 	RoutesVersion uint64
 	Placement     *placement.Table
 	Domains       *placement.Domains
@@ -58,9 +58,10 @@ func NewSnapshot(volumes []*Volume) *Snapshot {
 	for index, volume := range volumes {
 		descriptions[index] = volume.Volume
 		volume.Route = &protocol.VolumeRoute{
-			VolumeId: volume.VolumeId,
-			Address:  volume.Address,
-			IsLive:   volume.IsServing,
+			VolumeId:   volume.VolumeId,
+			Address:    volume.Address,
+			IsLive:     volume.IsServing,
+			IsAuditing: volume.IsLive && !volume.IsServing,
 		}
 		_, _ = fmt.Fprintln(routesHash, volume.VolumeId, volume.Address, volume.IsServing)
 		candidates[index] = placement.Candidate{
@@ -122,6 +123,6 @@ func (v *Volume) IsInMaintenance() bool {
 
 // VoterView is what another voter reports of the volumes that it knows.
 type VoterView struct {
-	Address   string
-	IsServing map[protocol.VolumeID]bool
+	Address           string
+	IsLive, IsServing map[protocol.VolumeID]bool
 }

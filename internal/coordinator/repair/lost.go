@@ -59,7 +59,7 @@ func (m *Manager) listConfirmedDown(ctx context.Context) []*liveness.Volume {
 	return slices.DeleteFunc(candidates, func(volume *liveness.Volume) bool {
 		downCount := 1
 		for _, view := range views {
-			if isServing, isKnown := view.IsServing[volume.VolumeId]; isKnown && !isServing {
+			if isLive, isKnown := view.IsLive[volume.VolumeId]; isKnown && !isLive {
 				downCount++
 			}
 		}
