@@ -48,5 +48,5 @@ addresses have answered or failed. Its first lookup therefore waits for one view
 
 ## Limits
 
-A node of the first release checks nothing. A new client whose configuration mixes two clusters that both have volumes
-takes the one that answers first.
+A node of the first release checks nothing. A new client whose configuration mixes two clusters takes the wrong one only
+if every address of the right one is down, or silent for 1 s: it cannot tell that from a retired address.

@@ -1,6 +1,9 @@
 package routing
 
 import (
+	"slices"
+	"time"
+
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -8,12 +11,17 @@ import (
 // Coordinators of several clusters can answer a router, because clusters may share a secret and reuse addresses. Only
 // one of them has the caller's data, and that is the one to which its volumes belong.
 
+// rivalTimeout is how long the first choice of a cluster waits for a configured address that is not its member.
+const rivalTimeout = time.Second
+
 // clusterChoice is the cluster to which a router sends its calls.
 type clusterChoice struct {
 	id         protocol.ClusterID
 	isSelected bool
 	// isBound means that no view changes id.
 	isBound bool
+	// rivalDeadline is zero until the first choice has had to wait.
+	rivalDeadline time.Time
 }
 
 // BindCluster restricts the router to one cluster, for a caller that has the ID on its disk.
@@ -49,13 +57,7 @@ func (r *Router) shouldSelectCluster(address string, candidate *VolumeTable) boo
 		return false
 	case len(own.Routes) > 0:
 		// After a restore the operator moves the volumes. Most of them are live in at most one cluster.
-		movedCount := 0
-		for id, route := range own.Routes {
-			if moved := candidate.Routes[id]; moved.GetIsLive() && moved.Address == route.Address {
-				movedCount++
-			}
-		}
-		return 2*movedCount > len(own.Routes)
+		return own.isMostlyIn(candidate, true)
 	case len(candidate.Routes) > 0:
 		return true
 	default:
@@ -67,6 +69,45 @@ func (r *Router) shouldSelectCluster(address string, candidate *VolumeTable) boo
 		}
 		return !r.cluster.isSelected
 	}
+}
+
+// isMostlyIn reports whether other lists most volumes of t with the same ID and address.
+func (t *VolumeTable) isMostlyIn(other *VolumeTable, needsLive bool) bool {
+	count := 0
+	for id, route := range t.Routes {
+		if found := other.Routes[id]; found != nil && found.Address == route.Address && (found.IsLive || !needsLive) {
+			count++
+		}
+	}
+	return 2*count > len(t.Routes)
+}
+
+// checkRivals reports whether no configured address speaks against the cluster of view, which the coordinator at
+// address has sent. It returns an error if only the operator can tell which cluster is meant. It requires r.mutex.
+func (r *Router) checkRivals(address string, view *protocol.View, candidate *VolumeTable) (bool, error) {
+	if len(r.volumes.Load().Routes) > 0 || len(candidate.Routes) == 0 {
+		return true, nil // shouldSelectCluster has compared the clusters.
+	}
+	for _, other := range r.coordinators {
+		switch rival := other.volumes; {
+		case !other.isConfigured || other.address == address:
+		case !other.hasPollResult && !slices.Contains(view.CoordinatorAddresses, other.address):
+			if r.cluster.rivalDeadline.IsZero() {
+				r.cluster.rivalDeadline = time.Now().Add(rivalTimeout)
+			}
+			if time.Now().Before(r.cluster.rivalDeadline) {
+				return false, nil
+			}
+		case rival == nil || rival.ClusterID == candidate.ClusterID || rival.isMostlyIn(candidate, true):
+		case candidate.isMostlyIn(rival, true):
+			return false, nil // The volumes have moved on, after a restore.
+		case !candidate.isMostlyIn(rival, false) && !rival.isMostlyIn(candidate, false):
+			return false, protocol.Errorf(protocol.Code_NOT_LEADER,
+				"the configured coordinators %s and %s belong to the clusters %016x and %016x, expected one cluster",
+				address, other.address, candidate.ClusterID, rival.ClusterID)
+		}
+	}
+	return true, nil
 }
 
 // getMemberPeer returns the destination for calls that only the own cluster may execute. It requires r.mutex.

@@ -113,6 +113,54 @@ func TestNewRouterPrefersTheClusterThatHasVolumes(t *testing.T) {
 	})
 }
 
+func TestNewRouterRefusesToChooseBetweenClustersWithVolumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fabric := rpctest.NewFabric()
+		own, foreign := startSoleCoordinator(t, fabric, "a:1"), startSoleCoordinator(t, fabric, "foreign:1")
+		own.setCluster(1, 1, 3, 3)
+		foreign.setCluster(2, 99, 3, 3)
+		for _, route := range foreign.view.Load().Volumes {
+			route.Address = "foreign-" + route.Address
+		}
+		fabric.SetDelay("a:1", "client", 200*time.Millisecond)
+		requireCluster(t, startRouter(t, fabric, "foreign:1", "a:1"), 0)
+
+		electing := own.view.Load().CloneVT()
+		electing.LeaderAddress = ""
+		own.view.Store(electing)
+		requireCluster(t, startRouter(t, fabric, "foreign:1", "a:1"), 0)
+	})
+}
+
+func TestNewRouterPrefersTheClusterToWhichTheVolumesHaveMoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fabric := rpctest.NewFabric()
+		startSoleCoordinator(t, fabric, "replaced:1").setCluster(1, 1, 4, 1)
+		startSoleCoordinator(t, fabric, "restored:1").setCluster(2, 2, 4, 3)
+		fabric.SetDelay("restored:1", "client", 200*time.Millisecond)
+		requireCluster(t, startRouter(t, fabric, "replaced:1", "restored:1"), 2)
+	})
+}
+
+func TestNewRouterWaitsBrieflyAndOnlyForAnAddressThatIsNoMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fabric := rpctest.NewFabric()
+		member := startSoleCoordinator(t, fabric, "a:1")
+		member.setCluster(1, 1, 3, 3)
+		startSoleCoordinator(t, fabric, "silent:1").setCluster(1, 1, 3, 3)
+		fabric.SetDelay("silent:1", "client", time.Minute)
+		requireCluster(t, startRouter(t, fabric, "silent:1", "a:1"), 1)
+
+		view := member.view.Load().CloneVT()
+		view.CoordinatorAddresses = append(view.CoordinatorAddresses, "silent:1")
+		member.view.Store(view)
+		startTime := time.Now()
+		_, err := startRouter(t, fabric, "silent:1", "a:1").GetLogTime(t.Context())
+		require.NoError(t, err)
+		require.Zero(t, time.Since(startTime))
+	})
+}
+
 func TestBoundRouterNeverChangesItsCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fabric := rpctest.NewFabric()

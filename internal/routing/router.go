@@ -60,6 +60,9 @@ type coordinator struct {
 	pollError error
 	// lacksVolumes means that the last poll failed or showed a cluster without volumes. Router.mutex guards it.
 	lacksVolumes bool
+	// hasPollResult and volumes, which that poll listed, serve the first choice of a cluster. Router.mutex guards them.
+	hasPollResult bool
+	volumes       *VolumeTable
 }
 
 // New returns a router that starts from addresses, of which there must be at least one. It does not dial.

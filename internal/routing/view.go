@@ -75,6 +75,9 @@ func (r *Router) observeReply(address string, view *protocol.View, volumes *Volu
 	switch {
 	case r.isOwnCluster(view.ClusterId):
 	case r.shouldSelectCluster(address, volumes):
+		if isUnrivalled, err := r.checkRivals(address, view, volumes); !isUnrivalled {
+			return err
+		}
 		r.selectCluster(view.ClusterId)
 	case r.cluster.isSelected:
 		return protocol.Errorf(protocol.Code_NOT_LEADER, "coordinator %s belongs to cluster %016x, expected %016x",
@@ -159,7 +162,10 @@ func (r *Router) recordPollResult(target *coordinator, view *protocol.View, err 
 	defer r.mutex.Unlock()
 	target.pollError = err
 	// A view omits its volumes only if the router knows some, and then lacksVolumes has no effect.
-	target.lacksVolumes = len(view.GetVolumes()) == 0
+	target.hasPollResult, target.lacksVolumes = true, len(view.GetVolumes()) == 0
+	if target.volumes = nil; !target.lacksVolumes && len(r.volumes.Load().Routes) == 0 {
+		target.volumes = new(VolumeTable).applyView(view)
+	}
 	failures := r.listPollErrors()
 	hasWrongSecret := 2*len(failures) > len(r.coordinators) && errors.Is(errors.Join(failures...), rpc.ErrWrongSecret)
 	if leader := r.leader.Load(); leader.address == "" && leader.hasWrongSecret != hasWrongSecret {
