@@ -53,6 +53,9 @@ func (c *Client) openBody(request bodyRequest, reader io.Reader, options PutOpti
 	if reader == nil {
 		reader = bytes.NewReader(nil)
 	}
+	if request.renewer != nil {
+		request.renewer.needsHold.Store(!request.isCopy && options.Size <= protocol.MaxChunkBytes)
+	}
 	return &putBody{
 		splitter: c.allocator.NewSplitter(reader, options.Size, options.Tee), expectedMD5: options.ExpectedMD5,
 		verify: options.Verify, request: request,
@@ -68,6 +71,9 @@ func (b *putBody) readChunk(ctx context.Context) (*splitter.Chunk, error) {
 	chunk, err := b.splitter.ReadChunk(ctx)
 	if err != nil {
 		return nil, protocol.WithoutEffect(err)
+	}
+	if b.request.renewer != nil && b.splitter.CountSplitBytes() > protocol.MaxChunkBytes {
+		b.request.renewer.needsHold.Store(false)
 	}
 	if b.chunkCount++; !chunk.IsLast {
 		return chunk, nil
@@ -98,6 +104,9 @@ func (b *putBody) prepareOutcome(ctx context.Context) error {
 		return nil
 	}
 	if err := renewer.checkRenewals(); err != nil || b.request.isCopy {
+		return err
+	}
+	if err := renewer.renewHeldOutcome(ctx, b.getIdentity()); err != nil {
 		return err
 	}
 	return renewer.client.storeLink(ctx, b.request.fields, b.getIdentity())

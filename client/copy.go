@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -109,7 +110,7 @@ func (j *objectCopy) prepareTee(ctx context.Context, fields identity) error {
 			j.options.Tee)
 	case !canReset && token != "":
 		// Every repetition would otherwise use up its Tee on the attempt that had the first conflict.
-		outcome, err := j.client.renewOutcome(ctx, fields.deriveRequestID(token))
+		outcome, err := j.client.renewOutcome(ctx, fields.deriveRequestID(token), time.Time{})
 		if outcome != nil && j.isConflict(getOutcomeError(outcome)) {
 			return getOutcomeError(outcome)
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zalvora/zalstore/client/internal/chunkio"
@@ -17,6 +18,9 @@ const (
 	outcomeRenewalDuration = 12 * time.Minute
 	// maxOutcomeRenewalAge leaves the rest of outcomeRenewalDuration for the commit.
 	maxOutcomeRenewalAge = 8 * time.Minute
+	// maxFirstRenewalDelay bounds the part of a write in which an outcome can expire unnoticed.
+	maxFirstRenewalDelay = 2 * time.Minute
+	renewalRetryInterval = 5 * time.Second
 	// linkDuration makes a link outlast the outcome of the request that follows it.
 	linkDuration = protocol.IdempotencyRetention + outcomeRenewalDuration - maxOutcomeRenewalAge
 )
@@ -28,11 +32,15 @@ type outcomeRenewer struct {
 	client     *Client
 	identities []identity
 	startTime  time.Time
+	// needsHold is set while the body may be one chunk. An earlier repetition of such a write may have stored no link,
+	// so the cluster has to hold all outcomes until the MD5 is known.
+	needsHold atomic.Bool
 
 	mutex sync.Mutex
 	// timer is nil after stop.
-	timer       *time.Timer
-	renewalTime time.Time
+	timer *time.Timer
+	// deadline is the time until which the write may go on without another renewal.
+	deadline time.Time
 }
 
 // startRenewals renews the outcomes of identities, and those to which they are links, until the caller stops it.
@@ -41,7 +49,7 @@ func (c *Client) startRenewals(ctx context.Context, identities ...identity) *out
 		return nil
 	}
 	now := time.Now()
-	r := &outcomeRenewer{client: c, identities: identities, startTime: now, renewalTime: now}
+	r := &outcomeRenewer{client: c, identities: identities, startTime: now, deadline: now.Add(maxFirstRenewalDelay)}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.timer = time.AfterFunc(outcomeRenewalInterval, func() { r.runRenewal(ctx) })
@@ -63,19 +71,22 @@ func (r *outcomeRenewer) runRenewal(ctx context.Context) {
 	err := r.renewOutcomes(ctx)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if err == nil && time.Since(r.renewalTime) < maxOutcomeRenewalAge {
-		r.renewalTime = startTime
+	if !time.Now().Before(r.deadline) || r.timer == nil {
+		return
 	}
-	if r.timer != nil {
-		r.timer.Reset(outcomeRenewalInterval)
+	if err != nil {
+		r.timer.Reset(renewalRetryInterval)
+		return
 	}
+	r.deadline = startTime.Add(maxOutcomeRenewalAge)
+	r.timer.Reset(outcomeRenewalInterval)
 }
 
 func (r *outcomeRenewer) renewOutcomes(ctx context.Context) error {
 	for _, fields := range r.identities {
-		outcome, err := r.client.renewOutcome(ctx, fields.deriveRequestID(getIdempotencyToken(ctx)))
+		outcome, err := r.client.renewOutcome(ctx, fields.deriveRequestID(getIdempotencyToken(ctx)), r.getHoldStart())
 		if targetID := outcome.GetLinkedRequestID(); targetID != nil {
-			_, err = r.client.renewOutcome(ctx, targetID)
+			_, err = r.client.renewOutcome(ctx, targetID, time.Time{})
 		}
 		if err != nil {
 			return err
@@ -84,26 +95,57 @@ func (r *outcomeRenewer) renewOutcomes(ctx context.Context) error {
 	return nil
 }
 
+// getHoldStart returns the zero time unless the write needs a hold.
+func (r *outcomeRenewer) getHoldStart() time.Time {
+	if r.needsHold.Load() {
+		return r.startTime
+	}
+	return time.Time{}
+}
+
+// renewHeldOutcome stores the outcome of content again, if it has expired since the write began.
+func (r *outcomeRenewer) renewHeldOutcome(ctx context.Context, content identity) error {
+	if !r.needsHold.Load() || time.Since(r.startTime) < outcomeRenewalInterval {
+		return nil
+	}
+	outcome, err := r.client.renewOutcome(ctx, content.deriveRequestID(getIdempotencyToken(ctx)), r.startTime)
+	if duration := time.Since(r.startTime); err == nil && outcome == nil && duration >= protocol.OutcomeHoldDuration {
+		return newErrorf(ErrUnavailable, "this body of at most %d bytes took %v, and after %v the cluster may have "+
+			"forgotten an earlier write under the same idempotency token", protocol.MaxChunkBytes,
+			duration.Round(time.Second), protocol.OutcomeHoldDuration)
+	}
+	return err
+}
+
 // checkRenewals returns an error if an outcome may have expired since the write began.
 func (r *outcomeRenewer) checkRenewals() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if age := time.Since(r.renewalTime); age >= maxOutcomeRenewalAge {
-		return newErrorf(ErrUnavailable, "the cluster was unreachable for %v of this write, so it may have forgotten "+
-			"an earlier one under the same idempotency token", age.Round(time.Second))
+	if !time.Now().Before(r.deadline) {
+		return newErrorf(ErrUnavailable, "the cluster was unreachable until %v into this write, so it may have "+
+			"forgotten an earlier one under the same idempotency token", r.deadline.Sub(r.startTime).Round(time.Second))
 	}
 	return nil
 }
 
 // renewOutcome returns the stored outcome of requestID, or nil, and keeps it for outcomeRenewalDuration. The commit of
-// no transaction does both, and stores nothing for a request that has no outcome.
-func (c *Client) renewOutcome(ctx context.Context, requestID []byte) (*protocol.Outcome, error) {
+// no transaction does both, and stores nothing for a request that has no outcome. Unless holdStart is zero, it
+// also finds and holds the outcomes that were stored at that time, from cluster version 1 on.
+func (c *Client) renewOutcome(ctx context.Context, requestID []byte, holdStart time.Time) (*protocol.Outcome, error) {
 	request, err := c.newTokenRequest(ctx, requestID, outcomeRenewalDuration)
 	if err != nil {
 		return nil, err
 	}
+	commit := &protocol.Commit{Request: request}
+	if version, err := c.router.GetClusterVersion(ctx); err != nil {
+		return nil, err
+	} else if version >= protocol.ClusterVersion1 && !holdStart.IsZero() {
+		// Log time runs no faster than this clock, so the estimate is not too late.
+		commit.StartLogTime = max(1,
+			request.DeadlineLogTime-(outcomeRenewalDuration+time.Since(holdStart)).Milliseconds())
+	}
 	outcome, err := routing.CallLeaderWithTimeout(ctx, c.router, protocol.MethodCommit,
-		&protocol.Commit{Request: request}, chunkio.ComputeRequestTimeout(0))
+		commit, chunkio.ComputeRequestTimeout(0))
 	switch {
 	case err != nil || outcome.Code == protocol.Code_ABORTED:
 		return nil, protocol.WithoutEffect(err)

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
@@ -42,6 +44,7 @@ func TestSlowRepetitionOfAWriteTakesNoEffect(t *testing.T) {
 		firstDuration time.Duration
 	}{
 		"slow photo": {put(photo), 2 * time.Minute},
+		"fast photo": {put(photo), 0},
 		"fast video": {put(video), 0},
 		"fast copy":  {copySource, 0},
 	} {
@@ -97,6 +100,58 @@ func TestRepetitionThatCouldNotRenewTheOutcomeIsRefused(t *testing.T) {
 			store.cluster.Fabric.Reconnect(clientHost)
 			time.Sleep(2 * time.Minute)
 		}), nil)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		store.requireAbsent("key")
+	})
+}
+
+func TestLateRepetitionOfAFastPutTakesNoEffect(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		ctx, content := client.WithIdempotencyToken(t.Context(), "token"), generateContent(400_000)
+		_, err := store.Put(ctx, bucket, "key", bytes.NewReader(content), nil)
+		require.NoError(t, err)
+		require.NoError(t, store.Delete(t.Context(), bucket, "key", nil))
+		time.Sleep(protocol.IdempotencyRetention - 2*time.Minute)
+		_, err = store.Put(ctx, bucket, "key", newSlowBody(content, 3*time.Minute), nil)
+		require.NoError(t, err)
+		store.requireAbsent("key")
+	})
+}
+
+func TestOnlyASmallBodyUnderATokenHasATimeLimit(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		var writers sync.WaitGroup
+		put := func(key, token string, size int, expected error) {
+			writers.Go(func() {
+				body := newSlowBody(generateContent(size), protocol.OutcomeHoldDuration)
+				_, err := store.Put(client.WithIdempotencyToken(t.Context(), token), bucket, key, body, nil)
+				assert.ErrorIs(t, err, expected, key)
+			})
+		}
+		put("photo", "token", 400_000, client.ErrUnavailable)
+		put("photo without a token", "", 400_000, nil)
+		put("video", "token", videoBytes, nil)
+		writers.Wait()
+		store.requireAbsent("photo")
+	})
+}
+
+func TestRepetitionWhoseFirstRenewalIsLateIsRefused(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.putContent("source", generateContent(400_000))
+		ctx, source := client.WithIdempotencyToken(t.Context(), "token"), client.CopySource{Bucket: bucket, Key: "source"}
+		_, err := store.Copy(ctx, bucket, "key", source, nil)
+		require.NoError(t, err)
+		require.NoError(t, store.Delete(t.Context(), bucket, "key", nil))
+		time.Sleep(protocol.IdempotencyRetention - 4*time.Minute)
+		source.Check = func(client.ObjectInfo) error {
+			store.cluster.Fabric.Isolate(clientHost)
+			time.Sleep(5 * time.Minute)
+			store.cluster.Fabric.Reconnect(clientHost)
+			time.Sleep(2 * time.Minute)
+			return nil
+		}
+		_, err = store.Copy(ctx, bucket, "key", source, nil)
 		require.ErrorIs(t, err, client.ErrUnavailable)
 		store.requireAbsent("key")
 	})

@@ -21,8 +21,8 @@ type idempotencyTokenKey struct{}
 // retry after [ErrOutcomeUnknown]. Results are kept for 15 minutes. Use a new token for each intended change.
 // For a copy, the name and range of its source take the place of the content.
 //
-// Only the first minute that a repetition spends on its body counts towards the 15 minutes, unless the first attempt
-// was a put or a part of at most 8 MiB that took less than a minute.
+// At most the first 2 minutes that a repetition spends on its body count towards the 15 minutes. A body of at most
+// 8 MiB that takes over 30 minutes fails with [ErrUnavailable].
 func WithIdempotencyToken(ctx context.Context, token string) context.Context {
 	return context.WithValue(ctx, idempotencyTokenKey{}, token)
 }

@@ -17,8 +17,8 @@ The options were compared by reasoning. The chosen one needs no new command: `Re
 `Commit` of no transaction returns and extends an outcome without storing one. It therefore works with the first release's
 coordinators.
 
-A link is a log entry, so a put of one chunk that arrives within a minute writes none. That leaves one case: such a put
-whose retry takes so much longer that it ends more than 15 minutes after the first. The second index would close it.
+A link is a log entry, so a put of one chunk that arrives within a minute writes none. Its slow retry holds all
+outcomes instead; [review-of-requests-and-tests.md](review-of-requests-and-tests.md) has the options.
 
 ## A copy onto itself
 

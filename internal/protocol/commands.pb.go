@@ -526,7 +526,10 @@ type Commit struct {
 	Votes         []*Vote                `protobuf:"bytes,2,rep,name=votes,proto3" json:"votes,omitempty"`
 	// If the transaction is no longer in doubt, the result is this request's stored outcome. Without a stored outcome
 	// it is ABORTED, or DEADLINE_EXCEEDED once an outcome could have expired.
-	Request       *Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	Request *Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	// Set by a slow write that began at this log time, with no transaction. An outcome that has expired since then counts
+	// as stored, and every such outcome is held for OutcomeHoldDuration past its expiry.
+	StartLogTime  int64 `protobuf:"varint,4,opt,name=start_log_time,json=startLogTime,proto3" json:"start_log_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +583,13 @@ func (x *Commit) GetRequest() *Request {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Commit) GetStartLogTime() int64 {
+	if x != nil {
+		return x.StartLogTime
+	}
+	return 0
 }
 
 type Abort struct {
@@ -1392,11 +1402,12 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x05write\x18\x02 \x01(\v2\x17.zalstore.v1.ChunkWriteR\x05write\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x03 \x03(\rR\tvolumeIds\x120\n" +
-	"\breplaces\x18\x04 \x01(\v2\x14.zalstore.v1.ReplicaR\breplaces\"\x88\x01\n" +
+	"\breplaces\x18\x04 \x01(\v2\x14.zalstore.v1.ReplicaR\breplaces\"\xae\x01\n" +
 	"\x06Commit\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12'\n" +
 	"\x05votes\x18\x02 \x03(\v2\x11.zalstore.v1.VoteR\x05votes\x12.\n" +
-	"\arequest\x18\x03 \x01(\v2\x14.zalstore.v1.RequestR\arequest\".\n" +
+	"\arequest\x18\x03 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12$\n" +
+	"\x0estart_log_time\x18\x04 \x01(\x03R\fstartLogTime\".\n" +
 	"\x05Abort\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\"\xf7\x03\n" +
 	"\x0eRegisterVolume\x12\x1d\n" +

@@ -254,6 +254,7 @@ func (m *Commit) CloneVT() *Commit {
 	r := new(Commit)
 	r.TransactionId = m.TransactionId
 	r.Request = m.Request.CloneVT()
+	r.StartLogTime = m.StartLogTime
 	if rhs := m.Votes; rhs != nil {
 		tmpContainer := make([]*Vote, len(rhs))
 		for k, v := range rhs {
@@ -1101,6 +1102,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 		}
 	}
 	if !this.Request.EqualVT(that.Request) {
+		return false
+	}
+	if this.StartLogTime != that.StartLogTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2037,6 +2041,11 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartLogTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartLogTime))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Request != nil {
 		size, err := m.Request.MarshalToSizedBufferVT(dAtA[:i])
@@ -3036,6 +3045,9 @@ func (m *Commit) SizeVT() (n int) {
 	if m.Request != nil {
 		l = m.Request.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StartLogTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartLogTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4634,6 +4646,25 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartLogTime", wireType)
+			}
+			m.StartLogTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartLogTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

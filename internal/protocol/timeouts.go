@@ -100,6 +100,8 @@ const (
 	MultipartIdleTimeout = 24 * time.Hour
 	// IdempotencyRetention is how long the outcome of a request with an idempotency token is kept.
 	IdempotencyRetention = 15 * time.Minute
+	// OutcomeHoldDuration is how long a slow write can still find an outcome that has expired since it began.
+	OutcomeHoldDuration = 30 * time.Minute
 	// MaxMaintenanceDuration bounds the time for which one command exempts a volume from repair.
 	MaxMaintenanceDuration = 7 * 24 * time.Hour
 	// DefaultDeletionGrace is how long the replicas of a deleted or overwritten version stay readable.

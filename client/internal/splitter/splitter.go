@@ -85,6 +85,11 @@ func (s *Splitter) ReadChunk(ctx context.Context) (*Chunk, error) {
 	return chunk, nil
 }
 
+// CountSplitBytes returns the size of the chunks that ReadChunk has returned.
+func (s *Splitter) CountSplitBytes() int64 {
+	return s.splitBytes
+}
+
 // getMaxChunkBytes returns the size at which the next chunk ends.
 func (s *Splitter) getMaxChunkBytes() int {
 	maxBytes := int64(protocol.MaxChunkBytes)

@@ -395,8 +395,10 @@ type Generation struct {
 	// The latest expiry of its outcomes.
 	ExpiryLogTime int64 `protobuf:"varint,3,opt,name=expiry_log_time,json=expiryLogTime,proto3" json:"expiry_log_time,omitempty"`
 	// The sum of the hashes of its last summed_count outcomes, which are those since the raise.
-	OutcomeSum    uint64 `protobuf:"fixed64,4,opt,name=outcome_sum,json=outcomeSum,proto3" json:"outcome_sum,omitempty"`
-	SummedCount   uint32 `protobuf:"varint,5,opt,name=summed_count,json=summedCount,proto3" json:"summed_count,omitempty"`
+	OutcomeSum  uint64 `protobuf:"fixed64,4,opt,name=outcome_sum,json=outcomeSum,proto3" json:"outcome_sum,omitempty"`
+	SummedCount uint32 `protobuf:"varint,5,opt,name=summed_count,json=summedCount,proto3" json:"summed_count,omitempty"`
+	// A slow write may still ask for its outcomes, so it is removed only OutcomeHoldDuration after expiry_log_time.
+	IsHeld        bool `protobuf:"varint,6,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +466,13 @@ func (x *Generation) GetSummedCount() uint32 {
 		return x.SummedCount
 	}
 	return 0
+}
+
+func (x *Generation) GetIsHeld() bool {
+	if x != nil {
+		return x.IsHeld
+	}
+	return false
 }
 
 type Bucket struct {
@@ -933,7 +942,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\bprepared\x18\x02 \x03(\v2\x14.zalstore.v1.PrepareR\bprepared\x12\x1f\n" +
 	"\vdecided_ids\x18\x03 \x03(\x06R\n" +
 	"decidedIds\x12'\n" +
-	"\x0fvolume_counters\x18\x04 \x01(\fR\x0evolumeCounters\"\xad\x01\n" +
+	"\x0fvolume_counters\x18\x04 \x01(\fR\x0evolumeCounters\"\xc6\x01\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12#\n" +
@@ -941,7 +950,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x0fexpiry_log_time\x18\x03 \x01(\x03R\rexpiryLogTime\x12\x1f\n" +
 	"\voutcome_sum\x18\x04 \x01(\x06R\n" +
 	"outcomeSum\x12!\n" +
-	"\fsummed_count\x18\x05 \x01(\rR\vsummedCount\"O\n" +
+	"\fsummed_count\x18\x05 \x01(\rR\vsummedCount\x12\x17\n" +
+	"\ais_held\x18\x06 \x01(\bR\x06isHeld\"O\n" +
 	"\x06Bucket\x125\n" +
 	"\vdescription\x18\x01 \x01(\v2\x13.zalstore.v1.BucketR\vdescription\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"\xd2\x02\n" +

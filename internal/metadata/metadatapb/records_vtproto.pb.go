@@ -125,6 +125,7 @@ func (m *Generation) CloneVT() *Generation {
 	r.ExpiryLogTime = m.ExpiryLogTime
 	r.OutcomeSum = m.OutcomeSum
 	r.SummedCount = m.SummedCount
+	r.IsHeld = m.IsHeld
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -448,6 +449,9 @@ func (this *Generation) EqualVT(that *Generation) bool {
 		return false
 	}
 	if this.SummedCount != that.SummedCount {
+		return false
+	}
+	if this.IsHeld != that.IsHeld {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -982,6 +986,16 @@ func (m *Generation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsHeld {
+		i--
+		if m.IsHeld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.SummedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SummedCount))
@@ -1541,6 +1555,9 @@ func (m *Generation) SizeVT() (n int) {
 	}
 	if m.SummedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SummedCount))
+	}
+	if m.IsHeld {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2535,6 +2552,26 @@ func (m *Generation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHeld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHeld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

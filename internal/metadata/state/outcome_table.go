@@ -71,7 +71,12 @@ func (g generation) addRequest(requestID []byte, position uint32) {
 
 // findFinal returns nil if request may still take effect, and otherwise its stored outcome or a refusal.
 func (t *outcomeTable) findFinal(request *protocol.Request, logTime int64) *protocol.Outcome {
-	if outcome, expiry := t.findStored(request.Id); outcome != nil && logTime <= expiry {
+	return t.findFinalSince(request, logTime, logTime)
+}
+
+// findFinalSince is findFinal that also accepts an outcome which has expired since startLogTime.
+func (t *outcomeTable) findFinalSince(request *protocol.Request, startLogTime, logTime int64) *protocol.Outcome {
+	if outcome, expiry := t.findStored(request.Id, startLogTime); outcome != nil && startLogTime <= expiry {
 		if request.DeadlineLogTime > expiry {
 			// This retry came through another client, which may repeat it until its own deadline.
 			t.store(request, outcome, logTime)
@@ -85,10 +90,23 @@ func (t *outcomeTable) findFinal(request *protocol.Request, logTime int64) *prot
 	return nil
 }
 
-func (t *outcomeTable) findStored(requestID []byte) (outcome *protocol.Outcome, expiryLogTime int64) {
+// holdGenerations delays the removal of every generation that has an outcome which was current at startLogTime.
+func (t *outcomeTable) holdGenerations(startLogTime int64) {
+	for _, g := range t.generations {
+		if g.IsHeld || g.ExpiryLogTime < startLogTime {
+			continue
+		}
+		if g.IsHeld = true; g.Generation != t.state.OpenGeneration {
+			t.batch.setRecord(schema.NewKey(schema.TableGeneration).AddUint32(g.Id), g.Generation)
+		}
+	}
+}
+
+// findStored skips the generations that had expired at minExpiry, so held ones cost other requests no probe.
+func (t *outcomeTable) findStored(requestID []byte, minExpiry int64) (outcome *protocol.Outcome, expiryLogTime int64) {
 	probe := schema.NewFilterProbe(requestID)
 	for _, g := range slices.Backward(t.generations) {
-		if !g.filter.MayContain(&probe) {
+		if g.ExpiryLogTime < minExpiry || !g.filter.MayContain(&probe) {
 			continue
 		}
 		getSlot := t.newSlotReader(g)
@@ -169,7 +187,11 @@ func (t *outcomeTable) writeSection(generationID uint32, section byte, content [
 
 func (t *outcomeTable) removeExpiredGenerations(logTime int64) {
 	t.generations = slices.DeleteFunc(t.generations, func(g generation) bool {
-		isExpired := g.ExpiryLogTime < logTime && g.Generation != t.state.OpenGeneration
+		removalLogTime := g.ExpiryLogTime
+		if g.IsHeld {
+			removalLogTime += protocol.OutcomeHoldDuration.Milliseconds()
+		}
+		isExpired := removalLogTime < logTime && g.Generation != t.state.OpenGeneration
 		if isExpired {
 			t.batch.Delete(schema.NewKey(schema.TableGeneration).AddUint32(g.Id))
 			t.batch.DeletePrefix(schema.NewKey(schema.TableOutcome).AddUint32(g.Id))

@@ -66,7 +66,12 @@ func (m *Machine) commitTransaction(commit *protocol.Commit) *protocol.Outcome {
 	prepare := m.transactions.inDoubt[commit.TransactionId]
 	if prepare == nil {
 		if validateRequest(commit.Request) == nil {
-			if outcome := m.outcomes.findFinal(commit.Request, m.logTime); outcome != nil {
+			startLogTime := m.logTime
+			if commit.StartLogTime != 0 {
+				startLogTime = min(commit.StartLogTime, m.logTime)
+				m.outcomes.holdGenerations(startLogTime)
+			}
+			if outcome := m.outcomes.findFinalSince(commit.Request, startLogTime, m.logTime); outcome != nil {
 				return outcome
 			}
 		}
