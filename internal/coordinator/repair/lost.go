@@ -14,57 +14,74 @@ import (
 // election often ends a partition, and a coordinator that has just started has received no heartbeat.
 const confirmationDuration = 2 * protocol.HeartbeatTimeout
 
+// confirmation is the voters' evidence against one volume.
+type confirmation struct {
+	// duration adds up across returns. It falls while only the leader finds the volume down.
+	duration time.Duration
+	// wasConfirmed is the result of the previous round.
+	wasConfirmed bool
+}
+
 // declareLostVolumes logs a volume as lost once its downtime has reached VolumeLostTimeout and a majority of the voters
 // confirms that it is down (R22). A draining volume stays draining: its replicas are being copied already, and it must
 // not become active by registering again.
 func (m *Manager) declareLostVolumes(ctx context.Context) {
-	var confirmationStartTimes map[protocol.VolumeID]time.Time
+	var confirmations map[protocol.VolumeID]confirmation
+	var roundTime time.Time
 	async.RunPeriodically(ctx, pollInterval, func() {
-		previousStartTimes := confirmationStartTimes
-		confirmationStartTimes = map[protocol.VolumeID]time.Time{}
-		for _, volume := range m.listConfirmedDown(ctx) {
-			startTime, isKnown := previousStartTimes[volume.VolumeId]
-			if !isKnown {
-				startTime = time.Now()
+		candidates := m.listNearlyOverdue()
+		confirmedIDs := m.selectConfirmedDown(ctx, candidates)
+		previous, elapsed := confirmations, time.Since(roundTime)
+		confirmations, roundTime = map[protocol.VolumeID]confirmation{}, time.Now()
+		for _, volume := range candidates {
+			evidence, isConfirmed := previous[volume.VolumeId], confirmedIDs[volume.VolumeId]
+			if isConfirmed && evidence.wasConfirmed {
+				evidence.duration = min(evidence.duration+elapsed, confirmationDuration)
+			} else if !isConfirmed && !volume.IsLive {
+				evidence.duration = max(evidence.duration-elapsed, 0)
 			}
-			confirmationStartTimes[volume.VolumeId] = startTime
+			evidence.wasConfirmed = isConfirmed
+			confirmations[volume.VolumeId] = evidence
 			isOverdue := m.config.Liveness.GetDowntime(volume.VolumeId) >= m.config.VolumeLostTimeout
-			if isOverdue && time.Since(startTime) >= confirmationDuration {
-				m.logFailure(
-					ctx,
-					m.declareLost(ctx, volume),
-					"volume was not declared lost",
-					"volume_id",
-					volume.VolumeId,
-				)
+			if isOverdue && isConfirmed && evidence.duration >= confirmationDuration {
+				err := m.declareLost(ctx, volume)
+				m.logFailure(ctx, err, "volume was not declared lost", "volume_id", volume.VolumeId)
 			}
 		}
 	})
 }
 
-// listConfirmedDown returns the active volumes that are nearly overdue, and down for a majority of the voters.
-func (m *Manager) listConfirmedDown(ctx context.Context) []*liveness.Volume {
-	var candidates []*liveness.Volume
+// listNearlyOverdue returns the active volumes whose downtime is within confirmationDuration of VolumeLostTimeout.
+func (m *Manager) listNearlyOverdue() (volumes []*liveness.Volume) {
 	for _, volume := range m.config.Liveness.GetSnapshot().Volumes {
-		isActiveAndDown := volume.State == protocol.VolumeState_VOLUME_ACTIVE && !volume.IsLive
-		if isActiveAndDown &&
-			m.config.Liveness.GetDowntime(volume.VolumeId)+confirmationDuration >= m.config.VolumeLostTimeout {
-			candidates = append(candidates, volume)
+		downtime := m.config.Liveness.GetDowntime(volume.VolumeId)
+		if volume.State == protocol.VolumeState_VOLUME_ACTIVE && downtime > 0 &&
+			downtime+confirmationDuration >= m.config.VolumeLostTimeout {
+			volumes = append(volumes, volume)
 		}
 	}
-	if len(candidates) == 0 {
+	return volumes
+}
+
+// selectConfirmedDown returns those of candidates that are down for the leader and for a majority of the voters.
+func (m *Manager) selectConfirmedDown(ctx context.Context, candidates []*liveness.Volume) volumeSet {
+	if !slices.ContainsFunc(candidates, func(volume *liveness.Volume) bool { return !volume.IsLive }) {
 		return nil
 	}
 	views, voterCount := m.config.CollectVoterViews(ctx)
-	return slices.DeleteFunc(candidates, func(volume *liveness.Volume) bool {
+	ids := volumeSet{}
+	for _, volume := range candidates {
 		downCount := 1
 		for _, view := range views {
 			if isLive, isKnown := view.IsLive[volume.VolumeId]; isKnown && !isLive {
 				downCount++
 			}
 		}
-		return 2*downCount <= voterCount
-	})
+		if !volume.IsLive && 2*downCount > voterCount {
+			ids[volume.VolumeId] = true
+		}
+	}
+	return ids
 }
 
 func (m *Manager) declareLost(ctx context.Context, volume *liveness.Volume) error {
