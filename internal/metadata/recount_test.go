@@ -129,8 +129,11 @@ func TestRecountIsDueWeeklyAndAfterRowsAreDroppedUnread(t *testing.T) {
 		require.True(t, f.IsRecountDue())
 
 		f.computeDifference()
-		removal := &protocol.SetVolumeState{VolumeId: 4, State: protocol.VolumeState_VOLUME_REMOVED}
-		f.mustSucceed(f.apply(&protocol.Command{Operation: &protocol.Command_SetVolumeState{SetVolumeState: removal}}))
+		for _, next := range []protocol.VolumeState{protocol.VolumeState_VOLUME_DRAINING, protocol.VolumeState_VOLUME_REMOVED} {
+			require.False(t, f.IsRecountDue())
+			change := &protocol.SetVolumeState{VolumeId: 4, State: next}
+			f.mustSucceed(f.apply(&protocol.Command{Operation: &protocol.Command_SetVolumeState{SetVolumeState: change}}))
+		}
 		require.True(t, f.IsRecountDue())
 	})
 }

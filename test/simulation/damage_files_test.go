@@ -75,7 +75,7 @@ func readWrittenBytes(fs *disktest.FS, name string) (content []byte, size int64,
 		if !bytes.Equal(page[:byteCount], zeros[:byteCount]) {
 			content = append(append(content, make([]byte, int(size)-len(content))...), page[:byteCount]...)
 		}
-		if size += int64(byteCount); err == io.EOF {
+		if size += int64(byteCount); errors.Is(err, io.EOF) {
 			return bytes.TrimRight(content, "\x00"), size, nil
 		} else if err != nil {
 			return nil, 0, err

@@ -26,7 +26,7 @@ const (
 	erasureCheckInterval = 500 * time.Millisecond
 )
 
-var damageCaseCount = flag.Uint64("damage-case-count", 0, "number of seeds of TestFileDamage")
+var damageCaseCount = flag.Uint64("damage-case-count", 32, "number of seeds of TestFileDamage")
 
 // damageCase damages one file on one coordinator or on each of two volumes.
 type damageCase struct {

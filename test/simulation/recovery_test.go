@@ -34,7 +34,12 @@ func (s *simulation) checkRecovery() error {
 	checkingClient := s.newCheckingClient()
 	defer checkingClient.Close()
 	store := history.NewClientStore(checkingClient, bucket)
-	if err := waitUntil(serviceTimeout, func(ctx context.Context) error { return s.checkService(ctx, store) }); err != nil {
+	checkService := func(ctx context.Context) error { return s.checkService(ctx, store) }
+	err := waitUntil(serviceTimeout, checkService)
+	if s.isBlockedByDestroyedWitnesses(err) {
+		err = errors.Join(s.resumeWithoutWitnesses(), waitUntil(serviceTimeout, checkService))
+	}
+	if err != nil {
 		return fmt.Errorf("service: %w", err)
 	}
 	s.logger.Info("service has resumed")

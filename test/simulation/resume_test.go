@@ -1,0 +1,32 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var goneWitnessesPattern = regexp.MustCompile(`most witnesses are gone \(([^)]+)\)`)
+
+// isBlockedByDestroyedWitnesses reports whether serviceErr blames most witnesses and names only machines that no longer
+// exist. Restarted coordinators then cannot rule out that a restore has replaced their cluster, and need an operator.
+func (s *simulation) isBlockedByDestroyedWitnesses(serviceErr error) bool {
+	match := goneWitnessesPattern.FindStringSubmatch(fmt.Sprint(serviceErr))
+	return match != nil && !slices.ContainsFunc(s.listVolumes(), func(member *node) bool {
+		return strings.Contains(match[1], " at "+member.address)
+	})
+}
+
+// resumeWithoutWitnesses abandons no coordinator and asserts nothing about their disks.
+func (s *simulation) resumeWithoutWitnesses() error {
+	s.logger.Info("resuming without the witnesses")
+	ctx, cancel := context.WithTimeout(context.Background(), serviceTimeout)
+	defer cancel()
+	plan, err := s.admin.PlanResumption(ctx, nil, false)
+	if err != nil {
+		return err
+	}
+	return s.admin.ResumeService(ctx, plan, func(string) {})
+}
