@@ -52,3 +52,22 @@ for an address that the candidate does not list as a member, so a correct config
 - A deduplicated put caching its payload: the entry has the ID of an aborted transaction, which no row names.
 - `${filename}` evading a policy or injecting a header: the policy is checked after the expansion.
 - Signature Version 2 reaching the new ACL and configuration operations through unsigned parameters.
+
+## Changed tests
+
+The comparison covered the diffs of `test/faults`, `test/simulation`, `test/history` and `spec`, every test function that
+was deleted or lost an assertion or a constant, and each original reproduction beside its regression test.
+
+| change | verdict |
+|---|---|
+| Simulation: a replacement volume joined its predecessor's domain | **Narrower, restored.** No replacement changed the layout of domains any more. It takes the next domain again, and a domain that has only lost volumes left gets one more (`refillDomain`). Without that, 1 of 100 seeds never became healthy, as R21 says. |
+| `consensus.TestPowerLossOfAllNodes` needs 2 of 3 witnesses; the simulation runs `coordinator resume` after most witnesses were destroyed; so does `TestServiceResumesAfterLossOfLeaderAndWitnessMajority` | **Weaker in availability, as the promise is.** The old behaviour let a replaced cluster answer. Every check of data is unchanged. The simulation's exception now matches only a message that has the witnesses' addresses, on which its check of live machines depends. |
+| `consensus.TestCommitNeedsEveryVoterOrTheWitnesses`, `TestDeleteThatCommitsLateRespectsDeadlineAndGrace` | Reads of the written key must now fail, and others succeed. The old expectation was the fault. |
+| `TestCorruptCoordinatorRebuildsByItself` | Stricter: the same damage, no manual wipe, and the rebuilt member leads. |
+| Power loss during a stalled sync; planted bugs as hooks | Stricter; the same three bugs and the same violations. |
+| `spec`, `test/history` | Only additions and import paths. |
+| 8 test functions that no longer exist | 6 are renamed or replaced, one of them stricter, 1 defers a put as R23 requires, and 1 went with its function. |
+| `repair.TestOverlapIsScannedOnlyIfItCanHaveChanged` lost its case for damage | The scan no longer covers damage. `coordinator.TestUnderReplicatedChunkCountsOnce` still checks the result. |
+| Discards, dead replicas in `fsck`, the old disk's byte count, the log header's version, the idle store's `Stat` calls | As strict, for the new rules. |
+| Moved reproductions | As strict or stricter; two skips are gone. `TestRestoreSucceedsAfterTermExhaustion` became a bound on the term, so no test restores after such a registration. |
+| Reproductions that were not moved | 4 controls, 2 of HTTPS timeouts and 4 of load, of which the oversized ETag has deterministic replacements. |

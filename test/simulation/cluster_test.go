@@ -36,6 +36,8 @@ type cluster struct {
 	random                generator
 	coordinators, volumes []*node
 	createdCounts         map[string]int
+	// lostDomains are the failure domains of the volumes that were destroyed without a removal.
+	lostDomains []string
 }
 
 func startCluster(settings settings, trace *trace, random generator) *cluster {
@@ -127,6 +129,21 @@ func (c *cluster) addVolumeInDomain(domain string) *node {
 	}
 	c.volumes = append(c.volumes, added)
 	return added
+}
+
+// refillDomain adds a volume to a domain that has only lost ones left. It still counts (R21), so chunks would share
+// another domain until an operator acts.
+func (c *cluster) refillDomain(domain string, hasLostVolume bool) {
+	c.mutex.Lock()
+	if hasLostVolume && domain != "" {
+		c.lostDomains = append(c.lostDomains, domain)
+	}
+	needsVolume := slices.Contains(c.lostDomains, domain) &&
+		!slices.ContainsFunc(c.volumes, func(other *node) bool { return other.failureDomain == domain })
+	c.mutex.Unlock()
+	if needsVolume {
+		c.addVolumeInDomain(domain).endOutage()
+	}
 }
 
 // destroyNode kills target permanently.

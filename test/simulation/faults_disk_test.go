@@ -145,6 +145,7 @@ func (f *fault) destroyVolume() {
 		f.logStart(target.name)
 		f.destroyNode(target)
 		<-f.ctx.Done()
-		f.addVolumeInDomain(target.failureDomain).endOutage()
+		f.addVolume().endOutage()
+		f.refillDomain(target.failureDomain, true)
 	}
 }

@@ -77,7 +77,7 @@ func (f *fault) retireVolume() {
 		return
 	}
 	f.logStart(target.name)
-	f.addVolumeInDomain(target.failureDomain).endOutage()
+	f.addVolume().endOutage()
 	var volume operator.VolumeReport
 	isRemoved := f.repeatCommand("drain and remove a volume", func(ctx context.Context) (err error) {
 		if volume.ID == 0 {
@@ -99,6 +99,7 @@ func (f *fault) retireVolume() {
 	})
 	if isRemoved {
 		f.destroyNode(target)
+		f.refillDomain(target.failureDomain, false)
 	}
 }
 
