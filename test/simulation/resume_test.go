@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-var goneWitnessesPattern = regexp.MustCompile(`most witnesses are gone \(([^)]+)\)`)
+var goneWitnessesPattern = regexp.MustCompile(`most witnesses are gone \((volume \d+ at [^)]+)\)`)
 
 // isBlockedByDestroyedWitnesses reports whether serviceErr blames most witnesses and names only machines that no longer
 // exist. Restarted coordinators then cannot rule out that a restore has replaced their cluster, and need an operator.
