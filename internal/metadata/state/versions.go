@@ -80,8 +80,23 @@ func CheckVersion(encoded []byte, version protocol.ClusterVersion) error {
 
 func (m *messageFields) checkVersion(encoded []byte, version protocol.ClusterVersion) error {
 	for len(encoded) > 0 {
-		number, wireType, tagBytes := protowire.ConsumeTag(encoded)
-		valueBytes := protowire.ConsumeFieldValue(number, wireType, encoded[max(tagBytes, 0):])
+		var number protowire.Number
+		var wireType protowire.Type
+		var tagBytes, valueBytes int
+		// Most fields have one byte of tag and one of value or length, which need no call of the general decoder.
+		if len(encoded) >= 2 && encoded[0] >= 1<<3 && encoded[0]|encoded[1] < 0x80 {
+			number, wireType, tagBytes = protowire.Number(encoded[0]>>3), protowire.Type(encoded[0]&7), 1
+			if wireType == protowire.VarintType {
+				valueBytes = 1
+			} else if wireType == protowire.BytesType && int(encoded[1]) <= len(encoded)-2 {
+				valueBytes = 1 + int(encoded[1])
+			}
+		} else {
+			number, wireType, tagBytes = protowire.ConsumeTag(encoded)
+		}
+		if valueBytes == 0 {
+			valueBytes = protowire.ConsumeFieldValue(number, wireType, encoded[max(tagBytes, 0):])
+		}
 		if tagBytes < 0 || valueBytes < 0 {
 			return fmt.Errorf("%s is malformed: %w", m.name, protowire.ParseError(min(tagBytes, valueBytes)))
 		}

@@ -79,3 +79,24 @@ func TestLaterEnumerationValueIsRefusedAtVersion0(t *testing.T) {
 	require.ErrorContains(t, CheckVersion(encoded, 0), "VolumeState.VOLUME_REMOVED needs cluster version 1")
 	require.NoError(t, CheckVersion(encoded, 1))
 }
+
+func TestMalformedFieldIsRefused(t *testing.T) {
+	for name, encoded := range map[string]string{
+		"field number 0": "\x00\x00", "truncated tag": "\x8a", "no length": "\x0a", "truncated content": "\x0a\x02\x08",
+		"truncated varint": "\x0a\x02\x08\x80", "no varint": "\x0a\x01\x08", "reserved wire type": "\x0e\x00",
+	} {
+		require.ErrorContains(t, CheckVersion([]byte(encoded), protocol.SupportedClusterVersion), "is malformed", name)
+	}
+}
+
+func BenchmarkCheckVersion(b *testing.B) {
+	commit := &protocol.Commit{TransactionId: protocol.NewTransactionID(3, 100_000)}
+	for range protocol.ReplicaCount {
+		commit.Votes = append(commit.Votes, &protocol.Vote{VolumeId: 5, Epoch: 2, Checksum: 1 << 30})
+	}
+	encoded, err := (&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}}).MarshalVT()
+	for err == nil && b.Loop() {
+		err = CheckVersion(encoded, protocol.SupportedClusterVersion)
+	}
+	require.NoError(b, err)
+}
