@@ -111,8 +111,11 @@ func (r *response) appendHeader(lines []byte) []byte {
 			continue
 		}
 		for _, value := range values {
+			if strings.IndexByte(value, '\r') >= 0 || strings.IndexByte(value, '\n') >= 0 {
+				value = lineBreakReplacer.Replace(value)
+			}
 			lines = append(append(append(lines, lineEnd...), name...), ": "...)
-			lines = append(lines, textproto.TrimString(lineBreakReplacer.Replace(value))...)
+			lines = append(lines, textproto.TrimString(value)...)
 		}
 	}
 	return append(lines, lineEnd+lineEnd...)
