@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway/http1"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 )
 
@@ -150,7 +151,7 @@ func formatLastModified(modified time.Time) string {
 	if now := time.Now(); modified.After(now) {
 		modified = now
 	}
-	return modified.UTC().Format(http.TimeFormat)
+	return string(http1.AppendDate(make([]byte, 0, len(http.TimeFormat)), modified))
 }
 
 func (r *request) sendObjectHeaders(object *client.Object, isPartial, selectsPart bool) {

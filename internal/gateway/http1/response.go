@@ -105,7 +105,7 @@ func (r *response) sendHeader(mayHaveContent bool) {
 func (r *response) appendHeader(lines []byte) []byte {
 	lines = strconv.AppendInt(append(lines, "HTTP/1.1 "...), int64(r.statusCode), 10)
 	lines = append(append(append(lines, ' '), http.StatusText(r.statusCode)...), lineEnd+"Date: "...)
-	lines = time.Now().UTC().AppendFormat(lines, http.TimeFormat)
+	lines = AppendDate(lines, time.Now())
 	for name, values := range r.header {
 		if !httpguts.ValidHeaderFieldName(name) {
 			continue
