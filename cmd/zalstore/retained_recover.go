@@ -59,7 +59,8 @@ func newRetainedReinstateCommand(cluster *clusterFlags) *cobra.Command {
 be given other "headers".
 
 A key changes only if it still has the version of the line's current_etag, or is
-absent if the line has none. An interrupted command can be repeated.`,
+absent if the line has none. An interrupted command can be repeated, and no line
+takes effect twice.`,
 		Example: `  zalstore retained reinstate confirmed.json`,
 		Args:    expectArguments(1, 1),
 	}

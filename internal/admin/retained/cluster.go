@@ -82,13 +82,16 @@ func getMD5(part client.Part) []byte {
 	return digest
 }
 
-// writeObject stores content, unless the size or the MD5 of one of its parts differs from l.
+// writeObject stores content, unless the size or the MD5 of one of its parts differs from l. It calls
+// beforeCommit once it has read all of content, and has no effect if that fails.
 func (c Cluster) writeObject(
 	ctx context.Context, name objectName, l layout, content io.Reader, condition client.Condition,
+	beforeCommit func() error,
 ) error {
 	if !l.isMultipart {
 		_, err := c.Store.Put(ctx, name.bucket, name.key, content, &client.PutOptions{
 			Size: l.parts[0].Size, ExpectedMD5: getMD5(l.parts[0]), Headers: l.headers, Condition: condition,
+			Verify: func() (client.Checksum, error) { return client.Checksum{}, beforeCommit() },
 		})
 		return err
 	}
@@ -102,6 +105,9 @@ func (c Cluster) writeObject(
 		part := l.parts[index]
 		stored[index], err = c.Store.PutPart(ctx, upload, index+1, io.LimitReader(content, part.Size),
 			&client.PutOptions{Size: part.Size, ExpectedMD5: getMD5(part)})
+	}
+	if err == nil {
+		err = beforeCommit()
 	}
 	if err == nil {
 		_, err = c.Store.CompleteUpload(ctx, upload, stored, nil)

@@ -209,7 +209,7 @@ func (r *recovery) recoverObject(
 			l.headers = current.Headers
 		}
 	}
-	switch err := r.writeObject(ctx, destination, l, content, client.Condition{}); {
+	switch err := r.writeObject(ctx, destination, l, content, client.Condition{}, func() error { return nil }); {
 	case errors.Is(err, client.ErrBadDigest):
 		return r.reportFailure(entry, unrecoverableError{StateIncomplete, err})
 	case err != nil:

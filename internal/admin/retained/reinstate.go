@@ -3,6 +3,7 @@ package retained
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
@@ -52,8 +53,8 @@ func (p *Reinstatement) FormatPreview() string {
 }
 
 // Reinstate moves each object of plan from the recovery bucket to its key, provided that the key still has the version
-// of Entry.CurrentETag. It calls onRefusal, never concurrently, for each of the others. It can be repeated: a moved
-// object is gone from the recovery bucket, so a later delete of its key stays in effect.
+// of Entry.CurrentETag. It calls onRefusal, never concurrently, for each of the others. It can be repeated: each
+// entry takes effect at most once, so a later delete of its key stays in effect.
 func (c Cluster) Reinstate(
 	ctx context.Context, plan *Reinstatement, onRefusal func(error),
 ) (movedCount int, err error) {
@@ -90,11 +91,18 @@ func (c Cluster) Reinstate(
 
 // moveObject returns a refusal for a failure that concerns only entry.
 func (c Cluster) moveObject(ctx context.Context, source objectName, entry Entry) (refusal, err error) {
-	switch err := c.copyObject(ctx, source, entry); {
-	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrPreconditionFailed),
+	marker := getMarkerName(source.bucket, entry)
+	switch err := c.copyObject(ctx, source, marker, entry); {
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrPreconditionFailed), errors.Is(err, errMarked),
 		errors.Is(err, client.ErrUnreadable), errors.Is(err, client.ErrInvalidArgument), errors.Is(err, errWrongETag):
 		// An earlier run may have made the copy.
 		isMoved, checkErr := c.isReadable(ctx, entry.getName(), entry.ETag)
+		// The key has been written since the recovery, so a delete could make the entry's condition hold again.
+		if isMoved && !errors.Is(err, errWrongETag) || errors.Is(err, client.ErrPreconditionFailed) {
+			if markErr := c.createMarker(ctx, marker); markErr != nil && !errors.Is(markErr, errMarked) {
+				return nil, markErr
+			}
+		}
 		if !isMoved || errors.Is(err, errWrongETag) {
 			return err, checkErr
 		}
@@ -104,9 +112,30 @@ func (c Cluster) moveObject(ctx context.Context, source objectName, entry Entry)
 	return nil, c.Store.Delete(ctx, source.bucket, source.key, nil)
 }
 
-var errWrongETag = errors.New("etag is not that of the recovered object")
+var (
+	errWrongETag = errors.New("etag is not that of the recovered object")
+	errMarked    = errors.New("an earlier run has tried this line, and the key may have been deleted since")
+)
 
-func (c Cluster) copyObject(ctx context.Context, source objectName, entry Entry) error {
+// getMarkerName names the empty object that says that entry may have taken effect. It is no recovered key, because no
+// bucket name starts with an underscore.
+func getMarkerName(recoveryBucket string, entry Entry) objectName {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q", []string{entry.Bucket, entry.Key, entry.ETag, entry.CurrentETag}))
+	return objectName{recoveryBucket, fmt.Sprintf("_reinstated/%x", digest)}
+}
+
+// createMarker returns errMarked if marker exists.
+func (c Cluster) createMarker(ctx context.Context, marker objectName) error {
+	options := &client.PutOptions{Condition: client.Condition{IfAbsent: true}}
+	_, err := c.Store.Put(ctx, marker.bucket, marker.key, nil, options)
+	if errors.Is(err, client.ErrPreconditionFailed) {
+		return fmt.Errorf("%w; to reinstate it nevertheless, delete %v and repeat the command", errMarked, marker)
+	}
+	return err
+}
+
+// copyObject creates marker just before the write commits, so that an interrupted transfer can be repeated.
+func (c Cluster) copyObject(ctx context.Context, source, marker objectName, entry Entry) error {
 	object, err := c.Store.Get(ctx, source.bucket, source.key, &client.GetOptions{IncludeParts: true})
 	if err != nil {
 		return fmt.Errorf("read %v: %w", source, err)
@@ -120,5 +149,16 @@ func (c Cluster) copyObject(ctx context.Context, source objectName, entry Entry)
 		l.headers = entry.Headers
 	}
 	condition := client.Condition{IfMatch: entry.CurrentETag, IfAbsent: entry.CurrentETag == ""}
-	return c.writeObject(ctx, entry.getName(), l, object, condition)
+	isMarked := false
+	err = c.writeObject(ctx, entry.getName(), l, object, condition, func() error {
+		err := c.createMarker(ctx, marker)
+		isMarked = err == nil
+		return err
+	})
+	hasNoEffect := errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrNotFound) ||
+		errors.Is(err, client.ErrInvalidArgument)
+	if isMarked && hasNoEffect {
+		_ = c.Store.Delete(ctx, marker.bucket, marker.key, nil) // Otherwise the next run names the marker.
+	}
+	return err
 }

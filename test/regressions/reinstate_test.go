@@ -1,0 +1,47 @@
+package regressions
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/retained"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+)
+
+// The second recovery leaves what an interruption between the put and the removal of the recovered copy would.
+func TestRepeatedReinstatementUndoesNoDelete(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *restoreFixture) {
+		path, _ := f.createBackup()
+		keys := []string{"small", "large", "rewritten"}
+		f.putContent("small", []byte("small"))
+		f.putContent("large", generateContent(1, protocol.MaxChunkBytes+1))
+		f.putContent("rewritten", []byte("before the restore"))
+		f.restoreCluster(path)
+		entries, _ := f.recoverWrites()
+		list := []retained.Entry{entries["small"][0], entries["large"][0], entries["rewritten"][0]}
+		f.putContent("rewritten", []byte("after the recovery"))
+		require.Len(t, f.reinstate(list...), 1)
+
+		for _, key := range keys {
+			require.NoError(t, f.store.Delete(t.Context(), bucket, key, nil))
+		}
+		_, summary := f.recoverWrites()
+		require.Equal(t, len(keys), summary.RecoveredCount)
+		refusals := f.reinstate(list...)
+		for _, key := range keys {
+			f.requireAbsent(key)
+		}
+		require.Len(t, refusals, len(keys))
+
+		markers, err := f.store.List(t.Context(), summary.Bucket, &client.ListOptions{Prefix: "_reinstated/"})
+		require.NoError(t, err)
+		for _, marker := range markers.Objects {
+			require.NoError(t, f.store.Delete(t.Context(), summary.Bucket, marker.Key, nil))
+		}
+		require.Empty(t, f.reinstate(list...))
+		f.requireObject(bucket, "small", []byte("small"))
+	})
+}
