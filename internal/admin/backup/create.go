@@ -25,9 +25,13 @@ func Create(
 	if _, err := os.Lstat(path); err == nil {
 		return nil, fmt.Errorf("%s already exists; choose a new file name", path)
 	}
-	addresses, err := listSources(ctx, admin)
+	report, err := admin.GetReport(ctx)
 	if err != nil {
 		return nil, err
+	}
+	addresses := listSources(report)
+	if len(addresses) == 0 {
+		return nil, fmt.Errorf("no coordinator has metadata that is fit for a backup: %w", report.GetError())
 	}
 	rejectedSources := map[string]string{}
 	var failures error
@@ -47,18 +51,30 @@ func Create(
 	return nil, failures
 }
 
-// listSources returns the healthy coordinators, with the leader last to spare it.
-func listSources(ctx context.Context, admin *operator.Client) (addresses []string, err error) {
-	report, err := admin.GetReport(ctx)
-	if err != nil {
-		return nil, err
-	}
+// listSources returns the healthy coordinators, with the leader last to spare it. An unverified one (R19) is a source
+// only if none is verified, as after a restore. One that differs from the leader is a source only if it is verified and
+// the leader is not.
+func listSources(report *operator.Report) (addresses []string) {
+	var leader operator.CoordinatorReport
+	var candidates []operator.CoordinatorReport
 	for _, coordinator := range report.Coordinators {
-		if coordinator.State == operator.StateFollower {
-			addresses = append(addresses, coordinator.Address)
+		if coordinator.Address == report.Leader {
+			leader = coordinator
+		} else if coordinator.State == operator.StateFollower && !coordinator.StateCheck.GetIsRebuilding() &&
+			(coordinator.StateCheck != nil || report.ClusterVersion < protocol.ClusterVersion1) {
+			candidates = append(candidates, coordinator)
 		}
 	}
-	return append(addresses, report.Leader), nil
+	candidates = append(candidates, leader)
+	isVerified := func(c operator.CoordinatorReport) bool { return !c.StateCheck.GetIsUnverified() }
+	hasVerified := slices.ContainsFunc(candidates, isVerified)
+	for _, candidate := range candidates {
+		if isVerified(candidate) == hasVerified &&
+			(!candidate.StateCheck.GetIsDifferent() || hasVerified && !isVerified(leader)) {
+			addresses = append(addresses, candidate.Address)
+		}
+	}
+	return addresses
 }
 
 func createFromFirstSource(

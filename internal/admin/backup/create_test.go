@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
 
@@ -29,4 +31,32 @@ func TestCreateUsesLeaderOnlyIfAllFollowersRefuse(t *testing.T) {
 		require.ElementsMatch(t, cluster.CoordinatorAddresses, sources)
 		require.Equal(t, leader.Address, sources[len(sources)-1])
 	})
+}
+
+func TestSourcesExcludeUnverifiedAndDifferentMetadata(t *testing.T) {
+	verified, unverified := &protocol.StateCheck{}, &protocol.StateCheck{IsUnverified: true}
+	different, rebuilding := &protocol.StateCheck{IsDifferent: true}, &protocol.StateCheck{IsRebuilding: true}
+	differentCopy := &protocol.StateCheck{IsUnverified: true, IsDifferent: true}
+	for name, test := range map[string]struct {
+		// checks belongs to the leader "a" and the followers "b" and "c".
+		checks   []*protocol.StateCheck
+		expected []string
+	}{
+		"healthy":             {[]*protocol.StateCheck{verified, verified, verified}, []string{"b", "c", "a"}},
+		"unverified follower": {[]*protocol.StateCheck{verified, unverified, verified}, []string{"c", "a"}},
+		"no good follower":    {[]*protocol.StateCheck{verified, different, rebuilding}, []string{"a"}},
+		"unverified leader":   {[]*protocol.StateCheck{unverified, different, unverified}, []string{"b"}},
+		"restored":            {[]*protocol.StateCheck{unverified, unverified, differentCopy}, []string{"b", "a"}},
+		"restored and alone":  {[]*protocol.StateCheck{unverified}, []string{"a"}},
+		"cluster version 0":   {[]*protocol.StateCheck{verified, nil, nil}, []string{"b", "c", "a"}},
+	} {
+		report := &operator.Report{Leader: "a"}
+		for index, check := range test.checks {
+			report.Coordinators = append(report.Coordinators, operator.CoordinatorReport{
+				Address: "abc"[index : index+1], State: operator.StateFollower, StateCheck: check,
+			})
+		}
+		report.Coordinators[0].State = operator.StateLeader
+		require.Equal(t, test.expected, listSources(report), name)
+	}
 }
