@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -50,7 +51,11 @@ func (v *volume) eraseIfRemoved(runErr error) error {
 		return runErr
 	}
 	fs, directory := v.config.FS, v.config.DataDirectory
-	err := errors.Join(fs.RemoveAll(fs.PathJoin(directory, StoreDirectoryName)), disk.SyncDirectory(fs, directory))
+	storeDirectory := fs.PathJoin(directory, StoreDirectoryName)
+	err := chunkstore.RemoveSegments(fs, storeDirectory)
+	if err == nil {
+		err = errors.Join(fs.RemoveAll(storeDirectory), disk.SyncDirectory(fs, directory))
+	}
 	if err != nil {
 		return fmt.Errorf("%w, but its replicas in %s were not erased: %w", runErr, directory, err)
 	}
