@@ -277,7 +277,9 @@ type VolumeStatus struct {
 	// The volume has seen changes that the metadata lacks (R20).
 	IsAhead bool `protobuf:"varint,12,opt,name=is_ahead,json=isAhead,proto3" json:"is_ahead,omitempty"`
 	// Absent unless the volume has sent one within HeartbeatTimeout.
-	Heartbeat     *Heartbeat `protobuf:"bytes,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Heartbeat *Heartbeat `protobuf:"bytes,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	// The volume is live, but has failed repeatedly at short intervals.
+	IsFlapping    bool `protobuf:"varint,14,opt,name=is_flapping,json=isFlapping,proto3" json:"is_flapping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +410,13 @@ func (x *VolumeStatus) GetHeartbeat() *Heartbeat {
 		return x.Heartbeat
 	}
 	return nil
+}
+
+func (x *VolumeStatus) GetIsFlapping() bool {
+	if x != nil {
+		return x.IsFlapping
+	}
+	return false
 }
 
 type RepairStatus struct {
@@ -1376,7 +1385,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\vlag_entries\x18\x04 \x01(\x04R\n" +
 	"lagEntries\x128\n" +
 	"\vstate_check\x18\t \x01(\v2\x17.zalstore.v1.StateCheckR\n" +
-	"stateCheck\"\x91\x04\n" +
+	"stateCheck\"\xb2\x04\n" +
 	"\fVolumeStatus\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12\x1f\n" +
@@ -1396,7 +1405,9 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x12maintenance_millis\x18\x14 \x01(\x03R\x11maintenanceMillis\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12\x19\n" +
 	"\bis_ahead\x18\f \x01(\bR\aisAhead\x124\n" +
-	"\theartbeat\x18\r \x01(\v2\x16.zalstore.v1.HeartbeatR\theartbeat\"\x88\x05\n" +
+	"\theartbeat\x18\r \x01(\v2\x16.zalstore.v1.HeartbeatR\theartbeat\x12\x1f\n" +
+	"\vis_flapping\x18\x0e \x01(\bR\n" +
+	"isFlapping\"\x88\x05\n" +
 	"\fRepairStatus\x124\n" +
 	"\x16under_replicated_count\x18\x01 \x01(\x04R\x14underReplicatedCount\x12#\n" +
 	"\rbacklog_count\x18\x02 \x01(\x04R\fbacklogCount\x12#\n" +

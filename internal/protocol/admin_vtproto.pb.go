@@ -107,6 +107,7 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 	r.SupportedVersion = m.SupportedVersion
 	r.IsAhead = m.IsAhead
 	r.Heartbeat = m.Heartbeat.CloneVT()
+	r.IsFlapping = m.IsFlapping
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -596,6 +597,9 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 		return false
 	}
 	if !this.Heartbeat.EqualVT(that.Heartbeat) {
+		return false
+	}
+	if this.IsFlapping != that.IsFlapping {
 		return false
 	}
 	if this.MaintenanceMillis != that.MaintenanceMillis {
@@ -1299,6 +1303,16 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.IsFlapping {
+		i--
+		if m.IsFlapping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Heartbeat != nil {
 		size, err := m.Heartbeat.MarshalToSizedBufferVT(dAtA[:i])
@@ -2366,6 +2380,9 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	if m.Heartbeat != nil {
 		l = m.Heartbeat.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsFlapping {
+		n += 2
 	}
 	if m.MaintenanceMillis != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceMillis))
@@ -3556,6 +3573,26 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFlapping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFlapping = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceMillis", wireType)

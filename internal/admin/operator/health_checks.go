@@ -45,6 +45,7 @@ var HealthChecks = []HealthCheck{
 
 	{SeverityProblem, describeVolumesIn(StateLost), "ZalstoreNodeDown", "A volume fails"},
 	{SeverityProblem, describeVolumesIn(StateDown), "ZalstoreNodeDown", "A volume fails"},
+	{SeverityProblem, describeFlappingVolumes, "ZalstoreNodeDown", "A volume fails"},
 	{SeverityProblem, describeVolumesIn(StateAuditing), "ZalstoreNodeDown", "A volume fails"},
 	{SeverityProblem, describeVolumesIn(StateReadOnly), "ZalstoreVolumeAlmostFull", "A volume fails"},
 	{SeverityProblem, describeUnreachableVolumes, "ZalstoreVolumesUnreachable", "A volume fails"},

@@ -36,6 +36,19 @@ func describeVolumesIn(state State) func(*Report) string {
 	}
 }
 
+func describeFlappingVolumes(r *Report) string {
+	var names []string
+	for _, volume := range r.Volumes {
+		if volume.IsFlapping && !volume.IsRetired() {
+			names = append(names, volume.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return "volumes that are up, but fail repeatedly: " + strings.Join(names, ", ")
+}
+
 func describeUnreachableVolumes(r *Report) string {
 	index := slices.IndexFunc(r.Volumes, func(volume VolumeReport) bool { return volume.State == StateUnreachable })
 	if index < 0 {

@@ -62,6 +62,8 @@ type VolumeReport struct {
 	IsRetaining bool `json:"retaining"`
 	// IsLive means that the volume sends heartbeats.
 	IsLive bool `json:"live"`
+	// IsFlapping means that the volume is live, but has failed repeatedly at short intervals.
+	IsFlapping bool `json:"flapping"`
 	// IsAhead means that the volume has seen changes that the metadata lacks.
 	IsAhead bool `json:"ahead"`
 	// MaintenanceSeconds is the time until the end of the volume's maintenance, or 0.
@@ -198,7 +200,7 @@ func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 		FailureDomain: quoteLineBreaks(protocol.NormalizeFailureDomain(volume.FailureDomain)), Weight: volume.Weight,
 		State: getVolumeState(status), IsWitness: status.IsWitness, IsRetaining: status.IsRetaining,
 		IsLive: status.IsLive, IsAhead: status.IsAhead, MaintenanceSeconds: (status.MaintenanceMillis + 999) / 1000,
-		Disk: newDiskReport(status.Heartbeat),
+		IsFlapping: status.IsFlapping, Disk: newDiskReport(status.Heartbeat),
 		Usage: Usage{
 			CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, LiveBytes: status.LiveBytes,
 			StagedBytes: status.StagedBytes, ReplicaCount: status.ReplicaCount,

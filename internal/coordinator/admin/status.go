@@ -57,6 +57,7 @@ func (s *Service) getVolumeStatus(volume *liveness.Volume, witnesses []consensus
 		Volume:           volume.Volume,
 		IsLive:           volume.IsLive,
 		Heartbeat:        s.Liveness.GetCurrentHeartbeat(volume.VolumeId),
+		IsFlapping:       volume.IsFlapping,
 		IsWritable:       volume.IsWritable,
 		IsWitness:        slices.ContainsFunc(witnesses, func(witness consensus.Witness) bool { return witness.VolumeID == volume.VolumeId }),
 		CapacityBytes:    heartbeat.GetCapacityBytes(),

@@ -23,6 +23,9 @@ type Health struct {
 
 	// HasUnlinkedFiles means that the volume is live, but may lose its replicas when it stops.
 	HasUnlinkedFiles bool
+	// IsFlapping means that the volume is live, but has not stayed so for flapWindow since the first of its last 5
+	// outages.
+	IsFlapping bool
 }
 
 // Volume is a volume's logged state and its health.

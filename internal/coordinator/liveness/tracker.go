@@ -76,6 +76,7 @@ func (h *history) updateHealth(volume *protocol.Volume) {
 	}
 	h.health.IsLive = isLive
 	h.health.HasUnlinkedFiles = isLive && h.heartbeat.HasUnlinkedFiles
+	h.health.IsFlapping = isLive && h.recoveryDelay == maxRecoveryDelay && h.stateDuration < flapWindow
 	h.health.IsServing = isLive && !volume.NeedsAudit
 	h.health.IsWritable = h.health.IsServing && h.heartbeat.IsWritable &&
 		volume.State == protocol.VolumeState_VOLUME_ACTIVE

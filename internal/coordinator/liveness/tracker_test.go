@@ -63,7 +63,7 @@ func TestRecoveryDelayDoublesWithEachFlapAndIsForgotten(t *testing.T) {
 		runTicks(tracker, expected, 1, 2)
 		require.Equal(
 			t,
-			Health{IsLive: true, IsServing: true, IsWritable: true},
+			Health{IsLive: true, IsServing: true, IsWritable: true, IsFlapping: expected == maxRecoveryDelay},
 			tracker.GetSnapshot().GetVolume(2).Health,
 		)
 		runTicks(tracker, tickInterval, 1, 2)
