@@ -46,15 +46,24 @@ func (g *segment) needsReclamation() bool {
 	return g.link == nil || g.isSparse || !g.garbage.isEmpty() || !g.shared.isEmpty() || !g.dirty.isEmpty()
 }
 
+// getOldestGarbageTime returns the zero time if the segment has no backlog. It requires the mutex.
+func (g *segment) getOldestGarbageTime() (oldest time.Time) {
+	for _, pending := range []*backlog{&g.garbage, &g.shared, &g.dirty} {
+		if !pending.isEmpty() && (oldest.IsZero() || pending.startTime.Before(oldest)) {
+			oldest = pending.startTime
+		}
+	}
+	return oldest
+}
+
 func (s *Store) updateOldestGarbageTime() {
 	var oldest *time.Time
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, target := range s.segments {
-		for _, pending := range []*backlog{&target.garbage, &target.shared, &target.dirty} {
-			if !pending.isEmpty() && (oldest == nil || pending.startTime.Before(*oldest)) {
-				oldest = new(pending.startTime)
-			}
+		if startTime := target.getOldestGarbageTime(); !startTime.IsZero() &&
+			(oldest == nil || startTime.Before(*oldest)) {
+			oldest = new(startTime)
 		}
 	}
 	s.oldestGarbageTime.Store(oldest)

@@ -16,12 +16,14 @@ import (
 const (
 	checkpointInterval = 5 * time.Second
 	unscannedFlag      = 1 << 30
+	garbageTimeFlag    = 1 << 31
 )
 
 // logState is saved atomically with the index. A checkpoint's metadata has this little-endian layout:
 //
 //	logState | ID uint32 of each segment that awaits reclamation | unscannedFlag + ID uint32 of each to scan again
 //
+// The ID of a segment with a backlog is followed by garbageTimeFlag + the Unix minute of its oldest removal, as uint32.
 // A reader ignores a number that is no segment's ID.
 type logState struct {
 	// Epoch and Sequence are the volume's position under R12.
@@ -40,6 +42,9 @@ func (s *Store) encodeMetadata() ([]byte, error) {
 	metadata, err := binary.Append(nil, binary.LittleEndian, s.state)
 	for _, target := range s.listSegments((*segment).needsReclamation) {
 		metadata = binary.LittleEndian.AppendUint32(metadata, target.segmentID)
+		if startTime := target.getOldestGarbageTime(); startTime.Unix() > 0 {
+			metadata = binary.LittleEndian.AppendUint32(metadata, garbageTimeFlag|uint32(startTime.Unix()/60))
+		}
 	}
 	for _, target := range s.listSegments(func(g *segment) bool { return len(g.unscanned) > 0 }) {
 		metadata = binary.LittleEndian.AppendUint32(metadata, unscannedFlag+target.segmentID)
@@ -54,13 +59,19 @@ func (s *Store) decodeMetadata(metadata []byte) (unscanned []*segment, err error
 	if err != nil || (len(metadata)-stateBytes)%segmentIDBytes != 0 {
 		return nil, fmt.Errorf("%w: checkpoint metadata has %d bytes", disk.ErrCorrupt, len(metadata))
 	}
+	var previous *segment
 	for encoded := range slices.Chunk(metadata[stateBytes:], segmentIDBytes) {
 		number := binary.LittleEndian.Uint32(encoded)
 		if target := s.segments[number]; target != nil {
 			target.markAllAsGarbage()
 		} else if target := s.segments[number^unscannedFlag]; target != nil && number >= unscannedFlag {
 			unscanned = append(unscanned, target)
+		} else if previous != nil && number >= garbageTimeFlag {
+			// Subtracting the age from the present time keeps the monotonic clock reading.
+			age := time.Since(time.Unix(int64(number-garbageTimeFlag)*60, 0))
+			previous.garbage.startTime = time.Now().Add(-max(age, sharedPageDelay))
 		}
+		previous = s.segments[number]
 	}
 	return unscanned, nil
 }

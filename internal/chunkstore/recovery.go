@@ -49,6 +49,7 @@ func (s *Store) recoverFromDisk(ctx context.Context) error {
 			return err
 		}
 	}
+	s.updateOldestGarbageTime()
 	return s.refreshSpace()
 }
 
