@@ -2,7 +2,7 @@
 
 A reviewer who wrote none of it read `chunkstore`, `volume`, `repair`, `liveness`, `placement`, and the backup, `fsck`,
 `retained` and health code in `admin`, and compared them with R7, R20 to R22 and the deadlines for scrubbing and erasure.
-Each fault below was reproduced on a fake clock before its fix.
+Each fault below was reproduced before its fix, unless it says otherwise.
 
 ## Fixed
 
@@ -35,21 +35,36 @@ still does not.
 have moved, and then recovered. Or the segment could not be opened, so that punching it did nothing. A recovered record now
 queues its pages again, and an unopened segment stays queued for the next start.
 
+**A repeated `retained reinstate` brought back a deleted key,** after an interruption between its put and the removal of
+the recovered copy, or after another `retained recover`. An absent key does not say whether it was never put or was deleted.
+Each line now creates a marker in the recovery bucket between the transfer and the commit, and a marked line writes nothing.
+The cost is that an interruption between marker and commit makes the operator delete the marker. Removing the copy first
+could lose the object, and an idempotency token lasts only 15 minutes.
+
+**A backup could come from an unverified or differing follower** (found by reading). Verified coordinators now exclude the
+others. If none is verified, as after a restore, the leader and the followers that do not differ from it remain.
+
+**Removing a volume whose `chunks` is a symbolic link removed only the link.** The segments are now deleted through it first.
+Emptying the link's target would also delete files that are not the store's, so the index, which has no content, stays there.
+
+**`status` was healthy whenever a volume in a restart loop was up.** After 5 outages without 32 s of uptime between them, it
+is now a problem until it has been up that long. A threshold on the accumulated downtime would also flag one long reboot.
+
+**A restart reset the age of unerased bytes.** The checkpoint now has the minute of each segment's oldest removal, as a number
+that the first release ignores.
+
 ## Not fixed
 
-These come from reading, unless a result is given.
+These come from reading.
 
-- `status` is healthy whenever a volume in a restart loop happens to be up (observed), and shows no accumulated downtime.
-  Each return also makes the volume active again, so a large one is repaired only in short intervals.
+- `status` shows no accumulated downtime, and misses a restart loop with over 32 s of uptime. Each return also makes the
+  volume active again, so a large one is repaired only in short intervals.
 - During a retention, `fsck` calls a key lost whose replicas all moved after the backup. The procedure for a restore
-  recovers such keys before it deletes any, and the release refuses while they are unreadable.
-- If `retained reinstate` is interrupted between its put and the removal of the recovered copy, and the owner then deletes
-  the key, a repetition brings it back. So does the same list after another `retained recover`.
-- A backup may come from a follower that is unverified, or that differs from the leader while no majority decides. Its
-  verification decodes the rows but does not add them up (R19).
-- Removing a volume whose `chunks` is a symbolic link removes only the link, and reports an erasure.
+  recovers such keys before it deletes any, and the release refuses while they are unreadable. Telling them from keys that
+  were deleted after the backup needs a search of the retained replicas for each chunk.
+- The verification of a backup decodes the rows but does not add them up (R19). While no majority decides a difference, the
+  backup has the leader's side of it.
 - Reads that hang in one part of a disk are not noticed while the probe's page works, until the scrubber is overdue.
-- A restart resets the age of unerased bytes to 10 minutes, so a volume that restarts often never reports them.
 
 ## Refuted by reading
 
