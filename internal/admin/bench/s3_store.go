@@ -11,14 +11,10 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 )
-
-// maxIdleTime is shorter than servers' idle timeouts, because requests are never retried.
-const maxIdleTime = 4 * time.Second
 
 // S3Config describes one S3 endpoint, which is addressed in path style.
 type S3Config struct {
@@ -35,9 +31,7 @@ type s3Store struct {
 	config   S3Config
 	endpoint *url.URL
 	signer   *sigv4.Signer
-
-	mutex           sync.Mutex
-	idleConnections []*httpConnection
+	pool     *connectionPool
 }
 
 // NewS3Store returns a Store that uses the S3 API.
@@ -46,7 +40,8 @@ func NewS3Store(config S3Config) (Store, error) {
 	if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
 		return nil, fmt.Errorf("endpoint %q must have the form http://host:port or https://host:port", config.Endpoint)
 	}
-	return &s3Store{config: config, endpoint: endpoint, signer: sigv4.NewSigner(config.AccessKeyID, config.SecretAccessKey, config.Region)}, nil
+	signer := sigv4.NewSigner(config.AccessKeyID, config.SecretAccessKey, config.Region)
+	return &s3Store{config: config, endpoint: endpoint, signer: signer, pool: newConnectionPool()}, nil
 }
 
 func hasErrorCode(err error, code string) bool {
@@ -78,9 +73,7 @@ func (s *s3Store) Delete(ctx context.Context, key string) error {
 }
 
 func (s *s3Store) Close() error {
-	for connection := s.popIdleConnection(); connection != nil; connection = s.popIdleConnection() {
-		_ = connection.socket.Close()
-	}
+	s.pool.close()
 	return nil
 }
 
@@ -96,7 +89,7 @@ func (s *s3Store) sendRequest(ctx context.Context, method, path string, body []b
 	connection.lastUseTime = time.Now()
 	connection.header = s.appendRequestHeader(connection.header[:0], method, path, body, connection.lastUseTime)
 	isReusable, err := connection.sendRequest(body, output)
-	s.releaseConnection(connection, isReusable)
+	s.pool.releaseConnection(connection, isReusable)
 	return err
 }
 
@@ -118,33 +111,8 @@ func (s *s3Store) appendRequestHeader(header []byte, method, path string, body [
 }
 
 func (s *s3Store) acquireConnection(ctx context.Context) (*httpConnection, error) {
-	for connection := s.popIdleConnection(); connection != nil; connection = s.popIdleConnection() {
-		if time.Since(connection.lastUseTime) < maxIdleTime {
-			return connection, nil
-		}
-		_ = connection.socket.Close()
+	if connection := s.pool.takeConnection(); connection != nil {
+		return connection, nil
 	}
 	return dialEndpoint(ctx, s.endpoint)
-}
-
-func (s *s3Store) popIdleConnection() *httpConnection {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	lastIndex := len(s.idleConnections) - 1
-	if lastIndex < 0 {
-		return nil
-	}
-	connection := s.idleConnections[lastIndex]
-	s.idleConnections = s.idleConnections[:lastIndex]
-	return connection
-}
-
-func (s *s3Store) releaseConnection(connection *httpConnection, isReusable bool) {
-	if !isReusable {
-		_ = connection.socket.Close()
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.idleConnections = append(s.idleConnections, connection)
 }
