@@ -5,7 +5,7 @@ state check, the pinned files and the volume's erasure path against the rules' w
 
 ## Found and fixed
 
-Each has a test. Those of the first four were run before the fix, and failed.
+Each has a test. Those of the first four and the last three were run before the fix, and failed.
 
 | fault | cause | fix |
 |---|---|---|
@@ -15,6 +15,14 @@ Each has a test. Those of the first four were run before the fix, and failed.
 | A deleted file was never restored if its directory was on another file system than the data directory. | The copy was renamed from the root. | It is made in the file's own directory. |
 | An empty voter counted as verified when another was removed. | A store before the raise is verified, and an empty one is at version 0. | The removal needs a sample from each. |
 | After a rollback to before the raise, `status` said that requests were refused, although they were answered. | Nothing about a mark can be logged at version 0. | It says that the answers come from the old metadata. |
+| Segments that were truncated in place under all running coordinators went unnoticed. After a restart 9 of 9 keys were unreadable. | Writes and syncs of a truncated file succeed, and no descriptor holds its content. | The member flushes its store and writes the log's tail again from memory. |
+| A store that was copied under the first release counted as verified at the raise. | That release writes no record. | It does number the store's directories, and all but the first are copies. |
+| A grown cluster's first coordinator did not rebuild if its log was damaged before its first flush. | Its store listed no other voter. | Applying a change from or to a single voter flushes the store. |
+
+Options for noticing a truncation, none of them timed: the size from the stat that follows each sync is not enough, because
+the next write restores it and leaves a hole. The block count depends on the file system. Reading the header back costs a
+system call per sync. A sentinel byte beyond the records makes the size sufficient. It moves ahead by half of the segment's
+length at a time, for one write and one read. Placing it at 16 MiB at once would make every start read that much per segment.
 
 Options for the voters: taking them from the store's own applied state still trusts a checkpoint that may predate a change
 of members. Waiting for a leader costs nothing, because no read, erasure or removal happens without one.
@@ -41,12 +49,7 @@ Only the first was tested; the others come from reading.
 
 All come from reading.
 
-- A segment that is truncated in place under a running coordinator, as by `copytruncate`, is noticed only when it is read. On
-  all coordinators at once, that loses the unflushed metadata. No descriptor holds the content, so the repair would be to
-  flush the store and write the log's tail again from memory.
+- A table or manifest that is truncated in place under all coordinators needs a backup: no memory holds its content. A log
+  that is truncated under a member outside Raft, or just before a crash, is rebuilt from the others or lost.
 - A holder of the secret can still exhaust the terms with 256 messages, or give the witnesses a position that no log reaches.
-- A store that was copied under the first release counts as verified at the raise. A damaged store and such a copy outvote
-  the third voter, which keeps its own as evidence.
-- If the log of a grown cluster's first coordinator is damaged before its store has flushed the new members, it takes itself
-  for the only voter and does not rebuild. Starting it on an empty directory works.
 - With one voter silent since the election, one clock that is behind dates the entries. Dates still rise per key.

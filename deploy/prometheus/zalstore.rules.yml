@@ -171,7 +171,7 @@ groups:
         expr: increase(zalstore_coordinator_restored_files_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: Something deleted files of the running coordinator {{ $labels.instance }}, which restored them.
+          summary: Something truncated or deleted files of the running coordinator {{ $labels.instance }}, which restored them.
           action: Stop whatever deletes them. The files of a stopped coordinator would be lost.
       - alert: ZalstoreFrequentElections
         expr: max(delta(zalstore_raft_term[10m]) and zalstore_raft_term offset 10m > 0) > 5

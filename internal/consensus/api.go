@@ -97,7 +97,8 @@ type StateMachine interface {
 	GetFlushedIndex() uint64
 	// GetStateBytes returns the approximate size of a checkpoint. It is concurrent with Apply.
 	GetStateBytes() int64
-	// Flush makes everything that was applied before the call durable. It is concurrent with Apply.
+	// Flush makes everything that was applied before the call durable. It is concurrent with Apply, and with other
+	// calls of Flush and CreateCheckpoint.
 	Flush() error
 	// CreateCheckpoint creates directory, which does not exist, as a flat directory of files that hold a copy of the
 	// state, and returns the applied state of that copy. It is concurrent with Apply.
@@ -134,6 +135,8 @@ type Config struct {
 	// that term's leadership has ended. Calls alternate and are serialized with the finish of Apply.
 	// It may be nil.
 	OnLeadership func(term uint64, isLeader bool)
+	// OnLogRewritten is called after the repair of a log that another program has truncated. It may be nil.
+	OnLogRewritten func()
 	// GetVolumeClusterID returns a cluster ID that some volume has named, or 0. It may be nil.
 	GetVolumeClusterID func() protocol.ClusterID
 	// PrepareClusterVersion is called before the node uses a state of version, at every start and whenever the version

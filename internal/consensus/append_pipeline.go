@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"context"
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,6 +37,8 @@ type appendPipeline struct {
 	worker
 	hardState raftlog.HardState
 	next      appendBatch
+	// running is valid while the worker is busy.
+	running logWrite
 }
 
 func (p *appendPipeline) addMessage(message *raftpb.Message) {
@@ -56,16 +60,22 @@ func (r *raftLoop) startAppend() {
 	}
 	batch, hardState := r.appends.next, r.appends.hardState
 	r.appends.next = appendBatch{}
-	if !batch.needsWrite {
+	if !batch.needsWrite && !r.node.log.IsTruncated() {
 		r.completeAppend(batch)
 		return
 	}
-	r.appends.isBusy = true
+	write, tail := logWrite{hardState, batch.entries}, *r.tail
+	r.appends.isBusy, r.appends.running = true, write
 	startTask(r, func() error {
 		r.node.applier.prefetchEntries(batch.entries)
 		startTime := time.Now()
 		err := r.node.log.Append(hardState, batch.entries)
 		r.node.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
+		if errors.Is(err, raftlog.ErrTruncated) {
+			err = r.node.storeLock.run(context.WithoutCancel(r.ctx), func() error {
+				return r.node.rewriteLog(tail, write)
+			})
+		}
 		return r.node.reportFailure(err)
 	}, func(err error) error {
 		if err == nil {
@@ -76,7 +86,7 @@ func (r *raftLoop) startAppend() {
 }
 
 func (r *raftLoop) completeAppend(batch appendBatch) {
-	r.appends.worker = worker{}
+	r.appends.worker, r.appends.running = worker{}, logWrite{}
 	r.tail.appendEntries(batch.entries)
 	for _, response := range batch.responses {
 		if response.GetTo() == r.id {

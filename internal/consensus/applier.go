@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,7 @@ type applier struct {
 	// getInitialVersion returns the version at which the cluster was formed.
 	getInitialVersion func() protocol.ClusterVersion
 	prepareVersion    func(protocol.ClusterVersion) error
+	getConfiguration  func() *consensuspb.Configuration
 	state             atomic.Pointer[appliedGroup]
 	// clock is set between the two OnLeadership calls of a term.
 	clock    atomic.Pointer[leaderClock]
@@ -57,6 +59,7 @@ func (s *storage) newApplier() (*applier, error) {
 	result := &applier{
 		stateMachine: s.config.StateMachine, onLeadership: s.config.OnLeadership,
 		prepareVersion:    s.prepareClusterVersion,
+		getConfiguration:  s.getAppliedConfiguration,
 		getInitialVersion: func() protocol.ClusterVersion { return s.cluster.Load().InitialClusterVersion },
 	}
 	return result, result.loadState()
@@ -160,12 +163,28 @@ func (a *applier) startEntries(logEntries []*raftpb.Entry, entries []Entry) (fin
 	state, finishApply := a.startedState, a.stateMachine.StartApply(entries, applied)
 	return func() ([]any, error) {
 		results, err := finishApply()
+		if err == nil {
+			err = a.flushIfSoleVoterChanges(state.configuration)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("apply entries up to index %d: %w", state.index, err)
 		}
 		a.state.Store(&state)
 		return results, nil
 	}
+}
+
+// flushIfSoleVoterChanges keeps the durable state right about whether the cluster has one voter. After damage to the
+// log, that alone decides whether there is a member to rebuild from (R19).
+func (a *applier) flushIfSoleVoterChanges(next *consensuspb.Configuration) error {
+	if next == a.getState().configuration {
+		return nil
+	}
+	previous := a.getConfiguration().Voters
+	if min(len(previous), len(next.Voters)) > 1 || slices.Equal(previous, next.Voters) {
+		return nil
+	}
+	return a.stateMachine.Flush()
 }
 
 // applyEntries runs both stages of an Apply whose results nobody waits for.

@@ -160,12 +160,12 @@ func TestDamagedUncommittedEntryStopsItsOnlyHolder(t *testing.T) {
 		c.write(1)
 		c.kill(followers...)
 		require.Error(t, c.startWrite(leader)(time.Second))
-		names, err := leader.fs.List("/raft/log")
-		require.NoError(t, err)
-		lastSegmentPath := "/raft/log/" + names[len(names)-1]
-		info, err := leader.fs.Stat(lastSegmentPath)
-		require.NoError(t, err)
-		require.NoError(t, leader.fs.FlipBit(lastSegmentPath, info.Size()-commandBytes/2))
+		var last raftlog.StoredRecord
+		require.NoError(t, raftlog.ScanDirectory(leader.fs, "/raft/log", func(record raftlog.StoredRecord) error {
+			last = record
+			return nil
+		}))
+		require.NoError(t, leader.fs.FlipBit("/raft/log/"+last.FileName, int64(last.Offset+commandBytes/2)))
 
 		c.start(followers...)
 		time.Sleep(5 * time.Second)

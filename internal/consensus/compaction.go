@@ -15,7 +15,7 @@ const (
 	stateBytesPerLogByte = 64
 )
 
-// runCompaction keeps the log within its size until ctx is done.
+// runCompaction keeps the log within its size, and checks it for truncation, until ctx is done.
 func (s *catchUpSource) runCompaction(ctx context.Context) error {
 	for async.Sleep(ctx, compactionInterval) {
 		if err := s.storeLock.run(ctx, s.compactLog); err != nil {
@@ -26,6 +26,7 @@ func (s *catchUpSource) runCompaction(ctx context.Context) error {
 }
 
 func (s *catchUpSource) compactLog() error {
+	s.log.CheckSegmentSizes()
 	stateMachine, retentionBytes := s.config.StateMachine, s.config.LogRetentionBytes
 	flushedIndex := stateMachine.GetFlushedIndex()
 	if flushedIndex < s.applier.getState().index &&

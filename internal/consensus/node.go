@@ -108,6 +108,9 @@ func (c Config) withDefaults() Config {
 	if c.OnLeadership == nil {
 		c.OnLeadership = func(uint64, bool) {}
 	}
+	if c.OnLogRewritten == nil {
+		c.OnLogRewritten = func() {}
+	}
 	if c.GetVolumeClusterID == nil {
 		c.GetVolumeClusterID = func() protocol.ClusterID { return 0 }
 	}

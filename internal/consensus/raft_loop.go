@@ -91,6 +91,9 @@ func (n *Node) runRaftLoop(ctx context.Context) error {
 	cancel()
 	r.tasks.Wait()
 	r.abandonApplyTasks()
+	if rewriteError := r.rewriteLogAtExit(); rewriteError != nil {
+		return rewriteError
+	}
 	return err
 }
 

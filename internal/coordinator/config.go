@@ -44,6 +44,7 @@ type Config struct {
 	InspectStore func(*metadata.Store)
 
 	getRestoredFileCount func() uint64
+	countRestoredFile    func()
 }
 
 func (c Config) withDefaults() Config {

@@ -140,6 +140,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		StateMachine:       c.store,
 		IsStateDamaged:     c.store.GetDamage() != nil,
 		OnLeadership:       c.changeLeadership,
+		OnLogRewritten:     c.config.countRestoredFile,
 		GetVolumeClusterID: func() protocol.ClusterID { return protocol.ClusterID(c.volumeClusterID.Load()) },
 		PrepareClusterVersion: func(version protocol.ClusterVersion) error {
 			return disk.RaiseDirectoryVersion(c.config.FS, c.config.DataDirectory, uint32(version))

@@ -38,9 +38,9 @@ func runWithPinnedFiles(ctx context.Context, config Config, run func(context.Con
 	defer fs.Close()
 	promauto.With(config.Registerer).NewCounterFunc(prometheus.CounterOpts{
 		Name: "zalstore_coordinator_restored_files_total",
-		Help: "Files that were deleted while in use and written back.",
+		Help: "Files that were deleted or truncated while in use and written back.",
 	}, func() float64 { return float64(fs.GetRestoredCount()) })
-	config.FS, config.getRestoredFileCount = fs, fs.GetRestoredCount
+	config.FS, config.getRestoredFileCount, config.countRestoredFile = fs, fs.GetRestoredCount, fs.CountRestoredFile
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -42,8 +42,10 @@ func checkDirectory(options *Options, directory string) (*metadatapb.StoreRecord
 			ErrDamaged, directory, row.AppliedIndex, record.FlushedIndex)
 	}
 	if record == nil {
-		// The first release writes no record. Any later store may have been an unverified copy.
-		record = &metadatapb.StoreRecord{IsVerified: row.ClusterVersion == protocol.ClusterVersion0}
+		// The first release writes no record. It numbers its directories too, and all but the first are copies. Any
+		// later store may have been an unverified copy.
+		isOriginal := row.ClusterVersion == protocol.ClusterVersion0 && directory == options.getDatabasePath(1)
+		record = &metadatapb.StoreRecord{IsVerified: isOriginal}
 	}
 	return record, nil
 }

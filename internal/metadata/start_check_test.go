@@ -161,3 +161,16 @@ func TestStoreWithoutARecordIsVerifiedOnlyIfTheFirstReleaseCanHaveWrittenIt(t *t
 		require.Equal(t, version == protocol.ClusterVersion0, f.IsVerified())
 	}
 }
+
+func TestCopyThatTheFirstReleaseInstalledIsUnverifiedAtTheRaise(t *testing.T) {
+	source := newFixtureAtVersion(t, testLimits, protocol.ClusterVersion0)
+	f := newFixtureAtVersion(t, testLimits, protocol.ClusterVersion0)
+	f.receiveCheckpoint(source)
+	require.NoError(t, errors.Join(f.RestoreCheckpoint(checkpointDirectory), f.Close()))
+	require.NoError(t, f.fs.Remove(f.fs.PathJoin(f.options.getDatabasePath(2), recordFileName)))
+	f.open()
+	require.True(t, f.IsVerified())
+	f.version = protocol.SupportedClusterVersion
+	f.applyEntries(f.appendEntry())
+	require.False(t, f.IsVerified())
+}

@@ -12,6 +12,6 @@ func describeRestoredFiles(r *Report) string {
 	if len(addresses) == 0 {
 		return ""
 	}
-	return "something has deleted files of the running coordinators " + strings.Join(addresses, ", ") +
+	return "something has truncated or deleted files of the running coordinators " + strings.Join(addresses, ", ") +
 		"; they were restored, but a stopped coordinator would lose them"
 }

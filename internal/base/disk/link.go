@@ -35,11 +35,17 @@ func NewLinkTo(fs vfs.FS, path string, info vfs.FileInfo) Link {
 // Check returns an error that wraps ErrUnlinked unless the path still names the recorded file. Unlike a link count,
 // that also detects a moved directory and a mount over it.
 func (l Link) Check() error {
+	_, err := l.Stat()
+	return err
+}
+
+// Stat is Check that also returns the current description of the file.
+func (l Link) Stat() (vfs.FileInfo, error) {
 	info, err := l.fs.Stat(l.path)
 	if err == nil && !IsSameFile(l.info, info) {
-		return fmt.Errorf("%s: %w", l.path, ErrUnlinked)
+		return nil, fmt.Errorf("%s: %w", l.path, ErrUnlinked)
 	}
-	return convertMissingFile(l.path, err)
+	return info, convertMissingFile(l.path, err)
 }
 
 func convertMissingFile(path string, err error) error {

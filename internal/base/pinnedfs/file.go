@@ -104,11 +104,25 @@ func (w *writer) Preallocate(offset, length int64) error {
 }
 
 func (w *writer) Sync() error {
-	return w.syncLinked(vfs.File.Sync)
+	_, err := w.syncLinked(vfs.File.Sync)
+	return err
 }
 
 func (w *writer) SyncData() error {
-	return w.syncLinked(vfs.File.SyncData)
+	_, err := w.syncLinked(vfs.File.SyncData)
+	return err
+}
+
+// SyncDataAndGetSize is SyncData followed by Stat, without the system call of the latter.
+func (w *writer) SyncDataAndGetSize() (int64, error) {
+	info, err := w.syncLinked(vfs.File.SyncData)
+	if err == nil && info == nil {
+		info, err = w.Stat()
+	}
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
 }
 
 func (w *writer) SyncTo(length int64) (isFullSync bool, err error) {
@@ -117,18 +131,19 @@ func (w *writer) SyncTo(length int64) (isFullSync bool, err error) {
 	return false, err
 }
 
-// syncLinked checks the link after the sync, so that what it confirms was at the file's path while it was durable.
-func (w *writer) syncLinked(sync func(vfs.File) error) error {
+// syncLinked checks the link after the sync, so that what it confirms was at the file's path while it was durable. Its
+// result is that of statAndRestore.
+func (w *writer) syncLinked(sync func(vfs.File) error) (vfs.FileInfo, error) {
 	if err := w.fs.runChange(func() error { return sync(w.current) }); err != nil {
-		return err
+		return nil, err
 	}
 	w.fs.mutex.Lock()
 	path := w.pin.path
 	w.fs.mutex.Unlock()
 	if path == "" {
-		return nil
+		return nil, nil
 	}
-	return w.fs.restoreIfUnlinked(path)
+	return w.fs.statAndRestore(path)
 }
 
 func (w *writer) Close() error {

@@ -80,6 +80,11 @@ func (fs *FS) GetRestoredCount() uint64 {
 	return fs.restoredCount.Load()
 }
 
+// CountRestoredFile adds a file that its owner has restored to GetRestoredCount.
+func (fs *FS) CountRestoredFile() {
+	fs.restoredCount.Add(1)
+}
+
 func (fs *FS) isKept(path string) bool {
 	relativePath, err := filepath.Rel(fs.root, path)
 	firstName, _, _ := strings.Cut(relativePath, "/")
@@ -372,7 +377,7 @@ func (fs *FS) Unwrap() vfs.FS {
 	return fs.FS
 }
 
-// checkLink returns an error that wraps disk.ErrUnlinked unless the pinned file is at its path.
-func (fs *FS) checkLink(held pin) error {
-	return disk.NewLinkTo(fs.FS, held.path, held.info).Check()
+// statLink returns an error that wraps disk.ErrUnlinked unless the pinned file is at its path.
+func (fs *FS) statLink(held pin) (vfs.FileInfo, error) {
+	return disk.NewLinkTo(fs.FS, held.path, held.info).Stat()
 }

@@ -30,14 +30,20 @@ var ErrDirectoryReplaced = errors.New("the directory was replaced while it was i
 
 // restoreIfUnlinked calls Restore if path is pinned and leads to no file or to another one.
 func (fs *FS) restoreIfUnlinked(path string) error {
+	_, err := fs.statAndRestore(path)
+	return err
+}
+
+// statAndRestore is restoreIfUnlinked that also describes a pinned file that was at its path. Otherwise info is nil.
+func (fs *FS) statAndRestore(path string) (info vfs.FileInfo, err error) {
 	held, isPinned := fs.getPin(path)
 	if !isPinned {
-		return nil
+		return nil, nil
 	}
-	if err := fs.checkLink(held); !errors.Is(err, disk.ErrUnlinked) {
-		return err
+	if info, err = fs.statLink(held); !errors.Is(err, disk.ErrUnlinked) {
+		return info, err
 	}
-	return fs.Restore()
+	return nil, fs.Restore()
 }
 
 // listUnlinked returns the paths that do not lead to their pinned files, each directory before its content.
@@ -49,7 +55,7 @@ func (fs *FS) listUnlinked() (paths []string) {
 	}
 	fs.mutex.Unlock()
 	for _, held := range pins {
-		if errors.Is(fs.checkLink(held), disk.ErrUnlinked) && !fs.isChangedByProcess(held) {
+		if _, err := fs.statLink(held); errors.Is(err, disk.ErrUnlinked) && !fs.isChangedByProcess(held) {
 			paths = append(paths, held.path)
 		}
 	}

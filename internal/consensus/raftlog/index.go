@@ -8,10 +8,12 @@ import (
 // maxExtentBytes is the size beyond which an extent takes no further record. It trades index memory for read size.
 const maxExtentBytes = 256 << 10
 
-// segment is one log file. Only length changes, and only in the last segment.
+// segment is one log file. Only length and fileBytes change, and only in the last segment.
 type segment struct {
 	segmentHeader
 	length int64
+	// fileBytes is the offset after the sentinel, or 0 in a recovered segment.
+	fileBytes int64
 }
 
 // extent is a run of adjacent records. It holds the entries from firstIndex up to the next extent's firstIndex, and

@@ -51,10 +51,14 @@ type Log struct {
 
 	// Only Compact sets hasSpare, and only a write clears it.
 	hasSpare atomic.Bool
+	// Only Rewrite clears isTruncated.
+	isTruncated atomic.Bool
 
-	// mutex guards index and is never held during I/O.
+	// mutex guards the following fields and is never held during I/O.
 	mutex sync.Mutex
 	index logIndex
+	// lastReplacedSequence is the last segment that a Rewrite has replaced.
+	lastReplacedSequence uint64
 }
 
 // GetState returns the state as of the last completed write.
@@ -122,6 +126,9 @@ func (l *Log) ReadEntries(firstIndex uint64, maxBytes int) (Slice, error) {
 		if err != nil {
 			if firstIndex < l.GetState().FirstIndex {
 				return slice, ErrCompacted
+			}
+			if l.isLostToTruncation(extent.segment) {
+				err = ErrTruncated
 			}
 			return slice, fmt.Errorf("read %s: %w", l.getSegmentPath(extent.segment.sequence), err)
 		}

@@ -212,7 +212,7 @@ func TestCompactionRecyclesSegments(t *testing.T) {
 	}
 	info, err := fs.Stat(log.getSegmentPath(log.copyLastSegment().sequence))
 	require.NoError(t, err)
-	require.Greater(t, info.Size(), log.copyLastSegment().length)
+	require.Greater(t, info.Size(), log.copyLastSegment().fileBytes)
 	require.Equal(t, log.GetState(), openLog(t, fs.Crash(nil)).GetState())
 }
 

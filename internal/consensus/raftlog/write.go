@@ -26,7 +26,7 @@ func (l *Log) getSegmentPath(sequence uint64) string {
 }
 
 // Append atomically stores hardState and entries, which replace all entries from their first index, with one sync.
-// After an error every write fails (R11).
+// After an error other than ErrTruncated, every write fails (R11).
 func (l *Log) Append(hardState HardState, entries []*raftpb.Entry) error {
 	state := l.GetState()
 	previousIndex := state.LastIndex
@@ -64,10 +64,13 @@ func (l *Log) closeFile() error {
 }
 
 func (l *Log) commitRecord(r record) error {
-	if l.writeError == nil {
+	if l.writeError == nil && !l.IsTruncated() {
 		if err := l.writeRecord(r); err != nil {
 			l.writeError = fmt.Errorf("write raft log in %s: %w", l.directory, err)
 		}
+	}
+	if l.writeError == nil && l.IsTruncated() {
+		return fmt.Errorf("write raft log in %s: %w", l.directory, ErrTruncated)
 	}
 	return l.writeError
 }
@@ -90,8 +93,20 @@ func (l *Log) writeRecord(r record) error {
 	if cap(encoded) <= maxScratchBytes {
 		l.scratch = encoded
 	}
-	if err := writeAndSync(l.file, encoded, last.length); err != nil {
+	if endOffset := last.length + int64(len(encoded)); endOffset >= last.fileBytes {
+		if last.fileBytes, err = l.moveSentinel(last.fileBytes, endOffset); err != nil {
+			return err
+		}
+	}
+	if _, err := l.file.WriteAt(encoded, last.length); err != nil {
 		return err
+	}
+	size, err := syncDataAndGetSize(l.file)
+	if err != nil {
+		return err
+	}
+	if size < last.fileBytes {
+		l.isTruncated.Store(true)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -128,6 +143,10 @@ func (l *Log) startSegment(header segmentHeader) error {
 	l.file = file
 	// Preallocation only saves time, and not every file system provides it.
 	_ = file.Preallocate(0, l.segmentBytes)
+	fileBytes, err := l.writeSentinel(segmentHeaderBytes)
+	if err != nil {
+		return err
+	}
 	if err := writeAndSync(file, header.encode(), 0); err != nil {
 		return err
 	}
@@ -136,7 +155,8 @@ func (l *Log) startSegment(header segmentHeader) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.index.segments = append(l.index.segments, &segment{segmentHeader: header, length: segmentHeaderBytes})
+	l.index.segments = append(l.index.segments,
+		&segment{segmentHeader: header, length: segmentHeaderBytes, fileBytes: fileBytes})
 	return nil
 }
 

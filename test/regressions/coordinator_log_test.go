@@ -1,0 +1,103 @@
+package regressions
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+)
+
+// truncateLogFiles empties the *.log files below directory in place, as logrotate's copytruncate does.
+func truncateLogFiles(t *testing.T, node *clustertest.Node, directory string) {
+	names, err := node.FS.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		if info, err := node.FS.Stat(path); err == nil && info.IsDir() {
+			truncateLogFiles(t, node, path)
+		} else if strings.HasSuffix(name, ".log") {
+			file, err := node.FS.OpenSparseFile(path)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(file.Truncate(0), file.Sync(), file.Close()))
+		}
+	}
+}
+
+// cutCoordinatorPower kills all coordinators at one instant, and keeps only what their disks have made durable.
+func (f *fixture) cutCoordinatorPower() {
+	var images []*disktest.FS
+	for _, node := range f.cluster.Coordinators {
+		f.cluster.Fabric.Isolate(node.Name)
+	}
+	for _, node := range f.cluster.Coordinators {
+		images = append(images, node.FS.(*disktest.FS).Crash(nil))
+	}
+	for index, node := range f.cluster.Coordinators {
+		node.Kill()
+		node.FS = images[index]
+	}
+	f.cluster.Fabric.Heal()
+}
+
+func TestLogsTruncatedUnderAllRunningCoordinatorsLoseNothing(t *testing.T) {
+	for _, ending := range []string{"power loss after a put", "power loss when idle", "immediate stop"} {
+		t.Run(ending, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+				keys := f.putKeys("before/", 8, 1000)
+				time.Sleep(time.Minute)
+				for _, node := range f.cluster.Coordinators {
+					truncateLogFiles(t, node, node.DataDirectory)
+				}
+				switch ending {
+				case "power loss after a put":
+					keys = append(keys, f.putKeys("afterwards/", 1, 1000)...)
+					f.cutCoordinatorPower()
+				case "power loss when idle":
+					time.Sleep(time.Second)
+					require.Contains(t, strings.Join(f.getReport().Warnings, "\n"), "truncated or deleted files")
+					f.cutCoordinatorPower()
+				default:
+					for _, node := range f.cluster.Coordinators {
+						require.NoError(t, node.Stop())
+					}
+				}
+				for _, node := range f.cluster.Coordinators {
+					node.Start()
+				}
+				time.Sleep(10 * time.Second)
+				require.Zero(t, f.countUnreadableKeys(keys))
+			})
+		})
+	}
+}
+
+// Its store listed no other voter until its first flush, so it found nobody to copy from.
+func TestFirstCoordinatorOfAGrownClusterRebuilds(t *testing.T) {
+	config := clustertest.Config{ConfigureCoordinator: func(config *coordinator.Config) {
+		config.Peers = config.Peers[:1]
+	}}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		first := f.cluster.Coordinators[0]
+		for _, node := range f.cluster.Coordinators[1:] {
+			require.NoError(t, f.admin.AddCoordinator(t.Context(), node.Address, func(string) {}))
+		}
+		keys := f.putKeys("photo/", 8, 1000)
+		f.waitUntilHealthy()
+		image := first.FS.(*disktest.FS).Crash(nil)
+		first.Kill()
+		first.FS = image
+		truncateLogFiles(t, first, first.DataDirectory)
+		first.Start()
+		time.Sleep(time.Minute)
+
+		require.NoError(t, f.admin.TransferLeadership(t.Context(), first.Address))
+		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}
