@@ -24,7 +24,7 @@ var (
 	MethodBegin     = rpc.NewMethod[BeginRequest, BeginResponse](10, "Begin", rpc.Control)
 	MethodCommit    = rpc.NewMethod[Commit, Outcome](11, "Commit", rpc.Control)
 	MethodAbort     = rpc.NewMethod[Abort, Empty](12, "Abort", rpc.Control)
-	MethodKeepalive = rpc.NewMethod[KeepaliveRequest, Empty](13, "Keepalive", rpc.Control)
+	MethodKeepalive = rpc.NewMethod[KeepaliveRequest, Empty](13, "Keepalive", rpc.Keepalive)
 	MethodMutate    = rpc.NewMethod[Mutation, Outcome](14, "Mutate", rpc.Control)
 	MethodRegister  = rpc.NewMethod[RegisterVolume, RegisterResponse](15, "Register", rpc.Control)
 	// MethodReportDamage is called by a client whose read missed or failed verification, and by the scrubber.

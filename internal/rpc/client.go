@@ -23,10 +23,13 @@ const (
 	Control Class = iota
 	// Bulk calls use other connections, so that payload never delays a Control call.
 	Bulk
+	// Keepalive calls have their own connection, so that they do not wait behind a backlog of Control calls.
+	Keepalive
 )
 
 const (
 	controlSlot = iota
+	keepaliveSlot
 	// Small transfers share one connection, which maximizes batching and keeps them from waiting behind large ones.
 	smallTransferSlot
 	// Large transfers use several connections, because one connection encrypts on one core.
@@ -100,6 +103,9 @@ type endpoint struct {
 func (e *endpoint) selectSlot(class Class, transferBytes int) int {
 	if class == Control {
 		return controlSlot
+	}
+	if class == Keepalive {
+		return keepaliveSlot
 	}
 	if transferBytes <= maxSmallTransferBytes {
 		return smallTransferSlot

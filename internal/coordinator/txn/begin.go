@@ -116,7 +116,7 @@ func (m *Manager) proposePrepare(txn *transaction, onPrepared proposer.Callback)
 	}
 	prepare.TransactionId = protocol.NewTransactionID(m.config.Proposer.GetTerm(), m.lastSequence+1)
 	command := &protocol.Command{Operation: &protocol.Command_Prepare{Prepare: prepare}}
-	if err := m.config.Proposer.Start(command, txn.suspendTimeout(onPrepared)); err != nil {
+	if err := m.config.Proposer.Start(command, m.timers.suspendTimer(txn, onPrepared)); err != nil {
 		return err
 	}
 	m.lastSequence++

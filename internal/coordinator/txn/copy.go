@@ -32,11 +32,11 @@ func (m *Manager) RunCopies(ctx context.Context, destination *protocol.VolumeRou
 			Replaces:  job.Replaces,
 		}
 		// The leader itself waits for the vote, which replaces keepalives.
-		transactions[index].activeStepCount.Add(1)
+		m.timers.beginStep(&transactions[index])
 	}
 	defer func() {
 		for index := range transactions {
-			transactions[index].activeStepCount.Add(-1)
+			m.timers.endStep(&transactions[index])
 		}
 	}()
 

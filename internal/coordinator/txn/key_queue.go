@@ -53,6 +53,8 @@ type keyQueue struct {
 	// deferredBegins join the queue when positions is empty, and deferredPositions follow them.
 	deferredBegins    []deferredBegin
 	deferredPositions []*position
+	// isWatched is set while the queue is in Manager.watchedQueues.
+	isWatched bool
 }
 
 // listStalled returns the leading entries that have kept a successor waiting for their stall timeout.
@@ -81,6 +83,19 @@ func (q *keyQueue) listStalled() (transactions []*transaction, positions []*posi
 		}
 	}
 	return transactions, positions
+}
+
+// canStall reports whether time alone can change the queue. A deferred entry implies a position.
+func (q *keyQueue) canStall() bool {
+	return len(q.positions) > 0 ||
+		slices.ContainsFunc(q.transactions, func(txn *transaction) bool { return len(txn.waitingCommits) > 0 })
+}
+
+func (m *Manager) watchQueue(queue *keyQueue) {
+	if !queue.isWatched {
+		queue.isWatched = true
+		m.watchedQueues = append(m.watchedQueues, queue)
+	}
 }
 
 func (t *transaction) hasPredecessor() bool {
@@ -136,23 +151,29 @@ func (m *Manager) dequeueTransaction(txn *transaction) {
 		queue.transactions = queue.transactions[1:]
 	}
 	for _, commit := range txn.waitingCommits {
-		m.config.Proposer.Submit(commit.command, txn.suspendTimeout(commit.callback))
+		m.config.Proposer.Submit(commit.command, commit.callback)
 	}
 	txn.queue, txn.waitingCommits = nil, nil
 }
 
-// advanceAllQueues removes the stalled entries. A position is then void. A transaction stays in doubt: the successor
-// aborts it when it applies, and it can still commit if that fails.
-func (m *Manager) advanceAllQueues() {
+// advanceWatchedQueues removes the stalled entries. A position is then void. A transaction stays in doubt: the
+// successor aborts it when it applies, and it can still commit if that fails.
+func (m *Manager) advanceWatchedQueues() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, queue := range m.queues {
+	queues := m.watchedQueues
+	m.watchedQueues = nil
+	for _, queue := range queues {
 		transactions, positions := queue.listStalled()
 		for _, txn := range transactions {
 			m.releaseKey(txn)
 		}
 		for _, entry := range positions {
 			m.voidPosition(entry)
+		}
+		queue.isWatched = false
+		if queue.canStall() {
+			m.watchQueue(queue)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,10 +41,7 @@ type transaction struct {
 	prepare *protocol.Prepare
 	// beginTime is zero for a copy and for an inherited transaction.
 	beginTime time.Time
-	// activeStepCount counts the proposals, polls and copies in progress. The keepalive timeout runs only while it is 0.
-	activeStepCount atomic.Int32
-	// idleDuration is the sum of the ticks since the last keepalive.
-	idleDuration time.Duration
+	timer     keepaliveTimer
 
 	// queue is nil for a transaction that takes no key lock or has left the queue.
 	queue *keyQueue
@@ -61,14 +57,18 @@ type Manager struct {
 	config     Config
 	goroutines sync.WaitGroup
 	applied    decisionQueue
+	timers     keepaliveTimers
 	// leadershipID distinguishes the positions of this manager from those of any other.
 	leadershipID uint64
 
 	// mutex is held across proposals, so that transaction IDs and a key's decisions enter the log in order.
-	mutex         sync.Mutex
-	lastSequence  uint64
-	transactions  map[protocol.TransactionID]*transaction
-	queues        map[queueName]*keyQueue
+	mutex        sync.Mutex
+	lastSequence uint64
+	// transactions is written under both mutex and timers.mutex, and read under either.
+	transactions map[protocol.TransactionID]*transaction
+	queues       map[queueName]*keyQueue
+	// watchedQueues includes every queue that has a position or a waiting commit. Only these can stall.
+	watchedQueues []*keyQueue
 	bytesInFlight map[protocol.VolumeID]int64
 	unsent        outcomeBatches
 	// unusedPositions holds, by sequence number, the positions whose mutations have not arrived.
@@ -99,10 +99,10 @@ func NewManager(config Config, inDoubt []*protocol.Prepare) *Manager {
 // Run resolves the inherited transactions and then serves timeouts until ctx, which ends with the term, is done.
 func (m *Manager) Run(ctx context.Context) {
 	m.goroutines.Go(func() { m.consumeDecisions(ctx) })
-	m.startPoll(ctx, m.isInherited)
+	m.startPoll(ctx, m.timers.takeInherited(m.config.Proposer.GetTerm()))
 	async.RunPeriodically(ctx, tickInterval, func() {
-		m.startPoll(ctx, advanceKeepaliveTimeout)
-		m.advanceAllQueues()
+		m.startPoll(ctx, m.timers.takeExpired())
+		m.advanceWatchedQueues()
 		m.sendOutcomes(maxOutcomeBatchesPerTick)
 	})
 	m.releaseAllKeys()
@@ -113,12 +113,16 @@ func (m *Manager) Run(ctx context.Context) {
 // Commit proposes commit once the transaction's predecessors on its key are decided or have stalled (R4). A
 // transaction that is not in doubt is proposed too, because only the state machine knows its request's outcome.
 func (m *Manager) Commit(commit *protocol.Commit, callback proposer.Callback) {
-	command := &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	txn := m.transactions[commit.TransactionId]
+	m.commitInOrder(m.transactions[commit.TransactionId], commit, callback)
+}
+
+func (m *Manager) commitInOrder(txn *transaction, commit *protocol.Commit, callback proposer.Callback) {
+	command := &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}}
 	if txn != nil && txn.hasPredecessor() {
-		txn.waitingCommits = append(txn.waitingCommits, newWaitingCommand(command, callback))
+		txn.waitingCommits = append(txn.waitingCommits, newWaitingCommand(command, m.timers.suspendTimer(txn, callback)))
+		m.watchQueue(txn.queue)
 		return
 	}
 	m.proposeDecision(txn, command, callback)
@@ -133,13 +137,13 @@ func (m *Manager) Abort(abort *protocol.Abort, callback proposer.Callback) {
 }
 
 func (m *Manager) addTransaction(txn *transaction) {
-	m.transactions[txn.prepare.TransactionId] = txn
+	m.setInDoubt(txn, true)
 	m.addBytesInFlight(txn.prepare, +1)
 	m.enqueueOnKey(txn)
 }
 
 func (m *Manager) removeTransaction(txn *transaction) {
-	delete(m.transactions, txn.prepare.TransactionId)
+	m.setInDoubt(txn, false)
 	m.addBytesInFlight(txn.prepare, -1)
 	m.releaseKey(txn)
 }
@@ -156,18 +160,8 @@ func (m *Manager) proposeDecision(txn *transaction, command *protocol.Command, c
 		m.config.Proposer.Submit(command, callback)
 		return
 	}
-	m.config.Proposer.Submit(command, txn.suspendTimeout(callback))
+	m.config.Proposer.Submit(command, m.timers.suspendTimer(txn, callback))
 	m.releaseKey(txn)
-}
-
-// suspendTimeout restarts the keepalive timeout and suspends it until the result, which wraps callback, is called.
-func (t *transaction) suspendTimeout(callback proposer.Callback) proposer.Callback {
-	t.idleDuration = 0
-	t.activeStepCount.Add(1)
-	return func(outcome *protocol.Outcome, err error) {
-		t.activeStepCount.Add(-1)
-		callback(outcome, err)
-	}
 }
 
 // ignoreOutcome is the callback of a decision that the leader makes by itself. If the proposal is refused, the

@@ -7,68 +7,47 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// Keepalive restarts the keepalive timeout of the given transactions.
-func (m *Manager) Keepalive(ids []protocol.TransactionID) {
+// startPoll decides transactions by their votes, in the background, and then ends their poll steps.
+func (m *Manager) startPoll(ctx context.Context, transactions []*transaction) {
+	if len(transactions) == 0 {
+		return
+	}
+	m.goroutines.Go(func() {
+		votes := m.collectVotes(ctx, transactions)
+		commitCount, abortCount := 0, 0
+		for _, txn := range transactions {
+			switch isCommit, isProposed := m.decideByVotes(txn, votes[txn.prepare.TransactionId]); {
+			case isCommit:
+				commitCount++
+			case isProposed:
+				abortCount++
+			}
+			m.timers.endStep(txn)
+		}
+		m.config.Logger.Info("polled the votes of in-doubt transactions",
+			"transaction_count", len(transactions), "commit_count", commitCount, "abort_count", abortCount)
+	})
+}
+
+// decideByVotes commits txn if it has all of its votes, and otherwise aborts it if its keepalives have stopped. It
+// proposes nothing if a decision or a late keepalive has arrived during the poll, because a leader that is late with
+// keepalives is overloaded, and a second decision would add to the load.
+func (m *Manager) decideByVotes(txn *transaction, votes []*protocol.Vote) (isCommit, isProposed bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, id := range ids {
-		if txn := m.transactions[id]; txn != nil {
-			txn.idleDuration = 0
-		}
+	id := txn.prepare.TransactionId
+	switch needsDecision, hasExpired := m.timers.getPollState(txn); {
+	case needsDecision && len(votes) == len(txn.prepare.VolumeIds):
+		commit := &protocol.Commit{TransactionId: id, Votes: votes, Request: txn.prepare.Write.Request}
+		m.commitInOrder(txn, commit, ignoreOutcome)
+		return true, true
+	case needsDecision && hasExpired:
+		abort := &protocol.Command_Abort{Abort: &protocol.Abort{TransactionId: id}}
+		m.proposeDecision(txn, &protocol.Command{Operation: abort}, ignoreOutcome)
+		return false, true
+	default:
+		return false, false
 	}
-}
-
-// advanceKeepaliveTimeout counts one tick and reports whether the leader must now decide txn by itself.
-func advanceKeepaliveTimeout(txn *transaction) bool {
-	txn.idleDuration += tickInterval
-	return txn.idleDuration >= protocol.KeepaliveTimeout
-}
-
-func (m *Manager) isInherited(txn *transaction) bool {
-	term, _ := protocol.SplitTransactionID(txn.prepare.TransactionId)
-	return term < m.config.Proposer.GetTerm()
-}
-
-// startPoll polls, in the background, the votes of the idle transactions that isSelected accepts.
-func (m *Manager) startPoll(ctx context.Context, isSelected func(*transaction) bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	var selected []*transaction
-	for _, txn := range m.transactions {
-		if txn.activeStepCount.Load() == 0 && len(txn.waitingCommits) == 0 && isSelected(txn) {
-			txn.activeStepCount.Add(1)
-			selected = append(selected, txn)
-		}
-	}
-	if len(selected) > 0 {
-		m.goroutines.Go(func() { m.decideByPoll(ctx, selected) })
-	}
-}
-
-// decideByPoll commits the transactions that have all of their votes. It aborts the others if their keepalives have
-// stopped, and otherwise leaves them to the client that is still staging.
-func (m *Manager) decideByPoll(ctx context.Context, transactions []*transaction) {
-	votes := m.collectVotes(ctx, transactions)
-	commitCount, abortCount := 0, 0
-	for _, txn := range transactions {
-		id := txn.prepare.TransactionId
-		if len(votes[id]) == len(txn.prepare.VolumeIds) {
-			m.Commit(&protocol.Commit{TransactionId: id, Votes: votes[id], Request: txn.prepare.Write.Request}, ignoreOutcome)
-			commitCount++
-		} else if m.isAbandoned(txn) {
-			m.Abort(&protocol.Abort{TransactionId: id}, ignoreOutcome)
-			abortCount++
-		}
-		txn.activeStepCount.Add(-1)
-	}
-	m.config.Logger.Info("polled the votes of in-doubt transactions",
-		"transaction_count", len(transactions), "commit_count", commitCount, "abort_count", abortCount)
-}
-
-func (m *Manager) isAbandoned(txn *transaction) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return txn.idleDuration >= protocol.KeepaliveTimeout && len(txn.waitingCommits) == 0
 }
 
 // collectVotes asks each volume once, and returns every transaction's yes votes in the order of its volumes.

@@ -120,6 +120,7 @@ func (m *Manager) enqueuePosition(entry *position) {
 		return
 	}
 	queue.positions = append(queue.positions, entry)
+	m.watchQueue(queue)
 	entry.grantTime = time.Now()
 	if entry.hasMutation() {
 		// Its predecessors did not cause the time for which it was deferred.
