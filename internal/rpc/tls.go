@@ -22,6 +22,7 @@ const certificateName = "zalstore"
 
 type tlsNetwork struct {
 	config *tls.Config
+	dialer *dialer
 }
 
 // NewTLSNetwork returns a TCP network with mutual TLS 1.3. Every holder of secret derives the same self-signed
@@ -51,7 +52,7 @@ func NewTLSNetwork(secret Secret) (Network, error) {
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(certificate)
-	return &tlsNetwork{config: &tls.Config{
+	return &tlsNetwork{dialer: newDialer(), config: &tls.Config{
 		Certificates: []tls.Certificate{{
 			Certificate: [][]byte{encoded}, PrivateKey: privateKey, Leaf: certificate,
 		}},
@@ -74,7 +75,7 @@ func (n *tlsNetwork) Listen(address string) (net.Listener, error) {
 }
 
 func (n *tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := n.dialer.dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
