@@ -51,6 +51,11 @@ func TestStoppingGatewayServesUntilLoadBalancerNotices(t *testing.T) {
 	gateway.SendSignal(syscall.SIGTERM)
 	cluster.WaitForMetric("zalstore_node_ready", 0, gateway)
 
+	response, err := http.Get(cluster.Manifest.S3.Endpoints[0])
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.True(t, response.Close, "a stopping gateway must send Connection: close")
+
 	cluster.StartLoad().StopAndVerify()
 	status, _ := fetchMonitoringPath(t, gateway, "/readyz", "")
 	require.Equal(t, http.StatusServiceUnavailable, status)

@@ -49,6 +49,8 @@ type Config struct {
 	Registerer  prometheus.Registerer
 	// SetReady is told whether the gateway accepts connections and can read the cluster's metadata.
 	SetReady func(bool)
+	// IsDraining reports whether the context of Run is about to end. Connections are then not kept alive.
+	IsDraining func() bool
 }
 
 func (c *Config) setDefaults() {
@@ -83,6 +85,7 @@ func Run(ctx context.Context, config Config) error {
 		ShutdownTimeout: protocol.GatewayShutdownTimeout,
 		MaxHeaderBytes:  maxRequestHeaderBytes,
 		Logger:          config.Logger,
+		IsDraining:      config.IsDraining,
 	}
 
 	var background sync.WaitGroup

@@ -80,6 +80,11 @@ func (s *Server) DelayShutdown(ctx context.Context, delay time.Duration) context
 	return delayedContext
 }
 
+// IsStopping reports whether the delay of DelayShutdown has begun.
+func (s *Server) IsStopping() bool {
+	return s.isStopping.Load()
+}
+
 func (s *Server) acceptsRequests() bool {
 	return s.isReady.Load() && !s.isStopping.Load()
 }

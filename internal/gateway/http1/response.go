@@ -93,7 +93,8 @@ func (r *response) sendHeader(mayHaveContent bool) {
 	}
 	r.WriteHeader(http.StatusOK)
 	r.isReusable = r.body.endReading() && !r.request.Close && r.request.ProtoMinor > 0 &&
-		!r.connection.isStopping.Load() && !httpguts.HeaderValuesContainsToken(r.header["Connection"], "close")
+		!r.connection.isStopping.Load() && r.connection.server.allowsKeepAlive() &&
+		!httpguts.HeaderValuesContainsToken(r.header["Connection"], "close")
 	if !r.isReusable {
 		r.header.Set("Connection", "close")
 	}

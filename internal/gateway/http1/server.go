@@ -17,7 +17,7 @@ import (
 
 const acceptRetryDelay = 100 * time.Millisecond
 
-// Server is the configuration of Serve. All fields are required.
+// Server is the configuration of Serve. All fields but IsDraining are required.
 type Server struct {
 	Handler http.Handler
 	// IdleTimeout bounds the wait for the first byte of a request, and HeaderTimeout the rest of its header.
@@ -29,6 +29,13 @@ type Server struct {
 	ShutdownTimeout time.Duration
 	MaxHeaderBytes  int64
 	Logger          *slog.Logger
+	// IsDraining reports whether a shutdown is imminent. Each response then announces the close of its connection, so
+	// that no client sends a request on a connection that the shutdown is closing.
+	IsDraining func() bool
+}
+
+func (s *Server) allowsKeepAlive() bool {
+	return s.IsDraining == nil || !s.IsDraining()
 }
 
 // Serve accepts connections until ctx ends. It then closes listener and the idle connections, and returns when the
