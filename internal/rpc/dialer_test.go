@@ -179,7 +179,7 @@ func TestCallReportsAFailureOfDNS(t *testing.T) {
 	runDialerTest(t, func(t *testing.T, f *dialerFixture) {
 		f.answer.Store(&fakeAnswer{delay: time.Hour})
 		connection := &clientConnection{address: "node:1", writer: newFrameWriter(&callCounter{})}
-		connection.run(t.Context(), &tlsNetwork{dialer: &f.dialer}, time.Now())
+		connection.run(t.Context(), &tlsNetwork{handshakes: handshakePool{dial: f.dialer.dial}}, time.Now())
 		require.ErrorIs(t, connection.failure.Load().err, ErrNotSent)
 		require.ErrorContains(t, connection.failure.Load().err, `DNS has not resolved "node" after 3s`)
 	})

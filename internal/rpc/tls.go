@@ -21,8 +21,8 @@ import (
 const certificateName = "zalstore"
 
 type tlsNetwork struct {
-	config *tls.Config
-	dialer *dialer
+	config     *tls.Config
+	handshakes handshakePool
 }
 
 // NewTLSNetwork returns a TCP network with mutual TLS 1.3. Every holder of secret derives the same self-signed
@@ -52,7 +52,7 @@ func NewTLSNetwork(secret Secret) (Network, error) {
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(certificate)
-	return &tlsNetwork{dialer: newDialer(), config: &tls.Config{
+	network := &tlsNetwork{config: &tls.Config{
 		Certificates: []tls.Certificate{{
 			Certificate: [][]byte{encoded}, PrivateKey: privateKey, Leaf: certificate,
 		}},
@@ -63,7 +63,17 @@ func NewTLSNetwork(secret Secret) (Network, error) {
 		MinVersion:                  tls.VersionTLS13,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}}, nil
+	}}
+	dialer := newDialer()
+	dialSocket := func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := dialer.dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return tcp.NewConn(connection), nil
+	}
+	network.handshakes = handshakePool{dial: dialSocket, runHandshake: network.runHandshake}
+	return network, nil
 }
 
 func (n *tlsNetwork) Listen(address string) (net.Listener, error) {
@@ -75,11 +85,11 @@ func (n *tlsNetwork) Listen(address string) (net.Listener, error) {
 }
 
 func (n *tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := n.dialer.dial(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	socket := &bufferedSocket{Conn: tcp.NewConn(connection)}
+	return n.handshakes.connect(ctx, address)
+}
+
+func (n *tlsNetwork) runHandshake(ctx context.Context, connection net.Conn) (net.Conn, error) {
+	socket := &bufferedSocket{Conn: connection}
 	session := tls.Client(socket, n.config)
 	if err := session.HandshakeContext(ctx); err != nil {
 		_ = connection.Close()
