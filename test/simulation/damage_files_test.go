@@ -86,6 +86,10 @@ func readWrittenBytes(fs *disktest.FS, name string) (content []byte, size int64,
 // drawOffset favours the end of the written bytes, where damage resembles a torn write.
 func (f damagedFile) drawOffset() (int64, error) {
 	content, _, err := readWrittenBytes(f.fs, f.name)
+	if len(content) > 0 && strings.HasSuffix(f.name, ".log") && f.random.drawBool(0.9) {
+		// A Raft log segment ends with padding and a sentinel byte.
+		content = bytes.TrimRight(content[:len(content)-1], "\x00")
+	}
 	length := max(len(content), 1)
 	return int64(drawElement(f.random, f.random.IntN(length), length-drawLogUniform(f.random, 1, length))), err
 }
