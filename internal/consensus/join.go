@@ -60,6 +60,7 @@ func (n *Node) join(ctx context.Context) error {
 		return err
 	}
 	logLimiter := rate.Sometimes{Interval: joinLogInterval}
+	defer n.joinError.Store(nil)
 	for {
 		err := j.attemptJoin(ctx)
 		if err == nil {
@@ -73,6 +74,7 @@ func (n *Node) join(ctx context.Context) error {
 		if j.reportError != nil {
 			err = fmt.Errorf("%w (%w)", err, j.reportError)
 		}
+		n.joinError.Store(&err)
 		logLimiter.Do(func() { n.config.Logger.Info("waiting to join the Raft group", "reason", err) })
 	}
 }

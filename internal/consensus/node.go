@@ -37,6 +37,8 @@ type Node struct {
 	// hasJoined is set once the node has completed R16, and stays set while it catches up again.
 	hasJoined atomic.Bool
 	waiver    atomic.Pointer[waiver]
+	// joinError is why the last attempt to join failed, or nil while the node is not joining.
+	joinError atomic.Pointer[error]
 
 	membership atomic.Pointer[membership]
 	lastSender atomic.Pointer[string]

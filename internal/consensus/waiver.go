@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
@@ -79,8 +80,12 @@ func (n *Node) handleWaive(_ context.Context, request *consensuspb.Waiver) (*con
 func (n *Node) handleDiagnose(ctx context.Context, _ *consensuspb.Empty) (*consensuspb.Diagnosis, error) {
 	active := n.membership.Load().configurations
 	outcome := n.witnesses.Read(ctx, active, 0)
-	return &consensuspb.Diagnosis{
+	diagnosis := &consensuspb.Diagnosis{
 		Report: n.newReport(), Configurations: active, MissingWitnesses: outcome.Missing,
 		HasWitnessMajority: outcome.HasMajority, IsSuperseded: n.witnesses.IsSuperseded(), WasEmpty: n.wasEmptyAtStart,
-	}, nil
+	}
+	if err := n.joinError.Load(); err != nil {
+		diagnosis.JoinError = strings.ToValidUTF8((*err).Error(), "?")
+	}
+	return diagnosis, nil
 }

@@ -51,21 +51,37 @@ func (c *Client) GetLeaderStatus(ctx context.Context) (*protocol.ClusterStatus, 
 	if err == nil || ctx.Err() != nil || errors.Is(err, rpc.ErrWrongSecret) {
 		return status, err
 	}
-	lines := []string{"no leader answered; a majority of the coordinators must be running and connected"}
+	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "%s", c.describeOutage(ctx))
+}
+
+// describeOutage returns the reason why no leader answers, followed by a line for each configured coordinator.
+func (c *Client) describeOutage(ctx context.Context) string {
 	_, probeErrs := c.probeCoordinators(ctx, c.coordinators, 0)
 	var downAddresses []string
 	for index, address := range c.coordinators {
-		if probeErrs[index] == nil {
-			lines = append(lines, address+" is running")
-		} else {
-			lines = append(lines, fmt.Sprintf("%s is down: %v", address, errors.Unwrap(probeErrs[index])))
+		if probeErrs[index] != nil {
 			downAddresses = append(downAddresses, address)
 		}
 	}
-	if reason := c.diagnoseOutage(ctx, downAddresses).describeLostWitnesses(); reason != "" {
+	outage := c.diagnoseOutage(ctx, downAddresses)
+	lines := []string{"no leader answered; a majority of the coordinators must be running and connected"}
+	for index, address := range c.coordinators {
+		switch joinError := outage.diagnoses[address].GetJoinError(); {
+		case probeErrs[index] != nil:
+			lines = append(lines, fmt.Sprintf("%s is down: %v", address, errors.Unwrap(probeErrs[index])))
+		case joinError != "":
+			lines = append(lines, address+" is running, but cannot join: "+joinError)
+			if len(downAddresses) == 0 {
+				lines[0] = "no leader answered, although every coordinator is running"
+			}
+		default:
+			lines = append(lines, address+" is running")
+		}
+	}
+	if reason := outage.describeLostWitnesses(); reason != "" {
 		lines[0] = "no leader answered: " + reason
 	}
-	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "%s", strings.Join(lines, "\n  "))
+	return strings.Join(lines, "\n  ")
 }
 
 // CheckWritable returns nil if the cluster accepts puts on at least volumeCount volumes and has witnesses, without

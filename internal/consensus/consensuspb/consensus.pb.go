@@ -730,7 +730,9 @@ type Diagnosis struct {
 	HasWitnessMajority bool       `protobuf:"varint,4,opt,name=has_witness_majority,json=hasWitnessMajority,proto3" json:"has_witness_majority,omitempty"`
 	IsSuperseded       bool       `protobuf:"varint,5,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	// The member started without a log.
-	WasEmpty      bool `protobuf:"varint,6,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
+	WasEmpty bool `protobuf:"varint,6,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
+	// Why the member's last attempt to join failed (R16), or "" while it takes part in Raft.
+	JoinError     string `protobuf:"bytes,7,opt,name=join_error,json=joinError,proto3" json:"join_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +807,13 @@ func (x *Diagnosis) GetWasEmpty() bool {
 		return x.WasEmpty
 	}
 	return false
+}
+
+func (x *Diagnosis) GetJoinError() string {
+	if x != nil {
+		return x.JoinError
+	}
+	return ""
 }
 
 // Waiver holds an operator's assertions (R17). It always asserts that no restored cluster has replaced this one.
@@ -1667,14 +1676,16 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	" \x01(\x06R\astartId\x12\x1d\n" +
 	"\n" +
 	"has_joined\x18\v \x01(\bR\thasJoined\x12(\n" +
-	"\x10is_disk_asserted\x18\f \x01(\bR\x0eisDiskAsserted\"\xd1\x02\n" +
+	"\x10is_disk_asserted\x18\f \x01(\bR\x0eisDiskAsserted\"\xf0\x02\n" +
 	"\tDiagnosis\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.zalstore.consensus.v1.ReportR\x06report\x12L\n" +
 	"\x0econfigurations\x18\x02 \x03(\v2$.zalstore.consensus.v1.ConfigurationR\x0econfigurations\x12K\n" +
 	"\x11missing_witnesses\x18\x03 \x03(\v2\x1e.zalstore.consensus.v1.WitnessR\x10missingWitnesses\x120\n" +
 	"\x14has_witness_majority\x18\x04 \x01(\bR\x12hasWitnessMajority\x12#\n" +
 	"\ris_superseded\x18\x05 \x01(\bR\fisSuperseded\x12\x1b\n" +
-	"\twas_empty\x18\x06 \x01(\bR\bwasEmpty\"i\n" +
+	"\twas_empty\x18\x06 \x01(\bR\bwasEmpty\x12\x1d\n" +
+	"\n" +
+	"join_error\x18\a \x01(\tR\tjoinError\"i\n" +
 	"\x06Waiver\x12\x19\n" +
 	"\bstart_id\x18\x01 \x01(\x06R\astartId\x12\x1c\n" +
 	"\tabandoned\x18\x02 \x03(\tR\tabandoned\x12&\n" +

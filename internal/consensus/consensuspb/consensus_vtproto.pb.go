@@ -255,6 +255,7 @@ func (m *Diagnosis) CloneVT() *Diagnosis {
 	r.HasWitnessMajority = m.HasWitnessMajority
 	r.IsSuperseded = m.IsSuperseded
 	r.WasEmpty = m.WasEmpty
+	r.JoinError = m.JoinError
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -906,6 +907,9 @@ func (this *Diagnosis) EqualVT(that *Diagnosis) bool {
 		return false
 	}
 	if this.WasEmpty != that.WasEmpty {
+		return false
+	}
+	if this.JoinError != that.JoinError {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1905,6 +1909,13 @@ func (m *Diagnosis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.JoinError) > 0 {
+		i -= len(m.JoinError)
+		copy(dAtA[i:], m.JoinError)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.JoinError)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.WasEmpty {
 		i--
@@ -2947,6 +2958,10 @@ func (m *Diagnosis) SizeVT() (n int) {
 	}
 	if m.WasEmpty {
 		n += 2
+	}
+	l = len(m.JoinError)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4812,6 +4827,38 @@ func (m *Diagnosis) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasEmpty = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinError", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.JoinError = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
