@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -38,10 +39,15 @@ func TestDrainAndRemoveVolumeUnderLoad(t *testing.T) {
 	var volume operator.VolumeReport
 	cluster.RunJSON(&volume, "volume", "drain", "volume-1")
 	require.Equal(t, operator.StateDrained, volume.State)
-	requireFailure(t, cluster.Run("volume", "remove", "volume-1"), exitFailure, "nothing was changed")
+	preview := cluster.Run("volume", "remove", "volume-1")
+	requireFailure(t, preview, exitFailure, "nothing was changed")
+	require.Regexp(t, `removes the drained volume volume-1 (?s:.*) erases the .+ still on its disk`, preview.Stderr)
 	require.Len(t, getReport(cluster).Volumes, 4)
 	cluster.MustRun("volume", "remove", volume.Address, "--yes")
-	cluster.Volumes[0].WipeData()
+	cluster.Volumes[0].WaitForExit()
+	segments, err := filepath.Glob(filepath.Join(cluster.Volumes[0].DataDirectory, "chunks", "*.segment"))
+	require.NoError(t, err)
+	require.Empty(t, segments)
 	require.NotContains(t, cluster.MustRun("volume", "list"), "volume-1")
 
 	requireFailure(t, cluster.Run("volume", "drain", "volume-2", "--detach"), exitFailure, "3")
@@ -150,6 +156,7 @@ func TestDrainAndRemoveDeadVolumeUnderLoad(t *testing.T) {
 
 	cluster.Volumes[0].WipeData()
 	cluster.MustRun("volume", "drain", "volume-1")
+	requireFailure(t, cluster.Run("volume", "remove", "volume-1"), exitFailure, "its disk keeps its content")
 	cluster.MustRun("volume", "remove", "volume-1", "--yes")
 	waitUntilHealthy(cluster)
 

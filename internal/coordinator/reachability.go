@@ -17,7 +17,8 @@ func (l *leadership) probeVolumes(ctx context.Context) {
 	async.RunPeriodically(ctx, volumeProbeInterval, func() {
 		addresses := map[protocol.VolumeID]string{}
 		for _, volume := range l.liveness.GetSnapshot().Volumes {
-			if volume.IsServing {
+			// A volume that is ahead refuses the probe, and has its own metric.
+			if volume.IsServing && !volume.IsAhead() {
 				addresses[volume.VolumeId] = volume.Address
 			}
 		}

@@ -56,9 +56,10 @@ func findMissingMount(volumes []*protocol.Volume, request *protocol.RegisterVolu
 		previous, current := volume.Location.GetPathInFileSystem(), request.Location.PathInFileSystem
 		if previous != current && strings.HasSuffix(current, strings.TrimSuffix(previous, "/")) {
 			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
-				"the disk of volume %d is not mounted: %q at %q is empty and is %q of its file system, expected %q; "+
+				"the disk of volume %d at %q is not mounted: %q is empty and on another file system than at the last "+
+					"start (its path from the file system's root is %q, expected %q); "+
 					"mount a disk there, or choose another data directory",
-				volume.VolumeId, request.Location.Path, request.Address, current, previous)
+				volume.VolumeId, request.Address, request.Location.Path, current, previous)
 		}
 	}
 	return nil

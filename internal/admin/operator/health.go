@@ -33,6 +33,8 @@ const (
 	StateMaintenance State = "maintenance"
 	// StateUnreachable is a volume that sends heartbeats but does not answer at its address.
 	StateUnreachable State = "unreachable"
+	// StateAhead is a live volume that has seen changes that the metadata lacks (R20).
+	StateAhead State = "ahead"
 )
 
 func getCoordinatorState(status *protocol.CoordinatorStatus, activity *protocol.Activity) State {
@@ -63,6 +65,8 @@ func getVolumeState(status *protocol.VolumeStatus) State {
 		return StateDown
 	case status.Volume.NeedsAudit:
 		return StateAuditing
+	case status.IsAhead:
+		return StateAhead
 	case isDraining:
 		return StateDraining
 	case !status.IsWritable:

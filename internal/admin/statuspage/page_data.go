@@ -28,7 +28,8 @@ var templateFunctions = template.FuncMap{
 // volumeStates is ordered by rising severity.
 var volumeStates = []operator.State{
 	operator.StateWritable, operator.StateDrained, operator.StateDraining, operator.StateReadOnly,
-	operator.StateAuditing, operator.StateUnreachable, operator.StateMaintenance, operator.StateDown, operator.StateLost,
+	operator.StateAuditing, operator.StateAhead, operator.StateUnreachable, operator.StateMaintenance,
+	operator.StateDown, operator.StateLost,
 }
 
 // pageData is the input of page.html. Either Err or Report is nil.
