@@ -32,7 +32,7 @@ func newHandler(config *Config) *handler {
 		client:          config.Client,
 		region:          config.Region,
 		hostSuffix:      "." + normalizeHost(config.Domain),
-		accessKeys:      newAccessKeyCache(config.Client.ListAccessKeys),
+		accessKeys:      newAccessKeyCache(config.Client.NewAccessKeyMirror().List),
 		corsCache:       newCORSCache(),
 		seenBuckets:     newSeenBuckets(),
 		metrics:         newMetrics(config.Registerer),

@@ -19,12 +19,16 @@ type batch struct {
 	rowCache    *rowCache
 	// ended is closed by commit, even if it fails.
 	ended chan struct{}
+	// accessKeyIndex is invalidated by commit if writesAccessKeys is set.
+	accessKeyIndex   *accessKeyIndexCache
+	writesAccessKeys bool
 }
 
 // newBatch returns a batch whose first read waits for the commit of previous, which may be nil.
 func newBatch(d *database, previous *batch) *batch {
 	writes := d.pebble.NewIndexedBatch()
 	b := &batch{reader: reader{source: writes}, writes: writes, rowCache: d.rowCache, ended: make(chan struct{})}
+	b.accessKeyIndex = &d.accessKeyIndex
 	if previous != nil {
 		b.source = delayedSource{Reader: writes, ready: previous.ended}
 	}
@@ -44,7 +48,8 @@ func (s delayedSource) NewIter(options *pebble.IterOptions) (*pebble.Iterator, e
 }
 
 // finishWrite makes the next read reset the iterator, which otherwise does not see later writes.
-func (b *batch) finishWrite(err error) {
+func (b *batch) finishWrite(key []byte, err error) {
+	b.writesAccessKeys = b.writesAccessKeys || key[0] == schema.TableAccessKey
 	b.isUnbounded, b.overwritten.isUnbounded = false, false
 	b.RecordError(err)
 }
@@ -65,17 +70,17 @@ func (b *batch) GetOverwritten(key []byte) []byte {
 }
 
 func (b *batch) Set(key, value []byte) {
-	b.finishWrite(b.writes.Set(key, value, nil))
+	b.finishWrite(key, b.writes.Set(key, value, nil))
 }
 
 // Delete does not use SingleDelete, because Pebble panics on a read error while a compaction elides one.
 func (b *batch) Delete(key []byte) {
-	b.finishWrite(b.writes.Delete(key, nil))
+	b.finishWrite(key, b.writes.Delete(key, nil))
 }
 
 // DeletePrefix is for rare events: every range tombstone slows all iterators until its memtable is flushed.
 func (b *batch) DeletePrefix(prefix []byte) {
-	b.finishWrite(b.writes.DeleteRange(prefix, schema.MakePrefixEnd(prefix), nil))
+	b.finishWrite(prefix, b.writes.DeleteRange(prefix, schema.MakePrefixEnd(prefix), nil))
 }
 
 // commit makes the writes visible atomically and returns their size, unless an operation has failed or storeError, the
@@ -86,6 +91,9 @@ func (b *batch) commit(storeError error) (byteCount int, err error) {
 	b.RecordError(b.overwritten.close())
 	if err := cmp.Or(storeError, classifyDamage(b.close())); err != nil {
 		return 0, err
+	}
+	if b.writesAccessKeys {
+		defer b.accessKeyIndex.invalidate()
 	}
 	byteCount = b.writes.Len()
 	return byteCount, b.writes.Commit(pebble.NoSync)

@@ -42,6 +42,8 @@ type database struct {
 	summary    *summary
 	rowCache   *rowCache
 
+	accessKeyIndex accessKeyIndexCache
+
 	// machine and lastBatch belong to the caller of StartApply.
 	machine   *state.Machine
 	lastBatch *batch

@@ -26,6 +26,9 @@ func (s *Store) Query(query *protocol.Query) (*protocol.QueryResult, error) {
 		case *protocol.Query_ListParts:
 			return r.queryParts(operation.ListParts)
 		case *protocol.Query_ListAccessKeys:
+			if operation.ListAccessKeys.GetPrefersIndex() {
+				return d.accessKeyIndex.query(r, operation.ListAccessKeys.KnownIndexDigest), nil
+			}
 			return r.queryAccessKeys(operation.ListAccessKeys), nil
 		default:
 			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "query has no known operation")

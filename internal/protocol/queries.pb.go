@@ -390,12 +390,13 @@ type QueryResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Buckets []*Bucket              `protobuf:"bytes,1,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	// Without headers.
-	Objects        []*Object    `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`
-	CommonPrefixes []string     `protobuf:"bytes,3,rep,name=common_prefixes,json=commonPrefixes,proto3" json:"common_prefixes,omitempty"`
-	Uploads        []*Upload    `protobuf:"bytes,4,rep,name=uploads,proto3" json:"uploads,omitempty"`
-	Parts          []*Part      `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
-	AccessKeys     []*AccessKey `protobuf:"bytes,6,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
-	IsTruncated    bool         `protobuf:"varint,7,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	Objects        []*Object       `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`
+	CommonPrefixes []string        `protobuf:"bytes,3,rep,name=common_prefixes,json=commonPrefixes,proto3" json:"common_prefixes,omitempty"`
+	Uploads        []*Upload       `protobuf:"bytes,4,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	Parts          []*Part         `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	AccessKeys     []*AccessKey    `protobuf:"bytes,6,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
+	IsTruncated    bool            `protobuf:"varint,7,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	AccessKeyIndex *AccessKeyIndex `protobuf:"bytes,8,opt,name=access_key_index,json=accessKeyIndex,proto3" json:"access_key_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -477,6 +478,13 @@ func (x *QueryResult) GetIsTruncated() bool {
 		return x.IsTruncated
 	}
 	return false
+}
+
+func (x *QueryResult) GetAccessKeyIndex() *AccessKeyIndex {
+	if x != nil {
+		return x.AccessKeyIndex
+	}
+	return nil
 }
 
 type GetBucket struct {
@@ -826,10 +834,14 @@ func (x *ListParts) GetIncludeCompleted() bool {
 
 // ListAccessKeys lists access keys by ID.
 type ListAccessKeys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Page          *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Page  *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// Requests access_key_index instead of the keys. The first release ignores it and returns the page.
+	PrefersIndex bool `protobuf:"varint,2,opt,name=prefers_index,json=prefersIndex,proto3" json:"prefers_index,omitempty"`
+	// If this is the digest of the index, its entries are omitted.
+	KnownIndexDigest []byte `protobuf:"bytes,3,opt,name=known_index_digest,json=knownIndexDigest,proto3" json:"known_index_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListAccessKeys) Reset() {
@@ -869,6 +881,128 @@ func (x *ListAccessKeys) GetPage() *Page {
 	return nil
 }
 
+func (x *ListAccessKeys) GetPrefersIndex() bool {
+	if x != nil {
+		return x.PrefersIndex
+	}
+	return false
+}
+
+func (x *ListAccessKeys) GetKnownIndexDigest() []byte {
+	if x != nil {
+		return x.KnownIndexDigest
+	}
+	return nil
+}
+
+// AccessKeyIndex identifies the content of all access keys, so that a reader downloads only those that it lacks.
+type AccessKeyIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Depends only on the entries.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// In the order of their IDs.
+	Entries       []*AccessKeyDigest `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessKeyIndex) Reset() {
+	*x = AccessKeyIndex{}
+	mi := &file_internal_protocol_queries_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessKeyIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessKeyIndex) ProtoMessage() {}
+
+func (x *AccessKeyIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_queries_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessKeyIndex.ProtoReflect.Descriptor instead.
+func (*AccessKeyIndex) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AccessKeyIndex) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *AccessKeyIndex) GetEntries() []*AccessKeyDigest {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type AccessKeyDigest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Of the encoded AccessKey.
+	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessKeyDigest) Reset() {
+	*x = AccessKeyDigest{}
+	mi := &file_internal_protocol_queries_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessKeyDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessKeyDigest) ProtoMessage() {}
+
+func (x *AccessKeyDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_queries_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessKeyDigest.ProtoReflect.Descriptor instead.
+func (*AccessKeyDigest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AccessKeyDigest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AccessKeyDigest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // ListInventoryRequest lists the finished parts of the open multipart uploads of the keys with prefix, and then their
 // objects. In that order, an upload that completes during the listing is not missed. An absent bucket has no entries.
 type ListInventoryRequest struct {
@@ -885,7 +1019,7 @@ type ListInventoryRequest struct {
 
 func (x *ListInventoryRequest) Reset() {
 	*x = ListInventoryRequest{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[11]
+	mi := &file_internal_protocol_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1031,7 @@ func (x *ListInventoryRequest) String() string {
 func (*ListInventoryRequest) ProtoMessage() {}
 
 func (x *ListInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[11]
+	mi := &file_internal_protocol_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1044,7 @@ func (x *ListInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInventoryRequest.ProtoReflect.Descriptor instead.
 func (*ListInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListInventoryRequest) GetBucket() string {
@@ -953,7 +1087,7 @@ type GetInventoryRequest struct {
 
 func (x *GetInventoryRequest) Reset() {
 	*x = GetInventoryRequest{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[12]
+	mi := &file_internal_protocol_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1099,7 @@ func (x *GetInventoryRequest) String() string {
 func (*GetInventoryRequest) ProtoMessage() {}
 
 func (x *GetInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[12]
+	mi := &file_internal_protocol_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1112,7 @@ func (x *GetInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInventoryRequest.ProtoReflect.Descriptor instead.
 func (*GetInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetInventoryRequest) GetOwners() []*Owner {
@@ -1006,7 +1140,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[13]
+	mi := &file_internal_protocol_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1152,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[13]
+	mi := &file_internal_protocol_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1165,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Inventory) GetEntries() []*InventoryEntry {
@@ -1065,7 +1199,7 @@ type InventoryEntry struct {
 
 func (x *InventoryEntry) Reset() {
 	*x = InventoryEntry{}
-	mi := &file_internal_protocol_queries_proto_msgTypes[14]
+	mi := &file_internal_protocol_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1211,7 @@ func (x *InventoryEntry) String() string {
 func (*InventoryEntry) ProtoMessage() {}
 
 func (x *InventoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_queries_proto_msgTypes[14]
+	mi := &file_internal_protocol_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1224,7 @@ func (x *InventoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryEntry.ProtoReflect.Descriptor instead.
 func (*InventoryEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InventoryEntry) GetOwner() *Owner {
@@ -1163,7 +1297,7 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"list_parts\x18\x05 \x01(\v2\x16.zalstore.v1.ListPartsH\x00R\tlistParts\x12G\n" +
 	"\x10list_access_keys\x18\x06 \x01(\v2\x1b.zalstore.v1.ListAccessKeysH\x00R\x0elistAccessKeys\x12+\n" +
 	"\x11supported_version\x18\x0f \x01(\rR\x10supportedVersionB\v\n" +
-	"\toperation\"\xc8\x02\n" +
+	"\toperation\"\x8f\x03\n" +
 	"\vQueryResult\x12-\n" +
 	"\abuckets\x18\x01 \x03(\v2\x13.zalstore.v1.BucketR\abuckets\x12-\n" +
 	"\aobjects\x18\x02 \x03(\v2\x13.zalstore.v1.ObjectR\aobjects\x12'\n" +
@@ -1172,7 +1306,8 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x05parts\x18\x05 \x03(\v2\x11.zalstore.v1.PartR\x05parts\x127\n" +
 	"\vaccess_keys\x18\x06 \x03(\v2\x16.zalstore.v1.AccessKeyR\n" +
 	"accessKeys\x12!\n" +
-	"\fis_truncated\x18\a \x01(\bR\visTruncated\"#\n" +
+	"\fis_truncated\x18\a \x01(\bR\visTruncated\x12E\n" +
+	"\x10access_key_index\x18\b \x01(\v2\x1b.zalstore.v1.AccessKeyIndexR\x0eaccessKeyIndex\"#\n" +
 	"\tGetBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"'\n" +
 	"\x04Page\x12\x1f\n" +
@@ -1195,9 +1330,17 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x06upload\x18\x01 \x01(\v2\x1c.zalstore.v1.UploadReferenceR\x06upload\x12,\n" +
 	"\x12start_after_number\x18\x02 \x01(\rR\x10startAfterNumber\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
-	"\x11include_completed\x18\x04 \x01(\bR\x10includeCompleted\"7\n" +
+	"\x11include_completed\x18\x04 \x01(\bR\x10includeCompleted\"\x8a\x01\n" +
 	"\x0eListAccessKeys\x12%\n" +
-	"\x04page\x18\x01 \x01(\v2\x11.zalstore.v1.PageR\x04page\"\xa3\x01\n" +
+	"\x04page\x18\x01 \x01(\v2\x11.zalstore.v1.PageR\x04page\x12#\n" +
+	"\rprefers_index\x18\x02 \x01(\bR\fprefersIndex\x12,\n" +
+	"\x12known_index_digest\x18\x03 \x01(\fR\x10knownIndexDigest\"`\n" +
+	"\x0eAccessKeyIndex\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
+	"\aentries\x18\x02 \x03(\v2\x1c.zalstore.v1.AccessKeyDigestR\aentries\"9\n" +
+	"\x0fAccessKeyDigest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xa3\x01\n" +
 	"\x14ListInventoryRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x123\n" +
@@ -1230,7 +1373,7 @@ func file_internal_protocol_queries_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_queries_proto_rawDescData
 }
 
-var file_internal_protocol_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_protocol_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_queries_proto_goTypes = []any{
 	(*LookupRequest)(nil),        // 0: zalstore.v1.LookupRequest
 	(*LookupResponse)(nil),       // 1: zalstore.v1.LookupResponse
@@ -1243,52 +1386,56 @@ var file_internal_protocol_queries_proto_goTypes = []any{
 	(*ListUploads)(nil),          // 8: zalstore.v1.ListUploads
 	(*ListParts)(nil),            // 9: zalstore.v1.ListParts
 	(*ListAccessKeys)(nil),       // 10: zalstore.v1.ListAccessKeys
-	(*ListInventoryRequest)(nil), // 11: zalstore.v1.ListInventoryRequest
-	(*GetInventoryRequest)(nil),  // 12: zalstore.v1.GetInventoryRequest
-	(*Inventory)(nil),            // 13: zalstore.v1.Inventory
-	(*InventoryEntry)(nil),       // 14: zalstore.v1.InventoryEntry
-	(*Object)(nil),               // 15: zalstore.v1.Object
-	(*Chunk)(nil),                // 16: zalstore.v1.Chunk
-	(*Part)(nil),                 // 17: zalstore.v1.Part
-	(*Digests)(nil),              // 18: zalstore.v1.Digests
-	(*Bucket)(nil),               // 19: zalstore.v1.Bucket
-	(*Upload)(nil),               // 20: zalstore.v1.Upload
-	(*AccessKey)(nil),            // 21: zalstore.v1.AccessKey
-	(*UploadReference)(nil),      // 22: zalstore.v1.UploadReference
-	(*Owner)(nil),                // 23: zalstore.v1.Owner
+	(*AccessKeyIndex)(nil),       // 11: zalstore.v1.AccessKeyIndex
+	(*AccessKeyDigest)(nil),      // 12: zalstore.v1.AccessKeyDigest
+	(*ListInventoryRequest)(nil), // 13: zalstore.v1.ListInventoryRequest
+	(*GetInventoryRequest)(nil),  // 14: zalstore.v1.GetInventoryRequest
+	(*Inventory)(nil),            // 15: zalstore.v1.Inventory
+	(*InventoryEntry)(nil),       // 16: zalstore.v1.InventoryEntry
+	(*Object)(nil),               // 17: zalstore.v1.Object
+	(*Chunk)(nil),                // 18: zalstore.v1.Chunk
+	(*Part)(nil),                 // 19: zalstore.v1.Part
+	(*Digests)(nil),              // 20: zalstore.v1.Digests
+	(*Bucket)(nil),               // 21: zalstore.v1.Bucket
+	(*Upload)(nil),               // 22: zalstore.v1.Upload
+	(*AccessKey)(nil),            // 23: zalstore.v1.AccessKey
+	(*UploadReference)(nil),      // 24: zalstore.v1.UploadReference
+	(*Owner)(nil),                // 25: zalstore.v1.Owner
 }
 var file_internal_protocol_queries_proto_depIdxs = []int32{
-	15, // 0: zalstore.v1.LookupResponse.object:type_name -> zalstore.v1.Object
-	16, // 1: zalstore.v1.LookupResponse.chunks:type_name -> zalstore.v1.Chunk
-	17, // 2: zalstore.v1.LookupResponse.parts:type_name -> zalstore.v1.Part
-	18, // 3: zalstore.v1.LookupResponse.part_digests:type_name -> zalstore.v1.Digests
+	17, // 0: zalstore.v1.LookupResponse.object:type_name -> zalstore.v1.Object
+	18, // 1: zalstore.v1.LookupResponse.chunks:type_name -> zalstore.v1.Chunk
+	19, // 2: zalstore.v1.LookupResponse.parts:type_name -> zalstore.v1.Part
+	20, // 3: zalstore.v1.LookupResponse.part_digests:type_name -> zalstore.v1.Digests
 	4,  // 4: zalstore.v1.Query.get_bucket:type_name -> zalstore.v1.GetBucket
 	6,  // 5: zalstore.v1.Query.list_buckets:type_name -> zalstore.v1.ListBuckets
 	7,  // 6: zalstore.v1.Query.list_objects:type_name -> zalstore.v1.ListObjects
 	8,  // 7: zalstore.v1.Query.list_uploads:type_name -> zalstore.v1.ListUploads
 	9,  // 8: zalstore.v1.Query.list_parts:type_name -> zalstore.v1.ListParts
 	10, // 9: zalstore.v1.Query.list_access_keys:type_name -> zalstore.v1.ListAccessKeys
-	19, // 10: zalstore.v1.QueryResult.buckets:type_name -> zalstore.v1.Bucket
-	15, // 11: zalstore.v1.QueryResult.objects:type_name -> zalstore.v1.Object
-	20, // 12: zalstore.v1.QueryResult.uploads:type_name -> zalstore.v1.Upload
-	17, // 13: zalstore.v1.QueryResult.parts:type_name -> zalstore.v1.Part
-	21, // 14: zalstore.v1.QueryResult.access_keys:type_name -> zalstore.v1.AccessKey
-	5,  // 15: zalstore.v1.ListBuckets.page:type_name -> zalstore.v1.Page
-	7,  // 16: zalstore.v1.ListUploads.range:type_name -> zalstore.v1.ListObjects
-	22, // 17: zalstore.v1.ListParts.upload:type_name -> zalstore.v1.UploadReference
-	5,  // 18: zalstore.v1.ListAccessKeys.page:type_name -> zalstore.v1.Page
-	23, // 19: zalstore.v1.ListInventoryRequest.start_after:type_name -> zalstore.v1.Owner
-	23, // 20: zalstore.v1.GetInventoryRequest.owners:type_name -> zalstore.v1.Owner
-	14, // 21: zalstore.v1.Inventory.entries:type_name -> zalstore.v1.InventoryEntry
-	23, // 22: zalstore.v1.InventoryEntry.owner:type_name -> zalstore.v1.Owner
-	15, // 23: zalstore.v1.InventoryEntry.object:type_name -> zalstore.v1.Object
-	16, // 24: zalstore.v1.InventoryEntry.chunks:type_name -> zalstore.v1.Chunk
-	16, // 25: zalstore.v1.InventoryEntry.completion_record:type_name -> zalstore.v1.Chunk
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	21, // 10: zalstore.v1.QueryResult.buckets:type_name -> zalstore.v1.Bucket
+	17, // 11: zalstore.v1.QueryResult.objects:type_name -> zalstore.v1.Object
+	22, // 12: zalstore.v1.QueryResult.uploads:type_name -> zalstore.v1.Upload
+	19, // 13: zalstore.v1.QueryResult.parts:type_name -> zalstore.v1.Part
+	23, // 14: zalstore.v1.QueryResult.access_keys:type_name -> zalstore.v1.AccessKey
+	11, // 15: zalstore.v1.QueryResult.access_key_index:type_name -> zalstore.v1.AccessKeyIndex
+	5,  // 16: zalstore.v1.ListBuckets.page:type_name -> zalstore.v1.Page
+	7,  // 17: zalstore.v1.ListUploads.range:type_name -> zalstore.v1.ListObjects
+	24, // 18: zalstore.v1.ListParts.upload:type_name -> zalstore.v1.UploadReference
+	5,  // 19: zalstore.v1.ListAccessKeys.page:type_name -> zalstore.v1.Page
+	12, // 20: zalstore.v1.AccessKeyIndex.entries:type_name -> zalstore.v1.AccessKeyDigest
+	25, // 21: zalstore.v1.ListInventoryRequest.start_after:type_name -> zalstore.v1.Owner
+	25, // 22: zalstore.v1.GetInventoryRequest.owners:type_name -> zalstore.v1.Owner
+	16, // 23: zalstore.v1.Inventory.entries:type_name -> zalstore.v1.InventoryEntry
+	25, // 24: zalstore.v1.InventoryEntry.owner:type_name -> zalstore.v1.Owner
+	17, // 25: zalstore.v1.InventoryEntry.object:type_name -> zalstore.v1.Object
+	18, // 26: zalstore.v1.InventoryEntry.chunks:type_name -> zalstore.v1.Chunk
+	18, // 27: zalstore.v1.InventoryEntry.completion_record:type_name -> zalstore.v1.Chunk
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_queries_proto_init() }
@@ -1312,7 +1459,7 @@ func file_internal_protocol_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_queries_proto_rawDesc), len(file_internal_protocol_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// AccessKeyMirror lists the access keys repeatedly, and downloads them only when they have changed. It is not safe for
+// concurrent use.
+type AccessKeyMirror struct {
+	query func(context.Context, *protocol.Query) (*protocol.QueryResult, error)
+	// downloads is keyed by ID. It outlasts a failed List, so that the next one continues the download.
+	downloads map[string]downloadedKey
+	// keys is the last result, and indexDigest is computed from it, so it never describes other keys.
+	keys        []AccessKey
+	indexDigest []byte
+}
+
+type downloadedKey struct {
+	key    AccessKey
+	digest []byte
+}
+
+// NewAccessKeyMirror returns a mirror that has downloaded nothing yet.
+func (c *Client) NewAccessKeyMirror() *AccessKeyMirror {
+	return &AccessKeyMirror{query: c.query, downloads: map[string]downloadedKey{}}
+}
+
+// List returns what [Client.ListAccessKeys] does. Results share memory, and must not be modified.
+func (m *AccessKeyMirror) List(ctx context.Context) ([]AccessKey, error) {
+	result, err := m.queryKeys(ctx,
+		&protocol.ListAccessKeys{Page: &protocol.Page{}, PrefersIndex: true, KnownIndexDigest: m.indexDigest})
+	var ids []string
+	switch index := result.GetAccessKeyIndex(); {
+	case err != nil:
+	case index == nil:
+		ids, err = m.downloadAll(ctx, result)
+	case bytes.Equal(index.Digest, m.indexDigest):
+		return m.keys, nil
+	default:
+		ids, err = m.downloadMissing(ctx, index.Entries)
+	}
+	if err != nil {
+		return nil, exportError(err)
+	}
+	m.retainKeys(ids)
+	return m.keys, nil
+}
+
+// queryKeys adds the keys of the result to m.downloads.
+func (m *AccessKeyMirror) queryKeys(
+	ctx context.Context, request *protocol.ListAccessKeys,
+) (*protocol.QueryResult, error) {
+	result, err := m.query(ctx, &protocol.Query{Operation: &protocol.Query_ListAccessKeys{ListAccessKeys: request}})
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range result.AccessKeys {
+		encoded, err := key.MarshalVT()
+		if err != nil {
+			return nil, err
+		}
+		m.downloads[key.Id] = downloadedKey{decodeAccessKey(key), protocol.ComputeAccessKeyDigest(encoded)}
+	}
+	return result, nil
+}
+
+// downloadAll continues after page, from a coordinator that has no index, and returns the IDs of all keys.
+func (m *AccessKeyMirror) downloadAll(ctx context.Context, page *protocol.QueryResult) (ids []string, err error) {
+	for {
+		ids = append(ids, convertSlice(page.AccessKeys, (*protocol.AccessKey).GetId)...)
+		if !page.IsTruncated {
+			return ids, nil
+		}
+		page, err = m.queryKeys(ctx, &protocol.ListAccessKeys{Page: &protocol.Page{StartAfter: getLast(ids)}})
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// downloadMissing returns the IDs of entries, except for those that it finds revoked since the index was read.
+func (m *AccessKeyMirror) downloadMissing(
+	ctx context.Context, entries []*protocol.AccessKeyDigest,
+) (ids []string, err error) {
+	for _, entry := range entries {
+		if !bytes.Equal(m.downloads[entry.Id].digest, entry.Digest) {
+			delete(m.downloads, entry.Id)
+			if err := m.downloadThrough(ctx, getLast(ids), entry.Id); err != nil {
+				return nil, err
+			}
+		}
+		if _, exists := m.downloads[entry.Id]; exists {
+			ids = append(ids, entry.Id)
+		}
+	}
+	return ids, nil
+}
+
+// downloadThrough downloads the pages after startAfter, up to the one that would contain lastID.
+func (m *AccessKeyMirror) downloadThrough(ctx context.Context, startAfter, lastID string) error {
+	for startAfter < lastID {
+		page, err := m.queryKeys(ctx, &protocol.ListAccessKeys{Page: &protocol.Page{StartAfter: startAfter}})
+		if err != nil || !page.IsTruncated {
+			return err
+		}
+		startAfter = getLast(page.AccessKeys).GetId()
+	}
+	return nil
+}
+
+// retainKeys makes the downloads with ids, which are sorted, the result, and forgets the others.
+func (m *AccessKeyMirror) retainKeys(ids []string) {
+	maps.DeleteFunc(m.downloads, func(id string, _ downloadedKey) bool {
+		_, isRetained := slices.BinarySearch(ids, id)
+		return !isRetained
+	})
+	m.keys = convertSlice(ids, func(id string) AccessKey { return m.downloads[id].key })
+	digests := convertSlice(ids, func(id string) []byte { return m.downloads[id].digest })
+	m.indexDigest = protocol.ComputeAccessKeyDigest(slices.Concat(digests...))
+}
