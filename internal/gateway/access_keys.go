@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/client"
@@ -28,6 +29,7 @@ const (
 type accessKey struct {
 	client.AccessKey
 	sigv4Secret *sigv4.Secret
+	share       *keyShare
 }
 
 func (k *accessKey) hasAccess(bucket string, access access) bool {
@@ -62,10 +64,13 @@ type accessKeyCache struct {
 	// latest is the last successful refresh, and next the one that has not yet started.
 	latest, next    atomic.Pointer[keyRefresh]
 	refreshRequests async.Signal
+	// largeDocumentBytes is part of every keyShare.
+	largeDocumentBytes *semaphore.Weighted
 }
 
 func newAccessKeyCache(listKeys func(context.Context) ([]client.AccessKey, error)) *accessKeyCache {
 	cache := &accessKeyCache{listKeys: listKeys, refreshRequests: async.NewSignal()}
+	cache.largeDocumentBytes = semaphore.NewWeighted(maxLargeDocumentBytes)
 	cache.latest.Store(&keyRefresh{})
 	cache.next.Store(&keyRefresh{done: make(chan struct{})})
 	return cache
@@ -123,9 +128,10 @@ func (c *accessKeyCache) refreshKeys(ctx context.Context) error {
 	for _, stored := range storedKeys {
 		key := &accessKey{AccessKey: stored}
 		if previous := previousKeys[stored.ID]; previous != nil && previous.Secret == stored.Secret {
-			key.sigv4Secret = previous.sigv4Secret // Keeps the derived signing keys.
+			// Keeps the derived signing keys and the count of requests in progress.
+			key.sigv4Secret, key.share = previous.sigv4Secret, previous.share
 		} else {
-			key.sigv4Secret = sigv4.NewSecret(stored.Secret)
+			key.sigv4Secret, key.share = sigv4.NewSecret(stored.Secret), newKeyShare(c.largeDocumentBytes)
 		}
 		refresh.keys[stored.ID] = key
 	}

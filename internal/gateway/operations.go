@@ -96,6 +96,9 @@ const copyMethod = "PUT(copy)"
 func newOperation(name, pattern string, access access, serve func(*handler, *request) error, parameters ...string) *operation {
 	method, resource, _ := strings.Cut(pattern, " ")
 	target, subresource, _ := strings.Cut(resource, "?")
+	if strings.HasPrefix(name, "List") {
+		serve = limitListings(serve)
+	}
 	return &operation{name: name, access: access, serve: serve, method: method, target: target, subresource: subresource, parameters: parameters}
 }
 

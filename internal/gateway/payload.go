@@ -106,7 +106,7 @@ func (r *request) readPayload(maxBytes int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	document, err := io.ReadAll(io.TeeReader(p.reader, &p.digests))
+	document, err := r.readDocument(io.TeeReader(p.reader, &p.digests), maxBytes, p.sizeBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,8 @@ type request struct {
 	// isVirtualHosted means that the bucket is named by the host instead of the path.
 	isVirtualHosted bool
 
-	accessKey *accessKey
+	accessKey    *accessKey
+	reservations []reservation
 	// authorization is the zero value unless the request is signed with Signature Version 4.
 	authorization sigv4.Authorization
 
@@ -56,6 +57,7 @@ func newRequest(writer http.ResponseWriter, httpRequest *http.Request) *request 
 }
 
 func (r *request) release() {
+	r.releaseReservations()
 	*r = request{object: r.object}
 	requestPool.Put(r)
 }

@@ -19,6 +19,8 @@ const (
 	maxConfigurationDocumentBytes = 64 << 10
 	// maxUnknownElementCount bounds the children of one element that a field with the tag ",any" collects.
 	maxUnknownElementCount = 32
+	// maxChildCount is above every limit of a list. It bounds the memory of a document of many empty elements.
+	maxChildCount = 1 << 14
 )
 
 // readXML decodes the verified request body into document.
@@ -75,7 +77,7 @@ func newXMLSchema(goType reflect.Type) *xmlSchema {
 
 // checkContent consumes the rest of the element name. It returns io.EOF at the end of a complete document.
 func (s *xmlSchema) checkContent(decoder *xml.Decoder, name string) error {
-	isSeen, unknownCount := map[*xmlSchema]bool{}, 0
+	isSeen, childCount, unknownCount := map[*xmlSchema]bool{}, 0, 0
 	for {
 		token, err := decoder.Token()
 		switch token := token.(type) {
@@ -92,7 +94,9 @@ func (s *xmlSchema) checkContent(decoder *xml.Decoder, name string) error {
 			if child == nil {
 				child, unknownCount = s.unknown, unknownCount+1
 			}
-			switch {
+			switch childCount++; {
+			case childCount > maxChildCount:
+				err = fmt.Errorf("%s has more than %d elements", name, maxChildCount)
 			case unknownCount > s.maxUnknownCount:
 				err = fmt.Errorf("%s has the unexpected element %s", name, token.Name.Local)
 			case child == nil:
