@@ -1,5 +1,6 @@
 // Package socket provides TCP connections for an HTTP server whose writes time out when they stall, however long they
-// take in total. It sits below TLS, which cannot resume a write after a timeout.
+// take in total. It sits below TLS, which cannot resume a write after a timeout, and hides the progress of a read
+// within a record.
 package socket
 
 import (
@@ -9,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -88,6 +90,35 @@ type Conn struct {
 
 	// writeMutex serializes writes: TLS also writes from the goroutine that reads.
 	writeMutex sync.Mutex
+	// writeError fails all writes after the first failure, so that TLS does not wait again to send its closing alert.
+	writeError error
+	// writeDeadline is nil unless the caller has set one.
+	writeDeadline atomic.Pointer[time.Time]
+	// readIdleTimeout belongs to the goroutine that reads.
+	readIdleTimeout time.Duration
+}
+
+// SetReadIdleTimeout makes each following read set its own deadline, unless timeout is 0. It must not be called during
+// a read.
+func (c *Conn) SetReadIdleTimeout(timeout time.Duration) {
+	c.readIdleTimeout = timeout
+}
+
+func (c *Conn) Read(destination []byte) (int, error) {
+	if c.readIdleTimeout > 0 {
+		_ = c.SetReadDeadline(time.Now().Add(c.readIdleTimeout)) // The read reports a closed socket too.
+	}
+	return c.transport.Read(destination)
+}
+
+// SetWriteDeadline bounds the following writes in addition to the idle timeout. TLS sets it for its closing alert.
+func (c *Conn) SetWriteDeadline(deadline time.Time) error {
+	if deadline.IsZero() {
+		c.writeDeadline.Store(nil)
+	} else {
+		c.writeDeadline.Store(&deadline)
+	}
+	return nil
 }
 
 func (c *Conn) Write(data []byte) (int, error) {
@@ -98,17 +129,24 @@ func (c *Conn) Write(data []byte) (int, error) {
 func (c *Conn) WriteWithPrefix(prefix, data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	if c.writeError != nil {
+		return 0, c.writeError
+	}
 	sentBytes, err := c.sendUntilIdle(prefix, data)
 	sentBytes = max(0, sentBytes-len(prefix))
 	if err != nil {
-		err = fmt.Errorf("%w: %w", ErrWriteFailed, err)
+		c.writeError = fmt.Errorf("%w: %w", ErrWriteFailed, err)
 	}
-	return sentBytes, err
+	return sentBytes, c.writeError
 }
 
 func (c *Conn) sendUntilIdle(prefix, data []byte) (sentBytes int, err error) {
 	for idleAttemptCount := 0; idleAttemptCount < attemptsPerTimeout; {
-		if err := c.SetWriteDeadline(time.Now().Add(c.idleTimeout / attemptsPerTimeout)); err != nil {
+		deadline := time.Now().Add(c.idleTimeout / attemptsPerTimeout)
+		if limit := c.writeDeadline.Load(); limit != nil && limit.Before(deadline) {
+			deadline = *limit
+		}
+		if err := c.transport.SetWriteDeadline(deadline); err != nil {
 			return sentBytes, err
 		}
 		var byteCount int
