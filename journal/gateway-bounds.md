@@ -19,7 +19,8 @@ estimates.
 | That digest, and on a mismatch a list of each key's digest | Chosen. A revocation downloads no key, and a download continues after a timeout. |
 
 A coordinator derives the list from the rows and keeps it in memory until a batch writes one of them. The first release
-ignores the new fields and answers with the first page, from which the gateway continues.
+ignores the new fields and answers with the first page, from which the gateway continues. These reads have their own 4
+workers: on the lookups' workers, a page of 8 MiB would delay gets.
 
 ## Listings and XML bodies
 

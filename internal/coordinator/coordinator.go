@@ -48,8 +48,8 @@ type coordinator struct {
 	stateChecker  *statecheck.Checker
 	durations     *prometheus.HistogramVec
 	// lookups has its own workers, so that a long listing never delays a get.
-	lookups, queries *readPool
-	oldCallers       oldCallerTable
+	lookups, queries, accessKeyReads *readPool
+	oldCallers                       oldCallerTable
 
 	// leadership is nil unless this coordinator leads.
 	leadership atomic.Pointer[leadership]
@@ -101,6 +101,7 @@ func runComponents(ctx context.Context, config Config) (err error) {
 	}
 	server.SetIdentity(config.AdvertiseAddress, func() uint64 { return uint64(c.node.GetClusterID()) })
 	c.lookups, c.queries = newReadPool(c.node, lookupPoolLimits), newReadPool(c.node, queryPoolLimits)
+	c.accessKeyReads = newReadPool(c.node, accessKeyPoolLimits)
 	c.repairCounter = repair.NewCounter(c.store, c.liveness, config.Logger)
 	c.registerMetrics()
 	c.registerStateCheck()
@@ -180,6 +181,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	c.goroutines.Go(func() { c.stateChecker.Run(componentContext) })
 	c.goroutines.Go(func() { c.lookups.run(componentContext) })
 	c.goroutines.Go(func() { c.queries.run(componentContext) })
+	c.goroutines.Go(func() { c.accessKeyReads.run(componentContext) })
 	c.goroutines.Go(func() {
 		defer stopComponents()
 		async.RunPeriodically(ctx, readinessInterval, func() { c.setReady(c.node.WaitForRead(ctx) == nil) })
@@ -206,6 +208,7 @@ func (c *coordinator) prepareToStop(ctx context.Context) {
 	}
 	c.lookups.stopAccepting()
 	c.queries.stopAccepting()
+	c.accessKeyReads.stopAccepting()
 	ctx, cancel := context.WithTimeout(ctx, protocol.CoordinatorDrainTimeout)
 	defer cancel()
 	// One more interval after the last read lets its reply leave the connection's queue.
@@ -214,7 +217,7 @@ func (c *coordinator) prepareToStop(ctx context.Context) {
 		if wasIdle {
 			cancel()
 		}
-		wasIdle = c.lookups.isIdle() && c.queries.isIdle()
+		wasIdle = c.lookups.isIdle() && c.queries.isIdle() && c.accessKeyReads.isIdle()
 	})
 }
 

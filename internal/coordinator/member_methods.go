@@ -19,12 +19,12 @@ func (c *coordinator) registerMemberMethods() {
 	handleFromMemory(c.server, protocol.MethodHeartbeat, c.recordHeartbeat)
 	handleFromMemory(c.server, protocol.MethodGetActivity, c.getActivity)
 	handleFromMemory(c.server, protocol.MethodGetVersionReport, c.oldCallers.getVersionReport)
-	handleRead(c, protocol.MethodLookup, c.lookups, c.durations.WithLabelValues(operationLookup), c.store.Lookup)
-	handleRead(c, protocol.MethodQuery, c.queries, c.durations.WithLabelValues(operationQuery), c.store.Query)
-	handleRead(c, protocol.MethodListInventory, c.queries, c.durations.WithLabelValues(operationQuery), c.store.ListInventory)
-	handleRead(c, protocol.MethodGetInventory, c.queries, c.durations.WithLabelValues(operationQuery), c.store.GetInventory)
-	handleRead(c, protocol.MethodResolve, c.queries, c.durations.WithLabelValues(operationResolve), c.resolveReplicas)
-	handleRead(c, protocol.MethodConfirmErasure, c.queries, c.durations.WithLabelValues(operationResolve), c.confirmErasure)
+	handleRead(c, protocol.MethodLookup, c.durations.WithLabelValues(operationLookup), c.store.Lookup)
+	handleRead(c, protocol.MethodQuery, c.durations.WithLabelValues(operationQuery), c.store.Query)
+	handleRead(c, protocol.MethodListInventory, c.durations.WithLabelValues(operationQuery), c.store.ListInventory)
+	handleRead(c, protocol.MethodGetInventory, c.durations.WithLabelValues(operationQuery), c.store.GetInventory)
+	handleRead(c, protocol.MethodResolve, c.durations.WithLabelValues(operationResolve), c.resolveReplicas)
+	handleRead(c, protocol.MethodConfirmErasure, c.durations.WithLabelValues(operationResolve), c.confirmErasure)
 }
 
 // handleFromMemory serves method on the connection's goroutine.
@@ -40,14 +40,14 @@ func handleFromMemory[Request, Response rpc.Message](
 
 // handleRead serves method as a linearizable read.
 func handleRead[Request, Response rpc.Message](
-	c *coordinator, method rpc.Method[Request, Response], pool *readPool, duration prometheus.Observer,
+	c *coordinator, method rpc.Method[Request, Response], duration prometheus.Observer,
 	read func(Request) (Response, error),
 ) {
 	method.HandleInline(c.server, func(ctx context.Context, request Request, payload *buffer.Buffer, reply rpc.Reply[Response]) {
 		payload.Release()
 		c.oldCallers.recordRequest(ctx, request)
 		arrivalTime := time.Now()
-		pool.start(metadata.GetReadScope(request), func(err error) {
+		c.selectReadPool(request).start(metadata.GetReadScope(request), func(err error) {
 			if err != nil {
 				reply.Fail(err)
 				return
@@ -57,6 +57,19 @@ func handleRead[Request, Response rpc.Message](
 			duration.Observe(time.Since(arrivalTime).Seconds())
 		})
 	})
+}
+
+// selectReadPool keeps the reads of access keys, without which a gateway serves nothing, apart from listings.
+func (c *coordinator) selectReadPool(request rpc.Message) *readPool {
+	switch request := request.(type) {
+	case *protocol.LookupRequest:
+		return c.lookups
+	case *protocol.Query:
+		if request.GetListAccessKeys() != nil {
+			return c.accessKeyReads
+		}
+	}
+	return c.queries
 }
 
 // checkAnswer returns an error if a client must not get the answer to request. It follows the read, so the version is

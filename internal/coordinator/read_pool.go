@@ -26,6 +26,8 @@ var (
 	// The limit holds the lookups that wait out an election at peak load.
 	lookupPoolLimits = readPoolLimits{workerCount: 64, batchSize: 16, maxActiveCount: 1 << 17}
 	queryPoolLimits  = readPoolLimits{workerCount: 16, batchSize: 1, maxActiveCount: 1 << 12}
+	// A gateway has one read of the access keys in progress.
+	accessKeyPoolLimits = readPoolLimits{workerCount: 4, batchSize: 1, maxActiveCount: 1 << 12}
 )
 
 // readBarrier is the part of *consensus.Node that makes a read linearizable (R8).
