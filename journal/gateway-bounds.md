@@ -33,6 +33,11 @@ others.
 The bytes of a body do not bound its decoded size, because `<Object/>` has 9 bytes and its struct 56. An element therefore
 has at most 16,384 children.
 
+## Memory
+
+The cache already took 1/16 of the limit. Scaling only the buffers would not do: the collector's fixed headroom of 512 MiB
+alone fills such a container. Each of the two budgets and the headroom now take 1/8, up to their former values.
+
 ## Timeouts
 
 The idle timeout of a body moved below TLS, and the socket now honors the 5 s that TLS allows its closing alert.

@@ -7,27 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway"
 )
-
-// defaultCacheDivisor is the ratio of the memory to the default cache size.
-const defaultCacheDivisor = 16
-
-// computeDefaultCacheBytes uses the memory of the machine, or the limit of the process's cgroup if that is lower.
-func computeDefaultCacheBytes() int64 {
-	memoryBytes, err := memlimit.FromSystem()
-	if err != nil {
-		return client.DefaultCacheBytes
-	}
-	if limitBytes, err := memlimit.FromCgroup(); err == nil {
-		memoryBytes = min(memoryBytes, limitBytes)
-	}
-	return int64(memoryBytes / defaultCacheDivisor)
-}
 
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -40,9 +24,10 @@ Every request needs an access key from 'zalstore key create'.`,
     --tls-cert fullchain.pem --tls-key privkey.pem --domain s3.example.com`,
 		Args: cobra.NoArgs,
 	}
-	node := addNodeFlags(command, "127.0.0.1:9000", 512<<20)
+	defaults := computeGatewayMemory(getMemoryBytes())
+	node := addNodeFlags(command, "127.0.0.1:9000", byteSize(defaults.gcHeadroomBytes))
 	config := gateway.Config{IdleTimeout: gateway.DefaultIdleTimeout}
-	clientConfig := client.Config{CacheBytes: computeDefaultCacheBytes(), BufferBytes: client.DefaultBufferBytes}
+	clientConfig := client.Config{CacheBytes: defaults.cacheBytes, BufferBytes: defaults.bufferBytes}
 	flags := command.Flags()
 	flags.StringVar(&config.Region, "region", gateway.DefaultRegion, "S3 `region` to report")
 	flags.StringVar(&config.Domain, "domain", gateway.DefaultDomain, "`domain` for virtual-host addressing, as in BUCKET.domain")
@@ -56,6 +41,10 @@ Every request needs an access key from 'zalstore key create'.`,
 	flags.Lookup("cache-size").DefValue = fmt.Sprintf("1/%d of the memory", defaultCacheDivisor)
 	flags.Var(newMemorySize(&clientConfig.BufferBytes), "buffer-size",
 		"memory for uploads in progress, and the same again for downloads")
+	flags.Lookup("buffer-size").DefValue = fmt.Sprintf("1/%d of the memory, at most %d GiB",
+		defaultBufferDivisor, client.DefaultBufferBytes>>30)
+	flags.Lookup("gc-headroom").DefValue = fmt.Sprintf("1/%d of the memory, at most %d MiB",
+		defaultGCHeadroomDivisor, maxDefaultGCHeadroomBytes>>20)
 	var shutdownDelay time.Duration
 	flags.Var(boundedDuration{&shutdownDelay, 0}, "shutdown-delay",
 		"time to keep serving after SIGTERM while /readyz fails, for a load balancer to notice")
