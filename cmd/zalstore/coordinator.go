@@ -30,10 +30,12 @@ leadership first. The status page is at / on --metrics-listen.`,
 	node := addNodeFlags(command, "127.0.0.1:7100", 64<<20)
 	node.addStorageFlags(command)
 	config := coordinator.Config{
-		CacheBytes: metadata.DefaultCacheBytes, DeletionGrace: protocol.DefaultDeletionGrace, VolumeLostTimeout: protocol.DefaultVolumeLostTimeout,
+		CacheBytes:    metadata.ComputeCacheBytes(getMemoryBytes()),
+		DeletionGrace: protocol.DefaultDeletionGrace, VolumeLostTimeout: protocol.DefaultVolumeLostTimeout,
 	}
 	flags := command.Flags()
 	flags.Var(newMemorySize(&config.CacheBytes), "metadata-cache-size", "memory for cached metadata")
+	flags.Lookup("metadata-cache-size").DefValue = "1/8 of the memory, at least 1 GiB"
 	flags.Var(boundedDuration{&config.DeletionGrace, time.Millisecond}, "deletion-grace",
 		"time that a download has to finish after its object is deleted or overwritten")
 	flags.Var(boundedDuration{&config.VolumeLostTimeout, protocol.HeartbeatTimeout}, "volume-lost-timeout",

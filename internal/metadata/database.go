@@ -67,14 +67,14 @@ func newPebbleOptions(options *Options, failure *failureLatch) *pebble.Options {
 		FS:                 options.FS,
 		FormatMajorVersion: pebble.FormatTableFormatV6, // The first whose table footers have a checksum.
 		DisableWAL:         true,                       // The Raft log is the write-ahead log (R15).
-		CacheSize:          options.CacheBytes - options.getRowCacheBytes(),
+		CacheSize:          options.getBlockCacheBytes(),
 		MemTableSize:       uint64(min(max(options.CacheBytes/8, minMemtableBytes), maxMemtableBytes)),
 		// Pebble's own write stalls never end if the disk fails, so throttleWrites acts long before them.
 		MemTableStopWritesThreshold: 64,
 		L0StopWritesThreshold:       1000,
 		L0CompactionThreshold:       4,
 		LBaseMaxBytes:               256 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 6) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, computeMaxCompactionCount(runtime.GOMAXPROCS(0)) },
 		MaxOpenFiles:                16 << 10,
 		EventListener:               &pebble.EventListener{},
 	}

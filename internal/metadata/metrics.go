@@ -36,6 +36,10 @@ func newMetrics(s *Store) *metrics {
 		Help: "Share of recent time spent on batches of commands that took 5 ms or more. " +
 			"Above a third, repair and scans slow down.",
 	}, s.GetCongestion)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "filter_cache_ratio",
+		Help: "Estimated size of the Bloom filters as a share of the block cache. Puts slow down as it nears 1.",
+	}, s.getFilterCacheRatio)
 	factory.NewCounterFunc(
 		prometheus.CounterOpts{
 			Name: metricPrefix + "write_stalls_total", Help: "Times that applying commands waited for a flush.",

@@ -74,6 +74,10 @@ func (c Config) DescribeNode(role manifest.Role, number, port int, coordinators 
 	if role == manifest.RoleVolume && c.VolumeCount > maxVolumeCountWithHeadroom {
 		flags["gc-headroom"] = "0"
 	}
+	// A coordinator's default assumes that it has the machine to itself.
+	if role == manifest.RoleCoordinator {
+		flags["metadata-cache-size"] = "1GiB"
+	}
 	maps.Copy(flags, c.NodeFlags[role])
 	for _, flag := range slices.Sorted(maps.Keys(flags)) {
 		// These flags would give every node the same identity, or attach it to another cluster.
