@@ -71,3 +71,24 @@ was deleted or lost an assertion or a constant, and each original reproduction b
 | Discards, dead replicas in `fsck`, the old disk's byte count, the log header's version, the idle store's `Stat` calls | As strict, for the new rules. |
 | Moved reproductions | As strict or stricter; two skips are gone. `TestRestoreSucceedsAfterTermExhaustion` became a bound on the term, so no test restores after such a registration. |
 | Reproductions that were not moved | 4 controls, 2 of HTTPS timeouts and 4 of load, of which the oversized ETag has deterministic replacements. |
+
+## Later changes
+
+A second review read the Go changes from 7ae6e28 to 7fee683 for lost data, wrong answers, deadlocks and incompatibility
+with the first release, and found none. It rests on reading, not on load.
+
+| suspicion | why it does not hold |
+|---|---|
+| The cached index of access keys keeps a revoked key. | The change count is read before the iterator exists, and raised before the batch counts as applied. A gateway computes its digest from the keys that it holds. |
+| A dropped key queue that is still watched removes its successor of the same name. | An empty queue has no stalled entry, so nothing advances it. |
+| A rewrite of the Raft log drops entries. | The tail loses only applied entries, and the flush comes first. |
+| The first release misreads the sentinel, a rewritten log or a checkpoint's garbage time. | Its recovery ignores bytes after the records, accepts a reset with entries, and skips a number that is no segment's ID. |
+
+One limit remains: only the Raft loop rewrites a truncated log. An append by a joining coordinator fails instead.
+
+| changed test | verdict |
+|---|---|
+| `TestDamagedUncommittedEntryStopsItsOnlyHolder` | As strict: a bit of the same record, and the same assertions. |
+| `TestCompactionRecyclesSegments` | As strict. The old comparison would now hold without recycling. |
+| `TestRecoveryDelayDoublesWithEachFlapAndIsForgotten` | Stricter: it also checks when `IsFlapping` is set and cleared. |
+| Simulation: offsets of damage to a log segment | 9 of 10 are drawn as before. The rest also cover the padding and the sentinel. The added draw changes the damage of existing seeds. |
