@@ -131,13 +131,19 @@ func (c *cluster) addVolumeInDomain(domain string) *node {
 	return added
 }
 
-// refillDomain adds a volume to a domain that has only lost ones left. It still counts (R21), so chunks would share
-// another domain until an operator acts.
-func (c *cluster) refillDomain(domain string, hasLostVolume bool) {
+// recordLostVolume notes that the metadata may from now on have a lost volume in domain.
+func (c *cluster) recordLostVolume(domain string) {
 	c.mutex.Lock()
-	if hasLostVolume && domain != "" {
+	defer c.mutex.Unlock()
+	if domain != "" {
 		c.lostDomains = append(c.lostDomains, domain)
 	}
+}
+
+// refillDomain adds a volume to a domain that has only lost ones left. It still counts (R21), so chunks would share
+// another domain until an operator acts.
+func (c *cluster) refillDomain(domain string) {
+	c.mutex.Lock()
 	needsVolume := slices.Contains(c.lostDomains, domain) &&
 		!slices.ContainsFunc(c.volumes, func(other *node) bool { return other.failureDomain == domain })
 	c.mutex.Unlock()

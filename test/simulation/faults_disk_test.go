@@ -110,6 +110,7 @@ func listFileSizes(fs *disktest.FS, directory string) map[string]int64 {
 
 func (f *fault) replaceDisk() {
 	if target := f.drawNode(); f.bound.admitStateLoss(target, false) {
+		f.recordLostVolume(target.failureDomain) // The empty disk gets a new volume ID.
 		f.holdOutage(wipeDisk, target)
 	}
 }
@@ -146,6 +147,7 @@ func (f *fault) destroyVolume() {
 		f.destroyNode(target)
 		<-f.ctx.Done()
 		f.addVolume().endOutage()
-		f.refillDomain(target.failureDomain, true)
+		f.recordLostVolume(target.failureDomain)
+		f.refillDomain(target.failureDomain)
 	}
 }

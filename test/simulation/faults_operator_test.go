@@ -99,7 +99,7 @@ func (f *fault) retireVolume() {
 	})
 	if isRemoved {
 		f.destroyNode(target)
-		f.refillDomain(target.failureDomain, false)
+		f.refillDomain(target.failureDomain)
 	}
 }
 
