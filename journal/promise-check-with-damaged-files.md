@@ -37,7 +37,7 @@ begin once those have recovered. Only the last three carry their damage into the
 Each commit had one run. `historycheck` **failed** its end state in two of the three, and deletes exceeded a documented limit
 in the last. The sections below have the causes. No run had a wrong answer or lost an acknowledged write.
 
-| | e90f52c | 27e472f | 5e8ae84 |
+| | b4f2e0a | 73733c2 | 640e18d |
 |---|---|---|---|
 | minutes of faults | 12 | 7 | 20 |
 | SIGKILL; SIGTERM; pause | 60; 29; 51 | 25; 8; 29 | 85; 45; 87 |
@@ -55,10 +55,10 @@ in the last. The sections below have the causes. No run had a wrong answer or lo
 | end state within 5 minutes | **failed** | passed | **failed** |
 | replicas in the last deep `fsck`, which found no problem | 345,609 | 238,971 | 557,463 |
 
-The run at 5e8ae84 had 33 power losses, 4 of them of all nodes, 25 partitions and 132 disk faults. In all runs no node panicked,
+The run at 640e18d had 33 power losses, 4 of them of all nodes, 25 partitions and 132 disk faults. In all runs no node panicked,
 and only nodes with disk faults logged errors, exited or needed an audit.
 
-### The failure at 5e8ae84
+### The failure at 640e18d
 
 A volume's directory was deleted under it 30 s before the faults ended, and no later fault restarted it. The volume stopped taking
 writes and its replicas were copied, as documented. `status` then reports a problem until an operator restarts it, and the
@@ -69,42 +69,42 @@ The volume was restarted 11 minutes after the workload. The cluster was healthy 
 intact replicas of each of 185,821 chunks, and no others. The run was not repeated, so it is no pass of `historycheck`.
 A later run should restart such volumes in step 4.
 
-### Deletes with 2 reachable volumes at 5e8ae84
+### Deletes with 2 reachable volumes at 640e18d
 
 In two partitions, 16 deletes were acknowledged about 3 and 6 s after six of the 8 volumes had been cut off. The documented limit
 was 2 s. Both times a paused coordinator had just resumed and become leader, and its log shows that it found the volumes down only
 1 to 2 s later. So a pause apparently does not count as their silence. The deletes were committed on a majority and are
 linearizable. This is **not fixed**: `docs/guarantees.md` now states it, and the brief's promise has no such exception.
 
-### The failure at e90f52c
+### The failure at b4f2e0a
 
 `historycheck` waited 5 minutes for its end state and **failed** with `volumes store 345609 replicas, expected 345168`, while
 `status` and `fsck --deep` found nothing. The first guess was a stuck deletion queue, because the leader reported 269,646
 queued deletions. All of those belonged to replaced disks. A dump of the metadata then showed an owner for every stored
-replica: the 441 were those of 147 completion records, which `fsck` left out of its count of chunks. 0da77f4 had fixed that
+replica: the 441 were those of 147 completion records, which `fsck` left out of its count of chunks. 6075b18 had fixed that
 in the meantime. With it, `fsck` counted exactly a third as many chunks as replicas on the same cluster. No check was changed.
 
-### The mistake at 27e472f
+### The mistake at 73733c2
 
-This run was added because about 50 commits had followed e90f52c. Each node began its fault schedule as soon as it was itself
+This run was added because about 50 commits had followed b4f2e0a. Each node began its fault schedule as soon as it was itself
 upgraded, which was not intended. So pauses and damaged files met a cluster of both releases at version 0. The old `bench`
 had 31 errors, all while two coordinators were out of service, and no wrong answer. The run therefore says nothing about a
 rolling restart that fails no request.
 
 ## What else the record showed
 
-- Without a load balancer, 37 S3 requests failed on connections to a restarting gateway during the upgrade to 5e8ae84.
+- Without a load balancer, 37 S3 requests failed on connections to a restarting gateway during the upgrade to 640e18d.
   S3 requests took over 15 s only around a gateway's partition or power loss.
 - Volumes kept dead replicas while no majority of verified voters answered (R20), so the 5 minutes of reclamation depend on that.
-- Twice at 5e8ae84 a volume did not start, because segments remained without either copy of `chunks/marker`, and it was emptied.
+- Twice at 640e18d a volume did not start, because segments remained without either copy of `chunks/marker`, and it was emptied.
   The first guess was that it had written some deleted files back. Its log shows refused writes instead. One deletion had raced
   with a start, and old files of the other were present after a power loss.
-- A coordinator exited once at e90f52c after its directory was deleted, and once at 5e8ae84 after its log was truncated during
+- A coordinator exited once at b4f2e0a after its directory was deleted, and once at 640e18d after its log was truncated during
   its start. Both rejoined by themselves.
 - A forward step of a volume's clock makes `status` warn that its scrub is overdue, until that pass ends.
 - A damaged segment logs one error per replica, 14,424 on one volume. An error can say `no reply within -42ms`.
 - A replaced disk keeps its deletion queue while `status` is healthy. Its address can match several volumes, so three drains at
-  5e8ae84 were refused; a script should use IDs.
+  640e18d were refused; a script should use IDs.
 
 ## Not covered
 

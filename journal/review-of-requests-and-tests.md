@@ -74,7 +74,7 @@ was deleted or lost an assertion or a constant, and each original reproduction b
 
 ## Later changes
 
-A second review read the Go changes from 7ae6e28 to 7fee683 for lost data, wrong answers, deadlocks and incompatibility
+A second review read the Go changes from a4c77a6 to f53eef8 for lost data, wrong answers, deadlocks and incompatibility
 with the first release, and found none. It rests on reading, not on load.
 
 | suspicion | why it does not hold |
