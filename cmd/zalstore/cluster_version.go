@@ -46,8 +46,8 @@ func newClusterVersionRaiseCommand(cluster *clusterFlags, output *console.Printe
 coordinator and every live volume must support it. Afterwards the cluster refuses
 older volumes, gateways and Go clients, and an older release cannot open its data.
 
-New writes are then encrypted under the root key in --root-key-file, which is created
-if it does not exist. Repeat the command if it is interrupted.`,
+A cluster without a root key then encrypts new writes under the one in --root-key-file,
+which is created if it does not exist. Repeat the command if it is interrupted.`,
 		Args: cobra.NoArgs,
 	}
 	confirmation := console.AddYesFlag(command, output)
@@ -68,6 +68,13 @@ if it does not exist. Repeat the command if it is interrupted.`,
 		}
 		if err := confirmation.ConfirmPreview(ctx, report, formatRaisePreview(report)); err != nil {
 			return err
+		}
+		if report.HasRootKey {
+			if err := admin.RaiseClusterVersion(ctx, report.SupportedVersion); err != nil {
+				return err
+			}
+			report.ClusterVersion = report.SupportedVersion
+			return output.PrintLine(report, "Raised the cluster's version to %d. Run 'zalstore backup'", report.ClusterVersion)
 		}
 		rootKeyPath, err := cluster.findRootKeyPath(*rootKeyFlag)
 		if err != nil {

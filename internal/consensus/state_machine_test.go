@@ -131,7 +131,8 @@ func (m *listMachine) applyEntries(
 		m.state.Applied.Index, m.state.LogTime = entry.Index, entry.LogTime
 		if version := int(entry.ClusterVersion); version < len(m.state.VersionIndexes) {
 			return nil, fmt.Errorf("the cluster version falls to %d at entry %d", version, entry.Index)
-		} else if version > len(m.state.VersionIndexes) {
+		}
+		for int(entry.ClusterVersion) > len(m.state.VersionIndexes) {
 			m.state.VersionIndexes = append(m.state.VersionIndexes, entry.Index)
 		}
 		for _, padded := range entry.Commands {

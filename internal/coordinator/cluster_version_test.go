@@ -20,7 +20,7 @@ func runBeforeRaise(t *testing.T, test func(*testing.T, *testCluster)) {
 
 func (c *testCluster) raiseVersion() {
 	c.t.Helper()
-	require.NoError(c.t, c.admin.RaiseClusterVersion(c.t.Context(), protocol.ClusterVersion1))
+	require.NoError(c.t, c.admin.RaiseClusterVersion(c.t.Context(), protocol.SupportedClusterVersion))
 }
 
 func (c *testCluster) getVersionReport() *operator.VersionReport {
@@ -62,7 +62,7 @@ func TestRaiseEndsTheWarningAndChangesEveryVolumeDirectory(t *testing.T) {
 		}
 		report, err = c.admin.GetReport(t.Context())
 		require.NoError(t, err)
-		require.Equal(t, protocol.ClusterVersion1, report.ClusterVersion)
+		require.Equal(t, protocol.SupportedClusterVersion, report.ClusterVersion)
 		require.Equal(t, []string{"the cluster has no root key and encrypts nothing; run 'zalstore cluster-version raise'"},
 			report.Warnings)
 		c.putPhotos(10)
@@ -76,7 +76,7 @@ func TestRaiseNeedsEveryCoordinator(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.Equal(t, []string{"coordinator " + c.Coordinators[2].Address + " is down"},
 			c.getVersionReport().ListObstacles())
-		require.ErrorContains(t, c.admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1),
+		require.ErrorContains(t, c.admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion),
 			c.Coordinators[2].Address)
 		require.Equal(t, protocol.ClusterVersion0, c.getStatus().ClusterVersion)
 	})
@@ -94,7 +94,7 @@ func TestOldVolumeBlocksTheRaiseWhileLiveAndIsRefusedAfterIt(t *testing.T) {
 		callLeader(c, protocol.MethodHeartbeat, heartbeat)
 		time.Sleep(protocol.HeartbeatInterval)
 		require.Len(t, c.getVersionReport().ListObstacles(), 1)
-		require.ErrorContains(t, c.admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1),
+		require.ErrorContains(t, c.admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion),
 			"at old:1 supports only")
 
 		time.Sleep(10 * protocol.HeartbeatInterval)

@@ -110,7 +110,7 @@ func TestUnknownVersionsAreRefused(t *testing.T) {
 	require.NoError(t, f.Flush())
 	require.NoError(t, f.Close())
 	_, err = Open(f.getOptions())
-	require.ErrorContains(t, err, "metadata has format version 5, but this program supports only versions [3 4]")
+	require.ErrorContains(t, err, "metadata has format version 6, but this program supports only versions [3 4 5]")
 }
 
 func TestTruncatedObjectRowIsAnError(t *testing.T) {

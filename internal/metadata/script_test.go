@@ -21,16 +21,18 @@ import (
 // Transaction IDs are written term.sequence, part IDs number#sequence, and version IDs term.sequence+counter.
 //
 // Each file runs a second time with a restart after every step, and must give the same output. It runs at
-// every cluster version, unless it is in a subdirectory such as version1.
+// the cluster versions of its directory.
 func TestScripts(t *testing.T) {
 	longtest.SkipIfShort(t)
+	versionsByDirectory := map[string][]protocol.ClusterVersion{
+		"scripts": {0, 1, 2}, "version0": {0}, "version1": {1, 2}, "version2": {2},
+	}
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
-		for version := range protocol.SupportedClusterVersion + 1 {
-			if directory := filepath.Base(filepath.Dir(path)); directory == "scripts" ||
-				directory == fmt.Sprint("version", version) {
-				newScript(t, testLimits, version).runFile(path, false)
-				newScript(t, testLimits, version).runFile(path, true)
-			}
+		versions := versionsByDirectory[filepath.Base(filepath.Dir(path))]
+		require.NotEmpty(t, versions)
+		for _, version := range versions {
+			newScript(t, testLimits, version).runFile(path, false)
+			newScript(t, testLimits, version).runFile(path, true)
 		}
 	})
 }

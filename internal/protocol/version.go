@@ -9,8 +9,10 @@ const (
 	ClusterVersion0 ClusterVersion = 0
 	// ClusterVersion1 adds formats and commands that the first release refuses.
 	ClusterVersion1 ClusterVersion = 1
+	// ClusterVersion2 corrects rules of ClusterVersion1, which remains the behaviour of the second release.
+	ClusterVersion2 ClusterVersion = 2
 	// SupportedClusterVersion is the highest version that this program supports.
-	SupportedClusterVersion = ClusterVersion1
+	SupportedClusterVersion = ClusterVersion2
 )
 
 // CheckSupportedVersion returns an error with Code_UNSUPPORTED_VERSION if supportedVersion is below clusterVersion.

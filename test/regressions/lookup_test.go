@@ -89,7 +89,8 @@ func TestRowOfACutOffFollowerIsNotReturned(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrNotFound)
 		}
 		stale, err := protocol.MethodLookup.Call(t.Context(), f.admin.RPC.GetPeer(followers[0].Address),
-			&protocol.LookupRequest{Bucket: bucket, Key: keys[0], AcceptsUnconfirmed: true, SupportedVersion: 1})
+			&protocol.LookupRequest{Bucket: bucket, Key: keys[0], AcceptsUnconfirmed: true,
+				SupportedVersion: protocol.SupportedClusterVersion})
 		require.NoError(t, err, "the follower must have offered its old rows throughout")
 		require.NotZero(t, stale.ValidIndex)
 	})
@@ -171,7 +172,7 @@ func TestNonVotingCoordinatorsServeLookupsAndCountInNoMajority(t *testing.T) {
 		require.Zero(t, f.countUnreadableKeys(keys))
 
 		peer, clusterID := f.admin.RPC.GetPeer(added[0].Address), f.admin.Router.GetVolumes().ClusterID
-		lookup := &protocol.LookupRequest{Bucket: bucket, Key: keys[0], SupportedVersion: 1}
+		lookup := &protocol.LookupRequest{Bucket: bucket, Key: keys[0], SupportedVersion: protocol.SupportedClusterVersion}
 		_, err := protocol.MethodLookup.Call(t.Context(), peer, lookup)
 		require.NoError(t, err)
 		_, err = protocol.MethodResolve.Call(t.Context(), peer, &protocol.ResolveRequest{ClusterId: clusterID})

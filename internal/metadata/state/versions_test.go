@@ -49,9 +49,14 @@ func TestCommandsHaveNoMapField(t *testing.T) {
 
 // pretendReleasedUpTo makes the fields or values of name above lastNumber need version 1 for the rest of the test.
 func pretendReleasedUpTo(t *testing.T, name protoreflect.Name, lastNumber int32) {
-	originalNumber, originalFields := version0Fields[name], commandFields
-	t.Cleanup(func() { version0Fields[name], commandFields = originalNumber, originalFields })
+	originalNumber, originalNumbers, originalFields := version0Fields[name], version1Fields[name], commandFields
+	t.Cleanup(func() {
+		version0Fields[name], version1Fields[name], commandFields = originalNumber, originalNumbers, originalFields
+	})
 	version0Fields[name] = lastNumber
+	for number := lastNumber + 1; number <= originalNumber; number++ {
+		version1Fields[name] = append(version1Fields[name], number)
+	}
 	commandFields = describeMessage(new(protocol.Command).ProtoReflect().Descriptor())
 }
 
@@ -78,6 +83,15 @@ func TestLaterEnumerationValueIsRefusedAtVersion0(t *testing.T) {
 	encoded := encodeCommand(t, &protocol.Command{Operation: &protocol.Command_SetVolumeState{SetVolumeState: change}})
 	require.ErrorContains(t, CheckVersion(encoded, 0), "VolumeState.VOLUME_REMOVED needs cluster version 1")
 	require.NoError(t, CheckVersion(encoded, 1))
+}
+
+// The numbers of version 1 have gaps, and the second release stops at an entry with a field that fills one.
+func TestFieldThatTheSecondReleaseLacksNeedsVersion2(t *testing.T) {
+	command := new(protocol.Command).ProtoReflect().Descriptor()
+	for number, expected := range map[int32]protocol.ClusterVersion{10: 0, 11: 2, 15: 0, 16: 2, 25: 1, 92: 1, 93: 2} {
+		require.Equal(t, expected, getMinVersion(command, number), "field %d", number)
+	}
+	require.Equal(t, protocol.ClusterVersion2, getMinVersion(new(protocol.Empty).ProtoReflect().Descriptor(), 1))
 }
 
 func TestMalformedFieldIsRefused(t *testing.T) {
