@@ -27,8 +27,8 @@ var version0Fields = map[protoreflect.Name]int32{
 	"Code":        math.MaxInt32, // Codes are only stored.
 }
 
-// mutationFieldNumber is the only field number of version 0 that follows a gap.
-const mutationFieldNumber = 15
+// repairSettingsNumber is the only field number of version 0 that follows a gap.
+const repairSettingsNumber = 15
 
 // version1Fields holds the field numbers and enumeration values that cluster version 1 adds. It never changes either.
 var version1Fields = map[protoreflect.Name][]int32{
@@ -48,7 +48,7 @@ var version1Fields = map[protoreflect.Name][]int32{
 
 func getMinVersion(parent protoreflect.Descriptor, number int32) protocol.ClusterVersion {
 	switch {
-	case number <= version0Fields[parent.Name()], parent.Name() == "Command" && number == mutationFieldNumber:
+	case number <= version0Fields[parent.Name()], parent.Name() == "Command" && number == repairSettingsNumber:
 		return protocol.ClusterVersion0
 	case slices.Contains(version1Fields[parent.Name()], number):
 		return protocol.ClusterVersion1
