@@ -150,7 +150,11 @@ func (c *coordinator) resolveReplicas(request *protocol.ResolveRequest) (*protoc
 	if c.node.IsNonVoting() {
 		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "a non-voting coordinator resolves no replicas")
 	}
-	resolutions, err := c.store.Resolve(request.VolumeId, request.Replicas)
+	resolve := c.store.Resolve
+	if request.ReportsQueued {
+		resolve = c.store.ResolveWithQueued
+	}
+	resolutions, err := resolve(request.VolumeId, request.Replicas)
 	return &protocol.ResolveResponse{ClusterId: clusterID, Resolutions: resolutions}, err
 }
 

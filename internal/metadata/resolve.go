@@ -9,6 +9,21 @@ import (
 // Resolve returns the status of each replica of the volume. Each status holds at one applied index (R6): either the
 // transaction is undecided in the summary, or it is decided there and so also at the later index of the iterator.
 func (s *Store) Resolve(volumeID protocol.VolumeID, replicas []*protocol.OwnedReplica) ([]protocol.Resolution, error) {
+	resolutions, err := s.ResolveWithQueued(volumeID, replicas)
+	for index, resolution := range resolutions {
+		// A queued replica was committed. If it were pending, a volume that missed Publish would count it as staged, and
+		// ask again, for the whole grace period.
+		if resolution == protocol.Resolution_RESOLUTION_QUEUED {
+			resolutions[index] = protocol.Resolution_RESOLUTION_LIVE
+		}
+	}
+	return resolutions, err
+}
+
+// ResolveWithQueued is Resolve that tells a replica in a deletion queue from one in an owner row.
+func (s *Store) ResolveWithQueued(
+	volumeID protocol.VolumeID, replicas []*protocol.OwnedReplica,
+) ([]protocol.Resolution, error) {
 	return readStore(s, func(d *database, r *reader) ([]protocol.Resolution, error) {
 		// This loop must end before the first read opens the iterator.
 		isDecided := make([]bool, len(replicas))
@@ -43,10 +58,8 @@ func (r *reader) resolveDecided(name schema.ReplicaName, owner *protocol.Owner) 
 	if chunk, hasChunk := schema.GetChunk(r, owner, name.TransactionID); hasChunk && chunk.HasReplica(name) {
 		return protocol.Resolution_RESOLUTION_LIVE
 	}
-	// A queued replica was committed. If it were pending, a volume that missed Publish would count it as staged, and
-	// ask again, for the whole grace period.
 	if r.Get(schema.MakeReplicaKey(schema.TableQueuedReplica, name)) != nil {
-		return protocol.Resolution_RESOLUTION_LIVE
+		return protocol.Resolution_RESOLUTION_QUEUED
 	}
 	return protocol.Resolution_RESOLUTION_DEAD
 }

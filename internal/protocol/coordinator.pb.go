@@ -28,6 +28,8 @@ const (
 	Resolution_RESOLUTION_PENDING Resolution = 0
 	Resolution_RESOLUTION_LIVE    Resolution = 1
 	Resolution_RESOLUTION_DEAD    Resolution = 2
+	// Live, but listed only by a deletion queue. It is RESOLUTION_LIVE unless the request has reports_queued.
+	Resolution_RESOLUTION_QUEUED Resolution = 3
 )
 
 // Enum value maps for Resolution.
@@ -36,11 +38,13 @@ var (
 		0: "RESOLUTION_PENDING",
 		1: "RESOLUTION_LIVE",
 		2: "RESOLUTION_DEAD",
+		3: "RESOLUTION_QUEUED",
 	}
 	Resolution_value = map[string]int32{
 		"RESOLUTION_PENDING": 0,
 		"RESOLUTION_LIVE":    1,
 		"RESOLUTION_DEAD":    2,
+		"RESOLUTION_QUEUED":  3,
 	}
 )
 
@@ -1314,10 +1318,12 @@ func (x *HeartbeatResponse) GetRequiredLogPosition() uint64 {
 }
 
 type ResolveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	VolumeId      VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	Replicas      []*OwnedReplica        `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId  VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Replicas  []*OwnedReplica        `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Asks for RESOLUTION_QUEUED.
+	ReportsQueued bool `protobuf:"varint,4,opt,name=reports_queued,json=reportsQueued,proto3" json:"reports_queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1371,6 +1377,13 @@ func (x *ResolveRequest) GetReplicas() []*OwnedReplica {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *ResolveRequest) GetReportsQueued() bool {
+	if x != nil {
+		return x.ReportsQueued
+	}
+	return false
 }
 
 type ResolveResponse struct {
@@ -1545,21 +1558,23 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x0fvoter_addresses\x18\x04 \x03(\tR\x0evoterAddresses\x12)\n" +
 	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\x12%\n" +
 	"\x0erequired_epoch\x18\x06 \x01(\x04R\rrequiredEpoch\x122\n" +
-	"\x15required_log_position\x18\a \x01(\x04R\x13requiredLogPosition\"\x83\x01\n" +
+	"\x15required_log_position\x18\a \x01(\x04R\x13requiredLogPosition\"\xaa\x01\n" +
 	"\x0eResolveRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x125\n" +
-	"\breplicas\x18\x03 \x03(\v2\x19.zalstore.v1.OwnedReplicaR\breplicas\"k\n" +
+	"\breplicas\x18\x03 \x03(\v2\x19.zalstore.v1.OwnedReplicaR\breplicas\x12%\n" +
+	"\x0ereports_queued\x18\x04 \x01(\bR\rreportsQueued\"k\n" +
 	"\x0fResolveResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x129\n" +
-	"\vresolutions\x18\x02 \x03(\x0e2\x17.zalstore.v1.ResolutionR\vresolutions*N\n" +
+	"\vresolutions\x18\x02 \x03(\x0e2\x17.zalstore.v1.ResolutionR\vresolutions*e\n" +
 	"\n" +
 	"Resolution\x12\x16\n" +
 	"\x12RESOLUTION_PENDING\x10\x00\x12\x13\n" +
 	"\x0fRESOLUTION_LIVE\x10\x01\x12\x13\n" +
-	"\x0fRESOLUTION_DEAD\x10\x02B/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\x0fRESOLUTION_DEAD\x10\x02\x12\x15\n" +
+	"\x11RESOLUTION_QUEUED\x10\x03B/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_coordinator_proto_rawDescOnce sync.Once

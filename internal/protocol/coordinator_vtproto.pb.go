@@ -417,6 +417,7 @@ func (m *ResolveRequest) CloneVT() *ResolveRequest {
 	r := new(ResolveRequest)
 	r.ClusterId = m.ClusterId
 	r.VolumeId = m.VolumeId
+	r.ReportsQueued = m.ReportsQueued
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*OwnedReplica, len(rhs))
 		for k, v := range rhs {
@@ -1080,6 +1081,9 @@ func (this *ResolveRequest) EqualVT(that *ResolveRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.ReportsQueued != that.ReportsQueued {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2394,6 +2398,16 @@ func (m *ResolveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportsQueued {
+		i--
+		if m.ReportsQueued {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Replicas) > 0 {
 		for iNdEx := len(m.Replicas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Replicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2958,6 +2972,9 @@ func (m *ResolveRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReportsQueued {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6102,6 +6119,26 @@ func (m *ResolveRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsQueued", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsQueued = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -897,6 +897,10 @@ type ListReplicasResponse struct {
 	LastRetainedTransactionId TransactionID `protobuf:"fixed64,2,opt,name=last_retained_transaction_id,json=lastRetainedTransactionId,proto3" json:"last_retained_transaction_id,omitempty"`
 	// The sizes of the listed replicas that are retained, by transaction ID.
 	RetainedSizes map[TransactionID]uint32 `protobuf:"bytes,3,rep,name=retained_sizes,json=retainedSizes,proto3" json:"retained_sizes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Read errors may hide replicas from the index, until a start at which the disk reads correctly.
+	HasUnscannedExtents bool `protobuf:"varint,4,opt,name=has_unscanned_extents,json=hasUnscannedExtents,proto3" json:"has_unscanned_extents,omitempty"`
+	// The volume has yet to resolve all of its replicas, and to erase the dead ones.
+	IsSweeping    bool `protobuf:"varint,5,opt,name=is_sweeping,json=isSweeping,proto3" json:"is_sweeping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +954,20 @@ func (x *ListReplicasResponse) GetRetainedSizes() map[TransactionID]uint32 {
 		return x.RetainedSizes
 	}
 	return nil
+}
+
+func (x *ListReplicasResponse) GetHasUnscannedExtents() bool {
+	if x != nil {
+		return x.HasUnscannedExtents
+	}
+	return false
+}
+
+func (x *ListReplicasResponse) GetIsSweeping() bool {
+	if x != nil {
+		return x.IsSweeping
+	}
+	return false
 }
 
 // ReadOwnersRequest reads the footers of replicas.
@@ -1016,9 +1034,11 @@ func (x *ReadOwnersRequest) GetTransactionIds() []TransactionID {
 type ReadOwnersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Omits the replicas that are gone or whose footer is unreadable.
-	Replicas      []*OwnedReplica `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replicas []*OwnedReplica `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The chunk checksums of replicas, by transaction ID. They tell apart writes to which two histories gave one ID.
+	ChunkChecksums map[TransactionID]uint32 `protobuf:"bytes,2,rep,name=chunk_checksums,json=chunkChecksums,proto3" json:"chunk_checksums,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadOwnersResponse) Reset() {
@@ -1058,7 +1078,14 @@ func (x *ReadOwnersResponse) GetReplicas() []*OwnedReplica {
 	return nil
 }
 
-// EndRetentionRequest lets a volume free the dead replicas that it brought from another cluster.
+func (x *ReadOwnersResponse) GetChunkChecksums() map[TransactionID]uint32 {
+	if x != nil {
+		return x.ChunkChecksums
+	}
+	return nil
+}
+
+// EndRetentionRequest makes a volume free the dead replicas that it brought from another cluster.
 type EndRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1191,11 +1218,14 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12;\n" +
 	"\x1astart_after_transaction_id\x18\x03 \x01(\x06R\x17startAfterTransactionId\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x9f\x02\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xf4\x02\n" +
 	"\x14ListReplicasResponse\x12'\n" +
 	"\x0ftransaction_ids\x18\x01 \x03(\x06R\x0etransactionIds\x12?\n" +
 	"\x1clast_retained_transaction_id\x18\x02 \x01(\x06R\x19lastRetainedTransactionId\x12[\n" +
-	"\x0eretained_sizes\x18\x03 \x03(\v24.zalstore.v1.ListReplicasResponse.RetainedSizesEntryR\rretainedSizes\x1a@\n" +
+	"\x0eretained_sizes\x18\x03 \x03(\v24.zalstore.v1.ListReplicasResponse.RetainedSizesEntryR\rretainedSizes\x122\n" +
+	"\x15has_unscanned_extents\x18\x04 \x01(\bR\x13hasUnscannedExtents\x12\x1f\n" +
+	"\vis_sweeping\x18\x05 \x01(\bR\n" +
+	"isSweeping\x1a@\n" +
 	"\x12RetainedSizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"x\n" +
@@ -1203,9 +1233,13 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12'\n" +
-	"\x0ftransaction_ids\x18\x03 \x03(\x06R\x0etransactionIds\"K\n" +
+	"\x0ftransaction_ids\x18\x03 \x03(\x06R\x0etransactionIds\"\xec\x01\n" +
 	"\x12ReadOwnersResponse\x125\n" +
-	"\breplicas\x18\x01 \x03(\v2\x19.zalstore.v1.OwnedReplicaR\breplicas\"Q\n" +
+	"\breplicas\x18\x01 \x03(\v2\x19.zalstore.v1.OwnedReplicaR\breplicas\x12\\\n" +
+	"\x0fchunk_checksums\x18\x02 \x03(\v23.zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntryR\x0echunkChecksums\x1aA\n" +
+	"\x13ChunkChecksumsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"Q\n" +
 	"\x13EndRetentionRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1223,7 +1257,7 @@ func file_internal_protocol_volume_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_volume_proto_rawDescData
 }
 
-var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_protocol_volume_proto_goTypes = []any{
 	(*StageRequest)(nil),          // 0: zalstore.v1.StageRequest
 	(*ReadRequest)(nil),           // 1: zalstore.v1.ReadRequest
@@ -1244,26 +1278,28 @@ var file_internal_protocol_volume_proto_goTypes = []any{
 	(*EndRetentionRequest)(nil),   // 16: zalstore.v1.EndRetentionRequest
 	nil,                           // 17: zalstore.v1.PollVotesResponse.VotesEntry
 	nil,                           // 18: zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	(*Owner)(nil),                 // 19: zalstore.v1.Owner
-	(*Replica)(nil),               // 20: zalstore.v1.Replica
-	(*OwnedReplica)(nil),          // 21: zalstore.v1.OwnedReplica
-	(*Vote)(nil),                  // 22: zalstore.v1.Vote
+	nil,                           // 19: zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
+	(*Owner)(nil),                 // 20: zalstore.v1.Owner
+	(*Replica)(nil),               // 21: zalstore.v1.Replica
+	(*OwnedReplica)(nil),          // 22: zalstore.v1.OwnedReplica
+	(*Vote)(nil),                  // 23: zalstore.v1.Vote
 }
 var file_internal_protocol_volume_proto_depIdxs = []int32{
-	19, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
+	20, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
 	17, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
 	7,  // 2: zalstore.v1.DeleteReplicasRequest.queue_ranges:type_name -> zalstore.v1.QueueRange
-	20, // 3: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
+	21, // 3: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
 	0,  // 4: zalstore.v1.CopyRequest.stage:type_name -> zalstore.v1.StageRequest
 	8,  // 5: zalstore.v1.CopyRequest.sources:type_name -> zalstore.v1.CopySource
 	18, // 6: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	21, // 7: zalstore.v1.ReadOwnersResponse.replicas:type_name -> zalstore.v1.OwnedReplica
-	22, // 8: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	22, // 7: zalstore.v1.ReadOwnersResponse.replicas:type_name -> zalstore.v1.OwnedReplica
+	19, // 8: zalstore.v1.ReadOwnersResponse.chunk_checksums:type_name -> zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
+	23, // 9: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_volume_proto_init() }
@@ -1278,7 +1314,7 @@ func file_internal_protocol_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_volume_proto_rawDesc), len(file_internal_protocol_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

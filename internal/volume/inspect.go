@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/zalvora/zalstore/internal/chunkstore"
@@ -38,14 +37,27 @@ func inspectReplicas[Result any](
 
 // readOwners omits the replicas that are gone or whose footer is unreadable. The latter cause an audit.
 func (v *volume) readOwners(ctx context.Context, ids []protocol.TransactionID) ([]*protocol.OwnedReplica, error) {
-	replicas, err := inspectReplicas(ctx, ids, func(id protocol.TransactionID) *protocol.OwnedReplica {
+	footers, err := v.readFooters(ctx, ids)
+	return footers.Replicas, err
+}
+
+// readFooters is readOwners that also returns the checksums.
+func (v *volume) readFooters(ctx context.Context, ids []protocol.TransactionID) (*protocol.ReadOwnersResponse, error) {
+	descriptions, err := inspectReplicas(ctx, ids, func(id protocol.TransactionID) *chunkstore.Description {
 		description, err := v.store.Load().Describe(id)
 		if err != nil {
 			return nil
 		}
-		return &protocol.OwnedReplica{TransactionId: id, Owner: description.Owner}
+		return &description
 	})
-	return slices.DeleteFunc(replicas, func(replica *protocol.OwnedReplica) bool { return replica == nil }), err
+	footers := &protocol.ReadOwnersResponse{ChunkChecksums: make(map[protocol.TransactionID]uint32, len(ids))}
+	for index, description := range descriptions {
+		if id := ids[index]; description != nil {
+			footers.Replicas = append(footers.Replicas, &protocol.OwnedReplica{TransactionId: id, Owner: description.Owner})
+			footers.ChunkChecksums[id] = description.Checksum
+		}
+	}
+	return footers, err
 }
 
 func (v *volume) handleCheckReplicas(
@@ -82,11 +94,15 @@ func (v *volume) handleListReplicas(
 	_ context.Context, request *protocol.ListReplicasRequest,
 ) (*protocol.ListReplicasResponse, error) {
 	store, err := v.admitRequest(request, accessMaintain)
+	if err != nil {
+		return nil, err
+	}
 	response := &protocol.ListReplicasResponse{
 		LastRetainedTransactionId: v.getLastRetainedID(), RetainedSizes: map[protocol.TransactionID]uint32{},
+		HasUnscannedExtents: store.HasUnscannedExtents(), IsSweeping: v.isSweepRecorded(),
 	}
-	if err != nil || request.StartAfterTransactionId == math.MaxUint64 {
-		return response, err
+	if request.StartAfterTransactionId == math.MaxUint64 {
+		return response, nil
 	}
 	limit := int(min(cmp.Or(request.Limit, maxListedReplicas), maxListedReplicas))
 	for entry := range store.IterateReplicas(request.StartAfterTransactionId + 1) {
@@ -107,6 +123,5 @@ func (v *volume) handleReadOwners(
 	if _, err := v.admitRequest(request, accessMaintain); err != nil {
 		return nil, err
 	}
-	replicas, err := v.readOwners(ctx, request.TransactionIds)
-	return &protocol.ReadOwnersResponse{Replicas: replicas}, err
+	return v.readFooters(ctx, request.TransactionIds)
 }

@@ -92,7 +92,7 @@ func (v *volume) writeMark(ctx context.Context) error {
 // forgetHistory lets a dismissed volume follow metadata that lacks what the volume has seen. That metadata calls the
 // newer replicas dead, so all replicas are retained first, as in a move to a restored cluster.
 func (v *volume) forgetHistory(ctx context.Context, lastID protocol.TransactionID) error {
-	if err := v.setRetention(lastID); err != nil {
+	if err := v.retainReplicas(lastID); err != nil {
 		return err
 	}
 	if err := v.resetDeletions(ctx); err != nil {

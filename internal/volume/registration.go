@@ -19,6 +19,7 @@ const (
 // pace it, so hundreds of volumes do not poll a cluster that has no leader. An error is permanent.
 func (v *volume) maintainRegistration(ctx context.Context) error {
 	store := v.store.Load()
+	v.boundRetention()
 	var lastAuditTime time.Time
 	var location locationUpdate
 	for mustRegister := true; ; {
@@ -121,7 +122,7 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 	}
 	// Retention is durable before the identity changes, and so before the new cluster can free anything.
 	if next.isMoving() {
-		if err := v.setRetention(lastID); err != nil {
+		if err := v.retainReplicas(lastID); err != nil {
 			return false, err
 		}
 		next.hasMoved = true

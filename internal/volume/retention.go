@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +13,9 @@ import (
 
 // Restored metadata calls every replica dead that was written after the backup. A volume that moves to a restored
 // cluster therefore retains all replicas that it holds at that moment, until an operator ends the retention (R7).
+
+// unboundedRetention is the last retained ID of a volume that does not know the IDs of all of its replicas.
+const unboundedRetention protocol.TransactionID = math.MaxUint64
 
 // retentionFile holds the last retained transaction ID. Of two copies, the one that retains more counts.
 var retentionFile = stateFile[protocol.TransactionID]{
@@ -51,15 +55,43 @@ func (v *volume) setRetention(lastID protocol.TransactionID) error {
 	return nil
 }
 
+// retainReplicas durably retains every replica on the disk. lastID is the result of findLastTransactionID. Read errors
+// can hide records with any ID from the index, so the retention has no bound until a start has scanned them.
+func (v *volume) retainReplicas(lastID protocol.TransactionID) error {
+	if v.store.Load().HasUnscannedExtents() {
+		lastID = unboundedRetention
+	}
+	return v.setRetention(lastID)
+}
+
+// findLastTransactionID returns the highest ID in the index, or the bound of the retention if that is higher.
 func (v *volume) findLastTransactionID() protocol.TransactionID {
 	lastID := v.getLastRetainedID()
+	if lastID == unboundedRetention {
+		lastID = 0
+	}
 	for entry := range v.store.Load().IterateReplicas(lastID) {
 		lastID = entry.TransactionID
 	}
 	return lastID
 }
 
-func (v *volume) handleEndRetention(_ context.Context, request *protocol.EndRetentionRequest) (*protocol.Empty, error) {
+// boundRetention gives an unbounded retention its bound once the index is complete. It must precede the first
+// registration, after which handleEndRetention may run.
+func (v *volume) boundRetention() {
+	if v.getLastRetainedID() != unboundedRetention || v.store.Load().HasUnscannedExtents() {
+		return
+	}
+	if err := v.setRetention(v.findLastTransactionID()); err != nil {
+		v.logger.Warn("retention stays unbounded", "error", err)
+	}
+}
+
+// handleEndRetention records a sweep first, because the volume has confirmed deletions of retained replicas without
+// erasing them, and nothing delivers those again.
+func (v *volume) handleEndRetention(
+	ctx context.Context, request *protocol.EndRetentionRequest,
+) (*protocol.Empty, error) {
 	if _, err := v.admitRequest(request, accessMaintain); err != nil {
 		return nil, err
 	}
@@ -68,6 +100,11 @@ func (v *volume) handleEndRetention(_ context.Context, request *protocol.EndRete
 			request.VolumeId)
 	}
 	defer v.isEndingRetention.Store(false)
+	if !v.requestSweep(ctx) {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d could not record its sweep", request.VolumeId)
+	}
+	// A sweep that has begun meanwhile skips the retained replicas.
+	defer v.isSweepDue.Store(true)
 	return &protocol.Empty{}, v.setRetention(0)
 }
 

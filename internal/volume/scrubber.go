@@ -42,7 +42,7 @@ func (v *volume) runScrubber(ctx context.Context, recoveredUsage chunkstore.Usag
 		if schedule.pass.IsResolving {
 			v.submitForResolution(ctx, replicas)
 		}
-		// A retention ignores deletions, and its release erases only the replicas that were dead when it searched.
+		// A retention ignores deletions, and the sweep at its end can precede their removal from the queue.
 		if v.getLastRetainedID() != 0 {
 			schedule.requestResolution()
 		}

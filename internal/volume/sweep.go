@@ -10,7 +10,7 @@ import (
 
 // An old disk holds replicas whose deletion the volume has already confirmed, and the scrubber can take a week to reach
 // them. A volume that is audited, or finds a gap in its deletionProgress, therefore sweeps: it resolves every replica,
-// reading only the footers.
+// reading only the footers. So does a volume whose retention ends.
 //
 // The sweep file is an empty state file that exists while a sweep is due.
 const (
@@ -52,9 +52,15 @@ func (v *volume) removeSweepFile(ctx context.Context) {
 }
 
 func (v *volume) loadSweepRequest() {
-	if _, err := v.config.FS.Stat(v.getSweepPath()); err == nil {
+	if v.isSweepRecorded() {
 		v.isSweepDue.Store(true)
 	}
+}
+
+// isSweepRecorded is true from a successful requestSweep until the removals of its sweep are durable.
+func (v *volume) isSweepRecorded() bool {
+	_, err := v.config.FS.Stat(v.getSweepPath())
+	return err == nil
 }
 
 // sweep is the progress of one sweep. Its zero value means that none is running.
@@ -65,7 +71,8 @@ type sweep struct {
 
 // continueSweep resolves one batch of the running or a due sweep, and returns the delay until the next call.
 func (v *volume) continueSweep(ctx context.Context, current *sweep) (time.Duration, error) {
-	if !v.canResolve() || current.nextID == 0 && !v.isSweepDue.Swap(false) {
+	if !v.canResolve() || v.isEndingRetention.Load() || v.getLastRetainedID() == unboundedRetention ||
+		current.nextID == 0 && !v.isSweepDue.Swap(false) {
 		return sweepPollInterval, nil
 	}
 	// After a restore every volume sweeps, and resolving what none of them may free would occupy the coordinators' disks
@@ -86,6 +93,7 @@ func (v *volume) continueSweep(ctx context.Context, current *sweep) (time.Durati
 		return sweepBatchPause, nil
 	}
 	if v.store.Load().Sync(ctx) == nil {
+		v.announceStatus()
 		v.removeSweepFile(ctx)
 		v.logger.Info("sweep finished", "orphan_count", current.orphanCount)
 	}
