@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // ParseQuery decodes a raw query string. Unlike url.ParseQuery, it treats ';' as data, as S3 does.
@@ -43,6 +44,23 @@ type canonicalRequest struct {
 	payloadHash   string
 	// usesRawPath selects the path as the client encoded it instead of its canonical encoding.
 	usesRawPath bool
+	spaces      spaceRule
+}
+
+// spaceRule selects the characters of a header value that count as spaces, on which the AWS SDKs differ.
+type spaceRule int
+
+const (
+	spacesAndTabs spaceRule = iota
+	// spacesOnly is the rule of the SDK for Go, which also trims Unicode white space from both ends.
+	spacesOnly
+	// unicodeSpaces is the rule of botocore.
+	unicodeSpaces
+	spaceRuleCount
+)
+
+func (s spaceRule) isSpace(r rune) bool {
+	return r == ' ' || r == '\t' && s != spacesOnly || s == unicodeSpaces && unicode.IsSpace(r)
 }
 
 func (c *canonicalRequest) appendTo(output []byte) []byte {
@@ -54,7 +72,7 @@ func (c *canonicalRequest) appendTo(output []byte) []byte {
 	}
 	output = append(appendCanonicalQuery(append(output, '\n'), c.query), '\n')
 	for name := range strings.SplitSeq(c.signedHeaders, ";") {
-		output = append(appendHeaderValues(appendStrings(output, name, ":"), c.request, name), '\n')
+		output = append(appendHeaderValues(appendStrings(output, name, ":"), c.request, name, c.spaces), '\n')
 	}
 	return appendStrings(output, "\n", c.signedHeaders, "\n", c.payloadHash)
 }
@@ -83,7 +101,7 @@ func appendCanonicalQuery(output []byte, query url.Values) []byte {
 }
 
 // appendHeaderValues appends the comma-separated values of a header, with each run of spaces reduced to one.
-func appendHeaderValues(output []byte, request *http.Request, lowerCaseName string) []byte {
+func appendHeaderValues(output []byte, request *http.Request, lowerCaseName string, spaces spaceRule) []byte {
 	var values []string
 	// net/http moves the first two headers out of the map. The next two avoid an allocation in Header.Values.
 	switch lowerCaseName {
@@ -102,8 +120,11 @@ func appendHeaderValues(output []byte, request *http.Request, lowerCaseName stri
 		if index > 0 {
 			output = append(output, ',')
 		}
+		if spaces == spacesOnly {
+			value = strings.TrimSpace(value)
+		}
 		separator := ""
-		for field := range strings.FieldsFuncSeq(value, func(r rune) bool { return r == ' ' || r == '\t' }) {
+		for field := range strings.FieldsFuncSeq(value, spaces.isSpace) {
 			output = appendStrings(output, separator, field)
 			separator = " "
 		}

@@ -25,17 +25,17 @@ func (a *Authorization) VerifyRequest(secret *Secret, request *http.Request, que
 	canonical := canonicalRequest{
 		request: request, query: query, signedHeaders: a.signedHeaders, payloadHash: a.PayloadHash,
 	}
-	if key.signRequest(a.timestamp, canonical.appendTo).verify(a.signature, "request") == nil {
-		return nil
-	}
-	// The AWS SDKs sign whatever encoding they send. Both encodings denote the same bucket and key.
-	canonical.usesRawPath = true
-	err := key.signRequest(a.timestamp, canonical.appendTo).verify(a.signature, "request")
-	if err == nil {
-		return nil
+	var err error
+	for canonical.spaces = range spaceRuleCount {
+		// The AWS SDKs sign whatever encoding they send. Both encodings denote the same bucket and key.
+		for _, canonical.usesRawPath = range [...]bool{false, true} {
+			if err = key.signRequest(a.timestamp, canonical.appendTo).verify(a.signature, "request"); err == nil {
+				return nil
+			}
+		}
 	}
 	for name := range strings.SplitSeq(a.signedHeaders, ";") {
-		if request.Header.Values(name) == nil && len(appendHeaderValues(nil, request, name)) == 0 {
+		if request.Header.Values(name) == nil && len(appendHeaderValues(nil, request, name, spacesAndTabs)) == 0 {
 			return s3error.SignatureDoesNotMatch.Errorf(
 				"the header %s is signed, but missing from the request; a proxy may have removed it", name)
 		}
