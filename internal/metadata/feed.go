@@ -17,6 +17,8 @@ func (s *Store) ReadFeed(request *protocol.ReadFeedRequest) (*protocol.ReadFeedR
 			return nil, toError(state.NewBucketNotFound(request.Bucket))
 		case feed == nil:
 			return nil, protocol.Errorf(protocol.Code_FEED_NOT_FOUND, "bucket %q has no change feed", request.Bucket)
+		case request.ChecksHistory:
+			return r.checkFeedHistory(feed, request)
 		case request.Position == nil:
 			return &protocol.ReadFeedResponse{Feed: feed}, nil
 		}
@@ -25,6 +27,31 @@ func (s *Store) ReadFeed(request *protocol.ReadFeedRequest) (*protocol.ReadFeedR
 		}
 		return &protocol.ReadFeedResponse{Feed: feed, Events: r.readEvents(feed, request.Position.Sequence)}, nil
 	})
+}
+
+// checkFeedHistory fails unless feed has had the position of request, if that has one. An expired position has no digest
+// left, and may belong to a history that a rollback has undone, so the mark decides.
+func (r *reader) checkFeedHistory(
+	feed *protocol.Feed, request *protocol.ReadFeedRequest,
+) (*protocol.ReadFeedResponse, error) {
+	var err error
+	if request.Position != nil {
+		err = r.checkFeedPosition(feed, request)
+	}
+	if protocol.GetCode(err) == protocol.Code_CURSOR_EXPIRED && request.Mark != nil {
+		if !state.HasAppliedMark(r, request.Mark) {
+			return nil, protocol.Errorf(protocol.Code_FEED_REPLACED,
+				"the cluster was rolled back to before log index %d, at which the feed of bucket %q was read",
+				request.Mark.Index, request.Bucket)
+		}
+	} else if err != nil {
+		return nil, err
+	}
+	row := schema.GetState(r)
+	if row.TermId == 0 {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "the leader has not logged the ID of its term yet")
+	}
+	return &protocol.ReadFeedResponse{Feed: feed, Mark: &protocol.Mark{TermId: row.TermId, Index: row.AppliedIndex}}, nil
 }
 
 // checkFeedPosition returns an error unless the events of feed continue those that preceded the position of request.

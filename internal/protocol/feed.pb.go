@@ -431,8 +431,12 @@ type ReadFeedRequest struct {
 	FeedId           uint64                 `protobuf:"varint,3,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
 	Position         *FeedPosition          `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	SupportedVersion ClusterVersion         `protobuf:"varint,5,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Asks for no events, only whether the feed's history contains position. Earlier releases ignore it.
+	ChecksHistory bool `protobuf:"varint,6,opt,name=checks_history,json=checksHistory,proto3" json:"checks_history,omitempty"`
+	// With checks_history, the mark of a response whose feed ended at position. It decides if position has expired.
+	Mark          *Mark `protobuf:"bytes,7,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadFeedRequest) Reset() {
@@ -500,12 +504,28 @@ func (x *ReadFeedRequest) GetSupportedVersion() ClusterVersion {
 	return 0
 }
 
+func (x *ReadFeedRequest) GetChecksHistory() bool {
+	if x != nil {
+		return x.ChecksHistory
+	}
+	return false
+}
+
+func (x *ReadFeedRequest) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 type ReadFeedResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Feed      *Feed                  `protobuf:"bytes,2,opt,name=feed,proto3" json:"feed,omitempty"`
 	// Consecutive events from the requested position on, as many as fit in a page.
-	Events        []*FeedEvent `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
+	Events []*FeedEvent `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
+	// With checks_history, the last entry that had applied when feed was read, without a cluster ID.
+	Mark          *Mark `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +581,13 @@ func (x *ReadFeedResponse) GetEvents() []*FeedEvent {
 	return nil
 }
 
+func (x *ReadFeedResponse) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 var File_internal_protocol_feed_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_feed_proto_rawDesc = "" +
@@ -591,19 +618,22 @@ const file_internal_protocol_feed_proto_rawDesc = "" +
 	"\x06object\x18\x02 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x19\n" +
 	"\blog_time\x18\x04 \x01(\x03R\alogTime\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\aR\x06digest\"\xc5\x01\n" +
+	"\x06digest\x18\x05 \x01(\aR\x06digest\"\x93\x02\n" +
 	"\x0fReadFeedRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\afeed_id\x18\x03 \x01(\x04R\x06feedId\x125\n" +
 	"\bposition\x18\x04 \x01(\v2\x19.zalstore.v1.FeedPositionR\bposition\x12+\n" +
-	"\x11supported_version\x18\x05 \x01(\rR\x10supportedVersion\"\x88\x01\n" +
+	"\x11supported_version\x18\x05 \x01(\rR\x10supportedVersion\x12%\n" +
+	"\x0echecks_history\x18\x06 \x01(\bR\rchecksHistory\x12%\n" +
+	"\x04mark\x18\a \x01(\v2\x11.zalstore.v1.MarkR\x04mark\"\xaf\x01\n" +
 	"\x10ReadFeedResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +
 	"\x04feed\x18\x02 \x01(\v2\x11.zalstore.v1.FeedR\x04feed\x12.\n" +
-	"\x06events\x18\x03 \x03(\v2\x16.zalstore.v1.FeedEventR\x06events*p\n" +
+	"\x06events\x18\x03 \x03(\v2\x16.zalstore.v1.FeedEventR\x06events\x12%\n" +
+	"\x04mark\x18\x04 \x01(\v2\x11.zalstore.v1.MarkR\x04mark*p\n" +
 	"\rFeedEventKind\x12\f\n" +
 	"\bFEED_PUT\x10\x00\x12\x0f\n" +
 	"\vFEED_DELETE\x10\x01\x12\r\n" +
@@ -635,6 +665,7 @@ var file_internal_protocol_feed_proto_goTypes = []any{
 	(*ReadFeedRequest)(nil),  // 6: zalstore.v1.ReadFeedRequest
 	(*ReadFeedResponse)(nil), // 7: zalstore.v1.ReadFeedResponse
 	(*Object)(nil),           // 8: zalstore.v1.Object
+	(*Mark)(nil),             // 9: zalstore.v1.Mark
 }
 var file_internal_protocol_feed_proto_depIdxs = []int32{
 	3, // 0: zalstore.v1.Feed.start:type_name -> zalstore.v1.FeedPosition
@@ -642,13 +673,15 @@ var file_internal_protocol_feed_proto_depIdxs = []int32{
 	0, // 2: zalstore.v1.FeedEvent.kind:type_name -> zalstore.v1.FeedEventKind
 	8, // 3: zalstore.v1.FeedEvent.object:type_name -> zalstore.v1.Object
 	3, // 4: zalstore.v1.ReadFeedRequest.position:type_name -> zalstore.v1.FeedPosition
-	4, // 5: zalstore.v1.ReadFeedResponse.feed:type_name -> zalstore.v1.Feed
-	5, // 6: zalstore.v1.ReadFeedResponse.events:type_name -> zalstore.v1.FeedEvent
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 5: zalstore.v1.ReadFeedRequest.mark:type_name -> zalstore.v1.Mark
+	4, // 6: zalstore.v1.ReadFeedResponse.feed:type_name -> zalstore.v1.Feed
+	5, // 7: zalstore.v1.ReadFeedResponse.events:type_name -> zalstore.v1.FeedEvent
+	9, // 8: zalstore.v1.ReadFeedResponse.mark:type_name -> zalstore.v1.Mark
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_feed_proto_init() }

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/async"
 )
 
@@ -21,10 +20,8 @@ const (
 
 // change is a reason to visit a key.
 type change struct {
-	Key string `json:"key"`
-	// Version is the one that the source is known to have had, or 0 for an absent key.
-	Version client.Version `json:"version"`
-	Size    int64          `json:"size"`
+	Key  string `json:"key"`
+	Size int64  `json:"size"`
 	// Compares is set if the destination may have the content already.
 	Compares bool `json:"compares,omitempty"`
 	// IsListed selects the queue.
@@ -39,9 +36,13 @@ type task struct {
 	laterSince time.Time
 	// laterCompares is the Compares of those changes.
 	laterCompares bool
-	// err is the result of the last visit, and failingSince the end of the first of the failed ones.
-	err          error
-	failingSince time.Time
+	// err is the result of the last visit. The first of the failed ones ended at failingSince, and the last at
+	// failureTime.
+	err                       error
+	failingSince, failureTime time.Time
+	// visitTime is the start of the last visit, which is in progress if isRunning.
+	visitTime time.Time
+	isRunning bool
 }
 
 // taskQueue is a bounded queue of tasks. A task holds a slot until it has succeeded.
@@ -62,6 +63,8 @@ type backlog struct {
 	// position has no Pending.
 	position state
 	tasks    map[string]*task
+	// successTime is the end of the last successful visit.
+	successTime time.Time
 }
 
 func newBacklog(initial *state) (*backlog, error) {
@@ -105,7 +108,7 @@ func (b *backlog) insert(c change) {
 		return
 	}
 	<-b.getQueue(c).slots
-	t.Version, t.Size, t.Compares = c.Version, c.Size, t.Compares && c.Compares
+	t.Size, t.Compares = c.Size, t.Compares && c.Compares
 	if t.laterSince.IsZero() {
 		t.laterSince, t.laterCompares = c.Since, true
 	}
@@ -131,10 +134,28 @@ func (b *backlog) take(ctx context.Context) (*task, change) {
 	return t, t.change
 }
 
+func (b *backlog) beginVisit(t *task) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	t.visitTime, t.isRunning = time.Now(), true
+}
+
+// repeatRunningVisits treats each key whose visit is in progress as changed.
+func (b *backlog) repeatRunningVisits() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, t := range b.tasks {
+		if t.isRunning && t.laterSince.IsZero() {
+			t.laterSince, t.laterCompares = b.position.CursorTime, true
+		}
+	}
+}
+
 // finish removes t, or queues it again if its key has changed during the visit.
 func (b *backlog) finish(t *task) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	t.isRunning, b.successTime = false, time.Now()
 	if t.laterSince.IsZero() {
 		delete(b.tasks, t.Key)
 		<-b.getQueue(t.change).slots
@@ -151,7 +172,7 @@ func (b *backlog) retry(t *task, err error) time.Duration {
 	if t.err == nil {
 		t.failingSince = time.Now()
 	}
-	t.err = err
+	t.err, t.failureTime, t.isRunning = err, time.Now(), false
 	// A failed write may still take effect, which only a later write prevents.
 	t.Compares = t.Compares && !isFailedWrite(err)
 	delay := min(max(time.Since(t.failingSince)/4, minRetryDelay), maxRetryDelay)
@@ -194,13 +215,22 @@ func (b *backlog) isEmpty() bool {
 	return len(b.tasks) == 0
 }
 
-// findLastingFailure returns an error if there are tasks and all of them have failed for duration.
+// findLastingFailure returns an error if there are tasks and all of them have failed for duration. A visit can take
+// longer, so it waits for those that began within that time, and for one visit of each key after the last success.
 func (b *backlog) findLastingFailure(duration time.Duration) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var example *task
-	for _, example = range b.tasks {
-		if example.err == nil || time.Since(example.failingSince) < duration {
+	for _, t := range b.tasks {
+		if t.err == nil || time.Since(t.failingSince) < duration || !t.failureTime.After(b.successTime) {
+			return nil
+		}
+		if example == nil || t.failingSince.After(example.failingSince) {
+			example = t
+		}
+	}
+	for _, t := range b.tasks {
+		if t.isRunning && t.visitTime.Sub(example.failingSince) < duration {
 			return nil
 		}
 	}

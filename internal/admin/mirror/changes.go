@@ -40,7 +40,7 @@ func (m *mirror) repeatRead(ctx context.Context, failureMessage string, read fun
 			startTime = time.Now() // The attempt has made progress.
 		}
 		if err == nil || ctx.Err() != nil || isFatal(err) || errors.Is(err, client.ErrCursorExpired) ||
-			errors.Is(err, client.ErrInvalidCursor) || m.IsOnce && time.Since(startTime) > failureTimeout {
+			m.IsOnce && time.Since(startTime) > failureTimeout {
 			return err
 		}
 		m.Logger.Warn(failureMessage, "error", err)
@@ -50,10 +50,15 @@ func (m *mirror) repeatRead(ctx context.Context, failureMessage string, read fun
 
 func (m *mirror) restartListing(ctx context.Context) error {
 	now := time.Now()
-	feed, err := m.checkFeed(ctx)
+	feed, err := m.Source.GetFeed(ctx, m.SourceBucket)
 	if err != nil {
 		return err
 	}
+	if err := m.verifySource(ctx); err != nil {
+		return err
+	}
+	// A copy in progress may miss a skipped event, and neither listing has its key if that event is a delete.
+	m.backlog.repeatRunningVisits()
 	m.backlog.updatePosition(func(position *state) {
 		position.Listing = listingState{Since: position.getOldestUnreadTime()}
 		position.Cursor, position.CursorTime = feed.End, now
@@ -91,8 +96,8 @@ func (m *mirror) addEvent(ctx context.Context, event client.Event) error {
 		return m.backlog.add(ctx, change{Key: event.Object.Key, Since: event.Time})
 	case event.Kind == client.EventPut || event.Kind == client.EventTags:
 		return m.backlog.add(ctx, change{
-			Key: event.Object.Key, Version: event.Object.Version, Size: event.Object.Size, Since: event.Time,
-			Compares: event.Kind == client.EventTags || event.Object.Size >= minLargeBytes,
+			Key: event.Object.Key, Size: event.Object.Size, Since: event.Time,
+			Compares: event.Kind == client.EventTags,
 		})
 	default:
 		return nil
@@ -124,7 +129,7 @@ func (m *mirror) compareListings(ctx context.Context) error {
 				continue
 			}
 		default:
-			next.Key, next.Version, next.Size = source.Key, source.Version, source.Size
+			next.Key, next.Size = source.Key, source.Size
 			sources.pop()
 			if existing != nil && existing.Key == source.Key {
 				next.Compares = existing.ETag == source.ETag
@@ -141,7 +146,7 @@ func (m *mirror) compareListings(ctx context.Context) error {
 func (m *mirror) listSource(ctx context.Context, after string) (client.ListPage, error) {
 	page, err := m.Source.List(ctx, m.SourceBucket, &client.ListOptions{StartAfter: after})
 	if err == nil {
-		_, err = m.checkFeed(ctx)
+		err = m.verifySource(ctx)
 	}
 	return page, err
 }

@@ -3,9 +3,11 @@ package mirror
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"io"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // Destination is the bucket that a mirror writes. Its errors match client.ErrBucketNotFound and client.ErrKeyNotFound
@@ -22,6 +24,21 @@ type Destination interface {
 	CreateUpload(ctx context.Context, source client.ObjectInfo) (Upload, error)
 	SetTags(ctx context.Context, key string, tags map[string]string) error
 	Delete(ctx context.Context, key string) error
+}
+
+// transientError is a failure of the network or of a store, as opposed to a refusal.
+type transientError struct{ error }
+
+func (e transientError) Unwrap() error { return e.error }
+
+// isOutage reports whether err can end without a change of the mirror's configuration.
+func isOutage(err error) bool {
+	if errors.Is(err, client.ErrWrongSecret) || protocol.GetCode(err) == protocol.Code_UNSUPPORTED_VERSION {
+		return false
+	}
+	_, isTransient := errors.AsType[transientError](err)
+	return isTransient || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown) ||
+		errors.Is(err, context.DeadlineExceeded)
 }
 
 // Description identifies a destination.

@@ -1,10 +1,12 @@
 // Package mirror keeps a second bucket equal to one that has a change feed.
 //
 // The feed and a listing only say which keys to visit. Each visit copies the key's current state, and one key has one
-// visit at a time, so repeated, merged and reordered visits all end in the same result.
+// visit at a time, so repeated, merged and reordered visits all end in the same result. No visit writes before
+// verifySource has shown that the source has lost nothing that the destination may have.
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +25,9 @@ const (
 	// stallTimeout ends a request that makes no progress.
 	stallTimeout = time.Minute
 	// failureTimeout ends a run with Config.IsOnce in which every remaining key fails.
-	failureTimeout = 30 * time.Second
-	drainInterval  = 20 * time.Millisecond
+	failureTimeout       = 30 * time.Second
+	failureCheckInterval = time.Second
+	drainInterval        = 20 * time.Millisecond
 )
 
 // ErrNeedsResync refuses a run that could overwrite or delete what only the destination has.
@@ -54,11 +57,11 @@ type Config struct {
 
 type mirror struct {
 	Config
-	// feedID is the ID that the source's feed must keep.
-	feedID    string
 	backlog   *backlog
 	counters  counters
 	transfers transferLimits
+	// checkRequests has no buffer, so each request that it accepts gets a result.
+	checkRequests chan chan<- error
 }
 
 // Run mirrors until ctx ends, which it reports as an error only with config.IsOnce. Failed requests are repeated. It
@@ -70,10 +73,12 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer file.close()
 	initial, err := prepareState(ctx, config, file)
-	if err != nil {
+	if errors.Is(err, context.Canceled) && !config.IsOnce {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	m := &mirror{Config: config, feedID: initial.FeedID, transfers: newTransferLimits()}
+	m := &mirror{Config: config, transfers: newTransferLimits(), checkRequests: make(chan chan<- error)}
 	if m.backlog, err = newBacklog(initial); err != nil {
 		return fmt.Errorf("state file %s: %w", config.StatePath, err)
 	}
@@ -85,12 +90,18 @@ func Run(ctx context.Context, config Config) error {
 	err = m.runTasks(ctx, file)
 	stopStatus()
 	m.OnStatus(m.getStatus())
-	if errors.Is(err, errCaughtUp) || ctx.Err() != nil && !config.IsOnce {
-		err = nil
-	} else if errors.Is(err, client.ErrFeedReplaced) {
+	final := m.backlog.getState()
+	final.NeedsResync = errors.Is(err, client.ErrCursorLost)
+	switch {
+	case final.NeedsResync:
 		err = explainReplacedFeed(err)
+	case errors.Is(err, errCaughtUp) || ctx.Err() != nil && !config.IsOnce:
+		err = nil
+	case !isFatal(err):
+		// The class of one request's error, such as "had no effect", does not describe the run.
+		err = errors.New(err.Error())
 	}
-	return errors.Join(err, file.save(m.backlog.getState()))
+	return errors.Join(err, file.save(final))
 }
 
 var errCaughtUp = errors.New("destination has caught up")
@@ -100,12 +111,10 @@ func (m *mirror) runTasks(ctx context.Context, file *stateFile) error {
 	for range m.Concurrency {
 		group.Go(func() error { return m.runWorker(ctx) })
 	}
+	group.Go(func() error { return m.maintainState(ctx, file) })
 	group.Go(func() error {
-		for async.Sleep(ctx, saveInterval) {
-			if err := file.save(m.backlog.getState()); err != nil {
-				return err
-			}
-			if err := m.backlog.findLastingFailure(failureTimeout); err != nil && m.IsOnce {
+		for m.IsOnce && async.Sleep(ctx, failureCheckInterval) {
+			if err := m.backlog.findLastingFailure(failureTimeout); err != nil {
 				return err
 			}
 		}
@@ -120,29 +129,20 @@ func (m *mirror) runTasks(ctx context.Context, file *stateFile) error {
 				return ctx.Err()
 			}
 		}
-		return errCaughtUp
+		// The checkpoint can be ahead of the cursor, so a run without visits has not verified it.
+		return cmp.Or(m.repeatRead(ctx, "reading the feed failed", m.verifySource), errCaughtUp)
 	})
 	return group.Wait()
 }
 
-// checkFeed fails with client.ErrFeedReplaced if the source is no longer the one that the state describes. Whatever was
-// read before a successful call therefore comes from that source.
-func (m *mirror) checkFeed(ctx context.Context) (client.FeedInfo, error) {
-	feed, err := m.Source.GetFeed(ctx, m.SourceBucket)
-	if err == nil && feed.ID != m.feedID {
-		err = client.ErrFeedReplaced
-	}
-	return feed, err
-}
-
 func explainReplacedFeed(err error) error {
-	return fmt.Errorf("%w; if the source was restored, or its bucket created again, the destination may have "+
-		"the only copy "+
-		"of some objects: save those, then %w", err, ErrNeedsResync)
+	return fmt.Errorf("%w; if the source was restored or rolled back, or its bucket created again, the destination "+
+		"may have the only copy of some objects: save those, then %w", err, ErrNeedsResync)
 }
 
 // isFatal reports whether err ends the run. A bucket that returns would lack what the state counts as copied.
 func isFatal(err error) bool {
 	return errors.Is(err, client.ErrBucketNotFound) || errors.Is(err, client.ErrFeedNotFound) ||
-		errors.Is(err, client.ErrFeedReplaced)
+		errors.Is(err, client.ErrFeedReplaced) || errors.Is(err, errHistoryUnknown) ||
+		errors.Is(err, client.ErrInvalidCursor)
 }

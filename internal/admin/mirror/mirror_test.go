@@ -32,8 +32,18 @@ func (d delayedDestination) Put(ctx context.Context, source client.ObjectInfo, c
 
 type fixture struct {
 	*testing.T
-	store  *client.Client
-	config Config
+	cluster *clustertest.Cluster
+	store   *client.Client
+	config  Config
+}
+
+func connectClient(t *testing.T, cluster *clustertest.Cluster, hostName string) *client.Client {
+	store, err := client.New(client.Config{
+		Coordinators: cluster.CoordinatorAddresses, Dialer: cluster.NewNetwork(hostName), CacheBytes: client.CacheDisabled,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { store.Close() })
+	return store
 }
 
 // runWithBuckets runs test on a fake clock, with a mirror from the bucket "source" to "copy".
@@ -41,16 +51,8 @@ func runWithBuckets(t *testing.T, test func(*fixture)) {
 	statePath := filepath.Join(t.TempDir(), "state")
 	synctest.Test(t, func(t *testing.T) {
 		cluster := clustertest.StartForTest(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3})
-		connect := func(name string) *client.Client {
-			store, err := client.New(client.Config{
-				Coordinators: []string{cluster.Coordinators[0].Address}, Dialer: cluster.NewNetwork(name),
-				CacheBytes: client.CacheDisabled,
-			})
-			require.NoError(t, err)
-			t.Cleanup(func() { store.Close() })
-			return store
-		}
-		f := &fixture{T: t, store: connect("test"), config: Config{
+		connect := func(name string) *client.Client { return connectClient(t, cluster, name) }
+		f := &fixture{T: t, cluster: cluster, store: connect("test"), config: Config{
 			Source: connect("source"), SourceBucket: "source", Destination: NewClusterDestination(connect("copy"), "copy"),
 			StatePath: statePath, Concurrency: 20, IsOnce: true, Logger: slog.New(slog.DiscardHandler),
 			OnStatus: func(Status) {}, StatusInterval: time.Second,

@@ -12,6 +12,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -72,6 +73,9 @@ func NewS3Destination(config S3Config) (Destination, error) {
 func classifyS3Error(err error) error {
 	if apiError, ok := errors.AsType[smithy.APIError](err); ok && apiError.ErrorCode() == "NoSuchBucket" {
 		return fmt.Errorf("%w: %w", client.ErrBucketNotFound, err)
+	}
+	if retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool() {
+		return transientError{err}
 	}
 	return err
 }
@@ -178,6 +182,17 @@ func (d s3Destination) Put(ctx context.Context, source client.ObjectInfo, conten
 		ContentMD5: formatContentMD5(source.ETag),
 	}, withHeaders(source), withStreamedBody)
 	return classifyS3Error(err)
+}
+
+// canRoundTripXML reports whether S3's requests for tags can compare and set tags. XML encoders replace the characters
+// that XML 1.0 lacks with U+FFFD, which is therefore ambiguous too.
+func canRoundTripXML(tags map[string]string) bool {
+	for name, value := range tags {
+		if strings.ContainsFunc(name+"="+value, func(r rune) bool { return r < ' ' || r >= 0xFFFD && r <= 0xFFFF }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (d s3Destination) SetTags(ctx context.Context, key string, tags map[string]string) error {

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -14,13 +15,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/manifest"
 )
 
 const stateVersion = 1
 
 // state is the content of the state file. Each key at which the buckets differ has an event after Cursor, lies after
-// Listing.After, or is in Pending. Any earlier state is valid too.
+// Listing.After, or is in Pending.
 type state struct {
 	Version       int           `json:"version"`
 	FeedID        string        `json:"feed_id"`
@@ -29,6 +31,11 @@ type state struct {
 	Cursor        client.Cursor `json:"cursor"`
 	// CursorTime precedes the events that follow Cursor.
 	CursorTime time.Time `json:"cursor_time"`
+	// Checkpoint covers every state of the source that the destination may have. It can be ahead of Cursor, because a
+	// visit reads a key's current state. The files of earlier releases lack it.
+	Checkpoint client.FeedCheckpoint `json:"checkpoint"`
+	// NeedsResync is set once the source is not known to contain Checkpoint and Cursor.
+	NeedsResync bool `json:"needs_resync,omitempty"`
 	// Listing is the zero value unless the buckets are being compared.
 	Listing listingState `json:"listing,omitzero"`
 	Pending []change     `json:"pending"`
@@ -74,6 +81,7 @@ func (f *stateFile) load() (*state, error) {
 		return nil, fmt.Errorf("%s is not the state file of a mirror in version %d: its version is %d",
 			f.path, stateVersion, loaded.Version)
 	}
+	loaded.Checkpoint = cmp.Or(loaded.Checkpoint, client.FeedCheckpoint(loaded.Cursor))
 	return loaded, nil
 }
 
@@ -88,14 +96,32 @@ func (f *stateFile) save(current *state) error {
 	return nil
 }
 
-// prepareState returns the saved state if it fits config, or the state of a new mirror.
+// prepareState returns the saved state if it fits config, or the state of a new mirror. Only the former waits through
+// outages, because a new mirror that reaches nothing probably has a wrong address.
 func prepareState(ctx context.Context, config Config, file *stateFile) (*state, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
 	saved, err := file.load()
 	if err != nil {
 		return nil, err
 	}
+	if saved != nil && saved.NeedsResync && !config.Resyncs {
+		return nil, explainReplacedFeed(fmt.Errorf("%w in %s, as an earlier run has found", client.ErrCursorLost, file.path))
+	}
+	for startTime := time.Now(); ; {
+		selected, err := selectState(ctx, config, file, saved)
+		if saved == nil || !isOutage(err) || config.IsOnce && time.Since(startTime) > failureTimeout {
+			return selected, err
+		}
+		config.Logger.Warn("resuming the mirror failed, and will be repeated", "error", err)
+		if !async.Sleep(ctx, readRetryDelay) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// selectState is one attempt of prepareState. saved may be nil.
+func selectState(ctx context.Context, config Config, file *stateFile, saved *state) (*state, error) {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
 	fresh, err := newState(ctx, config)
 	switch {
 	case err != nil || config.Resyncs:
@@ -124,6 +150,10 @@ func newState(ctx context.Context, config Config) (*state, error) {
 	if err != nil {
 		return nil, fmt.Errorf("source: %w", err)
 	}
+	checkpoint, err := config.Source.AdvanceFeedCheckpoint(ctx, config.SourceBucket, "")
+	if err != nil {
+		return nil, fmt.Errorf("source: %w", err)
+	}
 	destination, err := config.Destination.Describe(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("destination: %w", err)
@@ -135,7 +165,7 @@ func newState(ctx context.Context, config Config) (*state, error) {
 	}
 	return &state{
 		Version: stateVersion, FeedID: feed.ID, DestinationID: destination.ID, SkipsDeletes: config.SkipsDeletes,
-		Cursor: feed.End, CursorTime: now, Listing: listingState{Since: now},
+		Cursor: feed.End, CursorTime: now, Checkpoint: checkpoint, Listing: listingState{Since: now},
 	}, nil
 }
 

@@ -7,8 +7,7 @@ import (
 )
 
 const (
-	// minLargeBytes is the size from which an object is streamed, and a look at the destination costs little beside the
-	// copy that it may save.
+	// minLargeBytes is the size from which an object is streamed.
 	minLargeBytes = 8 << 20
 	maxLargeCount = 16
 	maxSmallBytes = 128 << 20

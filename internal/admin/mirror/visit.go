@@ -49,6 +49,7 @@ func (m *mirror) runWorker(ctx context.Context) error {
 			m.backlog.postpone(t, c, transferRetryDelay)
 			continue
 		}
+		m.backlog.beginVisit(t)
 		err := m.visitKey(ctx, c)
 		release()
 		if err == nil {
@@ -73,7 +74,7 @@ func (m *mirror) visitKey(ctx context.Context, c change) error {
 	watchdog := time.AfterFunc(stallTimeout, cancel)
 	defer watchdog.Stop()
 
-	object, err := m.openSource(ctx, c, &client.GetOptions{OmitContent: c.Compares, IncludeParts: true})
+	object, err := m.openSource(ctx, c.Key, &client.GetOptions{OmitContent: c.Compares, IncludeParts: true})
 	switch {
 	case err != nil:
 		return err
@@ -104,19 +105,12 @@ func (m *mirror) visitKey(ctx context.Context, c change) error {
 }
 
 // openSource returns nil if the key is absent.
-func (m *mirror) openSource(ctx context.Context, c change, options *client.GetOptions) (*client.Object, error) {
-	var version client.Version
-	object, err := m.Source.Get(ctx, m.SourceBucket, c.Key, options)
-	if err == nil {
-		version = object.Version
-	} else if !errors.Is(err, client.ErrKeyNotFound) {
+func (m *mirror) openSource(ctx context.Context, key string, options *client.GetOptions) (*client.Object, error) {
+	object, err := m.Source.Get(ctx, m.SourceBucket, key, options)
+	if err != nil && !errors.Is(err, client.ErrKeyNotFound) {
 		return nil, fmt.Errorf("read the source: %w", err)
 	}
-	if version == c.Version {
-		return object, nil
-	}
-	// The key has changed again, or a restore has undone the change, in which case the destination may have the only copy.
-	if _, err = m.checkFeed(ctx); err != nil && object != nil {
+	if err = m.verifySource(ctx); err != nil && object != nil {
 		_ = object.Close()
 	}
 	return object, err
@@ -124,6 +118,9 @@ func (m *mirror) openSource(ctx context.Context, c change, options *client.GetOp
 
 // reuseCopy reports whether the destination has the content and the headers of source, and then updates its tags.
 func (m *mirror) reuseCopy(ctx context.Context, source client.ObjectInfo) (bool, error) {
+	if !canRoundTripXML(source.GetTags()) {
+		return false, nil // A put has the tags in a header.
+	}
 	existing, err := m.Destination.Head(ctx, source.Key)
 	if errors.Is(err, client.ErrKeyNotFound) {
 		return false, nil

@@ -34,6 +34,12 @@ func (t EndedTerms) ContainsMark(mark *protocol.Mark, currentTermID, appliedInde
 	return isKnown && mark.Index <= lastIndex
 }
 
+// HasAppliedMark is [EndedTerms.ContainsMark] for the state that r reads.
+func HasAppliedMark(r schema.Reader, mark *protocol.Mark) bool {
+	row := schema.GetState(r)
+	return loadEndedTerms(r).ContainsMark(mark, row.TermId, row.AppliedIndex)
+}
+
 // endPreviousTerm records the last index of the current term ID if entry begins another term. Waiting for that term's
 // own ID would count its first entries for the old one, although they differ after a rollback.
 func (m *Machine) endPreviousTerm(entry Entry) {

@@ -1,0 +1,155 @@
+package mirror
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+)
+
+// takeSnapshot copies all disks, and returns a function that reverts them.
+func (f *fixture) takeSnapshot() (revert func()) {
+	nodes := slices.Concat(f.cluster.Coordinators, f.cluster.Volumes)
+	disks := make([]*disktest.FS, len(nodes))
+	restart := func(whileStopped func(index int)) {
+		require.NoError(f, f.cluster.Close())
+		for index, node := range nodes {
+			whileStopped(index)
+			node.Start()
+		}
+		require.NoError(f, f.cluster.WaitUntilWritable(len(f.cluster.Volumes)))
+		f.store, f.config.Source = connectClient(f.T, f.cluster, "test"), connectClient(f.T, f.cluster, "source")
+	}
+	restart(func(index int) { disks[index] = nodes[index].FS.(*disktest.FS).Clone() })
+	return func() { restart(func(index int) { nodes[index].FS = disks[index] }) }
+}
+
+// useSecondCluster moves the destination out of the source's cluster.
+func (f *fixture) useSecondCluster() {
+	cluster := clustertest.StartForTest(f.T, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3})
+	store := connectClient(f.T, cluster, "copy")
+	require.NoError(f, store.CreateBucket(f.Context(), "copy"))
+	f.config.Destination = NewClusterDestination(store, "copy")
+}
+
+func (f *fixture) setRetention(retention time.Duration) {
+	require.NoError(f, f.store.EnableFeed(f.Context(), "source", &client.FeedOptions{Retention: retention}))
+}
+
+// expireCursors adds events to the feed, and waits until it has discarded them.
+func (f *fixture) expireCursors() {
+	for index := range 5 {
+		f.put(fmt.Sprint("later", index), strings.NewReader("later"))
+	}
+	f.setRetention(time.Second)
+	time.Sleep(10 * time.Second)
+}
+
+// editState changes the JSON fields of the state file.
+func (f *fixture) editState(edit func(fields map[string]any)) {
+	content, err := os.ReadFile(f.config.StatePath)
+	require.NoError(f, err)
+	fields := map[string]any{}
+	require.NoError(f, json.Unmarshal(content, &fields))
+	edit(fields)
+	content, err = json.Marshal(fields)
+	require.NoError(f, err)
+	require.NoError(f, os.WriteFile(f.config.StatePath, content, 0o600))
+}
+
+// requireRefusal checks that only a resync removes "photo" from the destination.
+func (f *fixture) requireRefusal() {
+	f.Helper()
+	for range 2 {
+		err := Run(f.Context(), f.config)
+		require.ErrorIs(f, err, client.ErrCursorLost)
+		require.ErrorIs(f, err, ErrNeedsResync)
+		_, err = f.config.Destination.Head(f.Context(), "photo")
+		require.NoError(f, err)
+	}
+	for _, f.config.Resyncs = range []bool{true, false} {
+		require.NoError(f, Run(f.Context(), f.config))
+	}
+	_, err := f.config.Destination.Head(f.Context(), "photo")
+	require.ErrorIs(f, err, client.ErrKeyNotFound)
+}
+
+func TestRollbackIsRefusedAfterTheCursorHasExpired(t *testing.T) {
+	runWithBuckets(t, func(f *fixture) {
+		f.useSecondCluster()
+		revert := f.takeSnapshot()
+		f.put("photo", strings.NewReader("photo"))
+		require.NoError(f, Run(f.Context(), f.config))
+		revert()
+		f.expireCursors()
+		f.requireRefusal()
+	})
+}
+
+// The state file is that of a crash during the first copy, and its cursor precedes the snapshot.
+func TestRollbackIsRefusedIfOnlyAPendingKeyWasReadAfterIt(t *testing.T) {
+	runWithBuckets(t, func(f *fixture) {
+		f.useSecondCluster()
+		feed, err := f.store.GetFeed(f.Context(), "source")
+		require.NoError(f, err)
+		revert := f.takeSnapshot()
+		var crashState []byte
+		stop := f.start(func(client.ObjectInfo) {
+			crashState, err = os.ReadFile(f.config.StatePath)
+			assert.NoError(f, err)
+		})
+		time.Sleep(saveInterval / 4)
+		f.put("photo", strings.NewReader("photo"))
+		time.Sleep(time.Second)
+		stop()
+		require.NoError(f, os.WriteFile(f.config.StatePath, crashState, 0o600))
+		f.editState(func(fields map[string]any) {
+			fields["cursor"], fields["pending"] = feed.End, []change{{Key: "photo", Since: time.Now()}}
+		})
+		revert()
+		f.requireRefusal()
+	})
+}
+
+func TestStateWithoutCheckpointResumesUnlessItsCursorHasExpired(t *testing.T) {
+	runWithBuckets(t, func(f *fixture) {
+		removeCheckpoint := func(fields map[string]any) { delete(fields, "checkpoint") }
+		require.NoError(f, Run(f.Context(), f.config))
+		f.editState(removeCheckpoint)
+		f.put("photo", strings.NewReader("photo"))
+		require.NoError(f, Run(f.Context(), f.config))
+		f.expireCursors()
+		require.NoError(f, Run(f.Context(), f.config))
+		require.Equal(f, f.listETags("source"), f.listETags("copy"))
+
+		f.editState(removeCheckpoint)
+		require.NoError(f, f.store.Delete(f.Context(), "source", "photo", nil))
+		f.expireCursors()
+		f.requireRefusal()
+	})
+}
+
+func TestKeyThatIsDeletedDuringItsCopyIsVisitedAgainAfterLostEvents(t *testing.T) {
+	runWithBuckets(t, func(f *fixture) {
+		f.setRetention(time.Second)
+		f.put("photo", strings.NewReader(""))
+		defer f.start(func(client.ObjectInfo) { time.Sleep(40 * time.Second) })()
+		time.Sleep(time.Second)
+		f.cluster.Fabric.Isolate("source")
+		require.NoError(f, f.store.Delete(f.Context(), "source", "photo", nil))
+		time.Sleep(10 * time.Second)
+		f.cluster.Fabric.Heal()
+		time.Sleep(time.Minute)
+		require.Empty(f, f.listETags("copy"))
+	})
+}

@@ -1,0 +1,34 @@
+# The mirror deleted the only copies after a rollback of its source
+
+Found by independent testing of dc80f07. The source was reverted to a snapshot, and the mirror exited with 8. Once the
+feed had discarded more events than the rollback had undone, the same command deleted 20 of 20 photos that only the
+destination had, and exited with 0.
+
+## Cause
+
+A cursor before the start of the feed has no digest to compare, so it is "expired" in every history. The mirror took
+that for an intact source, because the feed's ID survives a rollback.
+
+## Fix
+
+The state file has a *checkpoint*: the end of the feed and the mark (R20) of the same snapshot. A coordinator verifies
+it by its digest while the feed has that, and afterwards by the mark, since the IDs of terms are kept for ever.
+`verifySource` runs between each read of the source and the write that it causes, and saves the advanced checkpoint
+first. A refusal is saved too, and lasts until `--resync`. No log command changes, so this works at cluster version 1.
+
+Rejected without being built: saving only the refusal misses a mirror that is stopped throughout. Refusing every expired
+cursor would stop a mirror that has merely fallen behind. Verifying the cursor is not enough, because a visit copies a
+key's current state, which can be far ahead of it.
+
+## Tests
+
+`mirror.TestRollbackIsRefusedAfterTheCursorHasExpired` and
+`mirror.TestStateWithoutCheckpointResumesUnlessItsCursorHasExpired`.
+
+## Cost
+
+Each visit waits for one read of the feed and, if the bucket has changed, one synced write of the state file. Concurrent
+visits share both. A state file of an earlier release whose cursor has expired proves nothing, and needs `--resync`.
+
+A rollback that also reverts the leader's memory keeps the term's ID. Only the digest shows it, so the mirror must run
+once before the feed discards the events up to its checkpoint.
