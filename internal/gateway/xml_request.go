@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
@@ -21,6 +22,12 @@ const (
 	maxUnknownElementCount = 32
 	// maxChildCount is above every limit of a list. It bounds the memory of a document of many empty elements.
 	maxChildCount = 1 << 14
+	// maxElementCount admits 10,000 parts with every checksum.
+	maxElementCount = 1 << 17
+	maxElementDepth = 16
+	// maxEqualsSignCount bounds the '=' between two '<', and with them the attributes that encoding/xml collects before
+	// it returns an element. It is above the length of a key.
+	maxEqualsSignCount = 4096
 )
 
 // readXML decodes the verified request body into document.
@@ -33,11 +40,15 @@ func (r *request) readXML(maxBytes int64, document any) error {
 }
 
 // decodeXML is xml.Unmarshal that refuses a text of which it would ignore a part: a second value of a field, an element
-// inside a value, an unknown element, or anything around the root. document points to a struct.
+// inside a value, an unknown element, an attribute, or anything around the root. It also refuses an empty number or
+// boolean, which xml.Unmarshal takes for the zero value. document points to a struct.
 func decodeXML(text []byte, document any) error {
 	text = bytes.TrimPrefix(text, []byte("\ufeff"))
 	root := &xmlSchema{unknown: newXMLSchema(reflect.TypeOf(document)), maxUnknownCount: 1}
-	err := root.checkContent(xml.NewDecoder(bytes.NewReader(text)), "the document")
+	err := checkAttributeCount(text)
+	if err == nil {
+		err = root.checkContent(&boundedDecoder{decoder: xml.NewDecoder(bytes.NewReader(text))}, "the document")
+	}
 	if errors.Is(err, io.EOF) {
 		err = xml.Unmarshal(text, document)
 	}
@@ -47,10 +58,56 @@ func decodeXML(text []byte, document any) error {
 	return nil
 }
 
+func checkAttributeCount(text []byte) error {
+	for markup := range bytes.SplitSeq(text, []byte("<")) {
+		if bytes.Count(markup, []byte("=")) > maxEqualsSignCount {
+			return fmt.Errorf("an element has more than %d attributes or equals signs", maxEqualsSignCount)
+		}
+	}
+	return nil
+}
+
+// boundedDecoder applies maxElementCount and maxElementDepth.
+type boundedDecoder struct {
+	decoder             *xml.Decoder
+	elementCount, depth int
+}
+
+func (d *boundedDecoder) readToken() (xml.Token, error) {
+	token, err := d.decoder.Token()
+	switch token.(type) {
+	case xml.StartElement:
+		d.elementCount++
+		d.depth++
+	case xml.EndElement:
+		d.depth--
+	}
+	if d.elementCount > maxElementCount || d.depth > maxElementDepth {
+		return nil, fmt.Errorf("it has more than %d elements or %d levels", maxElementCount, maxElementDepth)
+	}
+	return token, err
+}
+
+// skipElement consumes the rest of the innermost open element.
+func (d *boundedDecoder) skipElement() (err error) {
+	for depth := d.depth; d.depth >= depth && err == nil; {
+		_, err = d.readToken()
+	}
+	return err
+}
+
+// isUnexpectedAttribute is false for a namespace declaration and for the xsi:type of an ACL's grantee.
+func isUnexpectedAttribute(attribute xml.Attr) bool {
+	name := attribute.Name
+	return name.Space != "xmlns" && name.Local != "xmlns" && (name.Space == "" || name.Local != "type")
+}
+
 // xmlSchema describes the content of an element that encoding/xml decodes into a Go type.
 type xmlSchema struct {
 	isText, isRepeatable bool
-	children             map[string]*xmlSchema
+	// requiresText is set for a number or a boolean.
+	requiresText bool
+	children     map[string]*xmlSchema
 	// unknown describes up to maxUnknownCount further children. It is nil if their content does not matter.
 	unknown         *xmlSchema
 	maxUnknownCount int
@@ -62,6 +119,7 @@ func newXMLSchema(goType reflect.Type) *xmlSchema {
 		goType = goType.Elem()
 	}
 	if schema.isText = goType.Kind() != reflect.Struct; schema.isText {
+		schema.requiresText = goType.Kind() != reflect.String
 		return schema
 	}
 	for _, field := range reflect.VisibleFields(goType) {
@@ -76,17 +134,20 @@ func newXMLSchema(goType reflect.Type) *xmlSchema {
 }
 
 // checkContent consumes the rest of the element name. It returns io.EOF at the end of a complete document.
-func (s *xmlSchema) checkContent(decoder *xml.Decoder, name string) error {
+func (s *xmlSchema) checkContent(decoder *boundedDecoder, name string) error {
 	isSeen, childCount, unknownCount := map[*xmlSchema]bool{}, 0, 0
-	for {
-		token, err := decoder.Token()
+	for hasText := false; ; {
+		token, err := decoder.readToken()
 		switch token := token.(type) {
 		case xml.EndElement:
+			if s.requiresText && !hasText {
+				return fmt.Errorf("%s is empty", name)
+			}
 			return nil
 		case xml.Directive:
 			err = fmt.Errorf("%s has a declaration such as DOCTYPE", name)
 		case xml.CharData:
-			if !s.isText && len(bytes.TrimSpace(token)) > 0 {
+			if hasText = hasText || len(bytes.TrimSpace(token)) > 0; hasText && !s.isText {
 				err = fmt.Errorf("%s has the unexpected text %.40q", name, []byte(token))
 			}
 		case xml.StartElement:
@@ -99,8 +160,10 @@ func (s *xmlSchema) checkContent(decoder *xml.Decoder, name string) error {
 				err = fmt.Errorf("%s has more than %d elements", name, maxChildCount)
 			case unknownCount > s.maxUnknownCount:
 				err = fmt.Errorf("%s has the unexpected element %s", name, token.Name.Local)
+			case slices.ContainsFunc(token.Attr, isUnexpectedAttribute):
+				err = fmt.Errorf("%s has an unexpected attribute", token.Name.Local)
 			case child == nil:
-				err = decoder.Skip()
+				err = decoder.skipElement()
 			case isSeen[child] && !child.isRepeatable:
 				err = fmt.Errorf("%s has more than one %s", name, token.Name.Local)
 			default:
