@@ -27,11 +27,18 @@ const (
 func (c *Conn) TryWrite(session io.Writer, prefix, data []byte) (acceptedBytes int, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if err := c.sendBacklog(); err != nil {
-		return 0, err
+	if c.writeError != nil {
+		return 0, c.writeError
 	}
 	c.tryDeadline = time.Now().Add(tryWriteTimeout)
 	defer func() { c.tryDeadline = time.Time{} }()
+	if len(c.backlog) > 0 {
+		if _, err := c.sendUntilTryDeadline(nil, nil); err != nil || len(c.backlog) > 0 && len(prefix) == 0 {
+			return 0, err
+		} else if len(c.backlog) > 0 {
+			data = nil
+		}
+	}
 	if session == io.Writer(c) {
 		return c.sendUntilTryDeadline(prefix, data)
 	}
@@ -71,8 +78,12 @@ func (c *Conn) encryptRecords(storage []byte, session io.Writer, prefix, content
 	return records, err
 }
 
-// sendUntilTryDeadline adds what it cannot send of required to the backlog, and returns the sent bytes of optional.
+// sendUntilTryDeadline sends the backlog, required and optional. It keeps the rest of the first two in the backlog, and
+// returns the sent bytes of optional.
 func (c *Conn) sendUntilTryDeadline(required, optional []byte) (int, error) {
+	if len(c.backlog) > 0 {
+		required, c.backlog = append(c.backlog, required...), nil
+	}
 	_ = c.transport.SetWriteDeadline(c.tryDeadline) // The write reports a closed socket too.
 	sentBytes, err := c.transport.WriteWithPrefix(required, optional)
 	switch {
