@@ -47,9 +47,11 @@ func (c *Client) newCompleteCommand(
 		return nil, err
 	}
 	info, recordedParts := decodeUpload(description), make([]*protocol.Part, len(parts))
-	command := &protocol.CompleteUpload{
-		Upload: reference, Condition: encodeCondition(cmp.Or(options.Condition, info.Condition)),
+	condition, err := combineConditions(info.Condition, options.Condition)
+	if err != nil {
+		return nil, err
 	}
+	command := &protocol.CompleteUpload{Upload: reference, Condition: encodeCondition(condition)}
 	digest, selectedParts := md5.New(), make([]Part, len(parts))
 	for index, requested := range parts {
 		stored := storedParts[requested.Number]
@@ -69,6 +71,31 @@ func (c *Client) newCompleteCommand(
 	}
 	command.Digests = encodeDigests(digest.Sum(nil), checksum)
 	return command, c.writeCompletionRecord(ctx, description, recordedParts)
+}
+
+// combineConditions returns the condition that holds only if those of an upload's creation and completion both do.
+func combineConditions(creation, completion Condition) (Condition, error) {
+	firstETag, secondETag := creation.IfMatch, encodeCondition(completion).GetIfMatch()
+	if firstETag == "*" && secondETag != "" {
+		firstETag = ""
+	} else if secondETag == "*" && firstETag != "" {
+		secondETag = ""
+	}
+	if areConflicting(firstETag, secondETag) || areConflicting(creation.IfVersion, completion.IfVersion) ||
+		areConflicting(creation.IfLatestVersion, completion.IfLatestVersion) {
+		return Condition{}, newErrorf(ErrPreconditionFailed,
+			"the completion's condition %+v contradicts the upload's condition %+v", completion, creation)
+	}
+	return Condition{
+		IfMatch: cmp.Or(firstETag, secondETag), IfAbsent: creation.IfAbsent || completion.IfAbsent,
+		IfVersion:       cmp.Or(creation.IfVersion, completion.IfVersion),
+		IfLatestVersion: cmp.Or(creation.IfLatestVersion, completion.IfLatestVersion),
+	}, nil
+}
+
+// areConflicting reports whether left and right are both set and differ.
+func areConflicting[Value comparable](left, right Value) bool {
+	return cmp.Or(left, right) != cmp.Or(right, left)
 }
 
 func validatePartOrder(parts []Part) error {

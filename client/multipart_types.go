@@ -15,7 +15,7 @@ type UploadOptions struct {
 	Headers map[string]string
 	// Tags, if not nil, become the tags of the object. UploadInfo has them in Headers.
 	Tags map[string]string
-	// Condition is evaluated when the upload completes, unless CompleteOptions has a condition.
+	// Condition is evaluated when the upload completes, in addition to that of CompleteOptions.
 	Condition Condition
 	// ChecksumAlgorithm and ChecksumIsComposite are stored for the application.
 	ChecksumAlgorithm   string

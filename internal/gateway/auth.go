@@ -2,13 +2,11 @@ package gateway
 
 import (
 	"cmp"
-	"encoding/base64"
 	"net/http"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
 
-	"github.com/zalvora/zalstore/internal/gateway/checksum"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/gateway/sigv2"
 	"github.com/zalvora/zalstore/internal/gateway/sigv4"
@@ -22,7 +20,7 @@ var sigv2Parameters = []string{"AWSAccessKeyId", "Expires", "Signature", "conten
 // grant, it leaves the decision to the lookup, which evaluates the bucket's policy.
 func (h *handler) authorizeRequest(r *request) (err error) {
 	_, hasHeader := r.Header["Authorization"]
-	isPresignedV4, isPresignedV2 := r.query.Has("X-Amz-Algorithm"), r.query.Has("AWSAccessKeyId")
+	isPresignedV4, isPresignedV2 := r.query.Has("X-Amz-Algorithm"), r.isPresignedV2()
 	switch {
 	case hasHeader && (isPresignedV4 || isPresignedV2):
 		err = s3error.InvalidArgument.Errorf("the request has both an Authorization header and a presigned URL")
@@ -117,15 +115,10 @@ func (r *request) copyQueryToHeaders() error {
 // presigns without knowing the content. Any other checksum in a URL is enforced.
 func (r *request) removePlaceholderChecksum() {
 	for name, values := range r.query {
-		if !hasPrefixFold(name, "x-amz-checksum-") {
-			continue
-		}
-		for _, algorithm := range checksum.Algorithms {
-			if strings.EqualFold(name, algorithm.Header) &&
-				values[0] == base64.StdEncoding.EncodeToString(algorithm.New().Sum(nil)) {
-				delete(r.query, name)
-				delete(r.query, "x-amz-sdk-checksum-algorithm")
-			}
+		digest, isDigest := emptyBodyDigests[http.CanonicalHeaderKey(name)]
+		if isDigest && values[0] == digest {
+			delete(r.query, name)
+			delete(r.query, "x-amz-sdk-checksum-algorithm")
 		}
 	}
 }

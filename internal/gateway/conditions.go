@@ -65,12 +65,22 @@ func isModifiedSince(object *client.ObjectInfo, date time.Time) bool {
 	return modified.After(date) || !modified.Equal(date) && !object.Promoted.Before(date)
 }
 
+// dateLayouts holds those of HTTP, and the variants that clients write instead, such as a day of one digit.
+var dateLayouts = []string{
+	"Mon, 2 Jan 2006 15:04:05 GMT", "Mon, 2 Jan 2006 15:04:05 UTC", "Mon, 2 Jan 2006 15:04:05 -0700",
+	time.RFC850, time.ANSIC, time.RFC3339,
+}
+
 func parseHTTPDate(text string) (time.Time, bool) {
 	if text == "" {
 		return time.Time{}, false
 	}
-	date, err := http.ParseTime(text)
-	return date, err == nil
+	for _, layout := range dateLayouts {
+		if date, err := time.Parse(layout, text); err == nil {
+			return date, true
+		}
+	}
+	return time.Time{}, false
 }
 
 func containsETag(list, etag string) bool {

@@ -18,17 +18,47 @@ import (
 const (
 	// maxFormFieldBytes bounds what is read before the form's signature can be verified.
 	maxFormFieldBytes = 64 << 10
+	// maxFormFieldCount bounds a form's fields together with the headers and parameters of its request.
+	maxFormFieldCount = 256
+	// mime/multipart returns the header of a part only when it is complete, and until then takes about 20 bytes of memory
+	// for each byte. The header can exceed maxPartHeaderBytes by what has been read ahead.
+	maxPartHeaderBytes = 4 << 10
+	maxPartHeaderCount = 16
+	fieldReadBytes     = 512
 	// formBufferBytes saves system calls, because mime/multipart reads 4 KiB at a time.
 	formBufferBytes = 32 << 10
 )
 
-// form is a multipart/form-data body that has been read up to the content of its file. As in S3, later fields are
-// ignored.
+// form is a multipart/form-data body that has been read up to the content of its file.
 type form struct {
 	// fields has one value for each name. Names are case-insensitive and most of them denote headers.
 	fields http.Header
 	file   *multipart.Part
+	parts  *multipart.Reader
+	source *formSource
 }
+
+// formSource limits the bytes that mime/multipart reads outside the content of the file.
+type formSource struct {
+	body io.Reader
+	// The first two are the bytes that remain for all fields, and for the part's header that is being read.
+	fieldBytes, headerBytes, maxReadBytes int64
+}
+
+func (s *formSource) Read(destination []byte) (int, error) {
+	limit := min(s.fieldBytes, s.headerBytes, s.maxReadBytes)
+	if limit == 0 {
+		return 0, errFormTooLarge
+	}
+	count, err := s.body.Read(destination[:min(int64(len(destination)), limit)])
+	s.fieldBytes -= int64(count)
+	s.headerBytes -= int64(count)
+	return count, err
+}
+
+var errFormTooLarge = s3error.MaxPostPreDataLengthExceeded.Errorf(
+	"the form exceeds %d bytes of fields, %d fields and request headers, or %d bytes or %d lines in the header of a field",
+	maxFormFieldBytes, maxFormFieldCount, maxPartHeaderBytes, maxPartHeaderCount)
 
 func (r *request) openForm() (*form, error) {
 	contentType := r.Header.Get("Content-Type")
@@ -36,44 +66,94 @@ func (r *request) openForm() (*form, error) {
 	if err != nil || mediaType != "multipart/form-data" {
 		return nil, s3error.MalformedPOSTRequest.Errorf("Content-Type is %q, expected multipart/form-data", contentType)
 	}
-	source := &io.LimitedReader{R: bufio.NewReaderSize(&r.body, formBufferBytes), N: maxFormFieldBytes}
-	parsed, err := readFormFields(multipart.NewReader(source, parameters["boundary"]))
-	switch _, isS3Error := errors.AsType[*s3error.Error](err); {
-	case err == nil:
-		source.N = math.MaxInt64
-		return parsed, nil
-	case isS3Error:
-		return nil, err
-	case source.N == 0:
-		return nil, s3error.MaxPostPreDataLengthExceeded.Errorf("the form fields before the file exceed %d bytes",
-			maxFormFieldBytes)
-	case errors.Is(err, io.EOF):
+	source := &formSource{body: &r.body, fieldBytes: maxFormFieldBytes, maxReadBytes: fieldReadBytes}
+	parsed := &form{fields: http.Header{}, parts: multipart.NewReader(source, parameters["boundary"]), source: source}
+	err = parsed.readFields(maxFormFieldCount - len(r.Header) - len(r.query))
+	if errors.Is(err, io.EOF) {
 		return nil, s3error.InvalidArgument.Errorf("the form has no field named file")
+	} else if err != nil {
+		return nil, parsed.translateError(err)
+	}
+	source.body = bufio.NewReaderSize(source.body, formBufferBytes)
+	source.fieldBytes, source.maxReadBytes = math.MaxInt64, math.MaxInt64
+	return parsed, nil
+}
+
+func (f *form) translateError(err error) error {
+	switch _, isS3Error := errors.AsType[*s3error.Error](err); {
+	case isS3Error:
+		return err
+	case f.source.fieldBytes == 0 || f.source.headerBytes == 0:
+		return errFormTooLarge
 	default:
-		return nil, s3error.MalformedPOSTRequest.Errorf("the form is malformed: %v", err)
+		return s3error.MalformedPOSTRequest.Errorf("the form is malformed: %v", err)
 	}
 }
 
-func readFormFields(reader *multipart.Reader) (*form, error) {
-	fields := http.Header{}
-	for {
-		part, err := reader.NextPart()
+func (f *form) openNextPart() (*multipart.Part, error) {
+	f.source.headerBytes = maxPartHeaderBytes
+	part, err := f.parts.NextPart()
+	if err != nil {
+		return nil, err
+	}
+	if f.source.headerBytes = math.MaxInt64; len(part.Header) > maxPartHeaderCount {
+		return nil, errFormTooLarge
+	}
+	return part, nil
+}
+
+// readFields reads up to the content of the file.
+func (f *form) readFields(maxFieldCount int) error {
+	for len(f.fields) <= maxFieldCount {
+		part, err := f.openNextPart()
 		if err != nil {
-			return nil, err
+			return err
 		}
 		name := part.FormName()
 		if strings.EqualFold(name, "file") {
-			return &form{fields: fields, file: part}, nil
+			f.file = part
+			return nil
 		}
-		if !httpguts.ValidHeaderFieldName(name) || fields.Values(name) != nil {
-			return nil, s3error.InvalidArgument.Errorf("the form field name %q is repeated or not an HTTP token", name)
+		if !httpguts.ValidHeaderFieldName(name) || f.fields.Values(name) != nil {
+			return s3error.InvalidArgument.Errorf("the form field name %q is repeated or not an HTTP token", name)
 		}
 		value, err := io.ReadAll(part)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		fields.Set(name, string(value))
+		f.fields.Set(name, string(value))
 	}
+	return errFormTooLarge
+}
+
+// Read returns the content of the file, and io.EOF only if the rest of the form is acceptable.
+func (f *form) Read(destination []byte) (int, error) {
+	count, err := f.file.Read(destination)
+	if errors.Is(err, io.EOF) {
+		err = f.skipTrailingFields()
+	}
+	return count, err
+}
+
+// skipTrailingFields returns io.EOF at the end of the form. As in S3, the fields after the file have no effect, so it
+// refuses one that would restrict the write.
+func (f *form) skipTrailingFields() error {
+	f.source.maxReadBytes = fieldReadBytes
+	for range maxFormFieldCount {
+		part, err := f.openNextPart()
+		if errors.Is(err, io.EOF) {
+			return io.EOF
+		} else if err != nil {
+			return f.translateError(err)
+		}
+		if name := part.FormName(); isWriteRestriction(http.CanonicalHeaderKey(name)) {
+			return s3error.InvalidArgument.Errorf("the form field %q must precede the file", name)
+		}
+		if _, err := io.Copy(io.Discard, part); err != nil {
+			return f.translateError(err)
+		}
+	}
+	return errFormTooLarge
 }
 
 // expandFileName replaces ${filename} in every field by the name of the file.

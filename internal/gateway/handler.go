@@ -98,10 +98,16 @@ func (h *handler) serveRequest(r *request) error {
 		return err
 	}
 	if operation.access.isWrite() {
+		if err := operation.rejectIgnoredHeaders(r.Header); err != nil {
+			return err
+		}
 		r.ctx = r.withIdempotencyToken("")
 		err := cmp.Or(r.rejectUnusedTags(), h.confirmPublicACL(r, r.Header[aclHeader]), h.confirmEncryption(r, r.Header))
 		if err != nil {
 			return err
+		}
+		if r.isPresignedV2() {
+			return h.restrictVersion2Write(r)
 		}
 	}
 	return operation.serve(h, r)

@@ -109,7 +109,10 @@ func (c *completion) verifyParts(storedParts []client.Part) error {
 		for _, element := range c.parts[index].Checksums {
 			algorithmName, isChecksum := strings.CutPrefix(element.XMLName.Local, checksumElementPrefix)
 			expected := strings.TrimSpace(element.Text)
-			if isChecksum && expected != "" &&
+			if !isChecksum {
+				return s3error.MalformedXML.Errorf("part %d has the unexpected element %s", stored.Number, element.XMLName.Local)
+			}
+			if expected != "" &&
 				(algorithmName != stored.Checksum.Algorithm || expected != formatChecksum(stored.Checksum, 0)) {
 				return s3error.InvalidPart.Errorf("part %d was not uploaded with the %s checksum %s",
 					stored.Number, algorithmName, expected)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -42,6 +43,12 @@ func (r *request) parseCopySource() (source client.CopySource, err error) {
 		source.Offset, source.Length = sourceRange.offset, sourceRange.length
 	}
 	conditions := parseReadConditions(r.Header, copySourceHeader+"-")
+	for _, date := range []string{conditions.ifModifiedSince, conditions.ifUnmodifiedSince} {
+		if _, isValid := parseHTTPDate(date); !isValid && date != "" {
+			return source, s3error.InvalidArgument.Errorf("the date condition of the source is %q, expected the format %q",
+				date, http.TimeFormat)
+		}
+	}
 	endOffset := source.Offset + source.Length
 	source.Check = func(object client.ObjectInfo) error {
 		err := conditions.evaluate(&object)
@@ -96,7 +103,10 @@ func (h *handler) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	var contentDigests digests
+	contentDigests, err := r.parseCopyDigests()
+	if err != nil {
+		return err
+	}
 	if err := h.selectCopyChecksum(r, source, &contentDigests); err != nil {
 		return err
 	}
@@ -135,10 +145,22 @@ func (h *handler) copyObject(r *request) error {
 	})
 }
 
+// parseCopyDigests returns the digests that the copied content must have. One of an empty body describes the request.
+func (r *request) parseCopyDigests() (contentDigests digests, _ error) {
+	header := http.Header{}
+	for name, emptyBodyDigest := range emptyBodyDigests {
+		if values, ok := r.Header[name]; ok && values[0] != emptyBodyDigest {
+			header[name] = values
+		}
+	}
+	err := contentDigests.parseHeaders(header)
+	return contentDigests, err
+}
+
 // selectCopyChecksum selects the requested algorithm, or that of a composite checksum of the source, which does not
 // describe the copy. Package client keeps any other checksum.
 func (h *handler) selectCopyChecksum(r *request, source client.CopySource, contentDigests *digests) error {
-	if name := r.Header.Get(checksumAlgorithmHeader); name != "" {
+	if name := r.Header.Get(checksumAlgorithmHeader); name != "" || contentDigests.algorithm != nil {
 		return contentDigests.selectAlgorithm(name)
 	}
 	object, err := h.client.HeadVersion(r.ctx, source.Bucket, source.Key, source.VersionID)
@@ -157,7 +179,10 @@ func (h *handler) copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	var contentDigests digests
+	contentDigests, err := r.parseCopyDigests()
+	if err != nil {
+		return err
+	}
 	number, err := h.preparePart(r, &contentDigests)
 	if err != nil {
 		return err

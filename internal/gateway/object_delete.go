@@ -22,9 +22,6 @@ func (h *handler) deleteObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if condition.IfAbsent {
-		return s3error.NotImplemented.Errorf("a delete does not support If-None-Match")
-	}
 	result, err := h.deleteIfGranted(r.ctx, r, r.key, client.DeleteOptions{Condition: condition, VersionID: r.versionID})
 	if r.setVersionHeader(result.VersionID); result.IsDeleteMarker {
 		r.setHeader(deleteMarkerHeader, "true")
@@ -82,9 +79,6 @@ type deleteOutcome struct {
 
 // deleteObjects deletes each key independently of the others.
 func (h *handler) deleteObjects(r *request) error {
-	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
-		return s3error.NotImplemented.Errorf("DeleteObjects supports no conditional header, only an ETag for each key")
-	}
 	var document deleteRequest
 	if err := r.readXML(maxListDocumentBytes, &document); err != nil {
 		return err

@@ -30,7 +30,9 @@ func (h *handler) postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := rejectUnsupportedFields(upload.fields); err != nil {
+	err = cmp.Or(r.rejectFormHeaders(), rejectUnsupportedFields(upload.fields),
+		r.operation.rejectIgnoredHeaders(upload.fields))
+	if err != nil {
 		return err
 	}
 	if err := h.confirmPublicACL(r, slices.Concat(upload.fields["Acl"], upload.fields[aclHeader])); err != nil {
@@ -54,7 +56,7 @@ func (h *handler) postObject(r *request) error {
 		return err
 	}
 	content := &boundedReader{
-		source: upload.file, minBytes: policy.MinBytes, maxBytes: min(policy.MaxBytes, client.MaxPartBytes),
+		source: upload, minBytes: policy.MinBytes, maxBytes: min(policy.MaxBytes, client.MaxPartBytes),
 		shortCode: s3error.EntityTooSmall, longCode: s3error.EntityTooLarge,
 	}
 	object, err := h.client.Put(r.ctx, r.bucket, r.key, content, options)

@@ -20,7 +20,12 @@ func (h *handler) putObject(r *request) error {
 	if err := h.checkBucketBeforeContinue(r); err != nil {
 		return err
 	}
-	object, err := h.client.Put(r.ctx, r.bucket, r.key, content.reader, options)
+	var object client.ObjectInfo
+	if r.acceptsEqualObject {
+		object, err = h.putRepeatably(r, content, options)
+	} else {
+		object, err = h.client.Put(r.ctx, r.bucket, r.key, content.reader, options)
+	}
 	if err != nil {
 		return err
 	}

@@ -148,9 +148,6 @@ func (h *handler) deleteObjectTagging(r *request) error {
 }
 
 func (h *handler) setTags(r *request, tags map[string]string) error {
-	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
-		return s3error.NotImplemented.Errorf("%s supports no conditional header", r.operation.name)
-	}
 	if err := h.checkTaggedVersion(r); err != nil {
 		return err
 	}

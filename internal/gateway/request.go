@@ -44,7 +44,9 @@ type request struct {
 	isAuthenticated bool
 	// isPublicOnly means that the request has no grant, and succeeds only if its key is public.
 	isPublicOnly bool
-	reservations []reservation
+	// acceptsEqualObject selects handler.putRepeatably for a put.
+	acceptsEqualObject bool
+	reservations       []reservation
 	// requestQuota is set once the request counts against it.
 	requestQuota *admission.Quota
 	// authorization is the zero value unless the request is signed with Signature Version 4.
@@ -108,6 +110,9 @@ func (r *request) parseTarget(hostSuffix string) (err error) {
 	}
 	if r.bucket == "" && path != "" {
 		return s3error.InvalidBucketName.Errorf("the path %q has an empty bucket name", r.URL.Path)
+	}
+	if strings.Count(r.URL.RawQuery, "&") >= http1.MaxFieldCount {
+		return s3error.InvalidURI.Errorf("the query has more than %d parameters", http1.MaxFieldCount)
 	}
 	if r.query, err = sigv4.ParseQuery(r.URL.RawQuery); err != nil {
 		return s3error.InvalidURI.Errorf("the query is malformed: %v", err)

@@ -171,6 +171,8 @@ func (c *connection) readRequest(plain *plainRequest) (*http.Request, error) {
 		return nil, &requestError{
 			http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("request header exceeds %d bytes", c.server.MaxHeaderBytes),
 		}
+	case errors.Is(err, errTooManyFields):
+		return nil, &requestError{http.StatusRequestHeaderFieldsTooLarge, err.Error()}
 	case isNetworkError || errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, err
 	case err != nil:

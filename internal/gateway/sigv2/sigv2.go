@@ -2,11 +2,13 @@
 package sigv2
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/base64"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -48,7 +50,7 @@ func VerifyPresigned(secret string, request *http.Request, query url.Values, res
 	if expiryUnixSeconds > now.Add(maxLifetime).Unix() {
 		return s3error.AccessDenied.Errorf("Expires is %s, expected a time within the next 7 days", expires)
 	}
-	if err := checkParameterBoundaries(query); err != nil {
+	if err := cmp.Or(checkParameterBoundaries(query), checkQuotes(query)); err != nil {
 		return err
 	}
 	lines := []string{
@@ -98,6 +100,24 @@ func checkParameterBoundaries(query url.Values) error {
 	}
 	return nil
 }
+
+// checkQuotes refuses a response-* value that ends inside a quoted string. Only such a string, typically a file name
+// that a user chose, lets a valid header contain "&name=", at which the holder of a URL could split off a parameter.
+func checkQuotes(query url.Values) error {
+	var openName string
+	for _, name := range signedParameters {
+		if query.Has(name) && openName != "" {
+			return s3error.AccessDenied.Errorf("the value of %s ends inside quotes before %s, which is ambiguous in "+
+				"Signature Version 2", openName, name)
+		}
+		if !closedQuotesPattern.MatchString(query.Get(name)) {
+			openName = name
+		}
+	}
+	return nil
+}
+
+var closedQuotesPattern = regexp.MustCompile(`^(?:[^"]|"(?:[^"\\]|\\.)*")*$`)
 
 func formatSignedParameters(query url.Values) string {
 	var output strings.Builder

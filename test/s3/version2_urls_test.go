@@ -1,0 +1,46 @@
+package s3_test
+
+import (
+	"net/http"
+	"net/url"
+)
+
+func (s *s3Suite) TestVersion2URLCreatesButNeverReplacesOrDeletes() {
+	putURL := s.presignV2(http.MethodPut, "key", 3600)
+	for range 2 {
+		repetition := s.requireStatus(200, s.sendUnsigned(http.MethodPut, putURL, "photo", nil))
+		s.Equal(computeETag([]byte("photo")), repetition.header.Get("ETag"))
+	}
+	s.requireStatus(412, s.sendUnsigned(http.MethodPut, putURL, "photo", headers{"If-None-Match": "*"}))
+
+	upload := s.createUpload("key", "", "")
+	completion := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" +
+		*s.uploadPart(upload, 1, []byte("other")).ETag + "</ETag></Part></CompleteMultipartUpload>"
+	for index, refusal := range []response{
+		s.sendUnsigned(http.MethodPut, putURL, "other", nil),
+		s.sendUnsigned(http.MethodPut, putURL, "", nil),
+		s.sendUnsigned(http.MethodPut, putURL, "other", headers{"If-Match": "*"}),
+		s.sendUnsigned(http.MethodPut, putURL, "photo", headers{"Cache-Control": "no-store"}),
+		s.sendUnsigned(http.MethodPost, s.presignV2(http.MethodPost, getUploadTarget(upload), 3600), completion, nil),
+		s.sendUnsigned(http.MethodDelete, s.presignV2(http.MethodDelete, "key", 3600), "", nil),
+		s.sendUnsigned(http.MethodPost, s.presignV2(http.MethodPost, "?delete", 3600),
+			"<Delete><Object><Key>key</Key></Object></Delete>", nil),
+	} {
+		s.requireFailure("403 AccessDenied", refusal, index)
+		s.Contains(refusal.body, "s3v4")
+	}
+	s.requireContent("key", []byte("photo"))
+}
+
+// The URL has the same signature as one whose only parameter is a disposition with the whole quoted file name.
+func (s *s3Suite) TestVersion2FileNameCannotBeSplitIntoParameters() {
+	s.putObject("key", []byte("photo"))
+	sendGet := func(disposition string) response {
+		target := "key?response-content-disposition=" + url.QueryEscape(disposition) +
+			"&response-content-type=text&response-expires=%22"
+		return s.sendUnsigned(http.MethodGet, s.presignV2(http.MethodGet, target, 3600), "", nil)
+	}
+	s.requireStatus(200, sendGet(`inline;filename="a\"b"`))
+	s.requireFailure("403 AccessDenied", sendGet(`inline;filename="a`))
+	s.requireFailure("403 AccessDenied", sendGet(`inline;filename="a\"`))
+}
