@@ -43,6 +43,8 @@ type Router struct {
 	// coordinators holds the configured addresses and the current members.
 	coordinators map[string]*coordinator
 	cluster      clusterChoice
+	// lowerTermAddresses holds the voters that have sent a view below the known term since the last view of that term.
+	lowerTermAddresses []string
 	// members is empty until a view of the selected cluster has arrived.
 	members atomic.Pointer[memberList]
 	leader  atomic.Pointer[leaderState]

@@ -98,9 +98,10 @@ func (r *Router) observeReply(address string, view *protocol.View, volumes *Volu
 	default:
 		return nil
 	}
-	if view.Term < r.leader.Load().term {
+	if view.Term < r.leader.Load().term && !r.followRollback(address, view) {
 		return nil
 	}
+	r.lowerTermAddresses = nil
 	// The leader's table predicts placement, so a follower's is used only while the leader is not heard.
 	isFromLeader := view.LeaderAddress == address
 	if isFromLeader || !r.clock.Load().isFresh() {
@@ -111,6 +112,23 @@ func (r *Router) observeReply(address string, view *protocol.View, volumes *Volu
 		r.setLeader(&leaderState{term: view.Term, address: address, peer: r.getMemberPeer(address)})
 	}
 	return nil
+}
+
+// followRollback records that the coordinator at address has sent a view below the known term. A majority has had that
+// term, so once most voters are below it, they were rolled back (R20): the router then forgets the term, and the result
+// is true. It requires r.mutex.
+func (r *Router) followRollback(address string, view *protocol.View) bool {
+	isVoter := slices.Contains(view.CoordinatorAddresses, address) && !slices.Contains(view.NonVotingAddresses, address)
+	if isVoter && !slices.Contains(r.lowerTermAddresses, address) {
+		r.lowerTermAddresses = append(r.lowerTermAddresses, address)
+		r.RequestViews()
+	}
+	if 2*len(r.lowerTermAddresses) <= len(view.CoordinatorAddresses)-len(view.NonVotingAddresses) {
+		return false
+	}
+	r.clock.Store(nil)
+	r.setLeader(&leaderState{})
+	return true
 }
 
 // observeGroup takes the leader and the members from a view of the own cluster. It requires r.mutex.

@@ -134,7 +134,8 @@ func (v *volume) observeHeartbeatReply(reply heartbeatReply, latestView *protoco
 	v.lastKnownTerm.Store(max(view.Term, latestView.Term))
 	v.advanceHistory(reply.history, reply.response)
 	async.TrySend(v.heartbeatExchanges, reply.heartbeatExchange)
-	if view.Term < latestView.Term {
+	// A rollback of the coordinators lowers the leader's term.
+	if view.Term < latestView.Term && !reply.isFromLeader {
 		return latestView
 	}
 	return view
