@@ -18,7 +18,7 @@ func newVolumeDismissCommand(cluster *clusterFlags) *cobra.Command {
 		Short: "Accept metadata that is older than what some volumes have seen",
 		Long: `Make the volumes that are ahead follow the present metadata, after the coordinators
 were rolled back. Use it only if no newer copy of the metadata exists. It erases
-nothing: the volumes retain their replicas until 'zalstore retained release'.`,
+nothing: all volumes retain their replicas until 'zalstore retained release'.`,
 		Args: cobra.NoArgs,
 	}
 	output := console.AddJSONFlag(command)
@@ -39,6 +39,7 @@ nothing: the volumes retain their replicas until 'zalstore retained release'.`,
 		count := english.Plural(len(volumes), "volume", "")
 		preview := fmt.Sprintf("This accepts the present metadata, although it lacks changes seen by %s: %s.\n"+
 			"Those changes stay undone: new keys are absent, and deleted keys and revoked access keys are back.\n"+
+			"Every volume is audited, and writes are refused until the audits have ended.\n"+
 			"Nothing is erased. 'zalstore retained list' then shows the writes that the metadata lacks.",
 			count, strings.Join(names, ", "))
 		if err := confirmation.ConfirmPreview(ctx, volumes, preview); err != nil {

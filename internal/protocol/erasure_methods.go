@@ -7,7 +7,7 @@ var (
 	// MethodConfirmErasure is a linearizable read that every coordinator serves.
 	MethodConfirmErasure = rpc.NewMethod[ConfirmErasureRequest, ConfirmErasureResponse](
 		24, "ConfirmErasure", rpc.Control, rpc.VolumeToCoordinator)
-	// MethodDismissVolumes is served by the leader. It ignores the volumes that are not ahead.
+	// MethodDismissVolumes is served by the leader. It has no effect unless one of the volumes is ahead.
 	MethodDismissVolumes = rpc.NewMethod[DismissVolumesRequest, Empty](
 		84, "DismissVolumes", rpc.Control, rpc.TrustedToCoordinator)
 )

@@ -2,11 +2,13 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// DismissVolumes serves protocol.MethodDismissVolumes.
+// DismissVolumes serves protocol.MethodDismissVolumes. It dismisses all other volumes too, running or not, so that
+// they retain their replicas (R20): any of them can have lost its mark, or hold what the old metadata has since deleted.
 func (s *Service) DismissVolumes(
 	ctx context.Context, request *protocol.DismissVolumesRequest,
 ) (*protocol.Empty, error) {
@@ -14,13 +16,35 @@ func (s *Service) DismissVolumes(
 		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"the metadata was rolled back to cluster version %d: run 'zalstore cluster-version raise' first", version)
 	}
-	for _, id := range request.VolumeIds {
-		dismissal := &protocol.Command_DismissMark{DismissMark: &protocol.DismissMark{VolumeId: id}}
-		if _, err := s.Proposer.Apply(ctx, &protocol.Command{Operation: dismissal}); err != nil {
+	var aheadIDs, otherIDs []protocol.VolumeID
+	for _, volume := range s.Store.ListVolumes() {
+		if volume.IsAhead() && slices.Contains(request.VolumeIds, volume.VolumeId) {
+			aheadIDs = append(aheadIDs, volume.VolumeId)
+		} else if volume.State != protocol.VolumeState_VOLUME_REMOVED {
+			otherIDs = append(otherIDs, volume.VolumeId)
+		}
+	}
+	if len(aheadIDs) == 0 {
+		return &protocol.Empty{}, nil
+	}
+	// aheadIDs come last, so an interrupted request leaves the erasures stopped and can be repeated.
+	for _, id := range append(otherIDs, aheadIDs...) {
+		if err := s.dismissVolume(ctx, id); err != nil {
 			return nil, err
 		}
 	}
 	return &protocol.Empty{}, nil
+}
+
+// dismissVolume first makes the volume ahead, with a mark that no state contains, because DismissMark affects no other.
+func (s *Service) dismissVolume(ctx context.Context, id protocol.VolumeID) error {
+	check := &protocol.Command_CheckMark{CheckMark: &protocol.CheckMark{VolumeId: id, Mark: &protocol.Mark{}}}
+	if err := s.Proposer.Start(&protocol.Command{Operation: check}, func(*protocol.Outcome, error) {}); err != nil {
+		return err
+	}
+	dismissal := &protocol.Command_DismissMark{DismissMark: &protocol.DismissMark{VolumeId: id}}
+	_, err := s.Proposer.Apply(ctx, &protocol.Command{Operation: dismissal})
+	return err
 }
 
 // isAhead also recognizes a rollback to cluster version 0, at which nothing can be logged about a mark and no volume
