@@ -21,7 +21,7 @@ const (
 
 // LockDataDirectory creates directory if necessary and locks it until the result is closed. It fails if another
 // process holds the lock, if the directory belongs to another role or format version, or if it is new and its file
-// system is not mounted.
+// system is not mounted. It makes the directory's content durable, because that may be a copy that nobody has synced.
 func LockDataDirectory(fs vfs.FS, directory, role string) (io.Closer, error) {
 	if directory == "" {
 		return nil, errors.New("data directory is not set")
@@ -40,7 +40,8 @@ func LockDataDirectory(fs vfs.FS, directory, role string) (io.Closer, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("data directory %s is locked by another process: %w", directory, err)
 	}
-	if err := claimRole(fs, directory, role); err != nil {
+	if err := errors.Join(claimRole(fs, directory, role), syncTree(fs, directory),
+		syncAncestors(fs, directory)); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
