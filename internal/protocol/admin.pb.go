@@ -51,8 +51,10 @@ type ClusterStatus struct {
 	Gateways []*GatewayStatus `protobuf:"bytes,80,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The buckets whose lifecycle rules are suspended.
 	SuspendedLifecycles []string `protobuf:"bytes,90,rep,name=suspended_lifecycles,json=suspendedLifecycles,proto3" json:"suspended_lifecycles,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The names of the volumes for whose marks the lifecycle rules wait (R20).
+	UncheckedVolumes []string `protobuf:"bytes,95,rep,name=unchecked_volumes,json=uncheckedVolumes,proto3" json:"unchecked_volumes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -214,6 +216,13 @@ func (x *ClusterStatus) GetGateways() []*GatewayStatus {
 func (x *ClusterStatus) GetSuspendedLifecycles() []string {
 	if x != nil {
 		return x.SuspendedLifecycles
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetUncheckedVolumes() []string {
+	if x != nil {
+		return x.UncheckedVolumes
 	}
 	return nil
 }
@@ -1545,7 +1554,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a#internal/protocol/coordinator.proto\x1a\"internal/protocol/encryption.proto\x1a#internal/protocol/state_check.proto\x1a\x1dinternal/protocol/types.proto\"\xd9\x06\n" +
+	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a#internal/protocol/coordinator.proto\x1a\"internal/protocol/encryption.proto\x1a#internal/protocol/state_check.proto\x1a\x1dinternal/protocol/types.proto\"\x86\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1571,7 +1580,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"encryption\x18< \x01(\v2\x1d.zalstore.v1.EncryptionStatusR\n" +
 	"encryption\x126\n" +
 	"\bgateways\x18P \x03(\v2\x1a.zalstore.v1.GatewayStatusR\bgateways\x121\n" +
-	"\x14suspended_lifecycles\x18Z \x03(\tR\x13suspendedLifecycles\"\xf5\x01\n" +
+	"\x14suspended_lifecycles\x18Z \x03(\tR\x13suspendedLifecycles\x12+\n" +
+	"\x11unchecked_volumes\x18_ \x03(\tR\x10uncheckedVolumes\"\xf5\x01\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fmetrics_address\x18\x02 \x01(\tR\x0emetricsAddress\x12\x18\n" +

@@ -71,6 +71,11 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		copy(tmpContainer, rhs)
 		r.SuspendedLifecycles = tmpContainer
 	}
+	if rhs := m.UncheckedVolumes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UncheckedVolumes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -569,6 +574,15 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	}
 	for i, vx := range this.SuspendedLifecycles {
 		vy := that.SuspendedLifecycles[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.UncheckedVolumes) != len(that.UncheckedVolumes) {
+		return false
+	}
+	for i, vx := range this.UncheckedVolumes {
+		vy := that.UncheckedVolumes[i]
 		if vx != vy {
 			return false
 		}
@@ -1170,6 +1184,17 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UncheckedVolumes) > 0 {
+		for iNdEx := len(m.UncheckedVolumes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UncheckedVolumes[iNdEx])
+			copy(dAtA[i:], m.UncheckedVolumes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UncheckedVolumes[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xfa
+		}
 	}
 	if len(m.SuspendedLifecycles) > 0 {
 		for iNdEx := len(m.SuspendedLifecycles) - 1; iNdEx >= 0; iNdEx-- {
@@ -2615,6 +2640,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.UncheckedVolumes) > 0 {
+		for _, s := range m.UncheckedVolumes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3595,6 +3626,38 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.SuspendedLifecycles = append(m.SuspendedLifecycles, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 95:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedVolumes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncheckedVolumes = append(m.UncheckedVolumes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -191,9 +191,11 @@ type View struct {
 	// Absent until the sender has measured it.
 	Latency *CoordinatorLatency `protobuf:"bytes,42,opt,name=latency,proto3" json:"latency,omitempty"`
 	// This is the leader's view, which a follower has fetched for the caller.
-	IsRelayed     bool `protobuf:"varint,43,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRelayed bool `protobuf:"varint,43,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	// Every volume's mark has been checked since the coordinators last all started (R20).
+	HasCheckedMarks bool `protobuf:"varint,50,opt,name=has_checked_marks,json=hasCheckedMarks,proto3" json:"has_checked_marks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -331,6 +333,13 @@ func (x *View) GetIsRelayed() bool {
 	return false
 }
 
+func (x *View) GetHasCheckedMarks() bool {
+	if x != nil {
+		return x.HasCheckedMarks
+	}
+	return false
+}
+
 // CoordinatorLatency holds a coordinator's mean durations in the last second, unfinished operations included (R22).
 type CoordinatorLatency struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -407,6 +416,8 @@ type VolumeRoute struct {
 	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	Address  string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	IsLive   bool                   `protobuf:"varint,3,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	// HashDiskID of the volume's disk, or 0 from an earlier release.
+	DiskHash uint64 `protobuf:"fixed64,50,opt,name=disk_hash,json=diskHash,proto3" json:"disk_hash,omitempty"`
 	// The volume is not down, but is_live is false until its audit has finished. After a restore it serves reads.
 	IsAuditing    bool `protobuf:"varint,4,opt,name=is_auditing,json=isAuditing,proto3" json:"is_auditing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -462,6 +473,13 @@ func (x *VolumeRoute) GetIsLive() bool {
 		return x.IsLive
 	}
 	return false
+}
+
+func (x *VolumeRoute) GetDiskHash() uint64 {
+	if x != nil {
+		return x.DiskHash
+	}
+	return 0
 }
 
 func (x *VolumeRoute) GetIsAuditing() bool {
@@ -1010,6 +1028,12 @@ type Heartbeat struct {
 	BackgroundSlowdown float64 `protobuf:"fixed64,32,opt,name=background_slowdown,json=backgroundSlowdown,proto3" json:"background_slowdown,omitempty"`
 	// Why the volume fails its readiness check, or empty.
 	UnreadyReason string `protobuf:"bytes,40,opt,name=unready_reason,json=unreadyReason,proto3" json:"unready_reason,omitempty"`
+	// As in the response that gave mark.
+	MarkSignature uint64 `protobuf:"fixed64,50,opt,name=mark_signature,json=markSignature,proto3" json:"mark_signature,omitempty"`
+	// The volume's mark file was missing or damaged, and the volume has had no mark since.
+	HasLostMark bool `protobuf:"varint,51,opt,name=has_lost_mark,json=hasLostMark,proto3" json:"has_lost_mark,omitempty"`
+	// The advertised address, which the log has only after the registration.
+	Address       string `protobuf:"bytes,52,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1219,6 +1243,27 @@ func (x *Heartbeat) GetUnreadyReason() string {
 	return ""
 }
 
+func (x *Heartbeat) GetMarkSignature() uint64 {
+	if x != nil {
+		return x.MarkSignature
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetHasLostMark() bool {
+	if x != nil {
+		return x.HasLostMark
+	}
+	return false
+}
+
+func (x *Heartbeat) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without volumes.
@@ -1234,8 +1279,10 @@ type HeartbeatResponse struct {
 	// The highest position of the volume's committed votes (R12).
 	RequiredEpoch       uint64 `protobuf:"varint,6,opt,name=required_epoch,json=requiredEpoch,proto3" json:"required_epoch,omitempty"`
 	RequiredLogPosition uint64 `protobuf:"varint,7,opt,name=required_log_position,json=requiredLogPosition,proto3" json:"required_log_position,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Proves that a leader gave mark. It is 0 while the cluster has no root key.
+	MarkSignature uint64 `protobuf:"fixed64,50,opt,name=mark_signature,json=markSignature,proto3" json:"mark_signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1313,6 +1360,13 @@ func (x *HeartbeatResponse) GetRequiredEpoch() uint64 {
 func (x *HeartbeatResponse) GetRequiredLogPosition() uint64 {
 	if x != nil {
 		return x.RequiredLogPosition
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetMarkSignature() uint64 {
+	if x != nil {
+		return x.MarkSignature
 	}
 	return 0
 }
@@ -1447,7 +1501,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x05Empty\"]\n" +
 	"\vViewRequest\x12'\n" +
 	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\x12%\n" +
-	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\x8e\x05\n" +
+	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xba\x05\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1466,16 +1520,18 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x1aslow_coordinator_addresses\x18) \x03(\tR\x18slowCoordinatorAddresses\x129\n" +
 	"\alatency\x18* \x01(\v2\x1f.zalstore.v1.CoordinatorLatencyR\alatency\x12\x1d\n" +
 	"\n" +
-	"is_relayed\x18+ \x01(\bR\tisRelayed\"\xb5\x01\n" +
+	"is_relayed\x18+ \x01(\bR\tisRelayed\x12*\n" +
+	"\x11has_checked_marks\x182 \x01(\bR\x0fhasCheckedMarks\"\xb5\x01\n" +
 	"\x12CoordinatorLatency\x12(\n" +
 	"\x10log_write_micros\x18\x01 \x01(\x03R\x0elogWriteMicros\x12!\n" +
 	"\fapply_micros\x18\x02 \x01(\x03R\vapplyMicros\x12*\n" +
 	"\x11round_trip_micros\x18\x03 \x01(\x03R\x0froundTripMicros\x12&\n" +
-	"\x0fwas_slow_leader\x18\x04 \x01(\bR\rwasSlowLeader\"~\n" +
+	"\x0fwas_slow_leader\x18\x04 \x01(\bR\rwasSlowLeader\"\x9b\x01\n" +
 	"\vVolumeRoute\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
-	"\ais_live\x18\x03 \x01(\bR\x06isLive\x12\x1f\n" +
+	"\ais_live\x18\x03 \x01(\bR\x06isLive\x12\x1b\n" +
+	"\tdisk_hash\x182 \x01(\x06R\bdiskHash\x12\x1f\n" +
 	"\vis_auditing\x18\x04 \x01(\bR\n" +
 	"isAuditing\"\xe6\x01\n" +
 	"\fBeginRequest\x12-\n" +
@@ -1516,7 +1572,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
-	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xc7\a\n" +
+	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xac\b\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12\x1d\n" +
 	"\n" +
@@ -1550,7 +1606,10 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\vfile_system\x18\x1f \x01(\v2\x1c.zalstore.v1.FileSystemUsageR\n" +
 	"fileSystem\x12/\n" +
 	"\x13background_slowdown\x18  \x01(\x01R\x12backgroundSlowdown\x12%\n" +
-	"\x0eunready_reason\x18( \x01(\tR\runreadyReason\"\xbd\x02\n" +
+	"\x0eunready_reason\x18( \x01(\tR\runreadyReason\x12%\n" +
+	"\x0emark_signature\x182 \x01(\x06R\rmarkSignature\x12\"\n" +
+	"\rhas_lost_mark\x183 \x01(\bR\vhasLostMark\x12\x18\n" +
+	"\aaddress\x184 \x01(\tR\aaddress\"\xe4\x02\n" +
 	"\x11HeartbeatResponse\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.zalstore.v1.ViewR\x04view\x12+\n" +
 	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12%\n" +
@@ -1558,7 +1617,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x0fvoter_addresses\x18\x04 \x03(\tR\x0evoterAddresses\x12)\n" +
 	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\x12%\n" +
 	"\x0erequired_epoch\x18\x06 \x01(\x04R\rrequiredEpoch\x122\n" +
-	"\x15required_log_position\x18\a \x01(\x04R\x13requiredLogPosition\"\xaa\x01\n" +
+	"\x15required_log_position\x18\a \x01(\x04R\x13requiredLogPosition\x12%\n" +
+	"\x0emark_signature\x182 \x01(\x06R\rmarkSignature\"\xaa\x01\n" +
 	"\x0eResolveRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +

@@ -69,6 +69,7 @@ func (m *View) CloneVT() *View {
 	r.IsDiskFull = m.IsDiskFull
 	r.Latency = m.Latency.CloneVT()
 	r.IsRelayed = m.IsRelayed
+	r.HasCheckedMarks = m.HasCheckedMarks
 	if rhs := m.CoordinatorAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -140,6 +141,7 @@ func (m *VolumeRoute) CloneVT() *VolumeRoute {
 	r.VolumeId = m.VolumeId
 	r.Address = m.Address
 	r.IsLive = m.IsLive
+	r.DiskHash = m.DiskHash
 	r.IsAuditing = m.IsAuditing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -372,6 +374,9 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.FileSystem = m.FileSystem.CloneVT()
 	r.BackgroundSlowdown = m.BackgroundSlowdown
 	r.UnreadyReason = m.UnreadyReason
+	r.MarkSignature = m.MarkSignature
+	r.HasLostMark = m.HasLostMark
+	r.Address = m.Address
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -394,6 +399,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.HighestSequence = m.HighestSequence
 	r.RequiredEpoch = m.RequiredEpoch
 	r.RequiredLogPosition = m.RequiredLogPosition
+	r.MarkSignature = m.MarkSignature
 	if rhs := m.VoterAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -573,6 +579,9 @@ func (this *View) EqualVT(that *View) bool {
 	if this.IsRelayed != that.IsRelayed {
 		return false
 	}
+	if this.HasCheckedMarks != that.HasCheckedMarks {
+		return false
+	}
 	if len(this.InitialCoordinatorAddresses) != len(that.InitialCoordinatorAddresses) {
 		return false
 	}
@@ -645,6 +654,9 @@ func (this *VolumeRoute) EqualVT(that *VolumeRoute) bool {
 		return false
 	}
 	if this.IsAuditing != that.IsAuditing {
+		return false
+	}
+	if this.DiskHash != that.DiskHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -997,6 +1009,15 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.UnreadyReason != that.UnreadyReason {
 		return false
 	}
+	if this.MarkSignature != that.MarkSignature {
+		return false
+	}
+	if this.HasLostMark != that.HasLostMark {
+		return false
+	}
+	if this.Address != that.Address {
+		return false
+	}
 	if this.Release != that.Release {
 		return false
 	}
@@ -1041,6 +1062,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if this.RequiredLogPosition != that.RequiredLogPosition {
+		return false
+	}
+	if this.MarkSignature != that.MarkSignature {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1259,6 +1283,18 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.HasCheckedMarks {
+		i--
+		if m.HasCheckedMarks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsRelayed {
 		i--
 		if m.IsRelayed {
@@ -1473,6 +1509,14 @@ func (m *VolumeRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskHash))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.IsAuditing {
 		i--
@@ -2085,6 +2129,35 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if len(m.Address) > 0 {
+		i -= len(m.Address)
+		copy(dAtA[i:], m.Address)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Address)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+	}
+	if m.HasLostMark {
+		i--
+		if m.HasLostMark {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.MarkSignature != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MarkSignature))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if len(m.UnreadyReason) > 0 {
 		i -= len(m.UnreadyReason)
 		copy(dAtA[i:], m.UnreadyReason)
@@ -2310,6 +2383,14 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MarkSignature != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MarkSignature))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.RequiredLogPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredLogPosition))
@@ -2580,6 +2661,9 @@ func (m *View) SizeVT() (n int) {
 	if m.IsRelayed {
 		n += 3
 	}
+	if m.HasCheckedMarks {
+		n += 3
+	}
 	if len(m.InitialCoordinatorAddresses) > 0 {
 		for _, s := range m.InitialCoordinatorAddresses {
 			l = len(s)
@@ -2636,6 +2720,9 @@ func (m *VolumeRoute) SizeVT() (n int) {
 	}
 	if m.IsAuditing {
 		n += 2
+	}
+	if m.DiskHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2910,6 +2997,16 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MarkSignature != 0 {
+		n += 10
+	}
+	if m.HasLostMark {
+		n += 3
+	}
+	l = len(m.Address)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	l = len(m.Release)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2950,6 +3047,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.RequiredLogPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredLogPosition))
+	}
+	if m.MarkSignature != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3520,6 +3620,26 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRelayed = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCheckedMarks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCheckedMarks = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InitialCoordinatorAddresses", wireType)
@@ -3854,6 +3974,16 @@ func (m *VolumeRoute) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAuditing = bool(v != 0)
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHash", wireType)
+			}
+			m.DiskHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5725,6 +5855,68 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnreadyReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkSignature", wireType)
+			}
+			m.MarkSignature = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarkSignature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostMark", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostMark = bool(v != 0)
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Address = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
@@ -6005,6 +6197,16 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkSignature", wireType)
+			}
+			m.MarkSignature = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarkSignature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,7 +8,7 @@ import (
 )
 
 // DismissVolumes serves protocol.MethodDismissVolumes. It dismisses all other volumes too, running or not, so that
-// they retain their replicas (R20): any of them can have lost its mark, or hold what the old metadata has since deleted.
+// they retain their replicas (R20): any of them can have lost its mark, or hold what the old metadata has deleted.
 func (s *Service) DismissVolumes(
 	ctx context.Context, request *protocol.DismissVolumesRequest,
 ) (*protocol.Empty, error) {

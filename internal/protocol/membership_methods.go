@@ -1,0 +1,20 @@
+package protocol
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// Methods that a volume serves from its start on, even without a registration.
+var (
+	// MethodRecordMembership durably replaces the volume's Membership, unless that is of a later term.
+	MethodRecordMembership = rpc.NewMethod[Membership, Empty](60, "RecordMembership", rpc.Control, rpc.TrustedToVolume)
+	MethodGetMembership    = rpc.NewMethod[Empty, MembershipReport](61, "GetMembership", rpc.Control, rpc.AnyToVolume)
+)
+
+// HashDiskID identifies a disk to callers that must not learn diskID, with which they could register in its name. The
+// result is never 0.
+func HashDiskID(diskID []byte) uint64 {
+	return xxh3.Hash(diskID) | 1
+}
