@@ -200,6 +200,13 @@ groups:
         annotations:
           summary: There were more than 5 elections in 10 minutes.
           action: Check the coordinators' network and the latency of their log syncs.
+      - alert: ZalstoreClocksDisagree
+        expr: max(zalstore_clocks_disagree) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The clocks of the reachable coordinators disagree, so puts and deletes are refused.
+          action: Correct the wrong clock, or start the coordinator that is down.
       - alert: ZalstoreTooFewWritableVolumes
         expr: max(zalstore_volumes_accept_puts) == 0
         for: 30s

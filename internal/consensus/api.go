@@ -140,8 +140,8 @@ type Config struct {
 	// rises. Its error stops the node. It may be nil.
 	PrepareClusterVersion func(version protocol.ClusterVersion) error
 	Versions              VersionLimits
-	// GetWallTime replaces time.Now as the source of dates, in tests.
-	GetWallTime func() time.Time
+	// GetWallTime and GetMonotonicTime replace time.Now as the sources of dates and of log time, in tests.
+	GetWallTime, GetMonotonicTime func() time.Time
 	// LogRetentionBytes is the minimum size of the log that is kept for lagging members. 0 means 512 MiB.
 	LogRetentionBytes int64
 	Logger            *slog.Logger
@@ -179,6 +179,9 @@ type Status struct {
 	// LeaderAddress is empty if no leader is known.
 	LeaderAddress string
 	IsLeader      bool
+	// IsDateUncertain means that the node leads, and that the date of its next entry may be too late (R27). Once it
+	// has been false in a term, every later entry of that term has a certain date.
+	IsDateUncertain bool
 	// LogTime estimates the current log time, in milliseconds.
 	LogTime      int64
 	AppliedIndex uint64

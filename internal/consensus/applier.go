@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -25,15 +24,10 @@ func (g appliedGroup) getPosition() *consensuspb.Position {
 	return &consensuspb.Position{Term: g.term, Index: g.index}
 }
 
-// leaderClock is the log time of one term (R5): the last logged value plus the leader's monotonic elapsed time.
+// leaderClock holds the last log time before a term. The term's confirmed duration is added to it (R5, R27).
 type leaderClock struct {
 	term         uint64
 	startLogTime int64
-	startTime    time.Time
-}
-
-func (c *leaderClock) getLogTime() int64 {
-	return c.startLogTime + time.Since(c.startTime).Milliseconds()
 }
 
 // applier drives the state machine. Each stage of Apply has one goroutine at a time, but any may load state and clock.
@@ -230,7 +224,7 @@ func (a *applier) announceLeadership(leaderTerm uint64) {
 		a.onLeadership(clock.term, false)
 	}
 	if state := a.getState(); leaderTerm != 0 && state.term == leaderTerm && a.clock.Load() == nil {
-		a.clock.Store(&leaderClock{term: leaderTerm, startLogTime: state.logTime, startTime: time.Now()})
+		a.clock.Store(&leaderClock{term: leaderTerm, startLogTime: state.logTime})
 		a.onLeadership(leaderTerm, true)
 	}
 }

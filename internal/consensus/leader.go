@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/zalvora/zalstore/internal/consensus/clocks"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -34,6 +35,8 @@ type leaderState struct {
 	proposed       []proposedEntry
 	pacer          entryPacer
 	tickCount      int
+	voterClocks    *clocks.Leader
+	time           leaderTime
 	// contactTicks holds the tickCount at each member's last message.
 	contactTicks map[uint64]int
 	// supportedVersions holds what each member's last message reported.
@@ -62,7 +65,7 @@ func (r *raftLoop) beginLeadership() {
 		contactTicks: map[uint64]int{}, probeTriggers: map[uint64]*raftpb.Message{},
 		supportedVersions: map[uint64]protocol.ClusterVersion{},
 	}
-	r.clocks.removeOldSamples()
+	r.leader.startClocks()
 	r.node.proposals.reset(r.state.term)
 	r.node.reads.PublishUncommitted(0, time.Now())
 	r.publishMembership()
@@ -77,6 +80,7 @@ func (r *raftLoop) endLeadership() {
 		proposals: r.leader.takeProposals(math.MaxUint64), dropped: r.node.proposals.reset(0),
 	})
 	r.leader = nil
+	r.node.leaderTime.Store(nil)
 	r.publishMembership()
 }
 
@@ -120,7 +124,7 @@ func (l *leaderState) tick() {
 	clear(l.probeTriggers)
 	l.continueTransfer()
 	l.publishMembership()
-	l.publishConfirmedTime()
+	l.updateTime()
 	l.refreshWitnesses()
 	l.renewWitnessRegisters()
 	l.promoteLearner()

@@ -1,97 +1,101 @@
 package consensus
 
 import (
-	"maps"
-	"slices"
-	"time"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zalvora/zalstore/internal/consensus/clocks"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 )
 
-const (
-	// maxClockErrorMillis is how far the leader's wall clock may be from the majority's before that one dates entries.
-	// It exceeds the delay of a message, by which another member's clock seems to be behind.
-	maxClockErrorMillis = 500
-	clockWindow         = time.Second
-	// inheritedWindowCount covers an election, so a new leader knows the clock of a predecessor that has died.
-	inheritedWindowCount = 10
-)
-
-// clockOffset is a member's wall clock minus the leader's monotonic one, in milliseconds. A delayed message gives too
-// low a value, so the highest one of the last two windows with a message counts. That of a member which is down stays
-// valid.
-type clockOffset struct {
-	window            int
-	current, previous int64
+// leaderTime is what a leader publishes of the voters' clocks (R27).
+type leaderTime struct {
+	term    uint64
+	elapsed clocks.Elapsed
+	// verdict is the last one. Its ConfirmedUnixMillis is 0 unless a majority has recent readings.
+	verdict clocks.Verdict
 }
 
-// memberClocks holds what a member knows of the other members' wall clocks.
-type memberClocks struct {
-	startTime time.Time
-	offsets   map[uint64]clockOffset
+func (n *Node) getMonotonicMillis() int64 {
+	return n.config.GetMonotonicTime().Sub(n.monotonicStartTime).Milliseconds()
 }
 
-func newMemberClocks() memberClocks {
-	return memberClocks{startTime: time.Now(), offsets: map[uint64]clockOffset{}}
+func (r *raftLoop) readOwnClocks() {
+	r.clocks.Advance(clocks.Instant{
+		UnixMillis: r.node.config.GetWallTime().UnixMilli(), MonotonicMillis: r.node.getMonotonicMillis(),
+	})
 }
 
-func (c *memberClocks) getWindow() int {
-	return int(time.Since(c.startTime) / clockWindow)
-}
-
-// removeOldSamples begins a term. A follower rarely hears other followers, whose clocks may have been set since.
-func (c *memberClocks) removeOldSamples() {
-	firstWindow := c.getWindow() - inheritedWindowCount
-	maps.DeleteFunc(c.offsets, func(_ uint64, offset clockOffset) bool { return offset.window < firstWindow })
-}
-
-func (c *memberClocks) addSample(memberID uint64, unixMillis int64) {
-	sample, window := unixMillis-time.Since(c.startTime).Milliseconds(), c.getWindow()
-	switch offset, ok := c.offsets[memberID]; {
-	case !ok:
-		c.offsets[memberID] = clockOffset{window, sample, sample}
-	case offset.window != window:
-		c.offsets[memberID] = clockOffset{window, sample, offset.current}
-	case sample > offset.current:
-		c.offsets[memberID] = clockOffset{window, sample, offset.previous}
+// attachClocks adds the member's reading to request, and a probe to message if that is a heartbeat. etcd/raft returns
+// a heartbeat's context in the response, so members of earlier releases answer probes too.
+func (r *raftLoop) attachClocks(request *consensuspb.RaftMessage, message *raftpb.Message) {
+	r.readOwnClocks()
+	reading := r.clocks.GetReading()
+	request.UnixMs, request.ReferenceOffsetsMs = reading.UnixMillis, reading.ReferenceOffsets
+	request.ReceiverOffsetMs = r.clocks.GetPeerOffset(message.GetTo())
+	if r.leader == nil {
+		return
+	}
+	request.IsTimeAgreed = r.leader.time.verdict.IsAgreed
+	if message.GetType() == raftpb.MsgHeartbeat {
+		message.Context = r.leader.voterClocks.NewProbe()
 	}
 }
 
-// readClocks returns the leader's wall clock, the latest time that the clocks of a majority of the voters have reached,
-// and the earliest that those of a majority have not passed. The true time lies between these two while most clocks are
-// right. Both are 0 if too few clocks are known: members that support only cluster version 0 report none.
-func (l *leaderState) readClocks() (ownMillis, lowerMillis, upperMillis int64) {
-	ownMillis, elapsedMillis := l.node.config.GetWallTime().UnixMilli(), time.Since(l.clocks.startTime).Milliseconds()
-	voters := l.configurations.getApplied().Voters
-	readings := append(make([]int64, 0, maxMemberCount), ownMillis)
-	for _, address := range voters {
-		if offset, ok := l.clocks.offsets[getMemberID(address)]; ok {
-			readings = append(readings, max(offset.current, offset.previous)+elapsedMillis)
-		}
+// observeClocks takes the reading of incoming, and removes the probe, which etcd/raft would take for a read request.
+func (r *raftLoop) observeClocks(incoming incomingMessage) {
+	message := incoming.message
+	r.readOwnClocks()
+	r.clocks.Observe(message.GetFrom(), incoming.reading,
+		incoming.isTimeAgreed && message.GetTerm() >= r.state.term, incoming.ownOffsetMillis)
+	if message.GetType() != raftpb.MsgHeartbeatResp {
+		return
 	}
-	majorityCount := len(voters)/2 + 1
-	if len(readings) < majorityCount {
-		return ownMillis, 0, 0
+	if r.leader != nil && message.GetTerm() == r.state.term {
+		r.leader.voterClocks.AddReading(message.GetFrom(), message.Context, incoming.reading)
+		r.leader.updateTime()
 	}
-	slices.Sort(readings)
-	return ownMillis, readings[len(readings)-majorityCount], readings[majorityCount-1]
+	message.Context = nil
 }
 
-// getUnixMillis returns the date of a new entry: the upper bound of the time, unless the leader's clock is close to it.
-// A date that is too early would let an object expire before its age.
-func (l *leaderState) getUnixMillis() int64 {
-	ownMillis, _, upperMillis := l.readClocks()
-	if upperMillis != 0 && max(ownMillis-upperMillis, upperMillis-ownMillis) > maxClockErrorMillis {
-		return upperMillis
+func (l *leaderState) listFollowerIDs() []uint64 {
+	return getMemberIDs(removeAddress(l.configurations.getApplied().Voters, l.node.config.Address))
+}
+
+// startClocks sends probes ahead of the term's first entry, so that the first command waits for no heartbeat.
+func (l *leaderState) startClocks() {
+	l.readOwnClocks()
+	l.voterClocks, l.time = clocks.NewLeader(&l.clocks), leaderTime{term: l.state.term}
+	l.updateTime()
+	for _, id := range l.listFollowerIDs() {
+		l.sendMessage(newHeartbeat(l.id, id, l.state.term))
 	}
-	return ownMillis
 }
 
-func (l *leaderState) publishConfirmedTime() {
-	_, lowerMillis, _ := l.readClocks()
-	l.node.confirmedUnixMillis.Store(lowerMillis)
+// updateTime evaluates the clocks and publishes l.time. It reports whether an entry may be logged with that time.
+func (l *leaderState) updateTime() (isUsable bool) {
+	l.readOwnClocks()
+	followerIDs := l.listFollowerIDs()
+	l.time.elapsed = l.voterClocks.AdvanceElapsed(followerIDs)
+	verdict, isUsable := l.voterClocks.Evaluate(followerIDs)
+	if !isUsable {
+		verdict.IsCertain = l.time.verdict.IsCertain
+	}
+	if l.time.verdict.IsCertain && !verdict.IsCertain {
+		// Only the end of the term drops the commands that were accepted while the date was certain (R6).
+		l.node.config.Logger.Warn("resigning because the clocks of the reachable coordinators disagree")
+		l.raiseTerm(l.state.term + 1)
+		isUsable = false
+	}
+	l.time.verdict = verdict
+	l.node.leaderTime.Store(new(l.time))
+	return isUsable
 }
 
-// GetConfirmedUnixMillis returns a time that the wall clocks of a majority of the voters have reached, or 0. It
-// advances only while the node leads.
+// GetConfirmedUnixMillis returns a time that the wall clocks of a majority of the voters have recently reported, or 0.
+// It is 0 unless the node leads.
 func (n *Node) GetConfirmedUnixMillis() int64 {
-	return n.confirmedUnixMillis.Load()
+	if published := n.leaderTime.Load(); published != nil {
+		return published.verdict.ConfirmedUnixMillis
+	}
+	return 0
 }

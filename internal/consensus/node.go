@@ -43,9 +43,11 @@ type Node struct {
 	membership atomic.Pointer[membership]
 	lastSender atomic.Pointer[string]
 	// raftState is nil while no Raft loop is running.
-	raftState           atomic.Pointer[raftState]
-	ignoredLeaders      atomic.Pointer[[]string]
-	confirmedUnixMillis atomic.Int64
+	raftState      atomic.Pointer[raftState]
+	ignoredLeaders atomic.Pointer[[]string]
+	// leaderTime is nil unless the Raft loop leads.
+	leaderTime         atomic.Pointer[leaderTime]
+	monotonicStartTime time.Time
 
 	// The running Raft loop receives from inbox, wakeup and actions.
 	inbox   chan incomingMessage
@@ -63,7 +65,7 @@ func Open(config Config) (node *Node, err error) {
 		return nil, err
 	}
 	node = &Node{
-		startID: consensuspb.GenerateID(),
+		startID: consensuspb.GenerateID(), monotonicStartTime: stored.config.GetMonotonicTime(),
 		storage: stored, source: &catchUpSource{storage: stored},
 		witnesses: witness.NewClient(config.Client, stored.getClusterID),
 		inbox:     make(chan incomingMessage, maxQueuedMessages), wakeup: async.NewSignal(),
@@ -109,6 +111,9 @@ func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.GetWallTime == nil {
 		c.GetWallTime = time.Now
+	}
+	if c.GetMonotonicTime == nil {
+		c.GetMonotonicTime = time.Now
 	}
 	if c.OnLeadership == nil {
 		c.OnLeadership = func(uint64, bool) {}

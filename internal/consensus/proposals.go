@@ -81,7 +81,7 @@ func (q *proposalQueue) stopDueTimer() {
 func (q *proposalQueue) isDue() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return !time.Now().Before(q.dueTime)
+	return len(q.batches) > 0 && !time.Now().Before(q.dueTime)
 }
 
 // takeBatches empties the queue, which from then on accepts the commands of term.
@@ -113,9 +113,12 @@ func (l *leaderState) proposeCommands() {
 	if len(l.proposed) > 0 && time.Since(l.proposed[0].time) > protocol.OverdueEntryTimeout {
 		return
 	}
+	if !l.updateTime() {
+		return
+	}
+	logTime := l.node.applier.clock.Load().startLogTime + l.time.elapsed.Millis
 	for i, batch := range l.node.proposals.takeBatches(l.state.term) {
-		version, logTime := l.configurations.getLatest().ClusterVersion, l.node.applier.clock.Load().getLogTime()
-		data := finishEntry(batch.data, version, logTime, l.getUnixMillis())
+		data := finishEntry(batch.data, l.configurations.getLatest().ClusterVersion, logTime, l.time.verdict.DateUnixMillis)
 		l.proposed = append(l.proposed, proposedEntry{
 			index: l.state.lastIndex + uint64(i) + 1, time: time.Now(), proposals: batch.proposals,
 		})

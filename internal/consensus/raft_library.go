@@ -34,6 +34,11 @@ func newAcknowledgment(memberID, term, index uint64) *raftpb.Message {
 	return &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &memberID, Term: &term, Index: &index}
 }
 
+// newHeartbeat returns a heartbeat that commits nothing.
+func newHeartbeat(leaderID, memberID, term uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leaderID, To: &memberID, Term: &term}
+}
+
 // newCampaignRequest makes a follower campaign at once, without a pre-vote.
 func newCampaignRequest(leaderID, memberID, term uint64) *raftpb.Message {
 	return &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &leaderID, To: &memberID, Term: &term}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/zalvora/zalstore/internal/consensus/clocks"
 	"github.com/zalvora/zalstore/internal/consensus/readindex"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -55,7 +56,7 @@ type raftLoop struct {
 	applies  applyPipeline
 	reads    *readindex.Rounds
 	election electionTimer
-	clocks   memberClocks
+	clocks   clocks.Member
 	// leader is nil unless the Raft loop is the leader.
 	leader *leaderState
 
@@ -71,7 +72,7 @@ func (n *Node) runRaftLoop(ctx context.Context) error {
 	defer cancel()
 	r := &raftLoop{
 		node: n, id: getMemberID(n.config.Address), addresses: map[uint64]string{},
-		ctx: ctx, completions: make(chan func() error), clocks: newMemberClocks(),
+		ctx: ctx, completions: make(chan func() error),
 	}
 	if err := n.storeLock.run(ctx, r.loadState); err != nil {
 		return err
@@ -168,6 +169,7 @@ func (r *raftLoop) step(message *raftpb.Message) {
 }
 
 func (r *raftLoop) handleTick() {
+	r.readOwnClocks()
 	r.appends.tick()
 	r.applies.tick()
 	if r.leader != nil {

@@ -53,8 +53,10 @@ func (n *Node) GetStatus() Status {
 	}
 	if state := n.raftState.Load(); state != nil {
 		status.Term, status.LeaderAddress = state.term, state.leaderAddress
-		if clock := n.applier.clock.Load(); state.isLeader && clock != nil && clock.term == state.term {
-			status.IsLeader, status.LogTime = true, clock.getLogTime()
+		clock, published := n.applier.clock.Load(), n.leaderTime.Load()
+		if state.isLeader && clock != nil && clock.term == state.term && published != nil && published.term == state.term {
+			status.IsLeader, status.IsDateUncertain = true, !published.verdict.IsCertain
+			status.LogTime = clock.startLogTime + published.elapsed.GetMillis(n.getMonotonicMillis())
 		}
 	}
 	return status

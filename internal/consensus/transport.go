@@ -10,6 +10,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/clocks"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -18,7 +19,9 @@ import (
 type incomingMessage struct {
 	sender           string
 	supportedVersion protocol.ClusterVersion
-	unixMillis       int64
+	reading          clocks.Reading
+	isTimeAgreed     bool
+	ownOffsetMillis  int64
 	message          *raftpb.Message
 }
 
@@ -41,8 +44,9 @@ func (n *Node) handleRaftMessage(
 		return
 	}
 	async.TrySend(n.inbox, incomingMessage{
-		sender: request.Sender, supportedVersion: request.SupportedVersion, unixMillis: request.UnixMs,
-		message: message,
+		sender: request.Sender, supportedVersion: request.SupportedVersion, message: message,
+		reading:      clocks.Reading{UnixMillis: request.UnixMs, ReferenceOffsets: request.ReferenceOffsetsMs},
+		isTimeAgreed: request.IsTimeAgreed, ownOffsetMillis: request.ReceiverOffsetMs,
 	})
 }
 
@@ -69,9 +73,7 @@ func (r *raftLoop) receiveMessage(incoming incomingMessage) {
 	if id := message.GetFrom(); r.addresses[id] == "" {
 		r.addresses[id] = incoming.sender
 	}
-	if incoming.unixMillis != 0 {
-		r.clocks.addSample(message.GetFrom(), incoming.unixMillis)
-	}
+	r.observeClocks(incoming)
 	kind := message.GetType()
 	if r.leader != nil {
 		r.leader.contactTicks[message.GetFrom()] = r.leader.tickCount
@@ -127,18 +129,18 @@ func (r *raftLoop) routeMessage(message *raftpb.Message) {
 }
 
 func (r *raftLoop) sendMessage(message *raftpb.Message) {
+	config := &r.node.config
+	request := &consensuspb.RaftMessage{
+		ClusterId: r.node.getClusterID(), Sender: config.Address, SupportedVersion: config.Versions.getSupported(),
+	}
+	r.attachClocks(request, message)
 	encoded, err := proto.MarshalOptions{}.MarshalAppend(r.encodingBuffer[:0], message)
 	if err != nil {
 		r.stop(err)
 		return
 	}
-	r.encodingBuffer = encoded
+	r.encodingBuffer, request.Message = encoded, encoded
 	r.node.metrics.sentBytes.Add(float64(len(encoded)))
-	config := &r.node.config
-	request := &consensuspb.RaftMessage{
-		ClusterId: r.node.getClusterID(), Sender: config.Address, Message: encoded,
-		SupportedVersion: config.Versions.getSupported(), UnixMs: config.GetWallTime().UnixMilli(),
-	}
 	peer := config.Client.GetPeer(r.addresses[message.GetTo()])
 	if err := consensuspb.MethodRaft.Send(peer, request, nil); err != nil {
 		r.raft.ReportUnreachable(message.GetTo())

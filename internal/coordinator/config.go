@@ -43,9 +43,9 @@ type Config struct {
 	RequestLogger *slog.Logger
 	// SetReadiness is told why the coordinator cannot serve linearizable reads, or nil if it can.
 	SetReadiness func(cause error)
-	// Versions and GetWallTime are for tests.
-	Versions    consensus.VersionLimits
-	GetWallTime func() time.Time
+	// Versions, GetWallTime and GetMonotonicTime are for tests.
+	Versions                      consensus.VersionLimits
+	GetWallTime, GetMonotonicTime func() time.Time
 	// InspectStore, if not nil, is called after each change of the metadata and before the next. It is for tests.
 	InspectStore func(*metadata.Store)
 

@@ -162,6 +162,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		},
 		Versions:          c.config.Versions,
 		GetWallTime:       c.config.GetWallTime,
+		GetMonotonicTime:  c.config.GetMonotonicTime,
 		LogRetentionBytes: c.config.LogRetentionBytes,
 		Logger:            c.config.Logger,
 		Registerer:        c.config.Registerer,

@@ -12,7 +12,7 @@ func toGauge(isSet bool) uint64 {
 	return 0
 }
 
-// registerRiskMetrics registers what R21, R22 and R25 say about the risks that repair does not count.
+// registerRiskMetrics registers what R21, R22, R25 and R27 say about the risks that repair does not count.
 func (c *coordinator) registerRiskMetrics(factory promauto.Factory) {
 	addGauge := func(name, help string, getValue func() uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
@@ -31,6 +31,8 @@ func (c *coordinator) registerRiskMetrics(factory promauto.Factory) {
 			}
 			return count
 		})
+	addGauge("zalstore_clocks_disagree", "1 on a leader that refuses writes, because no majority of clocks agrees.",
+		func() uint64 { return toGauge(c.node.GetStatus().IsDateUncertain) })
 	addGauge("zalstore_volumes_accept_puts", "1 if the writable volumes and their failure domains suffice for a put.",
 		func() uint64 { return toGauge(c.liveness.GetSnapshot().CheckWritable(0) == nil) })
 }

@@ -94,6 +94,7 @@ func (c *cluster) addCoordinator(peers []string) *node {
 			FS: p.fs, DataDirectory: dataDirectory, Network: p.host, ListenAddress: added.address, Peers: peers,
 			CacheBytes: metadataCacheBytes, LogRetentionBytes: c.LogRetentionBytes,
 			DeletionGrace: c.DeletionGrace, VolumeLostTimeout: c.VolumeLostTimeout, Logger: p.logger,
+			GetWallTime: added.wallClock.getTime, GetMonotonicTime: added.monotonicClock.getTime,
 			SetReadiness: func(cause error) { p.isReady.Store(cause == nil) },
 			InspectStore: func(store *metadata.Store) {
 				p.store.Store(store)

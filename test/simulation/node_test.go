@@ -40,6 +40,8 @@ type node struct {
 	isRetiring atomic.Bool
 	// mayExit allows a process to exit with an error. Its successor finds the same disk.
 	mayExit atomic.Bool
+	// A coordinator derives dates and log time from these clocks. Its timers use the bubble's.
+	wallClock, monotonicClock offsetClock
 
 	// mutex guards the following fields.
 	mutex         sync.Mutex

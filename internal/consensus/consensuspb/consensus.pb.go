@@ -454,9 +454,14 @@ type RaftMessage struct {
 	Message          []byte                  `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	SupportedVersion protocol.ClusterVersion `protobuf:"varint,4,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// The sender's wall clock, or 0 from the first release.
-	UnixMs        int64 `protobuf:"fixed64,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnixMs int64 `protobuf:"fixed64,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The sender's clocks.Reading.ReferenceOffsets, and whether it leads a majority that agrees with them (R27).
+	ReferenceOffsetsMs []int64 `protobuf:"zigzag64,6,rep,packed,name=reference_offsets_ms,json=referenceOffsetsMs,proto3" json:"reference_offsets_ms,omitempty"`
+	IsTimeAgreed       bool    `protobuf:"varint,7,opt,name=is_time_agreed,json=isTimeAgreed,proto3" json:"is_time_agreed,omitempty"`
+	// The receiver's last reference offset that the sender knows, or 0.
+	ReceiverOffsetMs int64 `protobuf:"zigzag64,8,opt,name=receiver_offset_ms,json=receiverOffsetMs,proto3" json:"receiver_offset_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -520,6 +525,27 @@ func (x *RaftMessage) GetSupportedVersion() protocol.ClusterVersion {
 func (x *RaftMessage) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetReferenceOffsetsMs() []int64 {
+	if x != nil {
+		return x.ReferenceOffsetsMs
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetIsTimeAgreed() bool {
+	if x != nil {
+		return x.IsTimeAgreed
+	}
+	return false
+}
+
+func (x *RaftMessage) GetReceiverOffsetMs() int64 {
+	if x != nil {
+		return x.ReceiverOffsetMs
 	}
 	return 0
 }
@@ -1660,14 +1686,17 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\rconfiguration\x18\x02 \x01(\v2$.zalstore.consensus.v1.ConfigurationR\rconfiguration\x12\x19\n" +
 	"\blog_time\x18\x03 \x01(\x03R\alogTime\x12'\n" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\a\n" +
-	"\x05Empty\"\xa4\x01\n" +
+	"\x05Empty\"\xaa\x02\n" +
 	"\vRaftMessage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12+\n" +
 	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x10R\x06unixMs\"a\n" +
+	"\aunix_ms\x18\x05 \x01(\x10R\x06unixMs\x120\n" +
+	"\x14reference_offsets_ms\x18\x06 \x03(\x12R\x12referenceOffsetsMs\x12$\n" +
+	"\x0eis_time_agreed\x18\a \x01(\bR\fisTimeAgreed\x12,\n" +
+	"\x12receiver_offset_ms\x18\b \x01(\x12R\x10receiverOffsetMs\"a\n" +
 	"\rReportRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +

@@ -184,10 +184,17 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Sender = m.Sender
 	r.SupportedVersion = m.SupportedVersion
 	r.UnixMs = m.UnixMs
+	r.IsTimeAgreed = m.IsTimeAgreed
+	r.ReceiverOffsetMs = m.ReceiverOffsetMs
 	if rhs := m.Message; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Message = tmpBytes
+	}
+	if rhs := m.ReferenceOffsetsMs; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReferenceOffsetsMs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -776,6 +783,21 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.UnixMs != that.UnixMs {
+		return false
+	}
+	if len(this.ReferenceOffsetsMs) != len(that.ReferenceOffsetsMs) {
+		return false
+	}
+	for i, vx := range this.ReferenceOffsetsMs {
+		vy := that.ReferenceOffsetsMs[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IsTimeAgreed != that.IsTimeAgreed {
+		return false
+	}
+	if this.ReceiverOffsetMs != that.ReceiverOffsetMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1686,6 +1708,42 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReceiverOffsetMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ReceiverOffsetMs)<<1)^uint64((m.ReceiverOffsetMs>>63))))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.IsTimeAgreed {
+		i--
+		if m.IsTimeAgreed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.ReferenceOffsetsMs) > 0 {
+		var pksize2 int
+		for _, num := range m.ReferenceOffsetsMs {
+			pksize2 += protohelpers.SizeOfZigzag(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ReferenceOffsetsMs {
+			x3 := (uint64(num) << 1) ^ uint64((num >> 63))
+			for x3 >= 1<<7 {
+				dAtA[j1] = uint8(uint64(x3)&0x7f | 0x80)
+				j1++
+				x3 >>= 7
+			}
+			dAtA[j1] = uint8(x3)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.UnixMs != 0 {
 		i -= 8
@@ -2880,6 +2938,19 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.UnixMs != 0 {
 		n += 9
+	}
+	if len(m.ReferenceOffsetsMs) > 0 {
+		l = 0
+		for _, e := range m.ReferenceOffsetsMs {
+			l += protohelpers.SizeOfZigzag(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsTimeAgreed {
+		n += 2
+	}
+	if m.ReceiverOffsetMs != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ReceiverOffsetMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4236,6 +4307,125 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnixMs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+				m.ReferenceOffsetsMs = append(m.ReferenceOffsetsMs, int64(v))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ReferenceOffsetsMs) == 0 {
+					m.ReferenceOffsetsMs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+					m.ReferenceOffsetsMs = append(m.ReferenceOffsetsMs, int64(v))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReferenceOffsetsMs", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTimeAgreed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTimeAgreed = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverOffsetMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ReceiverOffsetMs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -28,6 +29,9 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 		if status.AcceptsPuts = false; protocol.GetCode(err) == protocol.Code_CLUSTER_FULL {
 			status.PutRefusal = err.Error()
 		}
+	}
+	if group.IsDateUncertain {
+		status.AcceptsPuts, status.PutRefusal = false, proposer.ErrDateUncertain.Error()
 	}
 	status.Encryption, status.Gateways = s.GetEncryptionStatus(), s.gateways.listGateways()
 	status.SuspendedLifecycles, _ = s.Store.ListSuspendedLifecycles() // The store reports its own failure.

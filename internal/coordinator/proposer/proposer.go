@@ -59,7 +59,7 @@ func (c Callback) OnApplied(result any, err error) {
 
 // Start proposes command without blocking. Accepted commands enter the log in call order. If Start returns nil,
 // callback is called once, and never within Start. It refuses a command with anything that is unknown, above the
-// cluster's version (R18) or too large.
+// cluster's version (R18) or too large, and one that would store an uncertain date (R27).
 func (p *Proposer) Start(command *protocol.Command, callback Callback) error {
 	return p.StartWithin(0, command, callback)
 }
@@ -70,7 +70,11 @@ func (p *Proposer) StartWithin(maxDelay time.Duration, command *protocol.Command
 	if err != nil {
 		return fmt.Errorf("encode command: %w", err)
 	}
-	if err = state.CheckVersion(encoded, p.GetClusterVersion()); err == nil {
+	status := p.node.GetStatus()
+	if status.IsDateUncertain && storesDate(command, status.LogTime) {
+		return ErrDateUncertain
+	}
+	if err = state.CheckVersion(encoded, status.ClusterVersion); err == nil {
 		err = state.CheckFieldSizes(encoded)
 	}
 	if err != nil {

@@ -113,6 +113,7 @@ tests:
       - {series: zalstore_chunks_under_replicated, values: 1+0x150}
       - {series: zalstore_repair_backlog_replicas, values: 1+0x150}
       - {series: zalstore_repair_copies_total, values: 7+0x150}
+      - {series: zalstore_clocks_disagree, values: 1+0x150}
       - {series: zalstore_volumes_accept_puts, values: 0+0x150}
       - {series: zalstore_volumes_in_maintenance, values: 1+0x150}
       - {series: zalstore_chunks_unreadable, values: 1+0x150}
@@ -174,6 +175,7 @@ tests:
           - {labels: '{alertname="ZalstoreWitnessMajorityLost"}', value: 1}
           - {labels: '{alertname="ZalstoreCoordinatorFilesDeleted"}', value: 1}
           - {labels: '{alertname="ZalstoreFrequentElections"}', value: 1}
+          - {labels: '{alertname="ZalstoreClocksDisagree"}', value: 1}
           - {labels: '{alertname="ZalstoreTooFewWritableVolumes"}', value: 1}
           - {labels: '{alertname="ZalstoreNodesSlow"}', value: 1}
           - {labels: '{alertname="ZalstoreVolumesUnreachable"}', value: 1}

@@ -1,0 +1,199 @@
+package regressions
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+)
+
+// clockErrors holds the errors of each coordinator's clocks, by address.
+type clockErrors struct {
+	wall, monotonic sync.Map
+}
+
+func getClockError(errors *sync.Map, address string) *atomic.Int64 {
+	clockError, _ := errors.LoadOrStore(address, new(atomic.Int64))
+	return clockError.(*atomic.Int64)
+}
+
+func (e *clockErrors) stepWallClock(node *clustertest.Node, step time.Duration) {
+	getClockError(&e.wall, node.Address).Add(int64(step))
+}
+
+func (e *clockErrors) stepBothClocks(node *clustertest.Node, step time.Duration) {
+	e.stepWallClock(node, step)
+	getClockError(&e.monotonic, node.Address).Add(int64(step))
+}
+
+func runWithClockSteps(t *testing.T, config clustertest.Config, test func(*testing.T, *fixture, *clockErrors)) {
+	var errors clockErrors
+	newClock := func(clockError *atomic.Int64) func() time.Time {
+		return func() time.Time { return time.Now().Add(time.Duration(clockError.Load())) }
+	}
+	config.ConfigureCoordinator = func(config *coordinator.Config) {
+		config.GetWallTime = newClock(getClockError(&errors.wall, config.ListenAddress))
+		config.GetMonotonicTime = newClock(getClockError(&errors.monotonic, config.ListenAddress))
+	}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) { test(t, f, &errors) })
+}
+
+func (f *fixture) requireCorrectDate(key string) {
+	f.t.Helper()
+	date := f.putAndGetDate(key, 100)
+	require.WithinDuration(f.t, time.Now(), date, 20*time.Millisecond, key)
+}
+
+func TestJumpsOfTheLeadersClockSourceExpireNothing(t *testing.T) {
+	runWithClockSteps(t, clustertest.Config{}, func(t *testing.T, f *fixture, errors *clockErrors) {
+		f.putKeys("photo/", 3, 100)
+		f.setRules(client.LifecycleRule{ExpireAfter: 30 * client.Day})
+		time.Sleep(5 * time.Second)
+		leader, _ := f.splitCoordinators()
+		for range 20 {
+			errors.stepBothClocks(leader, 40*client.Day)
+			time.Sleep(230 * time.Millisecond)
+		}
+		f.requireObjectCount(3)
+	})
+}
+
+func TestClocksThatAreWrongOneAfterAnotherExpireNothing(t *testing.T) {
+	for _, isolation := range []time.Duration{0, 30 * time.Second} {
+		t.Run(fmt.Sprint("first is isolated for ", isolation), func(t *testing.T) {
+			runWithClockSteps(t, clustertest.Config{}, func(t *testing.T, f *fixture, errors *clockErrors) {
+				f.putKeys("photo/", 3, 100)
+				f.setRules(client.LifecycleRule{ExpireAfter: 30 * client.Day})
+				_, followers := f.splitCoordinators()
+				errors.stepWallClock(followers[0], year)
+				time.Sleep(5 * time.Second)
+				f.cluster.Fabric.Isolate(followers[0].Name)
+				errors.stepWallClock(followers[0], -year)
+				time.Sleep(isolation)
+				errors.stepWallClock(followers[1], year)
+				f.requireObjectCount(3)
+				f.cluster.Fabric.Reconnect(followers[0].Name)
+				f.requireObjectCount(3)
+			})
+		})
+	}
+}
+
+func TestJumpOfTheLeadersClockSourceForgetsNothing(t *testing.T) {
+	for _, coordinatorCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(coordinatorCount, " coordinators"), func(t *testing.T) {
+			config := clustertest.Config{CoordinatorCount: coordinatorCount}
+			runWithClockSteps(t, config, func(t *testing.T, f *fixture, errors *clockErrors) {
+				tokenContext, keys := client.WithIdempotencyToken(t.Context(), "token"), f.putKeys("photo/", 1, 100)
+				require.NoError(t, f.store.Delete(tokenContext, bucket, keys[0], nil))
+				f.putKeys("photo/", 1, 100)
+				upload, err := f.store.CreateUpload(t.Context(), bucket, "video", nil)
+				require.NoError(t, err)
+
+				// A follower's earlier jump must not confirm the leader's.
+				leader, followers := f.splitCoordinators()
+				for _, node := range append(followers[:len(followers)/2], leader) {
+					errors.stepBothClocks(node, 25*time.Hour)
+					time.Sleep(5 * time.Second)
+					errors.stepWallClock(node, -25*time.Hour)
+					time.Sleep(5 * time.Second)
+				}
+
+				require.NoError(t, f.store.Delete(tokenContext, bucket, keys[0], nil))
+				require.Zero(t, f.countUnreadableKeys(keys), "the repeated delete has applied again")
+				_, err = f.store.GetUpload(t.Context(), upload)
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+func TestLeaderWithSmallClockErrorDatesByTheMajority(t *testing.T) {
+	runWithClockSteps(t, clustertest.Config{}, func(_ *testing.T, f *fixture, errors *clockErrors) {
+		leader, _ := f.splitCoordinators()
+		for _, step := range []time.Duration{-450 * time.Millisecond, 900 * time.Millisecond} {
+			errors.stepWallClock(leader, step)
+			f.requireCorrectDate(step.String())
+		}
+	})
+}
+
+func TestOneOfTwoReachableClocksDatesNoObject(t *testing.T) {
+	for _, step := range []time.Duration{client.Day, -time.Hour} {
+		for wrongIndex, role := range []string{"leader", "follower"} {
+			t.Run(fmt.Sprint(role, " is wrong by ", step), func(t *testing.T) {
+				runWithClockSteps(t, clustertest.Config{}, func(_ *testing.T, f *fixture, errors *clockErrors) {
+					leader, followers := f.splitCoordinators()
+					remaining := []*clustertest.Node{leader, followers[0]}
+					time.Sleep(5 * time.Second)
+					followers[1].Kill()
+					errors.stepBothClocks(remaining[wrongIndex], step)
+					time.Sleep(15 * time.Second)
+					f.requireCorrectDate("before the restarts")
+					for _, node := range remaining {
+						node.Kill()
+						node.Start()
+						time.Sleep(5 * time.Second)
+						f.requireCorrectDate("after the restart of " + node.Name)
+					}
+					f.setRules(client.LifecycleRule{ExpireAfter: time.Minute})
+					f.requireObjectCount(3)
+				})
+			})
+		}
+	}
+}
+
+func TestWritesAreRefusedWhileNoMajoritySupportsADate(t *testing.T) {
+	for _, step := range []time.Duration{client.Day, -time.Hour} {
+		t.Run(step.String(), func(t *testing.T) {
+			runWithClockSteps(t, clustertest.Config{}, func(t *testing.T, f *fixture, errors *clockErrors) {
+				keys, nodes := f.putKeys("photo/", 1, 100), f.cluster.Coordinators
+				time.Sleep(5 * time.Second)
+				for _, node := range nodes {
+					node.Kill()
+				}
+				errors.stepWallClock(nodes[0], step)
+				nodes[0].Start()
+				nodes[1].Start()
+				time.Sleep(10 * time.Second)
+
+				for _, size := range []int{0, 100} {
+					_, err := f.store.Put(t.Context(), bucket, "new", bytes.NewReader(make([]byte, size)), nil)
+					require.ErrorIs(t, err, client.ErrUnavailable)
+					require.ErrorContains(t, err, "clocks")
+				}
+				require.ErrorIs(t, f.store.Delete(t.Context(), bucket, keys[0], nil), client.ErrUnavailable)
+				require.Zero(t, f.countUnreadableKeys(keys))
+				require.Contains(t, strings.Join(f.getReport().Problems, "\n"), "clocks")
+
+				nodes[2].Start()
+				f.waitUntilHealthy()
+				f.requireCorrectDate("new")
+			})
+		})
+	}
+}
+
+func TestUnsynchronizedClocksAllowARollingRestart(t *testing.T) {
+	runWithClockSteps(t, clustertest.Config{}, func(_ *testing.T, f *fixture, errors *clockErrors) {
+		errors.stepWallClock(f.cluster.Coordinators[0], -time.Minute)
+		errors.stepWallClock(f.cluster.Coordinators[2], time.Minute)
+		for _, node := range f.cluster.Coordinators {
+			time.Sleep(5 * time.Second)
+			node.Kill()
+			time.Sleep(5 * time.Second)
+			f.requireCorrectDate("without " + node.Name)
+			node.Start()
+		}
+	})
+}
