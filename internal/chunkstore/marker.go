@@ -14,10 +14,10 @@ import (
 // markerFileName is a mirrored state file that holds the marker. Its format version is that of the whole store.
 const markerFileName = "marker"
 
-// loadMarker gives both copies of the file the store's marker, which is new if there is no segment to match.
-func loadMarker(fs vfs.FS, directory string, hasSegments bool) (marker, error) {
+// loadMarker gives both copies of the file the store's marker, which is new if there is no record to match.
+func loadMarker(fs vfs.FS, directory string) (marker, error) {
 	loaded, err := readMarker(fs, directory)
-	if !hasSegments && (errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt)) {
+	if errors.Is(err, errNoRecords) {
 		_, _ = rand.Read(loaded[:]) // It never fails.
 		loaded[0] |= 1              // A search skips zeros fastest if the first byte differs.
 		return loaded, disk.WriteMirroredFile(fs, fs.PathJoin(directory, markerFileName), formatVersion, loaded[:])
@@ -41,7 +41,13 @@ func (s *Store) restoreMarker() error {
 
 func readMarker(fs vfs.FS, directory string) (marker, error) {
 	contents, err := disk.ReadMirroredFile(fs, fs.PathJoin(directory, markerFileName), formatVersion)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
+		derived, searchErr := deriveMarker(fs, directory)
+		if searchErr != nil {
+			return marker{}, fmt.Errorf("%w, and %w", err, searchErr)
+		}
+		return derived, nil
+	} else if err != nil {
 		return marker{}, err
 	}
 	if len(contents[0]) != markerBytes {

@@ -64,7 +64,7 @@ func (s *Store) openFiles() ([]uint32, error) {
 	if s.directoryLink, err = disk.NewLink(s.fs, s.directory); err != nil {
 		return nil, err
 	}
-	if s.marker, err = loadMarker(s.fs, s.directory, len(segmentIDs) > 0); err != nil {
+	if s.marker, err = loadMarker(s.fs, s.directory); err != nil {
 		return nil, err
 	}
 	for _, segmentID := range segmentIDs {
