@@ -99,6 +99,9 @@ func (s *Store) Recount(ctx context.Context) error {
 	}
 	return c.runStep(ctx, func(*reader) error {
 		return c.database.updateRecord(func(record *metadatapb.StoreRecord) {
+			if record.Recount.GetEpoch() == c.epoch && record.Recount.GetDifference() != c.total {
+				record.IsVerified, record.HasAlteredRows = false, true
+			}
 			record.Recount = &protocol.Recount{Epoch: c.epoch, Difference: c.total}
 			record.RecountUnixMs = time.Now().UnixMilli()
 		})

@@ -16,7 +16,7 @@ func (s *Store) GetStateReport() *protocol.StateReport {
 	record := d.record.get()
 	return &protocol.StateReport{
 		StoreId: d.id, IsVerified: d.isVerified(), Recount: record.Recount, IsRebuilding: d.damage != nil,
-		Samples: d.summary.listSamples(),
+		Samples: d.summary.listSamples(), HasAlteredRows: record.HasAlteredRows,
 	}
 }
 
@@ -53,10 +53,21 @@ func (d *database) isVerified() bool {
 	return d.damage == nil && d.failure.Get() == nil && (isBeforeRaise || d.record.get().IsVerified)
 }
 
-// MarkVerified durably records that other voters have matched report, unless its store has been replaced since.
+// MarkVerified durably records that other voters have matched report, unless its store or recount is outdated.
 func (s *Store) MarkVerified(report *protocol.StateReport) error {
 	return s.useReportedDatabase(report, func(d *database) error {
-		return d.updateRecord(func(record *metadatapb.StoreRecord) { record.IsVerified = true })
+		return d.updateRecord(func(record *metadatapb.StoreRecord) {
+			if record.Recount.EqualVT(report.Recount) {
+				record.IsVerified, record.HasAlteredRows = true, false
+			}
+		})
+	})
+}
+
+// MarkAltered durably records that report equals a store with altered rows, unless its store has been replaced since.
+func (s *Store) MarkAltered(report *protocol.StateReport) error {
+	return s.useReportedDatabase(report, func(d *database) error {
+		return d.updateRecord(func(record *metadatapb.StoreRecord) { record.HasAlteredRows = true })
 	})
 }
 

@@ -36,9 +36,11 @@ type StateReport struct {
 	// The store is damaged, and the coordinator has yet to replace it.
 	IsRebuilding bool `protobuf:"varint,7,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
 	// The data directory holds files that an earlier rebuild has set aside.
-	HasEvidence   bool `protobuf:"varint,8,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasEvidence bool `protobuf:"varint,8,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
+	// Two recounts of one epoch have differed, in this store or in one that it equals.
+	HasAlteredRows bool `protobuf:"varint,9,opt,name=has_altered_rows,json=hasAlteredRows,proto3" json:"has_altered_rows,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StateReport) Reset() {
@@ -123,6 +125,13 @@ func (x *StateReport) GetIsRebuilding() bool {
 func (x *StateReport) GetHasEvidence() bool {
 	if x != nil {
 		return x.HasEvidence
+	}
+	return false
+}
+
+func (x *StateReport) GetHasAlteredRows() bool {
+	if x != nil {
+		return x.HasAlteredRows
 	}
 	return false
 }
@@ -241,10 +250,11 @@ type StateCheck struct {
 	IsRebuilding bool                   `protobuf:"varint,2,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
 	HasEvidence  bool                   `protobuf:"varint,3,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
 	// The member's metadata differs from that of the coordinator that reports it.
-	IsDifferent   bool     `protobuf:"varint,4,opt,name=is_different,json=isDifferent,proto3" json:"is_different,omitempty"`
-	Recount       *Recount `protobuf:"bytes,5,opt,name=recount,proto3" json:"recount,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDifferent    bool     `protobuf:"varint,4,opt,name=is_different,json=isDifferent,proto3" json:"is_different,omitempty"`
+	Recount        *Recount `protobuf:"bytes,5,opt,name=recount,proto3" json:"recount,omitempty"`
+	HasAlteredRows bool     `protobuf:"varint,6,opt,name=has_altered_rows,json=hasAlteredRows,proto3" json:"has_altered_rows,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StateCheck) Reset() {
@@ -312,11 +322,18 @@ func (x *StateCheck) GetRecount() *Recount {
 	return nil
 }
 
+func (x *StateCheck) GetHasAlteredRows() bool {
+	if x != nil {
+		return x.HasAlteredRows
+	}
+	return false
+}
+
 var File_internal_protocol_state_check_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_state_check_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/state_check.proto\x12\vzalstore.v1\"\xae\x02\n" +
+	"#internal/protocol/state_check.proto\x12\vzalstore.v1\"\xd8\x02\n" +
 	"\vStateReport\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -327,7 +344,8 @@ const file_internal_protocol_state_check_proto_rawDesc = "" +
 	"\asamples\x18\x05 \x03(\v2\x18.zalstore.v1.StateSampleR\asamples\x12.\n" +
 	"\arecount\x18\x06 \x01(\v2\x14.zalstore.v1.RecountR\arecount\x12#\n" +
 	"\ris_rebuilding\x18\a \x01(\bR\fisRebuilding\x12!\n" +
-	"\fhas_evidence\x18\b \x01(\bR\vhasEvidence\"E\n" +
+	"\fhas_evidence\x18\b \x01(\bR\vhasEvidence\x12(\n" +
+	"\x10has_altered_rows\x18\t \x01(\bR\x0ehasAlteredRows\"E\n" +
 	"\vStateSample\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"?\n" +
@@ -335,14 +353,15 @@ const file_internal_protocol_state_check_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\n" +
 	"difference\x18\x02 \x01(\x06R\n" +
-	"difference\"\xcc\x01\n" +
+	"difference\"\xf6\x01\n" +
 	"\n" +
 	"StateCheck\x12#\n" +
 	"\ris_unverified\x18\x01 \x01(\bR\fisUnverified\x12#\n" +
 	"\ris_rebuilding\x18\x02 \x01(\bR\fisRebuilding\x12!\n" +
 	"\fhas_evidence\x18\x03 \x01(\bR\vhasEvidence\x12!\n" +
 	"\fis_different\x18\x04 \x01(\bR\visDifferent\x12.\n" +
-	"\arecount\x18\x05 \x01(\v2\x14.zalstore.v1.RecountR\arecountB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\arecount\x18\x05 \x01(\v2\x14.zalstore.v1.RecountR\arecount\x12(\n" +
+	"\x10has_altered_rows\x18\x06 \x01(\bR\x0ehasAlteredRowsB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_state_check_proto_rawDescOnce sync.Once

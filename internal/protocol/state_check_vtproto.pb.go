@@ -32,6 +32,7 @@ func (m *StateReport) CloneVT() *StateReport {
 	r.Recount = m.Recount.CloneVT()
 	r.IsRebuilding = m.IsRebuilding
 	r.HasEvidence = m.HasEvidence
+	r.HasAlteredRows = m.HasAlteredRows
 	if rhs := m.Samples; rhs != nil {
 		tmpContainer := make([]*StateSample, len(rhs))
 		for k, v := range rhs {
@@ -96,6 +97,7 @@ func (m *StateCheck) CloneVT() *StateCheck {
 	r.HasEvidence = m.HasEvidence
 	r.IsDifferent = m.IsDifferent
 	r.Recount = m.Recount.CloneVT()
+	r.HasAlteredRows = m.HasAlteredRows
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -149,6 +151,9 @@ func (this *StateReport) EqualVT(that *StateReport) bool {
 		return false
 	}
 	if this.HasEvidence != that.HasEvidence {
+		return false
+	}
+	if this.HasAlteredRows != that.HasAlteredRows {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -226,6 +231,9 @@ func (this *StateCheck) EqualVT(that *StateCheck) bool {
 	if !this.Recount.EqualVT(that.Recount) {
 		return false
 	}
+	if this.HasAlteredRows != that.HasAlteredRows {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -265,6 +273,16 @@ func (m *StateReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasAlteredRows {
+		i--
+		if m.HasAlteredRows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.HasEvidence {
 		i--
@@ -458,6 +476,16 @@ func (m *StateCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasAlteredRows {
+		i--
+		if m.HasAlteredRows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Recount != nil {
 		size, err := m.Recount.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -546,6 +574,9 @@ func (m *StateReport) SizeVT() (n int) {
 	if m.HasEvidence {
 		n += 2
 	}
+	if m.HasAlteredRows {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -603,6 +634,9 @@ func (m *StateCheck) SizeVT() (n int) {
 	if m.Recount != nil {
 		l = m.Recount.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasAlteredRows {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -819,6 +853,26 @@ func (m *StateReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasEvidence = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAlteredRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAlteredRows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1146,6 +1200,26 @@ func (m *StateCheck) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAlteredRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAlteredRows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

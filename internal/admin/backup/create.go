@@ -2,6 +2,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,21 @@ func Create(
 	if _, err := os.Lstat(path); err == nil {
 		return nil, fmt.Errorf("%s already exists; choose a new file name", path)
 	}
+	waitForRecount(ctx, admin, 0, onProgress)
+	summary, err := createFromAnySource(ctx, admin, path, onProgress)
+	// A new epoch may have begun just before the checkpoint.
+	if outdated, ok := errors.AsType[unverifiedSumError](err); ok && outdated.epoch != 0 &&
+		waitForRecount(ctx, admin, outdated.epoch, onProgress) {
+		if summary, err = createFromAnySource(ctx, admin, path, onProgress); err == nil {
+			err = os.Remove(outdated.path)
+		}
+	}
+	return summary, err
+}
+
+func createFromAnySource(
+	ctx context.Context, admin *operator.Client, path string, onProgress operator.ProgressFunc,
+) (*Summary, error) {
 	report, err := admin.GetReport(ctx)
 	if err != nil {
 		return nil, err
@@ -47,7 +63,7 @@ func Create(
 	rejectedSources := map[string]string{}
 	var failures error
 	for len(addresses) > 0 {
-		address, summary, err := createFromFirstSource(ctx, admin, addresses, selectRecount(report), path, onProgress)
+		address, summary, err := createFromFirstSource(ctx, admin, addresses, report, path, onProgress)
 		if err == nil {
 			summary.Source, summary.RejectedSources = address, rejectedSources
 			return summary, nil
@@ -89,7 +105,7 @@ func listSources(report *health.Report) (addresses []string) {
 }
 
 func createFromFirstSource(
-	ctx context.Context, admin *operator.Client, addresses []string, recount backupfile.Recount, path string,
+	ctx context.Context, admin *operator.Client, addresses []string, report *health.Report, path string,
 	onProgress operator.ProgressFunc,
 ) (sourceAddress string, _ *Summary, _ error) {
 	if err := unix.Access(filepath.Dir(path), unix.W_OK); err != nil {
@@ -99,6 +115,7 @@ func createFromFirstSource(
 	if err != nil {
 		return "", nil, err
 	}
+	recount := selectRecount(report)
 	temporary, reusedBytes, err := copyCheckpoint(ctx, admin, source, recount, path, onProgress)
 	defer temporary.remove()
 	if err != nil {
@@ -113,6 +130,10 @@ func createFromFirstSource(
 	summary, err := verifyMetadata(ctx, file, onProgress)
 	if err != nil {
 		return source.address, nil, sourceError{fmt.Errorf("metadata of %s is damaged: %w", source.address, err)}
+	}
+	if report.ClusterVersion >= protocol.ClusterVersion1 && !summary.IsSumVerified {
+		failure := unverifiedSumError{path: path + unverifiedSuffix, epoch: recount.Epoch}
+		return source.address, nil, cmp.Or[error](os.Rename(temporary.file.Name(), failure.path), failure)
 	}
 	summary.ReusedBytes = reusedBytes
 	if err := os.Rename(temporary.file.Name(), path); err != nil {

@@ -51,6 +51,9 @@ func describeUnverifiedCoordinators(r *Report) string {
 	if voterCount-unverifiedCount <= voterCount/2 {
 		line += "; no space is freed until then"
 	}
+	if altered := r.listCoordinatorsWith((*protocol.StateCheck).GetHasAlteredRows); altered != "" {
+		line += "; rows are missing or changed on " + altered + ", so answers may be wrong"
+	}
 	return line
 }
 

@@ -135,6 +135,9 @@ func (c *Checker) actOnRound(latest *round) error {
 		c.Logger.Info("the other voters have verified this coordinator's metadata")
 		return c.Store.MarkVerified(latest.own)
 	}
+	if !latest.own.IsVerified && latest.hasAlteredRows() {
+		return c.Store.MarkAltered(latest.own)
+	}
 	return nil
 }
 
@@ -171,7 +174,7 @@ func (c *Checker) GetCheck(address string) *protocol.StateCheck {
 	_, isDifferent := compareReports(latest.own, report)
 	return &protocol.StateCheck{
 		IsUnverified: !report.IsVerified, IsRebuilding: report.IsRebuilding, HasEvidence: report.HasEvidence,
-		IsDifferent: isDifferent, Recount: report.Recount,
+		IsDifferent: isDifferent, Recount: report.Recount, HasAlteredRows: report.HasAlteredRows,
 	}
 }
 

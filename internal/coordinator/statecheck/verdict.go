@@ -78,7 +78,18 @@ func (r *round) isVerified() bool {
 			}
 		}
 	}
-	return r.own.Recount != nil && (verifiedMatchCount > otherCount/2 || matchCount == otherCount)
+	return r.own.Recount != nil && (verifiedMatchCount > otherCount/2 || matchCount == otherCount && !r.hasAlteredRows())
+}
+
+// hasAlteredRows reports whether the member's store, or one that it matches, has changed between two recounts. Copies
+// of such a store agree with each other, which proves nothing.
+func (r *round) hasAlteredRows() bool {
+	for _, other := range r.others {
+		if isMatch, _ := compareReports(r.own, other); isMatch && other.HasAlteredRows {
+			return true
+		}
+	}
+	return r.own.HasAlteredRows
 }
 
 // findMajorityAgainst returns the evidence if verified voters that are a majority of all voters agree on a value that

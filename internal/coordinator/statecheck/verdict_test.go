@@ -11,11 +11,12 @@ import (
 
 // parseRound takes one word per member, beginning with the one that judges. The members are named a, b, c and so on. A
 // word has the fingerprint and the difference as one character each, with "-" for none. "?" marks an unverified member,
-// "l" a learner, and "down" one that has not answered.
+// "!" one with altered rows, "l" a learner, and "down" one that has not answered.
 func parseRound(text string) *round {
 	result := &round{others: reports{}}
 	for index, word := range strings.Fields(text) {
 		report := &protocol.StateReport{Address: string(rune('a' + index)), IsVerified: !strings.Contains(word, "?")}
+		report.HasAlteredRows = strings.Contains(word, "!")
 		if !strings.HasSuffix(word, "l") {
 			result.voters = append(result.voters, report.Address)
 		}
@@ -40,6 +41,9 @@ func TestVerification(t *testing.T) {
 		"0-?":                false,
 		"00? 00 00":          true,
 		"00? 00? 00?":        true,
+		"00?!":               false,
+		"00? 00? 00?!":       false,
+		"00?! 00 00":         true,
 		"00? 00 down":        false,
 		"00? 00 00l down":    false,
 		"00? 00 01":          false,

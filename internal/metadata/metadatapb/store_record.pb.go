@@ -33,9 +33,11 @@ type StoreRecord struct {
 	Recount       *protocol.Recount `protobuf:"bytes,3,opt,name=recount,proto3" json:"recount,omitempty"`
 	RecountUnixMs int64             `protobuf:"varint,4,opt,name=recount_unix_ms,json=recountUnixMs,proto3" json:"recount_unix_ms,omitempty"`
 	// Why the store must be replaced, or empty.
-	Damage        string `protobuf:"bytes,5,opt,name=damage,proto3" json:"damage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Damage string `protobuf:"bytes,5,opt,name=damage,proto3" json:"damage,omitempty"`
+	// Two recounts of one epoch have differed, in this store or in one that it equals.
+	HasAlteredRows bool `protobuf:"varint,6,opt,name=has_altered_rows,json=hasAlteredRows,proto3" json:"has_altered_rows,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreRecord) Reset() {
@@ -103,18 +105,26 @@ func (x *StoreRecord) GetDamage() string {
 	return ""
 }
 
+func (x *StoreRecord) GetHasAlteredRows() bool {
+	if x != nil {
+		return x.HasAlteredRows
+	}
+	return false
+}
+
 var File_internal_metadata_metadatapb_store_record_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_store_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/metadatapb/store_record.proto\x12\x14zalstore.metadata.v1\x1a#internal/protocol/state_check.proto\"\xc3\x01\n" +
+	"/internal/metadata/metadatapb/store_record.proto\x12\x14zalstore.metadata.v1\x1a#internal/protocol/state_check.proto\"\xed\x01\n" +
 	"\vStoreRecord\x12#\n" +
 	"\rflushed_index\x18\x01 \x01(\x04R\fflushedIndex\x12\x1f\n" +
 	"\vis_verified\x18\x02 \x01(\bR\n" +
 	"isVerified\x12.\n" +
 	"\arecount\x18\x03 \x01(\v2\x14.zalstore.v1.RecountR\arecount\x12&\n" +
 	"\x0frecount_unix_ms\x18\x04 \x01(\x03R\rrecountUnixMs\x12\x16\n" +
-	"\x06damage\x18\x05 \x01(\tR\x06damageB:Z8github.com/zalvora/zalstore/internal/metadata/metadatapbb\x06proto3"
+	"\x06damage\x18\x05 \x01(\tR\x06damage\x12(\n" +
+	"\x10has_altered_rows\x18\x06 \x01(\bR\x0ehasAlteredRowsB:Z8github.com/zalvora/zalstore/internal/metadata/metadatapbb\x06proto3"
 
 var (
 	file_internal_metadata_metadatapb_store_record_proto_rawDescOnce sync.Once

@@ -30,6 +30,7 @@ func (m *StoreRecord) CloneVT() *StoreRecord {
 	r.Recount = m.Recount.CloneVT()
 	r.RecountUnixMs = m.RecountUnixMs
 	r.Damage = m.Damage
+	r.HasAlteredRows = m.HasAlteredRows
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -60,6 +61,9 @@ func (this *StoreRecord) EqualVT(that *StoreRecord) bool {
 		return false
 	}
 	if this.Damage != that.Damage {
+		return false
+	}
+	if this.HasAlteredRows != that.HasAlteredRows {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -101,6 +105,16 @@ func (m *StoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasAlteredRows {
+		i--
+		if m.HasAlteredRows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Damage) > 0 {
 		i -= len(m.Damage)
@@ -164,6 +178,9 @@ func (m *StoreRecord) SizeVT() (n int) {
 	l = len(m.Damage)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasAlteredRows {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -324,6 +341,26 @@ func (m *StoreRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Damage = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAlteredRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAlteredRows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
