@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -40,7 +41,7 @@ all of it, so use 'zalstore retained recover' to join them.`,
 		})
 		if err == nil {
 			console.Progress.Finish()
-			fmt.Fprintln(os.Stderr, summary)
+			fmt.Fprintln(os.Stderr, strings.Join(append([]string{summary.String()}, summary.Unsearched...), "\n"))
 		}
 		return err
 	})
@@ -77,22 +78,31 @@ func newRetainedReleaseCommand(cluster *clusterFlags) *cobra.Command {
 	command := &cobra.Command{Use: "release", Short: "Erase the listed replicas for good", Args: cobra.NoArgs}
 	output := console.AddJSONFlag(command)
 	confirmation := console.AddYesFlag(command, output)
+	isForced := command.Flags().Bool("force", false, "release even if some volumes cannot be searched completely")
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
 		ignoreReplica := func(fsck.RetainedReplica) error { return nil }
 		summary, err := fsck.ListRetained(ctx, admin, console.Progress.ShowMessage, ignoreReplica)
 		if err != nil {
 			return err
 		}
+		if err := summary.CheckRelease(*isForced); err != nil {
+			return err
+		}
+		if len(summary.VolumeIDs) > 0 {
+			preview := fmt.Sprintf("This erases %s.\nThey are the only copies of the objects that were written or moved "+
+				"after the backup,\nunless 'zalstore retained recover' has recovered them.", summary)
+			for _, reason := range summary.Unsearched {
+				preview += "\nNot searched: " + reason
+			}
+			if err := confirmation.ConfirmPreview(ctx, summary, preview); err != nil {
+				return err
+			}
+		}
+		if err := fsck.ReleaseRetained(ctx, summary, *isForced, console.Progress.ShowMessage); err != nil {
+			return err
+		}
 		if len(summary.VolumeIDs) == 0 {
 			return output.PrintLine(summary, "No live volume retains replicas.")
-		}
-		preview := fmt.Sprintf("This erases %s.\nThey are the only copies of the objects that were written or moved "+
-			"after the backup,\nunless 'zalstore retained recover' has recovered them.", summary)
-		if err := confirmation.ConfirmPreview(ctx, summary, preview); err != nil {
-			return err
-		}
-		if err := fsck.ReleaseRetained(ctx, admin, summary, console.Progress.ShowMessage); err != nil {
-			return err
 		}
 		return output.PrintLine(summary, "Erased %s.", summary)
 	})

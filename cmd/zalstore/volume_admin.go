@@ -101,9 +101,8 @@ func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
 		}
 		var previews []string
 		for _, volume := range volumes {
-			if !volume.IsRetired() {
-				return fmt.Errorf("volume %s is %s and holds %d replicas; run 'zalstore volume drain %d' first",
-					volume.Name, volume.State, volume.ReplicaCount, volume.ID)
+			if err := admin.CheckVolumeRemoval(ctx, volume.ID); err != nil {
+				return err
 			}
 			previews = append(previews, fmt.Sprintf("This permanently removes the %s volume %s (ID %d, %s).\n"+
 				"No key has a replica on it. Its data directory cannot join the cluster again.\n%s",
@@ -141,13 +140,9 @@ func changeVolumes(volumes []health.VolumeReport, change func(protocol.VolumeID)
 
 // describeRemovedDisk says what becomes of the replicas that a retired volume has not freed yet.
 func describeRemovedDisk(volume health.VolumeReport) string {
-	switch {
-	case volume.IsRetaining || volume.IsAhead:
-		return "Its disk keeps its content, because it may hold writes that the metadata lacks."
-	case volume.IsLive:
-		return fmt.Sprintf("Once a majority of the coordinators confirms the removal, it erases the %s "+
-			"still on its disk, and exits.", humanize.IBytes(volume.LiveBytes+volume.StagedBytes))
-	default:
+	if !volume.IsLive {
 		return "It is not running, so its disk keeps its content until it is started again or the disk is wiped."
 	}
+	return fmt.Sprintf("Once a majority of the coordinators confirms the removal, it erases the %s "+
+		"still on its disk, and exits.", humanize.IBytes(volume.LiveBytes+volume.StagedBytes))
 }

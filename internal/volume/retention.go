@@ -61,7 +61,8 @@ func (v *volume) retainReplicas(lastID protocol.TransactionID) error {
 	if v.store.Load().HasUnscannedExtents() {
 		lastID = unboundedRetention
 	}
-	return v.setRetention(lastID)
+	// An empty volume retains too, so that it shows that other volumes, which may be down, await the release.
+	return v.setRetention(max(lastID, 1))
 }
 
 // findLastTransactionID returns the highest ID in the index, or the bound of the retention if that is higher.
@@ -82,7 +83,7 @@ func (v *volume) boundRetention() {
 	if v.getLastRetainedID() != unboundedRetention || v.store.Load().HasUnscannedExtents() {
 		return
 	}
-	if err := v.setRetention(v.findLastTransactionID()); err != nil {
+	if err := v.retainReplicas(v.findLastTransactionID()); err != nil {
 		v.logger.Warn("retention stays unbounded", "error", err)
 	}
 }

@@ -48,7 +48,7 @@ func TestNoncurrentVersionThatMovedAfterBackupIsNoLaterWrite(t *testing.T) {
 				ignoreReplica := func(fsck.RetainedReplica) error { return nil }
 				preview, err := fsck.ListRetained(t.Context(), f.admin, ignoreProgress, ignoreReplica)
 				require.NoError(t, err)
-				require.Equal(t, drainedCount == 3, preview.CheckRelease() != nil, "the release is refused")
+				require.Equal(t, drainedCount == 3, preview.CheckRelease(false) != nil, "the release is refused")
 			})
 		})
 	}

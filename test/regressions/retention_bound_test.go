@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/volume"
@@ -32,6 +31,8 @@ func TestReadErrorsDuringMoveDoNotShortenRetention(t *testing.T) {
 		}
 		f.restoreCluster(path)
 		require.Zero(t, f.getVolumeReport(survivor).LiveBytes, "the read errors hide the replicas")
+		_, summary := f.recoverWrites()
+		require.ErrorContains(t, summary.GetError(), "read errors at the start of volume "+survivor.Name)
 
 		survivor.FS.(*disktest.FS).SetInjector(nil)
 		f.moveVolumes(f.cluster.Volumes...)
@@ -54,13 +55,7 @@ func TestEndOfRetentionErasesDeadReplicas(t *testing.T) {
 		f.restoreCluster(path)
 		time.Sleep(20 * time.Second) // The sweep and the scrub of the start end.
 
-		status, err := f.admin.GetLeaderStatus(t.Context())
-		require.NoError(t, err)
-		for _, volume := range status.Volumes {
-			_, err := protocol.MethodEndRetention.Call(t.Context(), f.admin.RPC.GetPeer(volume.Volume.Address),
-				&protocol.EndRetentionRequest{ClusterId: status.ClusterId, VolumeId: volume.Volume.VolumeId})
-			require.NoError(t, err)
-		}
+		f.endRetention(f.cluster.Volumes)
 		time.Sleep(10 * time.Second)
 		require.Zero(t, f.getReport().Usage.LiveBytes)
 	})

@@ -73,14 +73,13 @@ func CheckCluster(ctx context.Context, admin *operator.Client, options Options) 
 	if err != nil {
 		return nil, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(volumeConcurrency)
-	for _, volume := range volumes {
-		if options.Scope.selectsVolume(volume) {
-			group.Go(func() error { return c.scanVolume(ctx, volume) })
+	err = visitVolumes(ctx, volumes, func(ctx context.Context, volume *volumeHandle) error {
+		if !options.Scope.selectsVolume(volume) {
+			return nil
 		}
-	}
-	if err := group.Wait(); err != nil {
+		return c.scanVolume(ctx, volume)
+	})
+	if err != nil {
 		return &c.result, err
 	}
 	return &c.result, c.reportLossCandidates(volumes)

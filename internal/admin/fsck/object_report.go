@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -154,6 +156,29 @@ func (r *ObjectReport) summarizeHealth(mayBeRetained bool) {
 			r.Availability = availability
 		}
 	}
+}
+
+// IsFullyReadable reports whether the content and any completion record have a readable replica.
+func (r *ObjectReport) IsFullyReadable() bool {
+	return r.Availability == AvailabilityReadable &&
+		(r.CompletionRecord == nil || r.CompletionRecord.getAvailability() == AvailabilityReadable)
+}
+
+// FindWriteID returns a transaction ID that does not follow the write of the version, unless that is a null version of
+// several chunks of which repair has replaced every replica.
+func (r *ObjectReport) FindWriteID() protocol.TransactionID {
+	if id, isNumeric := schema.ParseVersionID(r.entry.Owner.VersionId); isNumeric && id.TransactionID != 0 {
+		return id.TransactionID
+	}
+	if len(r.Chunks) == 0 {
+		return 0
+	}
+	if r.entry.Chunks[0].Owner.GetUploadId() == 0 {
+		return protocol.TransactionID(r.entry.Object.Version)
+	}
+	return slices.MinFunc(r.listReplicas(), func(a, b *ReplicaReport) int {
+		return cmp.Compare(a.transactionID, b.transactionID)
+	}).transactionID
 }
 
 // listChunks returns Chunks, followed by any completion record.

@@ -35,87 +35,23 @@ func (c *checker) scanVolume(ctx context.Context, volume *volumeHandle) error {
 
 func (c *checker) findOrphans(ctx context.Context, volume *volumeHandle) error {
 	var suspects []*protocol.OwnedReplica
-	err := volume.scanDeadReplicas(ctx, c.admin, c.namedWrites,
-		func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) (err error) {
-			var retained []*protocol.OwnedReplica
-			for _, replica := range deadReplicas {
-				if replica.TransactionId <= page.LastRetainedTransactionId {
-					retained = append(retained, replica)
-				} else {
-					suspects = append(suspects, replica)
-				}
+	err := volume.scanReplicas(ctx, c.admin, c.namedWrites, func(page *replicaPage) (err error) {
+		c.updateResult(func(result *Result) {
+			result.StoredReplicaCount += len(page.TransactionIds)
+			result.RetainedReplicaCount += len(page.retained)
+			for _, replica := range page.retained {
+				c.lossCandidates.addRetainedReplica(replica.Owner)
 			}
-			c.updateResult(func(result *Result) {
-				result.StoredReplicaCount += len(page.TransactionIds)
-				result.RetainedReplicaCount += len(retained)
-				for _, replica := range retained {
-					c.lossCandidates.addRetainedReplica(replica.Owner)
-				}
-			})
-			if len(suspects) >= maxDeadReplicas {
-				suspects, err = nil, c.reportOrphans(ctx, volume, suspects)
-			}
-			return err
 		})
+		if suspects = append(suspects, page.orphans...); len(suspects) >= maxDeadReplicas {
+			suspects, err = nil, c.reportOrphans(ctx, volume, suspects)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	return c.reportOrphans(ctx, volume, suspects)
-}
-
-// scanDeadReplicas calls visit with each page of the volume's replicas, and those of the page that resolve as dead. It
-// does not resolve the replicas of namedWrites.
-func (v *volumeHandle) scanDeadReplicas(
-	ctx context.Context, admin *operator.Client, namedWrites writeSet,
-	visit func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) error,
-) error {
-	request := &protocol.ListReplicasRequest{ClusterId: v.clusterID, VolumeId: v.ID, Limit: maxBatchReplicas}
-	for {
-		page, err := callVolume(ctx, v, protocol.MethodListReplicas, request)
-		if err != nil || len(page.TransactionIds) == 0 {
-			return err
-		}
-		replicas, err := v.readOwners(ctx, slices.DeleteFunc(slices.Clone(page.TransactionIds), namedWrites.contains))
-		if err != nil {
-			return err
-		}
-		deadReplicas, err := v.selectDead(ctx, admin, replicas)
-		if err != nil {
-			return err
-		}
-		if err := visit(page, deadReplicas); err != nil {
-			return err
-		}
-		request.StartAfterTransactionId = page.TransactionIds[len(page.TransactionIds)-1]
-	}
-}
-
-// readOwners omits the replicas that are gone or whose footer is unreadable.
-func (v *volumeHandle) readOwners(ctx context.Context, ids []protocol.TransactionID) ([]*protocol.OwnedReplica, error) {
-	if len(ids) == 0 {
-		return nil, nil
-	}
-	request := &protocol.ReadOwnersRequest{ClusterId: v.clusterID, VolumeId: v.ID, TransactionIds: ids}
-	response, err := callVolume(ctx, v, protocol.MethodReadOwners, request)
-	return response.GetReplicas(), err
-}
-
-// selectDead returns those of replicas that resolve as dead.
-func (v *volumeHandle) selectDead(
-	ctx context.Context, admin *operator.Client, replicas []*protocol.OwnedReplica,
-) ([]*protocol.OwnedReplica, error) {
-	if len(replicas) == 0 {
-		return nil, nil
-	}
-	request := &protocol.ResolveRequest{ClusterId: v.clusterID, VolumeId: v.ID, Replicas: replicas}
-	response, err := callCoordinator(ctx, admin, protocol.MethodResolve, request)
-	var deadReplicas []*protocol.OwnedReplica
-	for index, resolution := range response.GetResolutions() {
-		if resolution == protocol.Resolution_RESOLUTION_DEAD {
-			deadReplicas = append(deadReplicas, replicas[index])
-		}
-	}
-	return deadReplicas, err
 }
 
 func listTransactionIDs(replicas []*protocol.OwnedReplica) []protocol.TransactionID {

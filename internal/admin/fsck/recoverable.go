@@ -52,7 +52,8 @@ func (c *lossCandidates) addRetainedReplica(owner *protocol.Owner) {
 // reportLossCandidates follows the search of volumes.
 func (c *checker) reportLossCandidates(volumes []*volumeHandle) error {
 	hasUnsearchedVolume := slices.ContainsFunc(volumes, func(volume *volumeHandle) bool {
-		return volume.mayRetain() && (volume.failure.Load() != nil || !c.options.Scope.selectsVolume(volume))
+		return volume.mayRetain() &&
+			(volume.checkSearched() != nil || volume.hasUnreadableFooter.Load() || !c.options.Scope.selectsVolume(volume))
 	})
 	c.result.IsRetaining = c.isRetaining.Load()
 	for candidate := range maps.Values(c.lossCandidates.byName) {

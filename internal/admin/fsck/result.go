@@ -81,6 +81,9 @@ type Result struct {
 	ProblemCount      int `json:"problem_count"`
 	// Problems holds the first 1,000 problems.
 	Problems []Problem `json:"problems"`
+
+	// unreadableRecordCount is the number of completion records without a readable replica.
+	unreadableRecordCount int
 }
 
 func (r *Result) addProblem(problem Problem) {
@@ -132,6 +135,7 @@ func (r *Result) addChunkProblems(report *ObjectReport, chunkIndex int) {
 	switch availability := report.getChunkAvailability(chunk); {
 	case availability == AvailabilityReadable:
 	case chunkIndex == len(report.Chunks):
+		r.unreadableRecordCount++
 		problem.Detail += "; it is no content, and a copy of the key onto itself replaces it"
 	default:
 		problem.Detail += ", and is " + string(availability)

@@ -3,12 +3,12 @@ package fsck
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -33,55 +33,40 @@ type RetainedSummary struct {
 	VolumeIDs    []protocol.VolumeID `json:"volume_ids"`
 	ReplicaCount int                 `json:"replica_count"`
 	Bytes        uint64              `json:"bytes"`
-	// DownVolumeCount is the number of volumes that could not be searched.
+	// DownVolumeCount is the number of volumes that could not be searched completely.
 	DownVolumeCount int `json:"down_volume_count"`
+	// Unsearched says, for each of them and for the replicas of unknown keys, what prevented the search.
+	Unsearched []string `json:"unsearched"`
 	// UnreadableChunkCount is as in Result.
 	UnreadableChunkCount int `json:"unreadable_chunk_count"`
 
-	replicaIDs map[protocol.VolumeID]*idList
+	unreadableRecordCount int
+	// volumes are all of the cluster's at the time of the search.
+	volumes []*volumeHandle
+	// deadIDs omits the replicas that their deletion queue will erase.
+	deadIDs map[protocol.VolumeID]*idList
+	// lastRetainedIDs holds the bound of the retention of each of VolumeIDs.
+	lastRetainedIDs map[protocol.VolumeID]protocol.TransactionID
 }
 
 func (s *RetainedSummary) String() string {
 	text := fmt.Sprintf("%d retained replicas (%s) on %d volumes",
 		s.ReplicaCount, humanize.IBytes(s.Bytes), len(s.VolumeIDs))
 	if s.DownVolumeCount > 0 {
-		text += fmt.Sprintf(", not counting %d volumes that are down", s.DownVolumeCount)
+		text += fmt.Sprintf(", not counting %d volumes that could not be searched", s.DownVolumeCount)
 	}
 	return text
 }
 
 // retentionScan searches volumes for retained replicas.
 type retentionScan struct {
-	admin      *operator.Client
-	onProgress operator.ProgressFunc
-	// mutex guards summary, and serializes the caller's callbacks.
-	mutex   sync.Mutex
-	summary RetainedSummary
-}
+	*checker
+	checkKeys func() error
+	visit     func(RetainedReplica) error
 
-// scanVolumes calls scanVolume, concurrently, for the live volumes that isSelected accepts.
-func (s *retentionScan) scanVolumes(
-	ctx context.Context, isSelected func(*volumeHandle) bool, scanVolume func(context.Context, *volumeHandle) error,
-) (*RetainedSummary, error) {
-	volumes, err := (&volumeSet{admin: s.admin}).listVolumes(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var selected []*volumeHandle
-	s.summary.VolumeIDs = []protocol.VolumeID{}
-	for _, volume := range volumes {
-		if isDown := volume.failure.Load() != nil; isDown && !volume.IsRetired() && !volume.isReplaced {
-			s.summary.DownVolumeCount++
-		} else if !isDown && isSelected(volume) {
-			selected, s.summary.VolumeIDs = append(selected, volume), append(s.summary.VolumeIDs, volume.ID)
-		}
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(volumeConcurrency)
-	for _, volume := range selected {
-		group.Go(func() error { return scanVolume(ctx, volume) })
-	}
-	return &s.summary, group.Wait()
+	// The checker's mutex guards these fields, and serializes the caller's callbacks.
+	summary       RetainedSummary
+	unreadableIDs map[protocol.TransactionID]bool
 }
 
 // ListRetained calls visit, never concurrently, for each retained replica on a live volume. It reads the keys once,
@@ -95,35 +80,94 @@ func ListRetained(
 	if err != nil {
 		return nil, err
 	}
-	checkKeys := sync.OnceValue(func() error { return c.checkPrefixes(ctx, prefixes) })
-	s := &retentionScan{admin: admin, onProgress: onProgress}
-	s.summary.replicaIDs = map[protocol.VolumeID]*idList{}
-	isRetaining := func(volume *volumeHandle) bool { return volume.IsRetaining }
-	_, err = s.scanVolumes(ctx, isRetaining, func(ctx context.Context, volume *volumeHandle) error {
-		if err := checkKeys(); err != nil {
-			return err
+	volumes, err := c.listVolumes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := &retentionScan{
+		checker: c, checkKeys: sync.OnceValue(func() error { return c.checkPrefixes(ctx, prefixes) }), visit: visit,
+		unreadableIDs: map[protocol.TransactionID]bool{},
+		summary: RetainedSummary{
+			VolumeIDs: []protocol.VolumeID{}, volumes: volumes, deadIDs: map[protocol.VolumeID]*idList{},
+			lastRetainedIDs: map[protocol.VolumeID]protocol.TransactionID{},
+		},
+	}
+	for _, step := range []func(context.Context, *volumeHandle) error{s.searchVolume, s.identifyUnreadable} {
+		if err := visitVolumes(ctx, volumes, ignoreVolumeFailure(step)); err != nil {
+			return nil, err
 		}
-		return volume.scanDeadReplicas(ctx, admin, c.namedWrites,
-			func(page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica) error {
-				return s.visitPage(volume, page, deadReplicas, visit)
-			})
-	})
-	s.summary.UnreadableChunkCount = c.result.UnreadableChunkCount
-	return &s.summary, err
+	}
+	summary := &s.summary
+	if len(summary.VolumeIDs) > 0 {
+		// The failure of a volume must not hide that the check of the keys is incomplete.
+		if err := s.checkKeys(); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(summary.VolumeIDs)
+	summary.UnreadableChunkCount = c.result.UnreadableChunkCount
+	summary.unreadableRecordCount, summary.Unsearched = c.result.unreadableRecordCount, describeUnsearched(volumes)
+	if summary.DownVolumeCount = len(summary.Unsearched); len(s.unreadableIDs) > 0 {
+		summary.Unsearched = append(summary.Unsearched,
+			"read errors hide the keys of "+english.Plural(len(s.unreadableIDs), "write", ""))
+	}
+	return summary, nil
 }
 
-func (s *retentionScan) visitPage(
-	volume *volumeHandle, page *protocol.ListReplicasResponse, deadReplicas []*protocol.OwnedReplica,
-	visit func(RetainedReplica) error,
-) error {
+// ignoreVolumeFailure returns visit without the errors that checkSearched reports.
+func ignoreVolumeFailure(visit func(context.Context, *volumeHandle) error) func(context.Context, *volumeHandle) error {
+	return func(ctx context.Context, volume *volumeHandle) error {
+		if err := visit(ctx, volume); volume.failure.Load() == nil {
+			return err
+		}
+		return context.Cause(ctx)
+	}
+}
+
+// searchVolume asks the volume whether it retains replicas, because its last heartbeat may precede that.
+func (s *retentionScan) searchVolume(ctx context.Context, volume *volumeHandle) error {
+	state, err := volume.getIndexState(ctx)
+	if err != nil || state.LastRetainedTransactionId == 0 || volume.IsAhead || volume.IsDismissed {
+		return err
+	}
+	s.mutex.Lock()
+	s.summary.VolumeIDs = append(s.summary.VolumeIDs, volume.ID)
+	s.summary.lastRetainedIDs[volume.ID], s.summary.deadIDs[volume.ID] = state.LastRetainedTransactionId, &idList{}
+	s.mutex.Unlock()
+	if err := s.checkKeys(); err != nil {
+		return err
+	}
+	return volume.scanReplicas(ctx, s.admin, s.namedWrites,
+		func(page *replicaPage) error { return s.visitPage(volume, page) })
+}
+
+// identifyUnreadable removes the writes from unreadableIDs of which volume has a replica with a readable footer.
+func (s *retentionScan) identifyUnreadable(ctx context.Context, volume *volumeHandle) error {
+	s.mutex.Lock()
+	ids := slices.Collect(maps.Keys(s.unreadableIDs))
+	s.mutex.Unlock()
+	for batch := range slices.Chunk(ids, maxBatchReplicas) {
+		replicas, err := volume.describeReplicas(ctx, s.admin, batch)
+		if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		for id := range replicas {
+			delete(s.unreadableIDs, id)
+		}
+		s.mutex.Unlock()
+	}
+	return nil
+}
+
+func (s *retentionScan) visitPage(volume *volumeHandle, page *replicaPage) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, replica := range deadReplicas {
-		size, isRetained := page.RetainedSizes[replica.TransactionId]
-		if !isRetained {
-			continue
-		}
-		owner := replica.Owner
+	for _, id := range page.unreadableIDs {
+		s.unreadableIDs[id] = true
+	}
+	for _, replica := range page.retained {
+		size, owner := page.RetainedSizes[replica.TransactionId], replica.Owner
 		retained := RetainedReplica{
 			VolumeID: volume.ID, Transaction: protocol.FormatTransactionID(replica.TransactionId), Size: size,
 			Bucket: owner.Bucket, Key: owner.Key,
@@ -131,65 +175,15 @@ func (s *retentionScan) visitPage(
 		if owner.UploadId != 0 {
 			retained.Position = fmt.Sprintf("%016x/%016x/%04x", owner.UploadId, owner.PartId, owner.ChunkIndex)
 		}
-		if s.summary.replicaIDs[volume.ID] == nil {
-			s.summary.replicaIDs[volume.ID] = &idList{}
+		if replica.resolution == protocol.Resolution_RESOLUTION_DEAD {
+			s.summary.deadIDs[volume.ID].addID(replica.TransactionId)
 		}
-		s.summary.replicaIDs[volume.ID].addID(replica.TransactionId)
 		s.summary.ReplicaCount++
 		s.summary.Bytes += uint64(size)
-		if err := visit(retained); err != nil {
+		if err := s.visit(retained); err != nil {
 			return err
 		}
 	}
-	s.onProgress("found " + s.summary.String())
-	return nil
-}
-
-// ReleaseRetained ends the retention of the volumes that preview covers, and erases the replicas that it has counted:
-// "dead" is final (R6). The scrubbers erase those that died since, or that an interruption leaves.
-func ReleaseRetained(
-	ctx context.Context, admin *operator.Client, preview *RetainedSummary, onProgress operator.ProgressFunc,
-) error {
-	if err := preview.CheckRelease(); err != nil {
-		return err
-	}
-	s := &retentionScan{admin: admin, onProgress: onProgress}
-	wasPreviewed := func(volume *volumeHandle) bool { return slices.Contains(preview.VolumeIDs, volume.ID) }
-	_, err := s.scanVolumes(ctx, wasPreviewed, func(ctx context.Context, volume *volumeHandle) error {
-		return s.releaseVolume(ctx, volume, preview.replicaIDs[volume.ID])
-	})
-	if missedCount := len(preview.VolumeIDs) - len(s.summary.VolumeIDs); err == nil && missedCount > 0 {
-		return fmt.Errorf("%d volumes went down and still retain their replicas", missedCount)
-	}
-	return err
-}
-
-// CheckRelease protects the keys whose replicas all moved after the backup. The restored metadata names only
-// their freed originals, and calls the copies dead.
-func (s *RetainedSummary) CheckRelease() error {
-	if s.UnreadableChunkCount == 0 {
-		return nil
-	}
-	return fmt.Errorf("nothing was erased: the retained replicas may be the only copies of %s with no readable replica; "+
-		"start their volumes, or else reinstate, put again or delete the keys and versions that "+
-		"'zalstore fsck' reports, and abort the uploads that it reports", english.Plural(s.UnreadableChunkCount, "chunk", ""))
-}
-
-func (s *retentionScan) releaseVolume(ctx context.Context, volume *volumeHandle, ids *idList) error {
-	_, err := callVolume(ctx, volume, protocol.MethodEndRetention,
-		&protocol.EndRetentionRequest{ClusterId: volume.clusterID, VolumeId: volume.ID})
-	if err != nil {
-		return err
-	}
-	for batch := range ids.iterateBatches() {
-		request := &protocol.DeleteReplicasRequest{ClusterId: volume.clusterID, VolumeId: volume.ID, TransactionIds: batch}
-		if _, err := callVolume(ctx, volume, protocol.MethodDeleteReplicas, request); err != nil {
-			return err
-		}
-		s.mutex.Lock()
-		s.summary.ReplicaCount += len(batch)
-		s.onProgress(fmt.Sprintf("erased %d replicas", s.summary.ReplicaCount))
-		s.mutex.Unlock()
-	}
+	s.options.OnProgress("found " + s.summary.String())
 	return nil
 }

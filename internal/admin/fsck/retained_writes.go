@@ -19,11 +19,13 @@ import (
 type RetainedWrite struct {
 	TransactionID protocol.TransactionID
 	Size          uint32
+	// Checksum tells apart the writes to which two histories gave one ID. It is 0 if it is unknown.
+	Checksum uint32
 	// Owner is nil if no replica has a readable footer.
 	Owner     *protocol.Owner
 	VolumeIDs []protocol.VolumeID
-	// HasDeadReplica means that the metadata does not account for all of the replicas.
-	HasDeadReplica bool
+	// HasUnreferencedReplica means that no owner row names some of the replicas.
+	HasUnreferencedReplica bool
 }
 
 // ReplicaReader reads from the volumes without regard to the metadata. It is safe for concurrent use.
@@ -46,8 +48,8 @@ type writeStream struct {
 	pending []RetainedWrite
 }
 
-// ScanRetainedWrites calls visit with batches of the retained writes, in ascending transaction ID. It returns the names
-// of the volumes that may retain replicas but could not be searched to the end.
+// ScanRetainedWrites calls visit with batches of the retained writes, in ascending transaction ID. For each volume
+// of the cluster that it could not search completely, it returns a text that says why.
 func (r *ReplicaReader) ScanRetainedWrites(
 	ctx context.Context, visit func([]RetainedWrite) error,
 ) (unsearchedVolumes []string, err error) {
@@ -61,7 +63,7 @@ func (r *ReplicaReader) ScanRetainedWrites(
 	defer cancel()
 	var streams []*writeStream
 	for _, volume := range volumes {
-		if volume.mayRetain() {
+		if volume.checkSearched() == nil {
 			stream := &writeStream{volume: volume, pages: make(chan []RetainedWrite)}
 			streams = append(streams, stream)
 			readers.Go(func() {
@@ -76,21 +78,16 @@ func (r *ReplicaReader) ScanRetainedWrites(
 		}
 	}
 	for _, stream := range streams {
-		if stream.volume.failure.Load() != nil && stream.err != nil {
-			unsearchedVolumes = append(unsearchedVolumes, stream.volume.Name)
-		} else {
+		if stream.volume.failure.Load() == nil {
 			err = cmp.Or(err, stream.err)
 		}
 	}
-	return unsearchedVolumes, cmp.Or(context.Cause(ctx), err)
+	return describeUnsearched(volumes), cmp.Or(context.Cause(ctx), err)
 }
 
 func (s *writeStream) readPages(ctx context.Context, admin *operator.Client) error {
-	request := &protocol.ListReplicasRequest{
-		ClusterId: s.volume.clusterID, VolumeId: s.volume.ID, Limit: maxBatchReplicas,
-	}
-	for {
-		page, err := callVolume(ctx, s.volume, protocol.MethodListReplicas, request)
+	for lastID := protocol.TransactionID(0); ; {
+		page, err := s.volume.listReplicas(ctx, lastID)
 		if err != nil || len(page.RetainedSizes) == 0 {
 			return err
 		}
@@ -98,7 +95,7 @@ func (s *writeStream) readPages(ctx context.Context, admin *operator.Client) err
 		if err != nil {
 			return err
 		}
-		request.StartAfterTransactionId = writes[len(writes)-1].TransactionID
+		lastID = writes[len(writes)-1].TransactionID
 		select {
 		case s.pages <- writes:
 		case <-ctx.Done():
@@ -111,24 +108,17 @@ func (s *writeStream) describeReplicas(
 	ctx context.Context, admin *operator.Client, sizes map[protocol.TransactionID]uint32,
 ) ([]RetainedWrite, error) {
 	ids := slices.Sorted(maps.Keys(sizes))
-	replicas, err := s.volume.readOwners(ctx, ids)
+	replicas, err := s.volume.describeReplicas(ctx, admin, ids)
 	if err != nil {
 		return nil, err
 	}
-	deadReplicas, err := s.volume.selectDead(ctx, admin, replicas)
-	if err != nil {
-		return nil, err
-	}
-	writes, byID := make([]RetainedWrite, len(ids)), make(map[protocol.TransactionID]*RetainedWrite, len(ids))
+	writes := make([]RetainedWrite, len(ids))
 	for index, id := range ids {
-		writes[index] = RetainedWrite{TransactionID: id, Size: sizes[id], VolumeIDs: []protocol.VolumeID{s.volume.ID}}
-		byID[id] = &writes[index]
-	}
-	for _, replica := range replicas {
-		byID[replica.TransactionId].Owner = replica.Owner
-	}
-	for _, replica := range deadReplicas {
-		byID[replica.TransactionId].HasDeadReplica = true
+		replica, hasFooter := replicas[id]
+		writes[index] = RetainedWrite{
+			TransactionID: id, Size: sizes[id], Checksum: replica.checksum, Owner: replica.GetOwner(),
+			VolumeIDs: []protocol.VolumeID{s.volume.ID}, HasUnreferencedReplica: hasFooter && replica.isUnreferenced(),
+		}
 	}
 	return writes, nil
 }
@@ -151,16 +141,30 @@ func mergePages(streams []*writeStream) (merged []RetainedWrite) {
 		}
 	}
 	slices.SortFunc(replicas, func(a, b RetainedWrite) int { return cmp.Compare(a.TransactionID, b.TransactionID) })
+	// The writes from firstIndex on have the ID of the current replica.
+	firstIndex := 0
 	for _, replica := range replicas {
-		if len(merged) == 0 || merged[len(merged)-1].TransactionID != replica.TransactionID {
+		if firstIndex < len(merged) && merged[firstIndex].TransactionID != replica.TransactionID {
+			firstIndex = len(merged)
+		}
+		index := slices.IndexFunc(merged[firstIndex:], replica.isSameWrite)
+		if index < 0 {
 			merged = append(merged, replica)
 			continue
 		}
-		write := &merged[len(merged)-1]
+		write := &merged[firstIndex+index]
 		write.Owner, write.VolumeIDs = cmp.Or(write.Owner, replica.Owner), append(write.VolumeIDs, replica.VolumeIDs...)
-		write.HasDeadReplica = write.HasDeadReplica || replica.HasDeadReplica
+		write.Checksum = cmp.Or(write.Checksum, replica.Checksum)
+		write.HasUnreferencedReplica = write.HasUnreferencedReplica || replica.HasUnreferencedReplica
 	}
 	return merged
+}
+
+// isSameWrite compares what is known of two writes with one transaction ID. Metadata that was restored or rolled back
+// can issue the IDs again that a volume holds while it is down.
+func (w RetainedWrite) isSameWrite(other RetainedWrite) bool {
+	return w.Size == other.Size && (w.Owner == nil || other.Owner == nil || w.Owner.EqualVT(other.Owner)) &&
+		(w.Checksum == 0 || other.Checksum == 0 || w.Checksum == other.Checksum)
 }
 
 // ReadReplica returns the verified content of the first of replicas that is intact.
@@ -238,10 +242,11 @@ func (r *ReplicaReader) FindUploadVersions(ctx context.Context, owners []*protoc
 	return versions, nil
 }
 
-// ListChunks returns the chunks of a version, if it exists. An empty versionID selects the current one.
-func (r *ReplicaReader) ListChunks(ctx context.Context, bucket, key, versionID string) ([]*protocol.Chunk, error) {
+// ListChunks returns the chunks that the metadata has for a version or for a part. An owner with neither a version ID
+// nor an upload ID selects the current version.
+func (r *ReplicaReader) ListChunks(ctx context.Context, owner *protocol.Owner) ([]*protocol.Chunk, error) {
 	i := &inspector{volumeSet: volumeSet{admin: r.admin}}
-	entries, err := i.getEntries(ctx, []*protocol.Owner{{Bucket: bucket, Key: key, VersionId: versionID}})
+	entries, err := i.getEntries(ctx, []*protocol.Owner{owner})
 	if err != nil {
 		return nil, err
 	}

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zalvora/zalstore/internal/admin/health"
@@ -34,6 +36,8 @@ type volumeHandle struct {
 	isReplaced bool
 	// failure, once set, is the result of all later calls, so that a dead volume costs callTimeout only once.
 	failure atomic.Pointer[error]
+	// hasUnscannedExtents and hasUnreadableFooter are findings of the search. The latter concerns a retained replica.
+	hasUnscannedExtents, hasUnreadableFooter atomic.Bool
 }
 
 // volumeSet holds the volumes that the leader has named so far.
@@ -42,7 +46,7 @@ type volumeSet struct {
 	// handles maps a VolumeID to its *volumeHandle.
 	handles     sync.Map
 	domainCount atomic.Uint32
-	// isRetaining means that one of them has been seen to retain replicas.
+	// isRetaining means that one of them has been seen to retain replicas, or to be about to.
 	isRetaining atomic.Bool
 }
 
@@ -64,7 +68,7 @@ func (s *volumeSet) listVolumes(ctx context.Context) ([]*volumeHandle, error) {
 		} else if !volume.IsLive {
 			handle.failure.Store(new(fmt.Errorf("volume %s is down", handle.Name)))
 		}
-		if handle.IsRetaining {
+		if handle.IsRetaining || handle.IsAhead || handle.IsLive && handle.IsDismissed {
 			s.isRetaining.Store(true)
 		}
 		handles[index] = s.storeHandle(handle)
@@ -74,7 +78,66 @@ func (s *volumeSet) listVolumes(ctx context.Context) ([]*volumeHandle, error) {
 
 // mayRetain includes a silent volume that the metadata considers empty, which may hold any number of later writes.
 func (v *volumeHandle) mayRetain() bool {
-	return v.IsRetaining || v.failure.Load() != nil && !v.isReplaced
+	return !v.isReplaced && (v.IsRetaining || v.checkSearched() != nil)
+}
+
+// checkSearched follows a search of the volume, and says why that may have missed writes that the metadata lacks.
+func (v *volumeHandle) checkSearched() error {
+	switch failure := v.failure.Load(); {
+	case failure != nil && v.IsLive:
+		return fmt.Errorf("volume %s: %w", v.Name, *failure)
+	case failure != nil:
+		return *failure
+	case v.IsAhead:
+		return fmt.Errorf("volume %s is ahead, and needs 'zalstore volume dismiss'", v.Name)
+	case v.IsDismissed:
+		return fmt.Errorf("volume %s has not registered since its dismissal", v.Name)
+	case v.hasUnscannedExtents.Load():
+		return fmt.Errorf("read errors at the start of volume %s may hide replicas until it is restarted", v.Name)
+	default:
+		return nil
+	}
+}
+
+// describeUnsearched returns the texts of the errors of checkSearched.
+func describeUnsearched(volumes []*volumeHandle) []string {
+	reasons := []string{}
+	for _, volume := range volumes {
+		if err := volume.checkSearched(); err != nil {
+			reasons = append(reasons, err.Error())
+		}
+	}
+	return reasons
+}
+
+// listReplicas returns the page of the volume's index that follows startAfter.
+func (v *volumeHandle) listReplicas(
+	ctx context.Context, startAfter protocol.TransactionID,
+) (*protocol.ListReplicasResponse, error) {
+	page, err := callVolume(ctx, v, protocol.MethodListReplicas, &protocol.ListReplicasRequest{
+		ClusterId: v.clusterID, VolumeId: v.ID, StartAfterTransactionId: startAfter, Limit: maxBatchReplicas,
+	})
+	if page.GetHasUnscannedExtents() {
+		v.hasUnscannedExtents.Store(true)
+	}
+	return page, err
+}
+
+// getIndexState returns a page without replicas.
+func (v *volumeHandle) getIndexState(ctx context.Context) (*protocol.ListReplicasResponse, error) {
+	return v.listReplicas(ctx, math.MaxUint64)
+}
+
+// visitVolumes calls visit concurrently for each of volumes, and returns the first error.
+func visitVolumes(
+	ctx context.Context, volumes []*volumeHandle, visit func(context.Context, *volumeHandle) error,
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(volumeConcurrency)
+	for _, volume := range volumes {
+		group.Go(func() error { return visit(ctx, volume) })
+	}
+	return group.Wait()
 }
 
 func (s *volumeSet) storeHandle(handle *volumeHandle) *volumeHandle {

@@ -88,6 +88,8 @@ type VolumeReport struct {
 	DowntimeSeconds int64 `json:"downtime_seconds"`
 	// IsAhead means that the volume has seen changes that the metadata lacks.
 	IsAhead bool `json:"ahead"`
+	// IsDismissed means that the volume will retain its replicas at its next registration.
+	IsDismissed bool `json:"-"`
 	// MaintenanceSeconds is the time until the end of the volume's maintenance, or 0.
 	MaintenanceSeconds int64      `json:"maintenance_seconds"`
 	Disk               DiskReport `json:"disk"`
@@ -248,6 +250,7 @@ func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 		IsRetaining:        status.IsRetaining,
 		IsLive:             status.IsLive,
 		IsAhead:            status.IsAhead,
+		IsDismissed:        volume.MarkState == protocol.MarkState_MARK_DISMISSED,
 		MaintenanceSeconds: (status.MaintenanceMillis + 999) / 1000,
 		IsFlapping:         status.IsFlapping,
 		Disk:               newDiskReport(status.Heartbeat),

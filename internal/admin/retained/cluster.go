@@ -53,12 +53,6 @@ func (c Cluster) inspectVersion(ctx context.Context, name objectName, versionID 
 	return report, err
 }
 
-// isReadable reports whether the key's current version has etag, with an intact replica of every chunk.
-func (c Cluster) isReadable(ctx context.Context, name objectName, etag string) (bool, error) {
-	report, err := c.inspectVersion(ctx, name, "")
-	return report != nil && report.ETag == etag && report.Availability == fsck.AvailabilityReadable, err
-}
-
 // layout describes an object well enough to store it again with the same ETag.
 type layout struct {
 	isMultipart bool

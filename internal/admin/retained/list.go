@@ -41,8 +41,9 @@ type Entry struct {
 	UploadID    string `json:"upload_id,omitempty"`
 	Size        int64  `json:"size,omitempty"`
 	ETag        string `json:"etag,omitempty"`
-	// Headers is nil if the volumes hold none, as for every object of one chunk.
-	Headers map[string]string `json:"headers,omitempty"`
+	// Headers is nil if the volumes hold none, as for every object of one chunk, or if those of the key's current version
+	// apply. Reinstate then keeps the headers that a version with the same ETag has at that time.
+	Headers map[string]string `json:"headers,omitzero"`
 	// NoncurrentVersionID is set if the write is no later one, but a copy of an unreadable noncurrent version of Key.
 	NoncurrentVersionID string `json:"noncurrent_version_id,omitempty"`
 	// RecoveredKey names the copy in the recovery bucket.

@@ -1,16 +1,13 @@
 package retained
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"crypto/md5"
 	"errors"
 	"fmt"
-	"io"
+	"iter"
+	"maps"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -19,7 +16,6 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/internal/admin/health"
-	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -29,8 +25,9 @@ type Summary struct {
 	RecoveredCount int
 	RecoveredBytes uint64
 	// CopiedCount is the number of recovered objects that no earlier run had copied.
-	CopiedCount       int
-	UnrecoveredCount  int
+	CopiedCount      int
+	UnrecoveredCount int
+	// UnsearchedVolumes says, for each volume that was not searched completely, why.
 	UnsearchedVolumes []string
 }
 
@@ -48,8 +45,9 @@ func (s *Summary) GetError() error {
 			english.Plural(s.UnrecoveredCount, "write was", "writes were"), StateRecovered))
 	}
 	if len(s.UnsearchedVolumes) > 0 {
-		errs = append(errs, fmt.Errorf("volumes %q did not answer and may hold more; start them and repeat the command",
-			s.UnsearchedVolumes))
+		errs = append(errs, fmt.Errorf("%s not searched completely, and may hold more: %s; correct that and repeat "+
+			"the command, or end with 'zalstore retained release --force' if the disks are dead",
+			english.Plural(len(s.UnsearchedVolumes), "volume was", "volumes were"), strings.Join(s.UnsearchedVolumes, "; ")))
 	}
 	return errors.Join(errs...)
 }
@@ -73,6 +71,8 @@ type recovery struct {
 	expectedETags map[objectName][]string
 	// uploads belongs to the scan. A chunk of one object may come from any volume, so they are recovered after it.
 	uploads map[uploadName]*upload
+	// uploadKeys holds the keys of uploads.
+	uploadKeys map[objectName]bool
 
 	// mutex guards summary, and serializes the callbacks.
 	mutex   sync.Mutex
@@ -87,7 +87,7 @@ type recovery struct {
 func (c Cluster) Recover(ctx context.Context, expected []Entry, visit func(Entry) error) (*Summary, error) {
 	r := &recovery{
 		Cluster: c, reader: fsck.NewReplicaReader(c.Admin), visit: visit,
-		expectedETags: map[objectName][]string{}, uploads: map[uploadName]*upload{},
+		expectedETags: map[objectName][]string{}, uploads: map[uploadName]*upload{}, uploadKeys: map[objectName]bool{},
 	}
 	for _, entry := range expected {
 		r.expectedETags[entry.getName()] = append(r.expectedETags[entry.getName()], entry.ETag)
@@ -95,26 +95,32 @@ func (c Cluster) Recover(ctx context.Context, expected []Entry, visit func(Entry
 	if err := r.prepareBucket(ctx); err != nil {
 		return nil, err
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(objectConcurrency)
-	unsearched, err := r.reader.ScanRetainedWrites(groupContext, func(writes []fsck.RetainedWrite) error {
-		for _, write := range writes {
-			if write.Owner == nil || write.Owner.UploadId == 0 && write.HasDeadReplica {
-				group.Go(func() error { return r.recoverSingleChunk(groupContext, write) })
-			}
+	unsearched, err := r.reader.ScanRetainedWrites(ctx, func(writes []fsck.RetainedWrite) error {
+		if err := r.collectUploadChunks(ctx, writes); err != nil {
+			return err
 		}
-		return r.collectUploadChunks(groupContext, writes)
+		return r.recoverSingleChunks(ctx, writes)
 	})
 	if err == nil {
-		for _, upload := range r.uploads {
-			group.Go(func() error { return r.recoverUpload(groupContext, upload) })
-		}
+		err = visitConcurrently(ctx, maps.Values(r.uploads), r.recoverUpload)
 	}
-	if err := cmp.Or(group.Wait(), err); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("%w; repeat the command to continue", err)
 	}
 	r.summary.UnsearchedVolumes = unsearched
 	return &r.summary, nil
+}
+
+// visitConcurrently returns the first error of visit.
+func visitConcurrently[Item any](
+	ctx context.Context, items iter.Seq[Item], visit func(context.Context, Item) error,
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(objectConcurrency)
+	for item := range items {
+		group.Go(func() error { return visit(ctx, item) })
+	}
+	return group.Wait()
 }
 
 func (r *recovery) prepareBucket(ctx context.Context) (err error) {
@@ -155,103 +161,8 @@ func (r *recovery) readChunk(ctx context.Context, replicas []*protocol.Replica) 
 	return content, err
 }
 
-func (r *recovery) recoverSingleChunk(ctx context.Context, write fsck.RetainedWrite) error {
-	entry := Entry{
-		Bucket: write.Owner.GetBucket(), Key: write.Owner.GetKey(),
-		Transaction: protocol.FormatTransactionID(write.TransactionID),
-	}
-	if write.Owner == nil {
-		return r.reportFailure(entry, newUnrecoverableError(StateUnreadable,
-			"the key is unknown: the footer is unreadable on volumes %v", write.VolumeIDs))
-	}
-	keySuffix := entry.Transaction
-	// The copy of an old version must not look newer than the versions that followed it.
-	if id, isCopy := schema.ParseVersionID(write.Owner.VersionId); isCopy {
-		entry.Transaction = protocol.FormatTransactionID(id.TransactionID)
-	}
-	return r.recoverObject(ctx, entry, write.Owner.VersionId, keySuffix, func() (layout, io.Reader, error) {
-		content, err := r.readChunk(ctx, listReplicas(write))
-		digest := md5.Sum(content)
-		part := client.Part{Size: int64(len(content)), ETag: protocol.FormatETag(digest[:], 0)}
-		return layout{parts: []client.Part{part}}, bytes.NewReader(content), err
-	})
-}
-
-// formatRecoveredKey returns "BUCKET/KEY/SUFFIX". suffix is unique, so a long key can be shortened.
-func formatRecoveredKey(name objectName, suffix string) string {
-	prefix := name.bucket + "/" + name.key
-	return strings.ToValidUTF8(prefix[:min(len(prefix), protocol.MaxKeyBytes-1-len(suffix))], "") + "/" + suffix
-}
-
-// recoverObject completes and reports entry. It calls open only if no earlier run has made the copy. versionID, if
-// not empty, is the version that the write may be a copy of.
-func (r *recovery) recoverObject(
-	ctx context.Context, entry Entry, versionID, keySuffix string, open func() (layout, io.Reader, error),
-) error {
-	destination := objectName{r.summary.Bucket, formatRecoveredKey(entry.getName(), keySuffix)}
-	current, err := r.findObject(ctx, entry.getName(), "")
-	if err != nil {
-		return err
-	}
-	if current != nil {
-		entry.CurrentETag, entry.CurrentModified = current.ETag, current.Modified.UTC().Format(time.RFC3339)
-	}
-	recovered, err := r.findObject(ctx, destination, "")
-	if err != nil {
-		return err
-	}
-	if recovered != nil {
-		if _, err := r.matchNoncurrentVersion(ctx, &entry, versionID, recovered.ETag); err != nil {
-			return err
-		}
-		return r.reportCopy(entry, destination, getLayout(recovered), false)
-	}
-	l, content, err := open()
-	if err != nil {
-		return r.reportFailure(entry, err)
-	}
-	// Repair has moved this object since the backup, or it has been put again.
-	if current != nil && current.ETag == l.getETag() {
-		if isReadable, err := r.isReadable(ctx, entry.getName(), current.ETag); isReadable || err != nil {
-			return err
-		}
-		if l.headers == nil {
-			l.headers = current.Headers
-		}
-	}
-	switch version, err := r.matchNoncurrentVersion(ctx, &entry, versionID, l.getETag()); {
-	case err != nil || version != nil && version.Availability == fsck.AvailabilityReadable:
-		return err
-	case version != nil && l.headers == nil:
-		l.headers = version.Headers
-	}
-	switch err := r.writeObject(ctx, destination, l, content, client.Condition{}, func() error { return nil }); {
-	case errors.Is(err, client.ErrBadDigest):
-		return r.reportFailure(entry, unrecoverableError{StateIncomplete, err})
-	case err != nil:
-		return r.reportFailure(entry, err)
-	default:
-		return r.reportCopy(entry, destination, l, true)
-	}
-}
-
-// matchNoncurrentVersion returns the version with versionID, and names it in entry, if it is noncurrent and has etag.
-func (r *recovery) matchNoncurrentVersion(
-	ctx context.Context, entry *Entry, versionID, etag string,
-) (*fsck.ObjectReport, error) {
-	if versionID == "" {
-		return nil, nil
-	}
-	version, err := r.inspectVersion(ctx, entry.getName(), versionID)
-	if version == nil || !version.IsNoncurrent || version.ETag != etag {
-		return nil, err
-	}
-	entry.NoncurrentVersionID = version.VersionID
-	return version, nil
-}
-
 func (r *recovery) reportCopy(entry Entry, destination objectName, l layout, isNew bool) error {
-	entry.State, entry.RecoveredKey, entry.ETag, entry.Headers = StateRecovered, destination.key, l.getETag(), l.headers
+	entry.State, entry.RecoveredKey, entry.ETag = StateRecovered, destination.key, l.getETag()
 	for _, part := range l.parts {
 		entry.Size += part.Size
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 
 	"github.com/dustin/go-humanize/english"
@@ -25,7 +26,7 @@ type Reinstatement struct {
 
 // NewReinstatement refuses a list that does not name exactly one content per key.
 func NewReinstatement(entries []Entry) (*Reinstatement, error) {
-	plan, etags := &Reinstatement{}, map[objectName]string{}
+	plan, listed := &Reinstatement{}, map[objectName]Entry{}
 	for _, entry := range entries {
 		name := entry.getName()
 		if entry.RecoveredKey == "" {
@@ -35,13 +36,17 @@ func NewReinstatement(entries []Entry) (*Reinstatement, error) {
 			return nil, fmt.Errorf("%v is listed with its noncurrent version %s; "+
 				"to make that content current, remove noncurrent_version_id", name, entry.NoncurrentVersionID)
 		}
-		if etag, isListed := etags[name]; isListed && etag != entry.ETag {
+		switch other, isListed := listed[name]; {
+		case !isListed:
+		case other.ETag != entry.ETag:
 			return nil, fmt.Errorf("%v is listed with the ETags %s and %s; keep the version that it should have",
-				name, etag, entry.ETag)
-		} else if isListed {
+				name, other.ETag, entry.ETag)
+		case !maps.Equal(other.Headers, entry.Headers):
+			return nil, fmt.Errorf("%v is listed with different headers; keep the version that it should have", name)
+		default:
 			continue
 		}
-		etags[name], plan.entries = entry.ETag, append(plan.entries, entry)
+		listed[name], plan.entries = entry, append(plan.entries, entry)
 		if plan.ObjectCount++; entry.CurrentETag != "" {
 			plan.ReplacedCount++
 		}
@@ -97,10 +102,12 @@ func (c Cluster) Reinstate(
 func (c Cluster) moveObject(ctx context.Context, source objectName, entry Entry) (refusal, err error) {
 	marker := getMarkerName(source.bucket, entry)
 	switch err := c.copyObject(ctx, source, marker, entry); {
+	case errors.Is(err, errHeadersChanged):
+		return err, nil
 	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrPreconditionFailed), errors.Is(err, errMarked),
 		errors.Is(err, client.ErrUnreadable), errors.Is(err, client.ErrInvalidArgument), errors.Is(err, errWrongETag):
 		// An earlier run may have made the copy.
-		isMoved, checkErr := c.isReadable(ctx, entry.getName(), entry.ETag)
+		isMoved, checkErr := c.isReinstated(ctx, entry)
 		// The key has been written since the recovery, so a delete could make the entry's condition hold again.
 		if isMoved && !errors.Is(err, errWrongETag) || errors.Is(err, client.ErrPreconditionFailed) {
 			if markErr := c.createMarker(ctx, marker); markErr != nil && !errors.Is(markErr, errMarked) {
@@ -116,9 +123,39 @@ func (c Cluster) moveObject(ctx context.Context, source objectName, entry Entry)
 	return nil, c.Store.Delete(ctx, source.bucket, source.key, nil)
 }
 
+// isReinstated reports whether the key's current version is readable and is the one that entry describes. If the key
+// had that ETag before, only the headers tell.
+func (c Cluster) isReinstated(ctx context.Context, entry Entry) (bool, error) {
+	report, err := c.inspectVersion(ctx, entry.getName(), "")
+	return report != nil && report.ETag == entry.ETag && report.IsFullyReadable() &&
+		(entry.ETag != entry.CurrentETag || entry.Headers == nil || maps.Equal(report.Headers, entry.Headers)), err
+}
+
+// selectHeaders returns the headers with which entry is reinstated, and a check that they still apply. An entry that
+// only puts the content of the current version back must not revert that version's tags.
+func (c Cluster) selectHeaders(
+	ctx context.Context, entry Entry, recoveredHeaders map[string]string,
+) (headers map[string]string, checkUnchanged func() error, err error) {
+	if checkUnchanged = func() error { return nil }; entry.Headers != nil {
+		return entry.Headers, checkUnchanged, nil
+	}
+	current, err := c.findObject(ctx, entry.getName(), "")
+	if current == nil || current.ETag != entry.ETag {
+		return recoveredHeaders, checkUnchanged, err
+	}
+	return current.Headers, func() error {
+		later, err := c.findObject(ctx, entry.getName(), "")
+		if later != nil && later.ETag == current.ETag && !maps.Equal(later.Headers, current.Headers) {
+			return errHeadersChanged
+		}
+		return err
+	}, err
+}
+
 var (
-	errWrongETag = errors.New("etag is not that of the recovered object")
-	errMarked    = errors.New("an earlier run has tried this line, and the key may have been deleted since")
+	errHeadersChanged = errors.New("its headers or tags changed during the copy; repeat the command")
+	errWrongETag      = errors.New("etag is not that of the recovered object")
+	errMarked         = errors.New("an earlier run has tried this line, and the key may have been deleted since")
 )
 
 // getMarkerName names the empty object that says that entry may have taken effect. It is no recovered key, because no
@@ -149,12 +186,16 @@ func (c Cluster) copyObject(ctx context.Context, source, marker objectName, entr
 		return fmt.Errorf("%w: %v has %s, expected %s", errWrongETag, source, object.ETag, entry.ETag)
 	}
 	l := getLayout(object)
-	if entry.Headers != nil {
-		l.headers = entry.Headers
+	var checkHeaders func() error
+	if l.headers, checkHeaders, err = c.selectHeaders(ctx, entry, l.headers); err != nil {
+		return err
 	}
 	condition := client.Condition{IfMatch: entry.CurrentETag, IfAbsent: entry.CurrentETag == ""}
 	isMarked := false
 	err = c.writeObject(ctx, entry.getName(), l, object, condition, func() error {
+		if err := checkHeaders(); err != nil {
+			return err
+		}
 		err := c.createMarker(ctx, marker)
 		isMarked = err == nil
 		return err

@@ -54,7 +54,7 @@ func (r *recovery) collectUploadChunks(ctx context.Context, writes []fsck.Retain
 	}
 	for index, write := range writes {
 		owner := write.Owner
-		if versions[index] != nil && !write.HasDeadReplica {
+		if versions[index] != nil && !write.HasUnreferencedReplica {
 			continue
 		}
 		name := uploadName{objectName{owner.Bucket, owner.Key}, owner.UploadId}
@@ -62,6 +62,7 @@ func (r *recovery) collectUploadChunks(ctx context.Context, writes []fsck.Retain
 			r.uploads[name] = &upload{uploadName: name, parts: map[uint64]map[uint32][]fsck.RetainedWrite{}}
 		}
 		u := r.uploads[name]
+		r.uploadKeys[name.objectName] = true
 		if u.parts[owner.PartId] == nil {
 			u.parts[owner.PartId] = map[uint32][]fsck.RetainedWrite{}
 		}
@@ -92,10 +93,20 @@ func (r *recovery) recoverUpload(ctx context.Context, u *upload) error {
 	if err != nil {
 		return r.reportFailure(entry, err)
 	}
-	keySuffix := entry.UploadID + "-" + p.getETag()
-	return r.recoverObject(ctx, entry, u.version.GetVersionId(), keySuffix, func() (layout, io.Reader, error) {
-		return p.layout, r.newChunkReader(ctx, p.chunks), nil
-	})
+	c := candidate{
+		entry: entry, writeID: u.lastTransactionID, versionID: u.version.GetVersionId(),
+		keySuffix: entry.UploadID + "-" + p.getETag(),
+		open: func(ctx context.Context) (layout, io.Reader, error) {
+			return p.layout, r.newChunkReader(ctx, p.chunks), nil
+		},
+	}
+	// A record has the tags of the time of the upload, and the metadata has their later changes.
+	if u.version != nil && protocol.FormatETag(u.version.Digests.GetMd5(), u.version.PartCount) == p.getETag() {
+		c.isCurrentUpload = u.version.NoncurrentUnixMs == 0
+	} else {
+		c.entry.Headers = p.headers
+	}
+	return r.recoverObject(ctx, c)
 }
 
 // proveByMetadata completes the replicas that the restored metadata names with the copies that were made later.
@@ -104,7 +115,8 @@ func (r *recovery) proveByMetadata(ctx context.Context, u *upload) (*proof, erro
 	if err != nil {
 		return nil, err
 	}
-	chunks, err := r.reader.ListChunks(ctx, u.bucket, u.key, u.version.GetVersionId())
+	chunks, err := r.reader.ListChunks(ctx,
+		&protocol.Owner{Bucket: u.bucket, Key: u.key, VersionId: u.version.GetVersionId()})
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +152,10 @@ func (r *recovery) proveByRecord(ctx context.Context, u *upload) (*proof, error)
 		p.headers[header.Name] = header.Value
 	}
 	for _, part := range record.Parts {
-		chunks, size := u.listChunks(part.PartId)
+		chunks, size, err := r.listPartChunks(ctx, u, part.PartId)
+		if err != nil {
+			return nil, err
+		}
 		if size != int64(part.Size) {
 			return nil, newUnrecoverableError(StateIncomplete, "part %d has %d consecutive bytes, expected %d",
 				part.Number, size, part.Size)
@@ -151,13 +166,32 @@ func (r *recovery) proveByRecord(ctx context.Context, u *upload) (*proof, error)
 	return p, nil
 }
 
-// listChunks returns the chunks of a part up to the first that is missing, and their size.
-func (u *upload) listChunks(partID uint64) (chunks [][]*protocol.Replica, size int64) {
-	for index := uint32(0); len(u.parts[partID][index]) > 0; index++ {
-		writes := u.parts[partID][index]
-		chunks, size = append(chunks, listReplicas(writes...)), size+int64(writes[0].Size)
+// listPartChunks returns the chunks of a part up to the first that is missing, and their size. It adds the replicas
+// that an open upload names, whose volumes need not retain them.
+func (r *recovery) listPartChunks(
+	ctx context.Context, u *upload, partID uint64,
+) (chunks [][]*protocol.Replica, size int64, err error) {
+	var named []*protocol.Chunk
+	// The parts of a completed upload would also prove the record of a completion that failed.
+	if u.version == nil {
+		named, err = r.reader.ListChunks(ctx, &protocol.Owner{Bucket: u.bucket, Key: u.key, UploadId: u.id, PartId: partID})
 	}
-	return chunks, size
+	namedByIndex := map[uint32]*protocol.Chunk{}
+	for _, chunk := range named {
+		namedByIndex[chunk.Owner.GetChunkIndex()] = chunk
+	}
+	for index := uint32(0); ; index++ {
+		writes, chunk := u.parts[partID][index], namedByIndex[index]
+		switch {
+		case len(writes) > 0:
+			size += int64(writes[0].Size)
+		case chunk != nil:
+			size += int64(chunk.Size)
+		default:
+			return chunks, size, err
+		}
+		chunks = append(chunks, append(listReplicas(writes...), chunk.GetReplicas()...))
+	}
 }
 
 // proveByETag joins the last attempt of each part, and compares the result with the ETags that the operator expects.
@@ -173,7 +207,10 @@ func (r *recovery) proveByETag(ctx context.Context, u *upload) (*proof, error) {
 		if index+1 < len(partIDs) && schema.GetPartNumber(partIDs[index+1]) == schema.GetPartNumber(partID) {
 			continue
 		}
-		chunks, size := u.listChunks(partID)
+		chunks, size, err := r.listPartChunks(ctx, u, partID)
+		if err != nil {
+			return nil, err
+		}
 		digest := md5.New()
 		if _, err := io.Copy(digest, r.newChunkReader(ctx, chunks)); err != nil {
 			return nil, err
