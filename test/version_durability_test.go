@@ -147,6 +147,7 @@ func TestVersionsSurviveBackupAndRestore(t *testing.T) {
 	cluster := startCluster(t, smallCluster)
 	versions := putVersionHistories(t, cluster)
 	replaceDisks(cluster, cluster.Volumes[0])
+	cluster.MustRun("volume", "remove", cluster.Volumes[0].Name, "--yes") // The name selects the replaced disk.
 	path, _ := createBackup(t, cluster)
 	require.Contains(t, cluster.MustRun("backup", "verify", path), "3 objects and 9 noncurrent versions")
 	require.Contains(t, cluster.MustRun("dump", "backup", path), versions[3].id)

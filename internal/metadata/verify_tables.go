@@ -12,6 +12,15 @@ import (
 	"github.com/zalvora/zalstore/internal/metadata/pebbleguard"
 )
 
+// VerifyTables checks every block of the store. scratchDirectory must not exist, and receives hard links meanwhile.
+func (s *Store) VerifyTables(scratchDirectory string) error {
+	_, err := s.CreateCheckpoint(scratchDirectory)
+	if err == nil {
+		err = verifyTables(&s.options, scratchDirectory)
+	}
+	return errors.Join(err, s.options.FS.RemoveAll(scratchDirectory))
+}
+
 // verifyTables checks every block in directory, so that a checkpoint does not spread its source's bit rot.
 func verifyTables(options *Options, directory string) error {
 	names, err := options.FS.List(directory)

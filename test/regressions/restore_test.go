@@ -54,13 +54,21 @@ func (f *restoreFixture) restoreCoordinators(path string) {
 		node.FS = disktest.New()
 	}
 	time.Sleep(5 * time.Second)
-	first := f.cluster.Coordinators[0]
-	plan, err := recovery.RestoreBackup(f.t.Context(), recovery.Config{
-		FS: first.FS, DataDirectory: first.DataDirectory, Coordinators: f.cluster.CoordinatorAddresses,
-		Address: first.Address, Client: f.admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil },
-		OnProgress: ignoreProgress,
-	}, path)
+	plan, err := recovery.RestoreBackup(f.t.Context(), f.newRecoveryConfig(f.cluster.Coordinators[0]), path)
 	require.NoError(f.t, err)
+	f.startSuccessor(plan)
+}
+
+func (f *restoreFixture) newRecoveryConfig(node *clustertest.Node) recovery.Config {
+	return recovery.Config{
+		FS: node.FS, DataDirectory: node.DataDirectory, Coordinators: f.cluster.CoordinatorAddresses,
+		Address: node.Address, Client: f.admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil },
+		OnProgress: ignoreProgress,
+	}
+}
+
+// startSuccessor starts the coordinators of the cluster that plan has created.
+func (f *restoreFixture) startSuccessor(plan *recovery.Plan) {
 	clusterID, err := strconv.ParseUint(plan.ClusterID, 16, 64)
 	require.NoError(f.t, err)
 	f.restoredClusterID = protocol.ClusterID(clusterID)

@@ -12,7 +12,8 @@ import (
 )
 
 func TestRecoveryFailsWithoutVolumeThatMissedDismissal(t *testing.T) {
-	runWithRestorableCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *restoreFixture) {
+	config := clustertest.Config{VolumeCount: rollbackVolumeCount}
+	runWithRestorableCluster(t, config, func(t *testing.T, f *restoreFixture) {
 		r := f.prepareRollback()
 		f.putKeys("new/", 40, rollbackKeyBytes)
 		late := r.survivors[0]

@@ -11,8 +11,8 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/base/manifest"
-	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/restore"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
 )
@@ -25,6 +25,10 @@ type origin struct {
 	backupTime time.Time
 	// address is that of the copied coordinator, or empty for a backup.
 	address string
+	// hasWholeLog means that the store has applied every entry that the copied coordinator had stored.
+	hasWholeLog bool
+	// appliedTailCount and omittedTailCount count the entries above that coordinator's stored commit index.
+	appliedTailCount, omittedTailCount uint64
 }
 
 // openOrigin opens the store in stagingDirectory and has fill complete it.
@@ -42,7 +46,7 @@ func openOrigin(fs vfs.FS, stagingDirectory string, fill func(*origin) error) (*
 	return opened, nil
 }
 
-// RecoverCoordinator creates a cluster from the metadata and the whole log of the stopped coordinator in oldDirectory.
+// RecoverCoordinator creates a cluster from the metadata and the log of the stopped coordinator in oldDirectory.
 func RecoverCoordinator(ctx context.Context, config Config, oldDirectory string) (*Plan, error) {
 	fs := config.FS
 	if err := disk.CheckRole(fs, oldDirectory, string(manifest.RoleCoordinator)); err != nil {
@@ -69,16 +73,25 @@ func RecoverCoordinator(ctx context.Context, config Config, oldDirectory string)
 		}
 		config.OnProgress("replaying the log")
 		return openOrigin(fs, stagingDirectory, func(opened *origin) error {
-			identity, err := consensus.ReplayWholeLog(
-				fs, fs.PathJoin(stagingDirectory, coordinator.ConsensusDirectoryName), opened.store)
-			if err != nil {
+			logDirectory := fs.PathJoin(stagingDirectory, coordinator.ConsensusDirectoryName)
+			if err := opened.replayLog(ctx, config, logDirectory); err != nil {
 				return fmt.Errorf("replay the copy of %s: %w", oldDirectory, err)
 			}
-			opened.cluster, opened.address = identity.Cluster, identity.Address
 			if len(opened.store.ListVolumes()) == 0 {
 				return fmt.Errorf("%s holds no metadata", oldDirectory)
 			}
-			return fs.RemoveAll(fs.PathJoin(stagingDirectory, coordinator.ConsensusDirectoryName))
+			config.OnProgress("verifying the metadata")
+			if err := opened.store.VerifyTables(fs.PathJoin(stagingDirectory, "checkpoint")); err != nil {
+				return fmt.Errorf("the metadata in %s is unusable; use another survivor or a backup: %w", oldDirectory, err)
+			}
+			return fs.RemoveAll(logDirectory)
 		})
 	})
+}
+
+// newSuccessor returns a cluster that continues from the store, and whose first member will have its log in directory.
+func (o *origin) newSuccessor(config Config, directory string) (*restore.Successor, error) {
+	return restore.NewSuccessor(restore.Config{
+		FS: config.FS, Directory: directory, Address: config.Address, Peers: config.Coordinators, Client: config.Client,
+	}, o.cluster, o.store.GetAppliedState())
 }

@@ -18,8 +18,11 @@ type Plan struct {
 	Coordinators []string `json:"coordinators"`
 	// BackupTime is zero unless the metadata comes from a backup.
 	BackupTime time.Time `json:"backup_time,omitzero"`
-	// AppliedIndex is where the metadata ends, and LastKnownIndex where the old log is known to have reached.
+	// AppliedIndex is where the metadata ends, and LastKnownIndex where the old log is known to have reached. Of two
+	// entries, the one with the higher term is the later one.
+	AppliedTerm    uint64 `json:"applied_term"`
 	AppliedIndex   uint64 `json:"applied_index"`
+	LastKnownTerm  uint64 `json:"last_known_term"`
 	LastKnownIndex uint64 `json:"last_known_index"`
 	// MayLoseWrites is false only if the witnesses confirm that the metadata has every write that they recorded.
 	MayLoseWrites bool `json:"may_lose_writes"`
@@ -27,6 +30,8 @@ type Plan struct {
 	IsFenced      bool `json:"fenced"`
 
 	predecessor restore.PredecessorStatus
+	// These are as in origin.
+	appliedTailCount, omittedTailCount uint64
 }
 
 func newPlan(config Config, source *origin, clusterID protocol.ClusterID, predecessor restore.PredecessorStatus) *Plan {
@@ -34,9 +39,11 @@ func newPlan(config Config, source *origin, clusterID protocol.ClusterID, predec
 		ClusterID: protocol.FormatClusterID(clusterID), OldClusterID: protocol.FormatClusterID(source.cluster.ClusterId),
 		Coordinators: config.Coordinators,
 		BackupTime:   source.backupTime, AppliedIndex: source.store.GetAppliedState().Index,
-		LastKnownIndex: predecessor.LastIndex,
+		AppliedTerm:   source.store.GetAppliedState().Term,
+		LastKnownTerm: predecessor.LastTerm, LastKnownIndex: predecessor.LastIndex,
+		appliedTailCount: source.appliedTailCount, omittedTailCount: source.omittedTailCount,
 		MayLoseWrites: !slices.Contains(predecessor.Voters, source.address) || predecessor.IsAhead ||
-			!predecessor.IsWitnessed,
+			!predecessor.IsWitnessed || !source.hasWholeLog,
 		InDoubtCount: source.store.CountInDoubt(), IsFenced: !config.SkipsFence, predecessor: predecessor,
 	}
 }
@@ -52,6 +59,14 @@ func (p *Plan) FormatPreview() string {
 		lines = append(lines,
 			"Later changes are undone: new keys are absent, revoked access keys work again, and keys that were",
 			"deleted or overwritten have their earlier version, which is unreadable if its bytes were freed.")
+	}
+	if p.omittedTailCount > 0 {
+		lines = append(lines, fmt.Sprintf("Further entries that are omitted, because the cluster has discarded the first "+
+			"or its replicas: %d.", p.omittedTailCount))
+	}
+	if p.appliedTailCount > 0 && (!p.predecessor.IsWitnessed || p.LastKnownTerm > p.AppliedTerm) {
+		lines = append(lines, fmt.Sprintf("Entries that take effect although their requests may have timed out: %d.",
+			p.appliedTailCount), "'zalstore retained recover' lists the objects that they delete or overwrite.")
 	}
 	if members := p.predecessor.RunningMembers; len(members) > 0 && p.predecessor.IsAhead {
 		lines = append(lines,
@@ -71,16 +86,18 @@ func (p *Plan) FormatPreview() string {
 }
 
 func (p *Plan) describeLoss() string {
-	subject := fmt.Sprintf("The coordinator's log ends at index %d", p.AppliedIndex)
+	end := fmt.Sprintf("index %d of term %d", p.AppliedIndex, p.AppliedTerm)
+	subject := "The coordinator's log ends at " + end
 	if !p.BackupTime.IsZero() {
-		subject = fmt.Sprintf("The backup of %s ends at log index %d", p.BackupTime.Format(time.RFC3339), p.AppliedIndex)
+		subject = fmt.Sprintf("The backup of %s ends at log %s", p.BackupTime.Format(time.RFC3339), end)
 	}
 	switch {
 	case !p.MayLoseWrites:
 		return subject + ", and the witnesses know of no later one.\nNo acknowledged write is lost, unless the directory " +
-			"is an old copy."
-	case p.LastKnownIndex > p.AppliedIndex:
-		return fmt.Sprintf("%s, but the cluster reached at least index %d.", subject, p.LastKnownIndex)
+			"is an old copy or has lost the end of its log."
+	case p.predecessor.IsAhead:
+		return fmt.Sprintf("%s, but the cluster reached at least index %d of term %d.",
+			subject, p.LastKnownIndex, p.LastKnownTerm)
 	default:
 		return subject + "; how far the cluster got is unknown."
 	}

@@ -87,10 +87,7 @@ func createCluster(
 
 // stageSuccessor has the plan confirmed, completes the staging directory and fences the old cluster.
 func stageSuccessor(ctx context.Context, config Config, stagingDirectory string, source *origin) (*Plan, error) {
-	successor, err := restore.NewSuccessor(restore.Config{
-		FS: config.FS, Directory: config.FS.PathJoin(stagingDirectory, coordinator.ConsensusDirectoryName),
-		Address: config.Address, Peers: config.Coordinators, Client: config.Client,
-	}, source.cluster, source.store.GetAppliedState())
+	successor, err := source.newSuccessor(config, config.FS.PathJoin(stagingDirectory, coordinator.ConsensusDirectoryName))
 	if err != nil {
 		return nil, err
 	}

@@ -84,8 +84,9 @@ type PredecessorStatus struct {
 	HasMajority bool
 	// CanFence means that enough witnesses answer for Fence.
 	CanFence bool
-	// LastIndex is the end of the latest log that any of them knows of, or the applied index if none is later.
-	LastIndex uint64
+	// LastTerm and LastIndex are the end of the latest log that any of them knows of, or the applied entry if none is
+	// later.
+	LastTerm, LastIndex uint64
 	// IsAhead means that such a log continues beyond the applied state.
 	IsAhead bool
 	// IsWitnessed means that most witnesses still have their register. Every acknowledged entry is on all voters or
@@ -114,7 +115,7 @@ func (s *Successor) ProbePredecessor(ctx context.Context) PredecessorStatus {
 	witnessCount := len(s.configuration.Witnesses)
 	status.CanFence = witnessCount == 0 || witnesses.ReplyCount > witnessCount/2
 	status.IsWitnessed = witnessCount > 0 && witnesses.HasMajority
-	status.LastIndex, status.IsAhead = last.Index, s.applied.IsBehind(last)
+	status.LastTerm, status.LastIndex, status.IsAhead = last.Term, last.Index, s.applied.IsBehind(last)
 	return status
 }
 

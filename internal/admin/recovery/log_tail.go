@@ -1,0 +1,86 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+const volumeCallTimeout = 2 * time.Second
+
+// replayLog applies the log in directory. Entries above the stored commit index may have been acknowledged, or a later
+// leader may have discarded them. They are applied up to the first that provably was discarded, or that would publish
+// replicas which the volumes have freed.
+func (o *origin) replayLog(ctx context.Context, config Config, directory string) (err error) {
+	log, err := consensus.OpenStoppedLog(config.FS, directory, o.store)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close(), ctx.Err()) }()
+	o.cluster, o.address = log.Identity.Cluster, log.Identity.Address
+	successor, err := o.newSuccessor(config, directory)
+	if err != nil {
+		return err
+	}
+	tailCount, predecessor := log.CountTail(), successor.ProbePredecessor(ctx)
+	hasLaterTerm := predecessor.LastTerm > log.LastTerm
+	volumes := &replicaProbe{origin: o, client: config.Client, isSilent: map[protocol.VolumeID]bool{}}
+	err = log.ApplyTail(func(entry consensus.Entry) bool {
+		if predecessor.IsWitnessed && !hasLaterTerm {
+			return true
+		}
+		isDiscarded := hasLaterTerm && entry.Index >= predecessor.LastIndex
+		return !isDiscarded && !volumes.commitsFreedWrite(ctx, entry)
+	})
+	o.appliedTailCount, o.omittedTailCount = tailCount-log.CountTail(), log.CountTail()
+	o.hasWholeLog = log.HasEntries && log.CountTail() == 0
+	return err
+}
+
+// replicaProbe asks the volumes of the old cluster which replicas they hold.
+type replicaProbe struct {
+	origin   *origin
+	client   *rpc.Client
+	isSilent map[protocol.VolumeID]bool
+}
+
+// commitsFreedWrite reports whether entry commits a transaction that some of its volumes lack, and that none is known
+// to hold.
+func (p *replicaProbe) commitsFreedWrite(ctx context.Context, entry consensus.Entry) bool {
+	for _, encoded := range entry.Commands {
+		command := new(protocol.Command)
+		_ = command.UnmarshalVT(encoded) // The state machine refuses a malformed command.
+		commit, isMissing, isHeld := command.GetCommit(), false, false
+		for _, vote := range commit.GetVotes() {
+			if hasReplica, isKnown := p.findReplica(ctx, vote.VolumeId, commit.TransactionId); isKnown {
+				isMissing, isHeld = isMissing || !hasReplica, isHeld || hasReplica
+			}
+		}
+		if isMissing && !isHeld {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *replicaProbe) findReplica(
+	ctx context.Context, volumeID protocol.VolumeID, id protocol.TransactionID,
+) (hasReplica, isKnown bool) {
+	volume := p.origin.store.GetVolume(volumeID)
+	if volume == nil || p.isSilent[volumeID] {
+		return false, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, volumeCallTimeout)
+	defer cancel()
+	response, err := protocol.MethodCheckReplicas.Call(ctx, p.client.GetPeer(volume.Address),
+		&protocol.CheckReplicasRequest{
+			ClusterId: p.origin.cluster.ClusterId, VolumeId: volumeID, TransactionIds: []protocol.TransactionID{id},
+			VerifyPayload: true,
+		})
+	p.isSilent[volumeID] = err != nil
+	return len(response.GetDamagedTransactionIds()) == len(response.GetUnreadableTransactionIds()), err == nil
+}

@@ -1,0 +1,114 @@
+package regressions
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+)
+
+// splitCoordinators returns the coordinator at address, and the others.
+func (f *restoreFixture) splitCoordinators(address string) (*clustertest.Node, []*clustertest.Node) {
+	index := slices.Index(f.cluster.CoordinatorAddresses, address)
+	return f.cluster.Coordinators[index], slices.Delete(slices.Clone(f.cluster.Coordinators), index, index+1)
+}
+
+// keepOnlySurvivor empties the disks of the coordinators, and returns where survivor has a copy of its directory.
+func (f *restoreFixture) keepOnlySurvivor(survivor *clustertest.Node) (oldDirectory string) {
+	oldDisk, oldDirectory := survivor.FS.(*disktest.FS).Crash(nil), survivor.DataDirectory+".old"
+	for _, node := range f.cluster.Coordinators {
+		node.Kill()
+		node.FS = disktest.New()
+	}
+	_, err := vfs.Clone(oldDisk, survivor.FS, survivor.DataDirectory, oldDirectory)
+	require.NoError(f.t, err)
+	time.Sleep(5 * time.Second)
+	return oldDirectory
+}
+
+func TestRecoveryPublishesNoPutThatLaterLeaderDiscarded(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		keys := f.putKeys("photo/", 1, 100)
+		leader, followers := f.splitCoordinators(f.getReport().Leader)
+		for _, node := range followers {
+			node.Kill()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := f.store.Put(ctx, bucket, keys[0], strings.NewReader("overwrite"), nil)
+		require.Error(t, err)
+		leader.Kill()
+		for _, node := range followers {
+			node.Start()
+		}
+		time.Sleep(time.Minute)
+		require.Zero(t, f.countUnreadableKeys(keys))
+
+		oldDirectory := f.keepOnlySurvivor(leader)
+		plan, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(leader), oldDirectory)
+		require.NoError(t, err)
+		assert.Regexp(t, `ends at index \d+ of term \d+, but the cluster reached`, plan.FormatPreview())
+		f.startSuccessor(plan)
+		f.moveVolumes(f.cluster.Volumes...)
+		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}
+
+func TestRecoveryWithoutLogMayLoseWrites(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		_, summary := f.createBackup() // Its source flushes.
+		survivor, _ := f.splitCoordinators(summary.Source)
+		f.putKeys("photo/", 1, 100)
+		oldDirectory := f.keepOnlySurvivor(survivor)
+		require.NoError(t, survivor.FS.RemoveAll(filepath.Join(oldDirectory, coordinator.ConsensusDirectoryName, "log")))
+
+		plan, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(survivor), oldDirectory)
+		require.NoError(t, err)
+		require.True(t, plan.MayLoseWrites)
+	})
+}
+
+func TestRecoveryRefusesCorruptTable(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		for index := range 50 {
+			headers := map[string]string{"padding": hex.EncodeToString(generateContent(index, 3000))}
+			_, err := f.store.Put(t.Context(), bucket, fmt.Sprint(index), nil, &client.PutOptions{Headers: headers})
+			require.NoError(t, err)
+		}
+		_, summary := f.createBackup() // Its source flushes.
+		survivor, _ := f.splitCoordinators(summary.Source)
+		oldDirectory := f.keepOnlySurvivor(survivor)
+		path, size := f.findLargestTable(survivor.FS, filepath.Join(oldDirectory, "metadata", "pebble-1"))
+		require.NoError(t, survivor.FS.(*disktest.FS).FlipBit(path, size/2))
+
+		_, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(survivor), oldDirectory)
+		require.ErrorContains(t, err, "checksum mismatch")
+	})
+}
+
+func (f *restoreFixture) findLargestTable(fs vfs.FS, directory string) (path string, size int64) {
+	names, err := fs.List(directory)
+	require.NoError(f.t, err)
+	for _, name := range names {
+		info, err := fs.Stat(filepath.Join(directory, name))
+		require.NoError(f.t, err)
+		if strings.HasSuffix(name, ".sst") && info.Size() > size {
+			path, size = filepath.Join(directory, name), info.Size()
+		}
+	}
+	return path, size
+}
