@@ -29,7 +29,7 @@ func (s *Store) ReadFeed(request *protocol.ReadFeedRequest) (*protocol.ReadFeedR
 	})
 }
 
-// checkFeedHistory fails unless feed has had the position of request, if that has one. An expired position has no digest
+// checkFeedHistory fails unless feed has had the position of request, if any. An expired position has no digest
 // left, and may belong to a history that a rollback has undone, so the mark decides.
 func (r *reader) checkFeedHistory(
 	feed *protocol.Feed, request *protocol.ReadFeedRequest,

@@ -4,18 +4,22 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
 )
 
 const (
-	// queueCapacity bounds the memory and the state file. Keys that fail stay in their queue.
+	// queueCapacity bounds the memory and the state file. Keys that fail keep their slots.
 	queueCapacity = 10_000
 
 	// A key that fails is tried again after a quarter of the time for which it has failed, within these bounds.
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 10 * time.Second
+
+	// One in unprioritizedInterval visits is taken from any queue, so that none starves.
+	unprioritizedInterval = 8
 )
 
 // change is a reason to visit a key.
@@ -55,9 +59,11 @@ func newTaskQueue() taskQueue {
 	return taskQueue{make(chan struct{}, queueCapacity), make(chan *task, queueCapacity)}
 }
 
-// backlog is the state while the mirror runs. Events overtake the keys of a listing.
+// backlog is the state while the mirror runs. Events overtake the keys of a listing, and both overtake retries.
 type backlog struct {
 	events, listed taskQueue
+	retries        chan *task
+	takeCount      atomic.Uint64
 
 	mutex sync.Mutex
 	// position has no Pending.
@@ -69,7 +75,7 @@ type backlog struct {
 
 func newBacklog(initial *state) (*backlog, error) {
 	b := &backlog{events: newTaskQueue(), listed: newTaskQueue(), position: *initial, tasks: map[string]*task{}}
-	b.position.Pending = nil
+	b.position.Pending, b.retries = nil, make(chan *task, 2*queueCapacity)
 	for _, pending := range initial.Pending {
 		if !async.TrySend(b.getQueue(pending).slots, struct{}{}) {
 			return nil, fmt.Errorf("over %d keys are pending", queueCapacity)
@@ -117,13 +123,12 @@ func (b *backlog) insert(c change) {
 
 // take waits for a task, which the caller must pass to finish, retry or postpone, and returns nil if ctx ends first.
 func (b *backlog) take(ctx context.Context) (*task, change) {
-	var t *task
-	select {
-	case t = <-b.events.ready:
-	default:
+	t := b.takeByPriority()
+	if t == nil {
 		select {
 		case t = <-b.events.ready:
 		case t = <-b.listed.ready:
+		case t = <-b.retries:
 		case <-ctx.Done():
 			return nil, change{}
 		}
@@ -132,6 +137,21 @@ func (b *backlog) take(ctx context.Context) (*task, change) {
 	defer b.mutex.Unlock()
 	t.laterSince = time.Time{}
 	return t, t.change
+}
+
+// takeByPriority returns nil if it finds neither an event nor a listed key, and once in every unprioritizedInterval.
+func (b *backlog) takeByPriority() *task {
+	if b.takeCount.Add(1)%unprioritizedInterval == 0 {
+		return nil
+	}
+	for _, queue := range [...]taskQueue{b.events, b.listed} {
+		select {
+		case t := <-queue.ready:
+			return t
+		default:
+		}
+	}
+	return nil
 }
 
 func (b *backlog) beginVisit(t *task) {
@@ -176,7 +196,7 @@ func (b *backlog) retry(t *task, err error) time.Duration {
 	// A failed write may still take effect, which only a later write prevents.
 	t.Compares = t.Compares && !isFailedWrite(err)
 	delay := min(max(time.Since(t.failingSince)/4, minRetryDelay), maxRetryDelay)
-	b.postpone(t, t.change, delay)
+	time.AfterFunc(delay, func() { b.retries <- t })
 	return delay
 }
 

@@ -13,7 +13,7 @@ import (
 var errHistoryUnknown = fmt.Errorf(
 	"%w: it is too old, and the state file has no checkpoint that rules out a rollback", client.ErrCursorLost)
 
-// verifySource must separate each read of the source from the write that it causes. After it has succeeded, the source's
+// verifySource must separate each read of the source from the write that it causes. After a success, the source's
 // history contains every state that the destination may have, and the saved checkpoint covers that read too. Concurrent
 // calls share one check, which begins after all of them.
 func (m *mirror) verifySource(ctx context.Context) error {

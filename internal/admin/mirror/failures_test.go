@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -43,6 +44,30 @@ func TestRunWithFailingKeyDoesNotClaimToHaveHadNoEffect(t *testing.T) {
 		err := Run(f.Context(), f.config)
 		require.ErrorContains(f, err, `such as "refused"`)
 		require.NotErrorIs(f, err, client.ErrUnavailable)
+	})
+}
+
+func TestFailingKeysDoNotStarveAComparison(t *testing.T) {
+	runWithBuckets(t, func(f *fixture) {
+		require.NoError(f, Run(f.Context(), f.config))
+		f.config.Concurrency = 1
+		f.config.Destination = faultyDestination{f.config.Destination, func(key string) error {
+			if strings.HasPrefix(key, "refused") {
+				return client.ErrTooLarge
+			}
+			return nil
+		}}
+		stop := f.start(func(client.ObjectInfo) {})
+		for index := range 30 {
+			f.put(fmt.Sprint("refused", index), strings.NewReader(""))
+		}
+		time.Sleep(time.Minute)
+		f.cluster.Fabric.Isolate("source")
+		f.expireCursors()
+		f.cluster.Fabric.Heal()
+		time.Sleep(time.Minute)
+		stop()
+		require.Len(f, f.listETags("copy"), 5)
 	})
 }
 

@@ -130,3 +130,17 @@ func TestLargeObjectsDelayNoSmallOneAndAreResumed(t *testing.T) {
 		require.Equal(f, f.listETags("source"), f.listETags("copy"))
 	})
 }
+
+// Equal ETags do not prove equal content.
+func TestEachPutOfALargeObjectIsCopied(t *testing.T) {
+	runWithBuckets(t, func(f *fixture) {
+		var putCount atomic.Int32
+		defer f.start(func(client.ObjectInfo) { putCount.Add(1) })()
+		for range 2 {
+			time.Sleep(time.Second)
+			f.put("video", bytes.NewReader(make([]byte, minLargeBytes)))
+		}
+		time.Sleep(time.Second)
+		require.EqualValues(f, 2, putCount.Load())
+	})
+}

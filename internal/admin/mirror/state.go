@@ -10,12 +10,14 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/base/manifest"
 )
 
@@ -93,7 +95,8 @@ func (f *stateFile) save(current *state) error {
 	if err := manifest.WritePrivateFile(f.path, append(content, '\n')); err != nil {
 		return fmt.Errorf("save the state: %w", err)
 	}
-	return nil
+	// An earlier checkpoint would not cover the writes that follow.
+	return disk.SyncDirectory(disk.OS, filepath.Dir(f.path))
 }
 
 // prepareState returns the saved state if it fits config, or the state of a new mirror. Only the former waits through
