@@ -1,16 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/client"
@@ -26,7 +25,8 @@ order in which they took effect. The bucket needs 'zalstore bucket feed enable'.
 --json prints one JSON object per line, with the cursor that continues after it.
 
 With --cursor-file, the next run continues where this one has ended. After a
-crash it may repeat events, and never omits one.`,
+crash it may repeat events, and never omits one. A pipe then gets each line only
+after its reader has read the previous one.`,
 		Example: `  zalstore watch photos
   zalstore watch photos/uploads/ --cursor-file thumbnails.cursor --json | ./make-thumbnails
   zalstore watch photos --from oldest --once`,
@@ -43,30 +43,36 @@ crash it may repeat events, and never omits one.`,
 		if err != nil {
 			return err
 		}
-		for page, err := range store.WatchPages(ctx, bucket, cursor) {
-			if ctx.Err() != nil && !*isOnce {
-				break // A signal is the normal end.
-			} else if err != nil {
-				return explainFeedError(err, bucket)
-			}
-			err = output.BatchLines(func() error { return printEvents(output, bucket, prefix, page.Events) })
-			if err != nil {
-				return err
-			}
-			if *cursorPath != "" && page.Cursor != cursor {
-				cursor = page.Cursor
-				err := renameio.WriteFile(*cursorPath, []byte(cursor+"\n"), 0o666, renameio.WithTempDir(filepath.Dir(*cursorPath)))
-				if err != nil {
-					return fmt.Errorf("write --cursor-file: %w", err)
-				}
-			}
-			if *isOnce && page.RemainingCount == 0 {
-				break
-			}
+		printer := eventPrinter{output: output, bucket: bucket, prefix: prefix}
+		if *cursorPath == "" {
+			return followPages(ctx, store, bucket, cursor, *isOnce, printer.printPage)
 		}
-		return nil
+		writer, err := newCursorWriter(*cursorPath, cursor, printer, command.OutOrStdout())
+		if err != nil {
+			return err
+		}
+		err = followPages(ctx, store, bucket, cursor, *isOnce, writer.deliverPage)
+		return cmp.Or(err, writer.saveFinalCursor())
 	})
 	return command
+}
+
+func followPages(
+	ctx context.Context, store *client.Client, bucket string, cursor client.Cursor, isOnce bool,
+	handlePage func(context.Context, client.EventPage) error,
+) error {
+	for page, err := range store.WatchPages(ctx, bucket, cursor) {
+		if err == nil {
+			err = handlePage(ctx, page)
+		}
+		switch {
+		case ctx.Err() != nil && !isOnce:
+			return nil // A signal is the normal end.
+		case err != nil || isOnce && page.RemainingCount == 0:
+			return explainFeedError(err, bucket)
+		}
+	}
+	return nil
 }
 
 // readCursorFile returns fallback if path is empty or names no file.
@@ -93,28 +99,43 @@ type eventResult struct {
 	Cursor         client.Cursor    `json:"cursor"`
 }
 
-func printEvents(output *console.Printer, bucket, prefix string, events []client.Event) error {
-	for _, event := range events {
-		if !strings.HasPrefix(event.Object.Key, prefix) {
-			continue
+// eventPrinter prints the events whose keys have a prefix.
+type eventPrinter struct {
+	output         *console.Printer
+	bucket, prefix string
+}
+
+func (p eventPrinter) isSelected(event client.Event) bool {
+	return strings.HasPrefix(event.Object.Key, p.prefix)
+}
+
+func (p eventPrinter) printPage(_ context.Context, page client.EventPage) error {
+	return p.output.BatchLines(func() error {
+		for _, event := range page.Events {
+			if !p.isSelected(event) {
+				continue
+			}
+			if err := p.printEvent(event); err != nil {
+				return err
+			}
 		}
-		result := eventResult{
-			Sequence: event.Sequence, Time: event.Time.UTC(), Kind: event.Kind, Bucket: bucket, Key: event.Object.Key,
-			ETag: event.Object.ETag, Cursor: event.Cursor, VersionID: event.Object.VersionID,
-			IsDeleteMarker: event.Object.IsDeleteMarker,
-		}
-		size := ""
-		if event.Kind != client.EventDelete && !event.Object.IsDeleteMarker {
-			result.Version = fmt.Sprintf("%016x", uint64(event.Object.Version))
-			result.Size, size = &event.Object.Size, fmt.Sprint(event.Object.Size)
-		}
-		err := output.PrintLine(result, "%s %-15s %12s  %s",
-			console.FormatTime(event.Time), event.Kind, size, console.QuoteIfUnprintable(result.Key))
-		if err != nil {
-			return err
-		}
+		return nil
+	})
+}
+
+func (p eventPrinter) printEvent(event client.Event) error {
+	result := eventResult{
+		Sequence: event.Sequence, Time: event.Time.UTC(), Kind: event.Kind, Bucket: p.bucket, Key: event.Object.Key,
+		ETag: event.Object.ETag, Cursor: event.Cursor, VersionID: event.Object.VersionID,
+		IsDeleteMarker: event.Object.IsDeleteMarker,
 	}
-	return nil
+	size := ""
+	if event.Kind != client.EventDelete && !event.Object.IsDeleteMarker {
+		result.Version = fmt.Sprintf("%016x", uint64(event.Object.Version))
+		result.Size, size = &event.Object.Size, fmt.Sprint(event.Object.Size)
+	}
+	return p.output.PrintLine(result, "%s %-15s %12s  %s",
+		console.FormatTime(event.Time), event.Kind, size, console.QuoteIfUnprintable(result.Key))
 }
 
 // explainFeedError adds the remedy to err.

@@ -1,0 +1,17 @@
+package console
+
+import "golang.org/x/sys/unix"
+
+// minimizeCapacity leaves a pipe one buffer, so that it becomes writable exactly when it is empty.
+func (p *Pipe) minimizeCapacity() {
+	_, _ = unix.FcntlInt(uintptr(p.descriptor), unix.F_SETPIPE_SZ, 1) // WaitUntilEmpty otherwise polls.
+}
+
+func (p *Pipe) countUnreadBytes() (int, error) {
+	request := uint(unix.TIOCINQ)
+	if p.isSocket {
+		request = unix.SIOCOUTQ
+	}
+	count, err := unix.IoctlGetUint32(p.descriptor, request)
+	return int(count), err
+}
