@@ -14,6 +14,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
 	"github.com/zalvora/zalstore/internal/admin/transfer"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 func newRemoveCommand() *cobra.Command {
@@ -66,6 +67,11 @@ func deleteKey(
 	isConditional := options.Condition.IfMatch != ""
 	options.Condition.IfMatch = cmp.Or(options.Condition.IfMatch, "*")
 	deleted, err := store.DeleteObject(ctx, bucket, key, &options)
+	if !isConditional && errors.Is(err, client.ErrKeyNotFound) {
+		if err = abortEarlierWrites(ctx, store, bucket, key); err == nil {
+			deleted, err = store.DeleteObject(ctx, bucket, key, &options) // One of them may have committed meanwhile.
+		}
+	}
 	result, path := map[string]any{"bucket": bucket, "key": key, "deleted": err == nil}, formatObjectPath(bucket, key)
 	switch {
 	case err == nil && deleted.IsDeleteMarker:
@@ -77,14 +83,34 @@ func deleteKey(
 		return err
 	}
 	prefix := strings.TrimSuffix(key, "/") + "/"
-	page, err := store.List(ctx, bucket, &client.ListOptions{Prefix: prefix, Limit: 1})
-	if err != nil {
-		return err
-	} else if len(page.Objects) > 0 {
+	for _, err := range store.ListAll(ctx, bucket, prefix) {
+		if err != nil {
+			return err
+		}
 		return fmt.Errorf("%w: %s is no object, so nothing was deleted; --recursive deletes the keys below %s",
 			client.ErrKeyNotFound, path, formatObjectPath(bucket, prefix))
 	}
 	return output.PrintLine(result, "%s does not exist; nothing was deleted", path)
+}
+
+// maxVersionID is above the ID of every version.
+var maxVersionID = client.VersionID(strings.Repeat("f", protocol.VersionIDLength))
+
+// abortEarlierWrites ends the undecided puts of key, which a refused delete does not (R4). It deletes an absent
+// version, because an unconditional delete of the key would add a marker, and could replace a null version.
+func abortEarlierWrites(ctx context.Context, store *client.Client, bucket, key string) error {
+	// Cluster version 0 knows only the null version.
+	err := store.Delete(ctx, bucket, key, &client.DeleteOptions{
+		VersionID: client.NullVersionID, IfUnversioned: true, Condition: client.Condition{IfAbsent: true},
+	})
+	switch {
+	case errors.Is(err, client.ErrBucketVersioned):
+		return store.Delete(ctx, bucket, key, &client.DeleteOptions{VersionID: maxVersionID})
+	case errors.Is(err, client.ErrPreconditionFailed):
+		return nil // The key exists now, and whichever delete removes it aborts the other puts.
+	default:
+		return err
+	}
 }
 
 var deleteEffects = map[client.Versioning]string{
@@ -114,7 +140,7 @@ func deletePrefix(
 	deletedCount, err := transfer.DeletePrefix(ctx, store, bucket, prefix, func(count int) {
 		console.Progress.ShowMessage(fmt.Sprintf("deleting object %d of %d", count, objectCount))
 	})
-	if err != nil && deletedCount > 0 {
+	if err != nil && (deletedCount > 0 || errors.Is(err, client.ErrOutcomeUnknown)) {
 		return reportPartialEffect(err, "deleted at least %d of %d objects", deletedCount, objectCount)
 	} else if err != nil {
 		return err

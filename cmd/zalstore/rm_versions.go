@@ -70,10 +70,9 @@ func deleteAllVersions(
 		console.Progress.ShowMessage(fmt.Sprintf("deleting version %d of %d", count, plan.ObjectCount+plan.DeleteMarkerCount))
 	}
 	deleted, err := store.DeleteAllVersions(ctx, bucket, key, &options)
-	if err != nil && deleted != (client.VersionCounts{}) {
+	if err != nil {
+		// err describes only the first failure, and other deletes may take effect without an acknowledgement.
 		return reportPartialEffect(err, "deleted at least %s", formatVersionCounts(deleted))
-	} else if err != nil {
-		return err
 	}
 	return output.PrintLine(newResult(deleted), "Deleted %s", formatVersionCounts(deleted))
 }
