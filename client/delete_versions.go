@@ -3,6 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -35,6 +38,7 @@ func (c *Client) DeleteAllVersions(
 	group, listingContext := errgroup.WithContext(ctx)
 	group.SetLimit(bulkConcurrency)
 	job := versionDeletion{DeleteAllVersionsOptions: getOptions(options), client: c, bucket: bucket, group: group}
+	job.supportsVersions = sync.OnceValues(func() (bool, error) { return c.supportsVersionRequests(ctx, bucket) })
 	listingErr := job.startDeletes(WithIdempotencyToken(ctx, ""), listingContext, key)
 	err := cmp.Or(group.Wait(), listingErr)
 	return job.counts, err
@@ -46,6 +50,8 @@ type versionDeletion struct {
 	client *Client
 	bucket string
 	group  *errgroup.Group
+	// supportsVersions returns false at cluster version 0.
+	supportsVersions func() (bool, error)
 
 	mutex  sync.Mutex
 	counts VersionCounts
@@ -56,6 +62,10 @@ type keyDeletion struct {
 	latest            ObjectInfo
 	noncurrentDeletes sync.WaitGroup
 	hasFailed         atomic.Bool
+	listedCount       int
+	// postponed holds, by their index in the listing, the versions that may have become current since. It is guarded
+	// by versionDeletion.mutex.
+	postponed map[int]ObjectInfo
 }
 
 func (d *versionDeletion) startDeletes(ctx, listingContext context.Context, key string) error {
@@ -69,7 +79,7 @@ func (d *versionDeletion) startDeletes(ctx, listingContext context.Context, key 
 			d.startNoncurrentDelete(ctx, current, version.ObjectInfo)
 		} else {
 			d.startLatestDelete(ctx, current)
-			current = &keyDeletion{latest: version.ObjectInfo}
+			current = &keyDeletion{latest: version.ObjectInfo, postponed: map[int]ObjectInfo{}}
 		}
 		if listedCount++; d.OnProgress != nil {
 			d.OnProgress(listedCount)
@@ -80,11 +90,18 @@ func (d *versionDeletion) startDeletes(ctx, listingContext context.Context, key 
 }
 
 func (d *versionDeletion) startNoncurrentDelete(ctx context.Context, key *keyDeletion, version ObjectInfo) {
+	index := key.listedCount
+	key.listedCount++
 	key.noncurrentDeletes.Add(1)
 	d.group.Go(func() error {
 		defer key.noncurrentDeletes.Done()
-		err := d.deleteVersion(ctx, version)
-		if err != nil {
+		err := d.deleteVersion(ctx, version, Condition{IfLatestVersion: key.latest.Version})
+		if errors.Is(err, ErrPreconditionFailed) {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			key.postponed[index] = version
+			return nil
+		} else if err != nil {
 			key.hasFailed.Store(true)
 		}
 		return err
@@ -100,16 +117,37 @@ func (d *versionDeletion) startLatestDelete(ctx context.Context, key *keyDeletio
 		if key.noncurrentDeletes.Wait(); key.hasFailed.Load() {
 			return nil // The failed delete returns its error to the group.
 		}
-		return d.deleteVersion(ctx, key.latest)
+		// One at a time and oldest first, a delete has no earlier version to expose.
+		key.postponed[-1] = key.latest
+		for _, index := range slices.Backward(slices.Sorted(maps.Keys(key.postponed))) {
+			err := d.deleteVersion(ctx, key.postponed[index], Condition{})
+			if err != nil && !errors.Is(err, ErrPreconditionFailed) {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
-func (d *versionDeletion) deleteVersion(ctx context.Context, version ObjectInfo) error {
+// sendDelete also fails with ErrPreconditionFailed for a null version that is gone. Its ID may name a later write.
+func (d *versionDeletion) sendDelete(ctx context.Context, version ObjectInfo, condition Condition) error {
+	options := &DeleteOptions{VersionID: version.VersionID, Condition: condition}
+	if version.VersionID == NullVersionID {
+		switch isSupported, err := d.supportsVersions(); {
+		case err != nil:
+			return err
+		case isSupported:
+			options.Condition.IfVersion = version.Version
+		default:
+			options.IfUnversioned = true
+		}
+	}
+	return retryOverloaded(ctx, func() error { return d.client.Delete(ctx, d.bucket, version.Key, options) })
+}
+
+func (d *versionDeletion) deleteVersion(ctx context.Context, version ObjectInfo, condition Condition) error {
 	if !d.DryRun {
-		err := retryOverloaded(ctx, func() error {
-			return d.client.Delete(ctx, d.bucket, version.Key, &DeleteOptions{VersionID: version.VersionID})
-		})
-		if err != nil {
+		if err := d.sendDelete(ctx, version, condition); err != nil {
 			return err
 		}
 	}

@@ -22,6 +22,12 @@ type VersionInfo struct {
 	IsLatest bool
 	// NoncurrentSince is the date of the write or delete that made the version noncurrent, or zero if IsLatest.
 	NoncurrentSince time.Time
+
+	// These are the fields of protocol.Object that Undelete needs.
+	isFirst  bool
+	changeID VersionID
+	changed  time.Time
+	revision Version
 }
 
 // VersionsPage is one linearizable page of versions, ordered by key and then newest first. A truncated page may be
@@ -68,6 +74,8 @@ func (c *Client) ListVersions(
 			return VersionInfo{
 				ObjectInfo: decodeObject(object.Key, object), IsLatest: object.IsLatest(),
 				NoncurrentSince: decodeOptionalDate(object.NoncurrentUnixMs),
+				isFirst:         object.IsFirstVersion, changeID: VersionID(object.ChangeId),
+				changed: decodeOptionalDate(object.ChangedUnixMs), revision: Version(object.Revision),
 			}
 		}),
 		CommonPrefixes: result.CommonPrefixes, IsTruncated: result.IsTruncated, NextStartAfter: result.NextStartAfter,

@@ -19,12 +19,13 @@ type UndeleteOptions struct {
 	// At is the time whose versions become current again. If it is zero, each deleted key gets its newest object,
 	// however long ago it was deleted, and other keys stay.
 	At time.Time
-	// Until, if not zero, protects the keys that were written or deleted after it.
+	// Until, if not zero, protects the keys that have changed after it.
 	Until time.Time
-	// LastVersionID, from the result of an earlier call such as a dry run, protects the keys that were written or deleted
+	// LastVersionID, from the result of an earlier call such as a dry run, protects the keys that have changed
 	// after the start of that call. If it is empty, the start of this call counts.
 	LastVersionID VersionID
-	// DeleteNewer adds a delete marker to each key that had no object at the time At.
+	// DeleteNewer adds a delete marker to each key that had a marker at the time At, or whose first version is later. Only
+	// cluster version 2 records that a version is the first.
 	DeleteNewer bool
 	// KeepMarkers restores deleted keys by a copy too, so that the history stays complete.
 	KeepMarkers bool
@@ -47,6 +48,9 @@ const (
 	UndeleteDelete UndeleteAction = "delete"
 	// UndeleteSkipNewer leaves a key that has no object from UndeleteOptions.At: there was none, or it has expired.
 	UndeleteSkipNewer UndeleteAction = "skip-newer"
+	// UndeleteSkipUnknown leaves a key despite UndeleteOptions.DeleteNewer, because it may have had an object at
+	// UndeleteOptions.At that has been removed since.
+	UndeleteSkipUnknown UndeleteAction = "skip-unknown"
 	// UndeleteSkipChanged leaves a key that has changed after the start or after UndeleteOptions.Until.
 	UndeleteSkipChanged UndeleteAction = "skip-changed"
 	// UndeleteSkipUnreadable leaves a key whose version could not be read for a copy.

@@ -1,7 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
 	"iter"
 	"maps"
 	"reflect"
@@ -13,20 +17,27 @@ const maxRemovedMarkers = 1000
 
 // keyHistory summarizes a key's versions from the latest back to the target, which is the one to restore.
 type keyHistory struct {
-	latest ObjectInfo
+	latest VersionInfo
 	// target is nil if no remaining version was current at the time to restore. It may be a delete marker.
 	target *ObjectInfo
 	// markers holds the versions after target, newest first, unless needsCopy is set.
 	markers   []VersionID
 	needsCopy bool
+	// wasAbsent means that the versions prove that the key had no object at the time to restore. A missing target does
+	// not, because it may have been removed.
+	wasAbsent bool
 }
 
 // addVersion takes the key's versions newest first.
 func (h *keyHistory) addVersion(version VersionInfo, at time.Time) {
+	if h.target != nil {
+		return
+	}
+	h.wasAbsent = version.isFirst && version.Modified.After(at)
 	switch {
-	case h.target != nil:
 	case at.IsZero() && !version.IsDeleteMarker, !at.IsZero() && version.wasCurrentAt(at):
-		h.target = &version.ObjectInfo
+		// A marker that was promoted later may have been hidden by an object at that time.
+		h.target, h.wasAbsent = &version.ObjectInfo, version.IsDeleteMarker && !version.changed.After(at)
 	case version.IsDeleteMarker && len(h.markers) < maxRemovedMarkers:
 		h.markers = append(h.markers, version.VersionID)
 	default:
@@ -67,7 +78,7 @@ func (u *undeletion) listHistories(ctx context.Context, key string) iter.Seq2[ke
 				if history.hasChanged() && !yield(history, nil) {
 					return
 				}
-				history = keyHistory{latest: version.ObjectInfo}
+				history = keyHistory{latest: version}
 			}
 			history.addVersion(version, u.At)
 		}
@@ -82,7 +93,7 @@ func (u *undeletion) selectAction(ctx context.Context, history keyHistory) (Unde
 	action, isDeleted := UndeleteUnmark, history.latest.IsDeleteMarker
 	switch {
 	case history.hasTargetObject():
-		if isEqual, err := u.areVersionsEqual(ctx, history.latest, *history.target); isEqual || err != nil {
+		if isEqual, err := u.areVersionsEqual(ctx, history.latest.ObjectInfo, *history.target); isEqual || err != nil {
 			return "", err
 		} else if history.needsCopy || u.KeepMarkers {
 			action = UndeleteCopy
@@ -91,6 +102,8 @@ func (u *undeletion) selectAction(ctx context.Context, history keyHistory) (Unde
 		return "", nil
 	case isDeleted || !u.DeleteNewer:
 		return UndeleteSkipNewer, nil
+	case !history.wasAbsent:
+		return UndeleteSkipUnknown, nil
 	default:
 		action = UndeleteDelete
 	}
@@ -100,11 +113,12 @@ func (u *undeletion) selectAction(ctx context.Context, history keyHistory) (Unde
 	return action, nil
 }
 
-// isProtected reports whether version was written after the start or after u.Until. A null version precedes the start,
-// when versioning was enabled, unless it has been suspended and enabled again since.
-func (u *undeletion) isProtected(version ObjectInfo) bool {
+// isProtected reports whether version was written, promoted or tagged after the start or after u.Until. A null version
+// precedes the start, when versioning was enabled, unless it has been suspended and enabled again since.
+func (u *undeletion) isProtected(version VersionInfo) bool {
 	return version.VersionID != NullVersionID && version.VersionID > u.result.LastVersionID ||
-		!u.Until.IsZero() && version.Modified.After(u.Until)
+		version.changeID > u.result.LastVersionID ||
+		!u.Until.IsZero() && (version.Modified.After(u.Until) || version.changed.After(u.Until))
 }
 
 // areVersionsEqual recognizes the copy that an earlier call has made.
@@ -117,5 +131,27 @@ func (u *undeletion) areVersionsEqual(ctx context.Context, latest, target Object
 		return false, err
 	}
 	target, err = u.client.HeadVersion(ctx, u.bucket, target.Key, target.VersionID)
-	return maps.Equal(latest.Headers, target.Headers) && reflect.DeepEqual(latest.Checksum, target.Checksum), err
+	if err != nil || !maps.Equal(latest.Headers, target.Headers) || !reflect.DeepEqual(latest.Checksum, target.Checksum) {
+		return false, err
+	}
+	// MD5 has known collisions.
+	latestHash, err := u.hashContent(ctx, latest)
+	if errors.Is(err, ErrUnreadable) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	targetHash, err := u.hashContent(ctx, target)
+	return bytes.Equal(latestHash, targetHash), err
+}
+
+func (u *undeletion) hashContent(ctx context.Context, version ObjectInfo) ([]byte, error) {
+	object, err := u.client.Get(ctx, u.bucket, version.Key, &GetOptions{VersionID: version.VersionID})
+	if err != nil {
+		return nil, err
+	}
+	defer object.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, object)
+	return hash.Sum(nil), err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,7 +10,7 @@ import (
 // restoreKey returns the action that it has taken, or "" if the key needs none.
 func (u *undeletion) restoreKey(ctx context.Context, history keyHistory) (UndeleteAction, error) {
 	action, err := u.selectAction(ctx, history)
-	isUnchanged := Condition{IfLatestVersion: history.latest.Version}
+	isUnchanged := Condition{IfLatestVersion: cmp.Or(history.latest.revision, history.latest.Version)}
 	switch {
 	case err != nil || u.DryRun:
 	case action == UndeleteUnmark:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -27,7 +28,8 @@ a deleted key gets its newest version back.
 
 A deleted key is restored by removing its delete markers, and an overwritten one by
 a copy. No content is removed, keys that change after the command has started are
-left alone, and repeating the command does only the remaining work.
+left alone, and repeating the command does only the remaining work. An age names
+another time in each run, so --recursive accepts one only with --dry-run.
 
 It prints one line for each key, then the totals. --json prints JSON lines.`,
 		Example: `  zalstore undelete photos/2026/cat.jpg
@@ -39,15 +41,20 @@ It prints one line for each key, then the totals. --json prints JSON lines.`,
 	run := undeleteRun{output: output, confirmation: console.AddYesFlag(command, output)}
 	flags, options := command.Flags(), &run.options
 	flags.BoolVarP(&options.Recursive, "recursive", "r", false, "restore every key that starts with KEY; needs --at")
-	flags.Var((*setting.PastTime)(&options.At), "at",
+	flags.Var(&run.at, "at",
 		"restore the state of this time: 2026-05-01T09:30:00Z, or an age such as 45m")
-	flags.Var((*setting.PastTime)(&options.Until), "until",
+	flags.Var(&run.until, "until",
 		"leave the keys that were changed after this time (default now)")
 	flags.BoolVar(&options.DeleteNewer, "delete-newer", false, "add a delete marker to keys that did not exist at --at")
 	flags.BoolVar(&options.KeepMarkers, "keep-markers", false, "copy deleted keys too, which gives them a new date")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "print every step, and change nothing")
 	setting.IgnoreVariables(flags, "at", "until", "delete-newer", "keep-markers")
 	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) (err error) {
+		options.At, options.Until = run.at.Time, run.until.Time
+		if options.Recursive && !options.DryRun && run.hasRelativeTime() {
+			return newUsageError("an age would name a later time if the command had to be repeated: run it%s",
+				run.formatAbsoluteTimes())
+		}
 		if options.At.IsZero() && (options.Recursive || options.DeleteNewer) {
 			return newUsageError("--recursive and --delete-newer need --at, a time just before the mistake")
 		}
@@ -70,6 +77,26 @@ type undeleteRun struct {
 	options      client.UndeleteOptions
 	output       *console.Printer
 	confirmation *console.Confirmation
+	at, until    setting.PastTime
+}
+
+func (r *undeleteRun) hasRelativeTime() bool {
+	return r.at.IsRelative || r.until.IsRelative
+}
+
+// formatAbsoluteTimes returns " with" and the flags that replace the ages on the command line, or "" if it has none.
+func (r *undeleteRun) formatAbsoluteTimes() string {
+	if !r.hasRelativeTime() {
+		return ""
+	}
+	text := " with"
+	if r.at.IsRelative {
+		text += " --at " + r.at.Time.UTC().Format(time.RFC3339Nano)
+	}
+	if r.until.IsRelative {
+		text += " --until " + r.until.Time.UTC().Format(time.RFC3339Nano)
+	}
+	return text
 }
 
 func (r *undeleteRun) restoreKeys(ctx context.Context) error {
@@ -91,10 +118,11 @@ func (r *undeleteRun) restoreKeys(ctx context.Context) error {
 	result, err := r.store.Undelete(ctx, r.bucket, r.key, &options)
 	changedKeys := english.Plural(countChangedKeys(result), "key", "")
 	switch {
-	case err != nil && (options.DryRun || countChangedKeys(result) == 0):
+	case err != nil && options.DryRun:
 		return err
 	case err != nil:
-		return reportPartialEffect(err, "restored at least %s; repeat the command for the rest", changedKeys)
+		return reportPartialEffect(err, "restored at least %s; repeat the command%s for the rest",
+			changedKeys, r.formatAbsoluteTimes())
 	case options.DryRun:
 		return r.printTotals("Would restore "+changedKeys, result)
 	default:
@@ -183,6 +211,7 @@ func (r *undeleteRun) formatTotals(title string, result client.UndeleteResult) s
 	addCount(client.UndeleteCopy, "by copying an earlier version ("+humanize.IBytes(uint64(result.CopiedBytes))+")")
 	addCount(client.UndeleteDelete, "by adding a delete marker")
 	addCount(client.UndeleteSkipNewer, "skipped: no object from that time")
+	addCount(client.UndeleteSkipUnknown, "skipped: may have existed at that time")
 	addCount(client.UndeleteSkipChanged, "skipped: changed after --until or during the command")
 	return strings.Join(lines, "\n")
 }

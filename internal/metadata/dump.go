@@ -163,6 +163,9 @@ func describeCounters(counters schema.VolumeCounters) dumpedFields {
 func (r *reader) describeObject(key, value []byte) dumpedFields {
 	row := schema.DecodeObject(r, key, value)
 	object := row.ToMessage()
+	if row.IsFirstVersion || row.HasChanged() {
+		describeHistory(object, &row)
+	}
 	var err error
 	object.Headers, err = row.DecodeHeaders()
 	schema.CheckRow(r, key, err)

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -21,7 +22,7 @@ import (
 // Transaction IDs are written term.sequence, part IDs number#sequence, and version IDs term.sequence+counter.
 //
 // Each file runs a second time with a restart after every step, and must give the same output. It runs at
-// the cluster versions of its directory.
+// the cluster versions of its directory. A file in version2 replaces the one of the same name in version1 at version 2.
 func TestScripts(t *testing.T) {
 	longtest.SkipIfShort(t)
 	versionsByDirectory := map[string][]protocol.ClusterVersion{
@@ -30,6 +31,9 @@ func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		versions := versionsByDirectory[filepath.Base(filepath.Dir(path))]
 		require.NotEmpty(t, versions)
+		if _, err := os.Stat(strings.Replace(path, "version1", "version2", 1)); err == nil && versions[0] == 1 {
+			versions = versions[:1]
+		}
 		for _, version := range versions {
 			newScript(t, testLimits, version).runFile(path, false)
 			newScript(t, testLimits, version).runFile(path, true)

@@ -37,6 +37,8 @@ type versionListing struct {
 	reader   *reader
 	query    *protocol.ListVersions
 	entries  []versionEntry
+	// hasRevisions means that a condition accepts them.
+	hasRevisions bool
 	// isTruncated is set if either page is. end is set if deleted rows have ended one, and bounds what both have read.
 	isTruncated bool
 	end         *versionPosition
@@ -50,6 +52,7 @@ func (d *database) queryVersions(r *reader, query *protocol.ListVersions) (*prot
 		return nil, toError(state.NewBucketNotFound(bucket))
 	}
 	l := &versionListing{database: d, reader: r, query: query}
+	l.hasRevisions = schema.GetState(r).ClusterVersion >= protocol.ClusterVersion2
 	objectStart, versionStart := l.findStartKeys()
 	l.readTable(objectStart, schema.MakeObjectKey)
 	l.readTable(versionStart, schema.MakeVersionPrefix)
@@ -112,6 +115,10 @@ func (l *versionListing) addRow(name string, key, value []byte) {
 	object := row.ToMessage()
 	object.Key, object.Version = name, row.GetVersion()
 	object.VersionId = cmp.Or(object.VersionId, protocol.NullVersionID)
+	describeHistory(object, &row)
+	if l.hasRevisions && row.IsLatest() {
+		object.Revision = row.GetRevision()
+	}
 	if l.query.IncludeTags {
 		headers, err := row.DecodeHeaders()
 		schema.CheckRow(l.reader, key, err)
@@ -119,6 +126,13 @@ func (l *versionListing) addRow(name string, key, value []byte) {
 		object.Headers = slices.DeleteFunc(headers, isOther)
 	}
 	l.entries = append(l.entries, versionEntry{versionPosition{name, row.GetVersionID()}, object})
+}
+
+func describeHistory(object *protocol.Object, row *schema.ObjectRow) {
+	object.IsFirstVersion, object.ChangedUnixMs = row.IsFirstVersion, max(row.ChangedUnixMillis, row.PromotedUnixMillis)
+	if row.HasChanged() {
+		object.ChangeId = row.ChangeID.String()
+	}
 }
 
 // mergePages returns the first entries. A table whose page is full has no unread row among them.

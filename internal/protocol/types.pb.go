@@ -1028,8 +1028,15 @@ type Object struct {
 	// The date at which the removal of a newer version made this one current again, or 0. Only in a lookup of the current
 	// version.
 	PromotedUnixMs int64 `protobuf:"varint,11,opt,name=promoted_unix_ms,json=promotedUnixMs,proto3" json:"promoted_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The key had no version or delete marker when this one was written.
+	IsFirstVersion bool `protobuf:"varint,20,opt,name=is_first_version,json=isFirstVersion,proto3" json:"is_first_version,omitempty"`
+	// The last promotion of this version, or change of its tags while it was current. The ID sorts among version IDs.
+	ChangeId      string `protobuf:"bytes,21,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	ChangedUnixMs int64  `protobuf:"varint,22,opt,name=changed_unix_ms,json=changedUnixMs,proto3" json:"changed_unix_ms,omitempty"`
+	// For a key's newest version, a Condition.if_latest_version that also fails after a further such change.
+	Revision      uint64 `protobuf:"fixed64,23,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -1142,6 +1149,34 @@ func (x *Object) GetNoncurrentUnixMs() int64 {
 func (x *Object) GetPromotedUnixMs() int64 {
 	if x != nil {
 		return x.PromotedUnixMs
+	}
+	return 0
+}
+
+func (x *Object) GetIsFirstVersion() bool {
+	if x != nil {
+		return x.IsFirstVersion
+	}
+	return false
+}
+
+func (x *Object) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
+func (x *Object) GetChangedUnixMs() int64 {
+	if x != nil {
+		return x.ChangedUnixMs
+	}
+	return 0
+}
+
+func (x *Object) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -2207,7 +2242,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x03md5\x18\x01 \x01(\fR\x03md5\x12-\n" +
 	"\x12checksum_algorithm\x18\x02 \x01(\tR\x11checksumAlgorithm\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x122\n" +
-	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\xb4\x03\n" +
+	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\xbf\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x12\n" +
@@ -2223,7 +2258,11 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x10is_delete_marker\x18\t \x01(\bR\x0eisDeleteMarker\x12,\n" +
 	"\x12noncurrent_unix_ms\x18\n" +
 	" \x01(\x03R\x10noncurrentUnixMs\x12(\n" +
-	"\x10promoted_unix_ms\x18\v \x01(\x03R\x0epromotedUnixMs\"\x8f\x02\n" +
+	"\x10promoted_unix_ms\x18\v \x01(\x03R\x0epromotedUnixMs\x12(\n" +
+	"\x10is_first_version\x18\x14 \x01(\bR\x0eisFirstVersion\x12\x1b\n" +
+	"\tchange_id\x18\x15 \x01(\tR\bchangeId\x12&\n" +
+	"\x0fchanged_unix_ms\x18\x16 \x01(\x03R\rchangedUnixMs\x12\x1a\n" +
+	"\brevision\x18\x17 \x01(\x06R\brevision\"\x8f\x02\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12-\n" +

@@ -240,6 +240,10 @@ func (m *Object) CloneVT() *Object {
 	r.IsDeleteMarker = m.IsDeleteMarker
 	r.NoncurrentUnixMs = m.NoncurrentUnixMs
 	r.PromotedUnixMs = m.PromotedUnixMs
+	r.IsFirstVersion = m.IsFirstVersion
+	r.ChangeId = m.ChangeId
+	r.ChangedUnixMs = m.ChangedUnixMs
+	r.Revision = m.Revision
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([]*Header, len(rhs))
 		for k, v := range rhs {
@@ -877,6 +881,18 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if this.IsEncrypted != that.IsEncrypted {
+		return false
+	}
+	if this.IsFirstVersion != that.IsFirstVersion {
+		return false
+	}
+	if this.ChangeId != that.ChangeId {
+		return false
+	}
+	if this.ChangedUnixMs != that.ChangedUnixMs {
+		return false
+	}
+	if this.Revision != that.Revision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1892,6 +1908,42 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Revision != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Revision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb9
+	}
+	if m.ChangedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if len(m.ChangeId) > 0 {
+		i -= len(m.ChangeId)
+		copy(dAtA[i:], m.ChangeId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChangeId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.IsFirstVersion {
+		i--
+		if m.IsFirstVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsEncrypted {
 		i--
@@ -3182,6 +3234,19 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.IsEncrypted {
 		n += 2
+	}
+	if m.IsFirstVersion {
+		n += 3
+	}
+	l = len(m.ChangeId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChangedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangedUnixMs))
+	}
+	if m.Revision != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5142,6 +5207,87 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEncrypted = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirstVersion = bool(v != 0)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangeId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedUnixMs", wireType)
+			}
+			m.ChangedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			m.Revision = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Revision = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

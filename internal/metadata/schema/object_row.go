@@ -61,6 +61,7 @@ type ObjectRow struct {
 	// EmptyVersion is the version of an ObjectEmpty, or 0 if that was written at cluster version 0.
 	EmptyVersion uint64
 	versionFields
+	historyFields
 }
 
 func (o *ObjectRow) SetAttributes(modifiedUnixMillis int64, digests *protocol.Digests, headers []*protocol.Header) {
@@ -84,7 +85,8 @@ func (o *ObjectRow) AppendTo(buffer []byte) []byte {
 		return buffer
 	}
 	version, encryption := byte(objectRowVersion1), o.Chunk.getEncryption()
-	if encryption != nil || o.IsEncryptedUpload || o.EmptyVersion != 0 || o.versionFields != (versionFields{}) {
+	if encryption != nil || o.IsEncryptedUpload || o.EmptyVersion != 0 || o.versionFields != (versionFields{}) ||
+		o.historyFields != (historyFields{}) {
 		version = objectRowVersion2
 	}
 	buffer = append(buffer, version<<objectKindBits|byte(o.Kind))
@@ -112,7 +114,7 @@ func (o *ObjectRow) AppendTo(buffer []byte) []byte {
 	if o.EmptyVersion != 0 {
 		buffer = binary.BigEndian.AppendUint64(append(buffer, tagEmptyVersion, 8), o.EmptyVersion)
 	}
-	return o.appendVersionField(buffer)
+	return o.appendHistoryField(o.appendVersionField(buffer))
 }
 
 func readObjectKind(d *decoder) (kind ObjectKind, version uint64) {

@@ -19,6 +19,8 @@ const (
 	tagEmptyVersion = 4
 	// tagVersion has the versionFields.
 	tagVersion = 5
+	// tagHistory has the historyFields.
+	tagHistory = 6
 )
 
 // appendOptionalField omits an empty value.
@@ -45,6 +47,7 @@ func (d *decoder) readOptionalFields(object *ObjectRow, chunk *ChunkRow) {
 		case tag == tagEmptyVersion && object != nil && len(value) == 8:
 			object.EmptyVersion = binary.BigEndian.Uint64(value)
 		case tag == tagVersion && object != nil && object.decodeVersionField(value):
+		case tag == tagHistory && object != nil && object.decodeHistoryField(value):
 		default:
 			d.remaining = nil
 			d.err = fmt.Errorf("%w: row has a field with tag %d and %d bytes", ErrUnknownFormat, tag, len(value))

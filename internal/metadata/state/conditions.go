@@ -16,7 +16,7 @@ func (m *Machine) checkWriteCondition(
 	if condition.GetIfLatestVersion() != 0 && b.Description.Versioning != protocol.Versioning_VERSIONING_ENABLED {
 		return newRefusal(protocol.Code_VERSION_CHANGED, "versioning of bucket %q is not enabled", name.Bucket)
 	}
-	return checkLatestVersion(versions, condition.GetIfLatestVersion())
+	return m.checkLatestVersion(versions, condition.GetIfLatestVersion())
 }
 
 // checkCondition evaluates all of condition except IfLatestVersion against object, which may be absent.
@@ -33,11 +33,13 @@ func (m *Machine) checkCondition(
 	return m.checkTags(name, object, condition.GetIfTagsHash())
 }
 
-func checkLatestVersion(versions *schema.KeyVersions, expected uint64) *protocol.Outcome {
+func (m *Machine) checkLatestVersion(versions *schema.KeyVersions, expected uint64) *protocol.Outcome {
 	if expected == 0 {
 		return nil
 	}
-	if latest := versions.FindVersion(""); latest.GetVersion() != expected {
+	latest := versions.FindVersion("")
+	isRevision := m.state.ClusterVersion >= protocol.ClusterVersion2 && latest.GetRevision() == expected
+	if latest.GetVersion() != expected && !isRevision {
 		return newRefusal(protocol.Code_VERSION_CHANGED, "newest version of key %q is %016x, expected %016x",
 			versions.Key, latest.GetVersion(), expected)
 	}

@@ -16,12 +16,12 @@ func (m *Machine) addLatestVersion(b *bucket, versions *schema.KeyVersions, obje
 	}
 	object.Versioning = b.Description.Versioning
 	if object.Kind != schema.ObjectSingleChunk {
-		m.state.LastVersionCounter++
-		object.AssignedID = schema.VersionID{TransactionID: m.state.Watermark, Counter: m.state.LastVersionCounter}
+		object.AssignedID = m.allocateVersionID()
 	}
 	older, replaced := versions.FindVersion(""), schema.ObjectRow{}
 	checkVersionOrder(m.batch, versions.Key, &older, object)
 	m.stampVersion(object, &older)
+	object.IsFirstVersion = older.Kind == schema.ObjectAbsent && m.state.ClusterVersion >= protocol.ClusterVersion2
 	if object.IsNullVersion() {
 		replaced = versions.FindVersion(protocol.NullVersionID)
 	}
@@ -41,6 +41,19 @@ func (m *Machine) addLatestVersion(b *bucket, versions *schema.KeyVersions, obje
 	})
 	m.replaceVersion(b, versions.Key, &replaced, object)
 	m.releaseContent(&replaced)
+}
+
+func (m *Machine) allocateVersionID() schema.VersionID {
+	m.state.LastVersionCounter++
+	return schema.VersionID{TransactionID: m.state.Watermark, Counter: m.state.LastVersionCounter}
+}
+
+// stampChange records in latest that its key has changed without a new version.
+func (m *Machine) stampChange(b *bucket, latest *schema.ObjectRow) {
+	if b.hasVersioning() && m.state.ClusterVersion >= protocol.ClusterVersion2 {
+		latest.ChangeID = m.allocateVersionID()
+		latest.ChangedUnixMillis = max(latest.ChangedUnixMillis, m.unixMillis)
+	}
 }
 
 // updateVersion stores version after update has modified it. It ignores an absent version.
@@ -77,7 +90,7 @@ func (m *Machine) deleteVersion(deletion *protocol.DeleteVersion) *protocol.Outc
 	}
 	refusal := cmp.Or(
 		m.checkCondition(name, &version, deletion.Condition),
-		checkLatestVersion(&versions, deletion.Condition.GetIfLatestVersion()),
+		m.checkLatestVersion(&versions, deletion.Condition.GetIfLatestVersion()),
 		checkOlderVersion(&versions, &version, deletion.IfOlderVersion))
 	if refusal != nil {
 		return refusal
@@ -105,6 +118,7 @@ func (m *Machine) removeVersion(b *bucket, versions *schema.KeyVersions, version
 	m.updateVersion(b, versions.Key, &promoted, func() {
 		promoted.Newer, promoted.NoncurrentUnixMillis = schema.VersionLink{}, 0
 		promoted.PromotedUnixMillis = max(m.unixMillis, version.GetModifiedUnixMillis(), version.PromotedUnixMillis)
+		m.stampChange(b, &promoted)
 	})
 	if version.IsCurrentObject() || promoted.IsCurrentObject() {
 		m.recordCurrentVersion(b, versions.Key, &promoted)

@@ -29,6 +29,9 @@ func (m *Machine) setObjectTags(change *protocol.SetObjectTags) *protocol.Outcom
 	}
 	object.PinVersion()
 	object.SetHeaders(headers)
+	if object.IsLatest() {
+		m.stampChange(b, &object)
+	}
 	m.replaceVersionRows(name, &previous, &object)
 	if object.IsLatest() {
 		m.recordEvent(b, protocol.FeedEventKind_FEED_TAGS, name.Key, &object)

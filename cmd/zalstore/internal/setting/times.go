@@ -39,12 +39,16 @@ func (d boundedDuration) String() string { return d.value.String() }
 func (boundedDuration) Type() string { return "duration" }
 
 // PastTime is a flag value that is a time with its zone, or an age.
-type PastTime time.Time
+type PastTime struct {
+	Time time.Time
+	// IsRelative means that the text was an age.
+	IsRelative bool
+}
 
 func (t *PastTime) Set(text string) error {
 	text = strings.TrimSpace(text)
 	if age, err := time.ParseDuration(text); err == nil && age > 0 {
-		*t = PastTime(time.Now().Add(-age))
+		*t = PastTime{Time: time.Now().Add(-age).Truncate(time.Millisecond), IsRelative: true}
 		return nil
 	}
 	instant, err := time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(text), " ", "T", 1))
@@ -52,15 +56,15 @@ func (t *PastTime) Set(text string) error {
 		return errors.New("expected a time with its zone, such as 2026-05-01T09:30:00Z or 2026-05-01T11:30:00+02:00, " +
 			"or an age such as 45m or 36h")
 	}
-	*t = PastTime(instant)
+	*t = PastTime{Time: instant}
 	return nil
 }
 
 func (t *PastTime) String() string {
-	if time.Time(*t).IsZero() {
+	if t.Time.IsZero() {
 		return ""
 	}
-	return console.FormatPreciseTime(time.Time(*t))
+	return console.FormatPreciseTime(t.Time)
 }
 
 func (*PastTime) Type() string { return "time" }

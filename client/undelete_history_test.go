@@ -1,0 +1,122 @@
+package client_test
+
+import (
+	"encoding/hex"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+)
+
+func (f *fixture) removeListedVersion(key string, index int) {
+	f.t.Helper()
+	options := &client.DeleteOptions{VersionID: f.listVersions(key)[index].VersionID}
+	require.NoError(f.t, f.Delete(f.t.Context(), bucket, key, options))
+}
+
+func TestUndeleteDeletesOnlyKeysThatWereProvablyAbsent(t *testing.T) {
+	for version, createdAction := range map[protocol.ClusterVersion]client.UndeleteAction{1: "skip-unknown", 2: "delete"} {
+		t.Run(string(createdAction), func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{InitialVersion: &version}, func(t *testing.T, store *fixture) {
+				store.putContent("unversioned", []byte("original"))
+				at := markTime()
+				store.putContent("unversioned", []byte("edited"))
+				store.setVersioning(client.VersioningEnabled)
+				require.Equal(t, actionsByKey{"unversioned": "skip-unknown"},
+					store.undeleteKeys("unversioned", client.UndeleteOptions{At: at, DeleteNewer: true}))
+
+				store.putContent("expired", []byte("original"))
+				store.deleteKeys("deleted")
+				options := client.UndeleteOptions{Recursive: true, At: markTime(), DeleteNewer: true}
+				for _, key := range []string{"expired", "deleted", "created"} {
+					store.putContent(key, []byte("edited"))
+				}
+				store.removeListedVersion("expired", 1)
+				require.Equal(t, actionsByKey{"expired": "skip-unknown", "deleted": "delete", "created": createdAction},
+					store.undeleteKeys("", options))
+				store.requireContent("expired", []byte("edited"))
+			})
+		})
+	}
+}
+
+func TestUndeleteYieldsToPromotionsAndChangesOfTags(t *testing.T) {
+	for _, phase := range []string{"until", "preview", "listing"} {
+		t.Run("after "+phase, func(t *testing.T) {
+			runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+				store.setVersioning(client.VersioningEnabled)
+				store.putContent("promoted", []byte("original"))
+				store.putContent("tagged", []byte("original"))
+				options := client.UndeleteOptions{Recursive: true, At: markTime()}
+				for _, key := range []string{"promoted", "promoted", "tagged"} {
+					store.putContent(key, []byte("edited"))
+				}
+				changeKeys := func() {
+					store.removeListedVersion("promoted", 0)
+					require.NoError(t, store.SetTags(t.Context(), bucket, "tagged", map[string]string{"album": "7"}))
+				}
+				caller := store
+				switch phase {
+				case "until":
+					options.Until = markTime()
+					changeKeys()
+				case "preview":
+					preview, err := store.Undelete(t.Context(), bucket, "", &client.UndeleteOptions{Recursive: true, DryRun: true})
+					require.NoError(t, err)
+					options.LastVersionID = preview.LastVersionID
+					changeKeys()
+				default:
+					caller = store.connectWithListingHook(changeKeys)
+				}
+				require.Equal(t, actionsByKey{"promoted": "skip-changed", "tagged": "skip-changed"},
+					caller.undeleteKeys("", options))
+			})
+		})
+	}
+}
+
+func TestUndeleteRestoresContentWithTheSameMD5(t *testing.T) {
+	// The collision that Wang and Yu published in 2005.
+	original, err := hex.DecodeString(
+		"d131dd02c5e6eec4693d9a0698aff95c2fcab58712467eab4004583eb8fb7f8955ad340609f4b30283e488832571415a" +
+			"085125e8f7cdc99fd91dbdf280373c5bd8823e3156348f5bae6dacd436c919c6dd53e2b487da03fd02396306d248cda0" +
+			"e99f33420f577ee8ce54b67080a80d1ec69821bcb6a8839396f9652b6ff72a70")
+	require.NoError(t, err)
+	colliding := slices.Clone(original)
+	for _, index := range []int{19, 45, 59, 83, 109, 123} {
+		colliding[index] ^= 0x80
+	}
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.setVersioning(client.VersioningEnabled)
+		etag := store.putContent("cat", original).ETag
+		options := client.UndeleteOptions{At: markTime()}
+		require.Equal(t, etag, store.putContent("cat", colliding).ETag)
+		require.Equal(t, actionsByKey{"cat": "copy"}, store.undeleteKeys("cat", options))
+		require.Empty(t, store.undeleteKeys("cat", options))
+		store.requireContent("cat", original)
+	})
+}
+
+func TestDeleteAllVersionsKeepsANullMarkerThatFollowsItsListing(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.putContent("cat", []byte("null"))
+		store.setVersioning(client.VersioningEnabled)
+		store.putContent("cat", []byte("numbered"))
+		store.setVersioning(client.VersioningSuspended)
+		require.NoError(t, store.EnableFeed(t.Context(), bucket, nil))
+		eraser := store.connectWithListingHook(func() { store.deleteKeys("cat") })
+		_, err := eraser.DeleteAllVersions(t.Context(), bucket, "cat", nil)
+		require.NoError(t, err)
+		for page, err := range store.WatchPages(t.Context(), bucket, client.FromOldest) {
+			require.NoError(t, err)
+			require.Len(t, page.Events, 2)
+			require.Equal(t, client.EventDelete, page.Events[0].Kind)
+			require.Equal(t, client.EventDeleteVersion, page.Events[1].Kind)
+			break
+		}
+	})
+}

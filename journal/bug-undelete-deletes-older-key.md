@@ -1,0 +1,25 @@
+# `undelete --delete-newer` deleted keys that had existed
+
+Found by independent testing of dc80f07. A key whose version from `--at` had expired got a delete marker, and a
+lifecycle rule then removed its last content.
+
+## Cause
+
+A key without a version from that time was taken for one that was created later. Removing the oldest version leaves no
+trace, so the two could not be told apart.
+
+## Fix
+
+From cluster version 2, a version records whether its key had no version before it. `--delete-newer` needs a proof: such
+a first version after `--at`, or a marker that was current then. Other keys are reported as `skip-unknown`. Recording
+removals instead was rejected, because those from before the raise would be missing.
+
+A key whose whole history was removed, and that was then written again, counts as created.
+
+## Test
+
+`client.TestUndeleteDeletesOnlyKeysThatWereProvablyAbsent`.
+
+## Cost
+
+3 bytes per key in a versioned bucket. `--delete-newer` skips the keys that were created before the raise.

@@ -1,0 +1,66 @@
+package test
+
+import (
+	"bufio"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/test/testcluster"
+)
+
+func TestRecursiveUndeleteNeedsATimeThatARepetitionKeeps(t *testing.T) {
+	cluster := startCluster(t, smallCluster)
+	cluster.MustRun("bucket", "versioning", "enable", "photos")
+	mustPutText(t, cluster, "cat", "photo")
+	cluster.MustRun("undelete", "-r", "photos", "--at", "45m", "--dry-run")
+	result := cluster.Run("undelete", "-r", "photos", "--at", "45m", "--until", "30m", "--yes")
+	requireFailure(t, result, exitUsage, "an age")
+	times := regexp.MustCompile(`with --at (\S+Z) --until (\S+Z)`).FindStringSubmatch(result.Stderr)
+	require.NotEmpty(t, times, result.Stderr)
+	cluster.MustRun("undelete", "-r", "photos", "--at", times[1], "--until", times[2], "--yes")
+}
+
+func TestWatchRepeatsTheLinesThatAKilledPipelineHasNotProcessed(t *testing.T) {
+	cluster := startCluster(t, smallCluster)
+	cluster.MustRun("bucket", "feed", "enable", "photos")
+	arguments := []string{
+		"watch", "photos", "--once", "--cursor-file", filepath.Join(t.TempDir(), "cursor"), "--cluster", cluster.ManifestPath,
+	}
+	cluster.MustRun(arguments...)
+	for index := range 5 {
+		mustPutText(t, cluster, fmt.Sprint("photo", index), "photo")
+	}
+
+	// The consumer ends while it processes the second line.
+	command := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), arguments...)
+	pipe, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	lines := bufio.NewScanner(pipe)
+	require.True(t, lines.Scan())
+	require.True(t, lines.Scan())
+	require.NoError(t, pipe.Close())
+	_ = command.Wait() // It exits with an error or by SIGPIPE.
+
+	output := cluster.MustRun(arguments...)
+	for index := 1; index < 5; index++ {
+		require.Contains(t, output, fmt.Sprint("photo", index))
+	}
+	require.Empty(t, cluster.MustRun(arguments...))
+}
+
+func TestWatchSavesItsStartCursor(t *testing.T) {
+	cluster := startCluster(t, smallCluster)
+	cluster.MustRun("bucket", "feed", "enable", "photos")
+	feed, err := cluster.NewClient().GetFeed(t.Context(), "photos")
+	require.NoError(t, err)
+	arguments := []string{"watch", "photos", "--once", "--cursor-file", filepath.Join(t.TempDir(), "cursor")}
+	require.Empty(t, cluster.MustRun(append(arguments, "--from", string(feed.End))...))
+	mustPutText(t, cluster, "cat", "photo")
+	require.Contains(t, cluster.MustRun(arguments...), "cat")
+}
