@@ -19,6 +19,9 @@ import (
 // protocol.UnavailableTimeout.
 const minSilenceTimeout = time.Second
 
+// minRepeatedLookupTimeout is the time, above that of an election, that the lookup after such a read gets.
+const minRepeatedLookupTimeout = 1750 * time.Millisecond
+
 // errVersionReclaimed makes Get start over, or ends a download that has already returned bytes.
 var errVersionReclaimed = newErrorf(ErrUnreadable, "the version was replaced or deleted and is no longer readable")
 
@@ -117,8 +120,13 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 		if err := backoff.Wait(ctx); err != nil {
 			return nil, err
 		}
-		current, err := s.findChunks(ctx, selection.chunkOffset, 1)
-		if err != nil {
+		lookupContext, cancel := context.WithTimeout(ctx,
+			max(protocol.RefusalDeadline-time.Since(startTime), minRepeatedLookupTimeout))
+		current, err := s.findChunks(lookupContext, selection.chunkOffset, 1)
+		cancel()
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			return nil, newErrorf(ErrUnavailable, "no coordinator answered after a read of key %q failed: %v", s.key, readError)
+		} else if err != nil {
 			return nil, err
 		}
 		needsOtherReplicas := errors.Is(readError, chunkio.ErrAllReplicasDamaged) ||

@@ -35,6 +35,8 @@ const (
 	// Large transfers use several connections, because one connection encrypts on one core.
 	firstLargeTransferSlot
 	slotCount = firstLargeTransferSlot + 4
+	// MaxConnectionsPerPeer is the number of connections that calls of every class to one node can open.
+	MaxConnectionsPerPeer = slotCount
 
 	maxSmallTransferBytes = 64 << 10
 	// redialDelay is how long calls fail immediately after a failed dial.

@@ -121,12 +121,15 @@ type frameReader struct {
 	// rawInput bypasses TLS. It is nil if the connection has none.
 	rawInput io.Reader
 	// writer is the other direction of the connection.
-	writer *frameWriter
+	writer    *frameWriter
+	readCount *atomic.Uint64
 }
 
 // newFrameReader returns a reader that increments readCount after each read of connection.
 func newFrameReader(connection io.Reader, writer *frameWriter, readCount *atomic.Uint64) frameReader {
-	reader := frameReader{input: bufio.NewReader(countingReader{connection.Read, readCount}), writer: writer}
+	reader := frameReader{
+		input: bufio.NewReader(countingReader{connection.Read, readCount}), writer: writer, readCount: readCount,
+	}
 	if stream, hasTLS := connection.(rawStream); hasTLS {
 		reader.rawInput = countingReader{stream.readRaw, readCount}
 	}
@@ -193,6 +196,7 @@ func (r frameReader) decodeFrame() (frameHeader, []byte, error) {
 
 func (r frameReader) readBytes(size int) ([]byte, error) {
 	if size > r.input.Size() {
+		defer r.watchProgress()()
 		data := make([]byte, size)
 		_, err := io.ReadFull(r.input, data)
 		return data, err
@@ -208,6 +212,9 @@ func (r frameReader) readBytes(size int) ([]byte, error) {
 func (r frameReader) readPayload(header frameHeader) (*buffer.Buffer, error) {
 	if header.payloadBytes == 0 {
 		return nil, nil
+	}
+	if header.kind == kindRequest {
+		defer r.watchProgress()()
 	}
 	getBuffer := buffer.Get // A caller may decrypt a reply in place.
 	if header.payloadMode != payloadInsideTLS && header.kind == kindRequest {

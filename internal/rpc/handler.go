@@ -16,6 +16,8 @@ type serverCall struct {
 	replyMode payloadMode
 	// hasSharedSecret marks a call of RoleShared that a handler has received.
 	hasSharedSecret bool
+	// reservedBytes is the call's part of the replyWindow.
+	reservedBytes int
 }
 
 func (c serverCall) getRequestBytes() int64 {
@@ -25,6 +27,9 @@ func (c serverCall) getRequestBytes() int64 {
 func (c serverCall) finish(response Message, payload *buffer.Buffer, err error) {
 	c.server.activeCallCount.Add(-1)
 	c.server.activeRequestBytes.Add(-c.getRequestBytes())
+	if c.reservedBytes > 0 {
+		defer c.writer.releaseReplySpace(c.reservedBytes)
+	}
 	if c.header.callID == 0 {
 		return
 	}

@@ -35,7 +35,7 @@ func (w *frameWriter) retainUntilReceipt(payload *buffer.Buffer) {
 
 func (w *frameWriter) applyReceipt(receivedCount uint64) error {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	defer w.unlockAndAdmitReplies()
 	if w.isClosed {
 		return net.ErrClosed
 	}

@@ -66,8 +66,9 @@ type frameWriter struct {
 	load   *callCounter
 	// writtenSliceCount rises while the peer accepts a large payload.
 	writtenSliceCount atomic.Uint64
-	// deadline belongs to run.
-	deadline time.Time
+	// deadline and sliceBytes, the bytes written since writtenSliceCount rose, belong to run.
+	deadline   time.Time
+	sliceBytes int
 
 	mutex       sync.Mutex
 	pending     frameBatch
@@ -76,6 +77,7 @@ type frameWriter struct {
 	// expected is what the peer was last told to require of itself.
 	expected expectation
 	receipts receipts
+	window   replyWindow
 }
 
 func newFrameWriter(load *callCounter) *frameWriter {
@@ -143,7 +145,7 @@ func (w *frameWriter) enqueueLocked(header frameHeader, message Message, payload
 // close drops the queued frames and makes run return.
 func (w *frameWriter) close() {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	defer w.unlockAndAdmitReplies()
 	w.isClosed = true
 	w.pending.reset()
 	w.receipts.unconfirmed = nil
@@ -159,7 +161,7 @@ func (w *frameWriter) run(connection net.Conn) error {
 		w.queuedBytes -= writtenBytes
 		batch, w.pending = w.pending, batch
 		isClosed := w.isClosed
-		w.mutex.Unlock()
+		w.unlockAndAdmitReplies()
 		if isClosed {
 			return net.ErrClosed
 		}
@@ -223,7 +225,8 @@ func (w *frameWriter) writeBytes(connection net.Conn, write func([]byte) (int, e
 		if _, err := write(slice); err != nil {
 			return err
 		}
-		if len(slice) == writeSliceBytes {
+		if w.sliceBytes += len(slice); w.sliceBytes >= writeSliceBytes {
+			w.sliceBytes -= writeSliceBytes
 			w.writtenSliceCount.Add(1)
 			if err := w.extendDeadline(connection); err != nil {
 				return err

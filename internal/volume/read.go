@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -35,16 +36,27 @@ func (v *volume) queueReadJob(job func()) error {
 }
 
 func (v *volume) handleRead(
-	_ context.Context, request *protocol.ReadRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.ReadResponse],
+	ctx context.Context, request *protocol.ReadRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.ReadResponse],
 ) {
 	payload.Release()
-	_, err := v.admitRequest(request, accessRead)
-	if err == nil {
-		arrivalTime := time.Now()
-		err = v.queueReadJob(func() { v.serveRead(request, arrivalTime, reply) })
-	}
-	if err != nil {
+	if _, err := v.admitRequest(request, accessRead); err != nil {
 		reply.Fail(err)
+		return
+	}
+	const maxBlockCount = protocol.MaxChunkBytes / protocol.BlockBytes
+	replyBytes := int(min(cmp.Or(request.BlockCount, maxBlockCount), maxBlockCount)) * protocol.BlockBytes
+	queueRead := func(reply rpc.Reply[*protocol.ReadResponse]) {
+		arrivalTime := time.Now()
+		err := ctx.Err()
+		if err == nil {
+			err = v.queueReadJob(func() { v.serveRead(request, arrivalTime, reply) })
+		}
+		if err != nil {
+			reply.Fail(err)
+		}
+	}
+	if !reply.ReserveSpace(replyBytes, queueRead) {
+		reply.Fail(protocol.Errorf(protocol.Code_OVERLOADED, "too many reads wait for this connection"))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,6 +24,11 @@ const (
 	expectedBytesPerSecond = 100 << 20
 	// Damage beyond this rate is reported by a later read or by the scrubber.
 	maxReportsPerSecond = 100
+	// A read that succeeds after queuedReadTime shows that replies are queued behind a slow link. Other reads then outlast
+	// their timeout, until none has succeeded for maxQueueStallTime or they have taken maxQueuedReadTime.
+	queuedReadTime    = time.Second
+	maxQueueStallTime = 30 * time.Second
+	maxQueuedReadTime = 30 * time.Minute
 )
 
 // ErrAllReplicasDamaged is wrapped by the error of a read that cannot succeed with the same replica names.
@@ -40,6 +46,8 @@ type Reader struct {
 	hedger        retry.Hedger
 	logger        *slog.Logger
 	reportLimiter *rate.Limiter
+	// queueProgressTime is the end of the last read that succeeded after queuedReadTime, or nil.
+	queueProgressTime atomic.Pointer[time.Time]
 }
 
 // NewReader returns a reader that logs damaged replicas to logger.
@@ -109,9 +117,14 @@ func (r *Reader) readReplicas(
 			}
 			return err
 		},
-		IsPermanent: isDamage,
+		IsPermanent:    isDamage,
+		ExtendsTimeout: r.isQueueAdvancing,
 	}
+	startTime := time.Now()
 	reply, err := call.Run(ctx, &r.hedger)
+	if err == nil && time.Since(startTime) >= queuedReadTime {
+		r.queueProgressTime.Store(new(time.Now()))
+	}
 	if hasMismatch {
 		reply.Payload.Release()
 		return nil, errMismatchWithoutMAC
@@ -119,6 +132,11 @@ func (r *Reader) readReplicas(
 		return nil, fmt.Errorf("%w: %w", ErrAllReplicasDamaged, err)
 	}
 	return reply.Payload, err
+}
+
+func (r *Reader) isQueueAdvancing(elapsed time.Duration) bool {
+	progressTime := r.queueProgressTime.Load()
+	return progressTime != nil && time.Since(*progressTime) < maxQueueStallTime && elapsed < maxQueuedReadTime
 }
 
 // selectReplica returns the index of the replica that a read from offset tries first. The same blocks prefer the same

@@ -70,6 +70,8 @@ type HedgedCall[Response any] struct {
 	Timeout      time.Duration
 	// SpentTime is the part of Timeout that earlier calls of the same request have used.
 	SpentTime time.Duration
+	// ExtendsTimeout, if not nil, reports whether the call goes on although elapsed exceeds Timeout.
+	ExtendsTimeout func(elapsed time.Duration) bool
 	// SilenceTimeout, if not 0, replaces Timeout while no target answers probes, which tells an outage from a slow
 	// transfer.
 	SilenceTimeout time.Duration
@@ -99,6 +101,10 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 			if err == nil {
 				attempts.updateHealths(reply.TargetIndex, latency < delay, time.Since(startTime) >= delay)
 				hedger.recordSuccess(latency)
+				if latency >= delay {
+					// The target is not silent, although its probes may wait in the queue that this reply has passed.
+					c.Targets[reply.TargetIndex].lastProbeSuccess.Store(new(time.Now()))
+				}
 				return reply, nil
 			}
 			reply.Payload.Release()
@@ -130,7 +136,7 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 }
 
 func (c *HedgedCall[Response]) checkTimeouts(attempts attemptSet, elapsed time.Duration) error {
-	if c.SpentTime+elapsed >= c.Timeout {
+	if c.SpentTime+elapsed >= c.Timeout && (c.ExtendsTimeout == nil || !c.ExtendsTimeout(elapsed)) {
 		return fmt.Errorf("no reply within %v", c.Timeout)
 	}
 	// areSilent starts the probes, which then have half of SilenceTimeout to succeed.
