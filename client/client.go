@@ -27,11 +27,12 @@ type Client struct {
 	reader    *chunkio.Reader
 	cache     *chunkcache.Cache
 	// The budgets are separate, so that a copy cannot deadlock and neither direction can starve the other.
-	uploadBudget   *memory.Budget
-	downloadBudget *memory.Budget
-	allocator      *splitter.Allocator
-	spool          *spool.Spool
-	admission      *admission.Controller
+	uploadBudget    *memory.Budget
+	downloadBudget  *memory.Budget
+	chunkListBudget *memory.Budget
+	allocator       *splitter.Allocator
+	spool           *spool.Spool
+	admission       *admission.Controller
 
 	observer          callObserver
 	objectWriteCounts objectWriteCounts
@@ -57,16 +58,17 @@ func New(config Config) (*Client, error) {
 	router := routing.New(rpcClient, config.Coordinators)
 	keys := keyring.New(router, protocol.MethodGetDataKey)
 	client := &Client{
-		keys:           keys,
-		rpcClient:      rpcClient,
-		router:         router,
-		writer:         chunkio.NewWriter(rpcClient, router, keys),
-		reader:         chunkio.NewReader(rpcClient, router, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))),
-		cache:          chunkcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
-		uploadBudget:   memory.NewBudget(bufferBytes),
-		downloadBudget: memory.NewBudget(bufferBytes),
-		observer:       callObserver{onCall: config.OnCall},
-		maxLookupBytes: rpc.MaxMessageBytes,
+		keys:            keys,
+		rpcClient:       rpcClient,
+		router:          router,
+		writer:          chunkio.NewWriter(rpcClient, router, keys),
+		reader:          chunkio.NewReader(rpcClient, router, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))),
+		cache:           chunkcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
+		uploadBudget:    memory.NewBudget(bufferBytes),
+		downloadBudget:  memory.NewBudget(bufferBytes),
+		chunkListBudget: memory.NewBudget(bufferBytes / chunkListDivisor),
+		observer:        callObserver{onCall: config.OnCall},
+		maxLookupBytes:  rpc.MaxMessageBytes,
 	}
 	client.spool = spool.New(config.SpoolDirectory, cmp.Or(config.SpoolBytes, DefaultSpoolBytes))
 	client.allocator = splitter.NewAllocator(client.uploadBudget, client.spool)

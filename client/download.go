@@ -42,9 +42,9 @@ func (s segment) release() {
 
 // position is an offset in an object.
 type position struct {
-	// chunks[0] starts at the object offset chunkOffset and contains nextOffset. chunks ends before the requested
-	// range if that has more chunks than one lookup returns.
-	chunks                  []*protocol.Chunk
+	// The first of chunks starts at the object offset chunkOffset and contains nextOffset. chunks ends before the
+	// requested range if that has more chunks than one lookup returns or memory allows.
+	chunks                  chunkList
 	chunkOffset, nextOffset int64
 }
 
@@ -62,6 +62,8 @@ type download struct {
 	// position is that of the first byte not yet requested.
 	position
 	endOffset int64
+	// chunkListReservation covers chunks.
+	chunkListReservation memory.Reservation
 
 	// readAhead holds the requested segments in order. cancel is nil until the first of them.
 	readAhead        []chan segmentResult
@@ -80,6 +82,7 @@ type download struct {
 func newDownload(
 	ctx context.Context, client *Client, request *protocol.LookupRequest, response *protocol.LookupResponse,
 ) download {
+	chunks, reservation := newChunkList(response.Chunks, client.chunkListBudget)
 	return download{
 		ctx: ctx,
 		source: versionSource{
@@ -88,9 +91,9 @@ func newDownload(
 		},
 		budget: client.downloadBudget,
 		position: position{
-			chunks: response.Chunks, chunkOffset: int64(response.FirstChunkOffset), nextOffset: int64(response.RangeOffset),
+			chunks: chunks, chunkOffset: int64(response.FirstChunkOffset), nextOffset: int64(response.RangeOffset),
 		},
-		endOffset: int64(response.RangeOffset + response.RangeLength),
+		endOffset: int64(response.RangeOffset + response.RangeLength), chunkListReservation: reservation,
 	}
 }
 
@@ -123,11 +126,13 @@ func (d *download) readNext() (segment, error) {
 
 // readInline may wait for memory, which cannot deadlock because the download holds none.
 func (d *download) readInline() (segment, error) {
-	if len(d.chunks) == 0 {
-		var err error
-		if d.chunks, err = d.source.findChunks(d.ctx, d.chunkOffset, d.endOffset-d.chunkOffset); err != nil {
+	if d.chunks.isEmpty() {
+		chunks, err := d.source.findChunks(d.ctx, d.chunkOffset, d.endOffset-d.chunkOffset)
+		if err != nil {
 			return segment{}, err
 		}
+		d.chunkListReservation.Release()
+		d.chunks, d.chunkListReservation = newChunkList(chunks, d.source.client.chunkListBudget)
 	}
 	next := d.planRange(d.getSegmentBytes())
 	reservation, ok := d.budget.TryReserve(next.countBlockBytes(), segmentUtilization)
@@ -150,7 +155,7 @@ func (d *download) readInline() (segment, error) {
 }
 
 func (d *download) startReadAhead() {
-	for len(d.readAhead) < d.readAheadDepth && d.nextOffset < d.endOffset && len(d.chunks) > 0 {
+	for len(d.readAhead) < d.readAheadDepth && d.nextOffset < d.endOffset && !d.chunks.isEmpty() {
 		next := d.planRange(d.getSegmentBytes())
 		reservation, ok := d.budget.TryReserve(next.countBlockBytes(), readAheadUtilization)
 		if !ok {
@@ -182,7 +187,7 @@ func (d *download) getSegmentBytes() int {
 
 // planRange returns the bytes from d.nextOffset up to the next multiple of segmentBytes in their chunk.
 func (d *download) planRange(segmentBytes int) chunkRange {
-	chunk, start := d.chunks[0], int(d.nextOffset-d.chunkOffset)
+	chunk, start := d.chunks.getFirst(), int(d.nextOffset-d.chunkOffset)
 	end := min(int64(start-start%segmentBytes+segmentBytes), int64(chunk.Size), d.endOffset-d.chunkOffset)
 	return chunkRange{chunk: chunk, chunkOffset: d.chunkOffset, start: start, end: int(end)}
 }
@@ -190,7 +195,8 @@ func (d *download) planRange(segmentBytes int) chunkRange {
 func (d *download) markRequested(requested chunkRange) (end position) {
 	d.nextOffset = requested.chunkOffset + int64(requested.end)
 	if end = d.position; requested.end == int(requested.chunk.Size) {
-		d.chunks, d.chunkOffset = d.chunks[1:], d.nextOffset
+		d.chunks.removeFirst()
+		d.chunkOffset = d.nextOffset
 	}
 	return end
 }

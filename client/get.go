@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/zalvora/zalstore/client/internal/memory"
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/requesttrace"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -80,6 +81,9 @@ func newLookupRequest(bucket, key string, options GetOptions) (*protocol.LookupR
 // the chunks that do not fit in one message.
 func (c *Client) lookUpObject(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	request.MaxResponseBytes, request.SupportedVersion = c.maxLookupBytes, protocol.SupportedClusterVersion
+	if !c.chunkListBudget.HasRoom(0, wholeLookupUtilization) {
+		request.MaxResponseBytes = min(request.MaxResponseBytes, memory.ExemptBytes)
+	}
 	response, err := c.router.LookUp(ctx, request)
 	if request.IsPublicOnly {
 		err = c.confirmPublicLookup(ctx, response, err)

@@ -90,6 +90,7 @@ func (o *Object) stop(err error) {
 	if o.download.close(); o.download.isServedLater {
 		o.download.source.client.admission.StartActivity(o.download.ctx, admission.Read).End(true)
 	}
+	o.download.chunkListReservation.Release()
 	o.lookup.ReturnToVTPool()
 	o.lookup, o.download, o.current, o.err = nil, download{}, segment{}, err
 }
