@@ -17,6 +17,8 @@ import (
 const (
 	userMetadataPrefix   = "X-Amz-Meta-"
 	maxUserMetadataBytes = 2 << 10
+	// latin1NamesHeader is stored with an object, and lists the headers that arrived in ISO 8859-1.
+	latin1NamesHeader = "x-zalstore-latin1"
 	// defaultContentType also keeps a browser from guessing a type such as text/html from the content.
 	defaultContentType = "binary/octet-stream"
 )
@@ -52,7 +54,7 @@ func parseObjectHeaders(header http.Header) (map[string]string, error) {
 	userMetadataBytes := 0
 	for name := range header {
 		if suffix, ok := strings.CutPrefix(name, userMetadataPrefix); ok {
-			value := decodeHeaderValue(joinHeader(header, name))
+			value := joinHeader(header, name)
 			stored[strings.ToLower(name)] = value
 			userMetadataBytes += len(suffix) + len(value)
 		}
@@ -62,7 +64,7 @@ func parseObjectHeaders(header http.Header) (map[string]string, error) {
 			userMetadataBytes, maxUserMetadataBytes)
 	}
 	for _, contentHeader := range contentHeaders {
-		value := decodeHeaderValue(joinHeader(header, contentHeader.name))
+		value := joinHeader(header, contentHeader.name)
 		if contentHeader.name == "Content-Encoding" {
 			value = removeChunkedEncoding(value)
 		}
@@ -70,15 +72,34 @@ func parseObjectHeaders(header http.Header) (map[string]string, error) {
 			stored[contentHeader.storedName] = value
 		}
 	}
+	decodeLatin1Headers(stored)
 	return stored, validateObjectHeaders(stored)
 }
 
-// decodeHeaderValue converts a value that is not UTF-8 from ISO 8859-1, in which fetch() and Python send headers.
-func decodeHeaderValue(value string) string {
-	if !utf8.ValidString(value) {
-		value, _ = charmap.ISO8859_1.NewDecoder().String(value) // Every byte is a character.
+// decodeLatin1Headers converts the values that are not UTF-8 from ISO 8859-1, in which fetch() and Python send headers,
+// and records their names.
+func decodeLatin1Headers(stored map[string]string) {
+	var names []string
+	for name, value := range stored {
+		if !utf8.ValidString(value) {
+			stored[name], _ = charmap.ISO8859_1.NewDecoder().String(value) // Every byte is a character.
+			names = append(names, name)
+		}
 	}
-	return value
+	if slices.Sort(names); names != nil {
+		stored[latin1NamesHeader] = strings.Join(names, " ")
+	}
+}
+
+// encodeStoredHeader returns a stored value in the encoding in which it arrived.
+func encodeStoredHeader(stored map[string]string, name string) string {
+	if slices.Contains(strings.Fields(stored[latin1NamesHeader]), name) {
+		// It fails if a Go client has changed the value since.
+		if encoded, err := charmap.ISO8859_1.NewEncoder().String(stored[name]); err == nil {
+			return encoded
+		}
+	}
+	return stored[name]
 }
 
 func validateObjectHeaders(stored map[string]string) error {
@@ -122,16 +143,16 @@ func (r *request) setObjectHeaders(stored map[string]string) {
 	if _, ok := r.writer.Header()["Content-Type"]; !ok {
 		r.setHeader("Content-Type", defaultContentType)
 	}
-	for name, value := range stored {
+	for name := range stored {
 		// boto3 reports metadata names in the letter case of the response, so they stay in lower case.
 		if hasPrefixFold(name, userMetadataPrefix) {
-			r.setHeader(name, value)
+			r.setHeader(name, encodeStoredHeader(stored, name))
 		}
 	}
 }
 
 func (r *request) setContentHeader(header contentHeader, stored map[string]string) {
-	if value := cmp.Or(r.query.Get(header.parameter), stored[header.storedName]); value != "" {
+	if value := cmp.Or(r.query.Get(header.parameter), encodeStoredHeader(stored, header.storedName)); value != "" {
 		r.setHeader(header.name, value)
 	}
 }

@@ -76,13 +76,16 @@ func (s *s3Suite) TestErrorNamesARemovedSignedHeader() {
 	s.Contains(actual.body, "x-amz-meta-a is signed, but missing")
 }
 
-func (s *s3Suite) TestLatin1HeaderIsStoredAsUTF8() {
+func (s *s3Suite) TestLatin1HeaderIsStoredAsUTF8AndReturnedUnchanged() {
 	for _, name := range []string{"caf\xe9.jpg", "café.jpg"} {
 		header := headers{"Content-Disposition": "inline; filename=" + name, "X-Amz-Meta-Name": name}
 		s.requireStatus(200, s.sendSigned(http.MethodPut, "key", "content", header))
 		head := s.sendSigned(http.MethodHead, "key", "", nil)
-		s.Equal("inline; filename=café.jpg", head.header.Get("Content-Disposition"))
-		s.Equal("café.jpg", head.header.Get("X-Amz-Meta-Name"))
+		s.Equal("inline; filename="+name, head.header.Get("Content-Disposition"))
+		s.Equal(name, head.header.Get("X-Amz-Meta-Name"))
+		stored, err := s.store.Head(s.ctx, s.bucket, "key")
+		s.NoError(err)
+		s.Equal("café.jpg", stored.Headers["x-amz-meta-name"])
 	}
 }
 
