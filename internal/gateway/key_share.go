@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/gateway/http1"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -31,6 +33,8 @@ type keyShare struct {
 	requestCount atomic.Int64
 
 	listings, documentBytes, bulkDeletes *semaphore.Weighted
+	// failedBulkDeleteCount counts the deletes under bulkDeletes that the cluster could not serve.
+	failedBulkDeleteCount atomic.Int64
 	// xmlTurns leaves the key one core for encoding and decoding XML while other keys are active.
 	xmlTurns admission.Turns
 	// largeDocuments is shared by all keys.
@@ -45,6 +49,25 @@ func newKeyShare(largeDocuments *largeDocumentStorage) *keyShare {
 		xmlTurns:       admission.NewTurns(1),
 		largeDocuments: largeDocuments,
 	}
+}
+
+// runBulkDelete calls deleteKey within the key's share. If the cluster fails another delete during the wait, it fails
+// instead, so that the queued deletes do not each wait for their own timeout in turn.
+func (s *keyShare) runBulkDelete(ctx context.Context, deleteKey func() error) error {
+	failedCount := s.failedBulkDeleteCount.Load()
+	if err := s.bulkDeletes.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.bulkDeletes.Release(1)
+	if s.failedBulkDeleteCount.Load() != failedCount {
+		return fmt.Errorf("%w: an earlier delete of the same access key has failed", client.ErrUnavailable)
+	}
+	startTime := time.Now()
+	err := deleteKey()
+	if err != nil && time.Since(startTime) >= protocol.PendingCallTimeout && translateError(err).Code.IsServerError() {
+		s.failedBulkDeleteCount.Add(1)
+	}
+	return err
 }
 
 // limitListings returns serve under the concurrency limit of the request's access key.

@@ -92,13 +92,11 @@ func (h *handler) deleteObjects(r *request) error {
 	}
 	contexts := r.newDeleteContexts(document.Entries, bucket.Versioning)
 	results := make([]client.DeleteResult, len(document.Entries))
-	entryErrors, err := runDeletes(r.ctx, len(results), func(index int) (err error) {
-		if err := r.accessKey.share.bulkDeletes.Acquire(r.ctx, 1); err != nil {
+	entryErrors, err := runDeletes(r.ctx, len(results), func(index int) error {
+		return r.accessKey.share.runBulkDelete(r.ctx, func() (err error) {
+			results[index], err = h.deleteEntry(contexts[index], r, document.Entries[index])
 			return err
-		}
-		defer r.accessKey.share.bulkDeletes.Release(1)
-		results[index], err = h.deleteEntry(contexts[index], r, document.Entries[index])
-		return err
+		})
 	})
 	if err != nil {
 		return err
