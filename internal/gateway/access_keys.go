@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -80,6 +81,20 @@ func (c *accessKeyCache) getKey(ctx context.Context, id string) (*accessKey, err
 		return nil, refresh.err
 	}
 	return nil, s3error.InvalidAccessKeyID.Errorf("the access key %q does not exist", id)
+}
+
+// confirmKey returns nil if a new request would still be authorized by key.
+func (c *accessKeyCache) confirmKey(ctx context.Context, key *accessKey) error {
+	_, err := c.getKey(ctx, key.ID)
+	return cmp.Or(c.rejectRevokedKey(key), err)
+}
+
+// rejectRevokedKey does not block, and accepts key while the cache cannot be refreshed.
+func (c *accessKeyCache) rejectRevokedKey(key *accessKey) error {
+	if current := c.latest.Load().keys[key.ID]; current == nil || current.Secret != key.Secret {
+		return s3error.InvalidAccessKeyID.Errorf("the access key %q was revoked during the request", key.ID)
+	}
+	return nil
 }
 
 // runRefresher refreshes the cache until ctx ends. After each attempt, it reports whether the cache is current.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -8,10 +9,12 @@ import (
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 )
 
-// bodyReader reads and counts the bytes of a request body. Every error except io.EOF is an *s3error.Error.
+// bodyReader reads and counts the bytes of a request body. A failure of source is an *s3error.Error.
 type bodyReader struct {
 	source    io.Reader
 	readBytes int64
+	// checkRead, if not nil, follows each successful read, and can refuse the body. isAtEnd is set for the last one.
+	checkRead func(isAtEnd bool) error
 	// err is sticky.
 	err error
 }
@@ -24,7 +27,9 @@ func (b *bodyReader) Read(output []byte) (int, error) {
 	b.readBytes += int64(byteCount)
 	switch {
 	case err == nil || errors.Is(err, io.EOF):
-		b.err = err
+		if b.err = err; b.checkRead != nil {
+			b.err = cmp.Or(b.checkRead(err != nil), err)
+		}
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		b.err = s3error.RequestTimeout.Errorf("the request body exceeded the idle timeout after %d bytes", b.readBytes)
 	default:

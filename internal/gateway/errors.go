@@ -50,6 +50,7 @@ var clientErrorCodes = []struct {
 // translateError returns what the S3 client is told about err. The details of a server error name the addresses of
 // nodes, so they go only to the log.
 func translateError(err error) *s3error.Error {
+	err = unwrapGuardError(err)
 	if s3Err, ok := errors.AsType[*s3error.Error](err); ok {
 		return s3Err
 	}
@@ -63,6 +64,14 @@ func translateError(err error) *s3error.Error {
 		return &s3error.Error{Code: mapping.code, Message: err.Error()}
 	}
 	return &s3error.Error{Code: s3error.InternalError, Message: "internal error: see the gateway's log"}
+}
+
+// unwrapGuardError returns the refusal that ended a write, unless an earlier attempt of it may have taken effect.
+func unwrapGuardError(err error) error {
+	if refusal, ok := errors.AsType[disconnect.GuardError](err); ok && !errors.Is(err, client.ErrOutcomeUnknown) {
+		return refusal.Cause
+	}
+	return err
 }
 
 type errorDocument struct {
@@ -89,7 +98,7 @@ func (h *handler) sendSlowDown(r *request, cause error) {
 
 // reportError records and sends the failure of a request.
 func (h *handler) reportError(r *request, err error) {
-	if r.body.hasFailed() && !errors.Is(err, client.ErrOutcomeUnknown) {
+	if err = unwrapGuardError(err); r.body.hasFailed() && !errors.Is(err, client.ErrOutcomeUnknown) {
 		// The decoders of the body may have replaced its error with one of their own.
 		err = r.body.err
 	}

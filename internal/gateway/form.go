@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -36,6 +37,8 @@ type form struct {
 	file   *multipart.Part
 	parts  *multipart.Reader
 	source *formSource
+	// checkDelivery runs at the end of the form.
+	checkDelivery func() error
 }
 
 // formSource limits the bytes that mime/multipart reads outside the content of the file.
@@ -142,7 +145,7 @@ func (f *form) skipTrailingFields() error {
 	for range maxFormFieldCount {
 		part, err := f.openNextPart()
 		if errors.Is(err, io.EOF) {
-			return io.EOF
+			return cmp.Or(f.checkDelivery(), io.EOF)
 		} else if err != nil {
 			return f.translateError(err)
 		}

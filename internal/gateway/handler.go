@@ -22,6 +22,7 @@ type handler struct {
 	client          *client.Client
 	region          string
 	hostSuffix      string
+	idleTimeout     time.Duration
 	accessKeys      *accessKeyCache
 	corsCache       *otter.Cache[string, *cors.Configuration]
 	seenBuckets     *otter.Cache[string, struct{}]
@@ -41,6 +42,7 @@ func newHandler(config *Config) *handler {
 		client:          config.Client,
 		region:          config.Region,
 		hostSuffix:      "." + normalizeHost(config.Domain),
+		idleTimeout:     config.IdleTimeout,
 		accessKeys:      accessKeys,
 		anonymousKey:    &accessKey{share: newKeyShare(accessKeys.largeDocuments)},
 		requestQuota:    admission.Quota{Capacity: config.MaxConnections},
@@ -98,17 +100,26 @@ func (h *handler) serveRequest(r *request) error {
 		return err
 	}
 	if operation.access.isWrite() {
-		if err := operation.rejectIgnoredHeaders(r.Header); err != nil {
-			return err
-		}
-		r.ctx = r.withIdempotencyToken("")
-		err := cmp.Or(r.rejectUnusedTags(), h.confirmPublicACL(r, r.Header[aclHeader]), h.confirmEncryption(r, r.Header))
-		if err != nil {
-			return err
-		}
-		if r.isPresignedV2() {
-			return h.restrictVersion2Write(r)
-		}
+		return h.serveWrite(r)
 	}
 	return operation.serve(h, r)
+}
+
+func (h *handler) serveWrite(r *request) error {
+	if err := r.operation.rejectIgnoredHeaders(r.Header); err != nil {
+		return err
+	}
+	r.ctx = r.withIdempotencyToken("")
+	err := cmp.Or(r.rejectUnusedTags(), h.confirmPublicACL(r, r.Header[aclHeader]), h.confirmEncryption(r, r.Header))
+	if checkDelivery := h.guardWrite(r); err == nil && r.ContentLength == 0 {
+		err = checkDelivery()
+	}
+	switch {
+	case err != nil:
+		return err
+	case r.isPresignedV2():
+		return h.restrictVersion2Write(r)
+	default:
+		return r.operation.serve(h, r)
+	}
 }

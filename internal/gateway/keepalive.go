@@ -30,13 +30,21 @@ func (r *request) sendKeepalives(interval time.Duration, isDone <-chan struct{})
 			return
 		case <-time.After(interval):
 		}
-		if !r.awaitsDocument {
-			r.awaitsDocument = true
-			r.setHeader("Content-Type", xmlContentType)
-			r.sendStatus(http.StatusOK)
-		}
-		// A write fails after a disconnect, which work notices by itself (R23).
-		_, _ = io.WriteString(r.writer, text)
-		_ = http.NewResponseController(r.writer).Flush()
+		r.sendKeepalive(text)
 	}
+}
+
+func (r *request) sendKeepalive(text string) {
+	if r.responseLock != nil {
+		r.responseLock <- struct{}{}
+		defer func() { <-r.responseLock }()
+	}
+	if !r.awaitsDocument {
+		r.awaitsDocument = true
+		r.setHeader("Content-Type", xmlContentType)
+		r.sendStatus(http.StatusOK)
+	}
+	// A write fails after a disconnect, which work notices by itself (R23).
+	_, _ = io.WriteString(r.writer, text)
+	_ = http.NewResponseController(r.writer).Flush()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/http1"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 var getObjectParameters = func() []string {
@@ -108,7 +109,7 @@ func (h *handler) getObject(r *request) error {
 	if selection.omitsContent {
 		return nil
 	}
-	return r.sendContent(object)
+	return h.sendContent(r, object)
 }
 
 func (h *handler) openObject(r *request, selection objectSelection) (*client.Object, error) {
@@ -187,7 +188,10 @@ func (r *request) sendObjectHeaders(object *client.Object, isPartial, selectsPar
 }
 
 // sendContent sends the response headers and the first piece of content in one system call.
-func (r *request) sendContent(object *client.Object) (err error) {
+func (h *handler) sendContent(r *request, object *client.Object) (err error) {
+	if r.isAuthenticated && !r.isPublicOnly && object.Length > protocol.BlockBytes {
+		http1.SetContentCheck(r.writer, func() error { return h.accessKeys.rejectRevokedKey(r.accessKey) })
+	}
 	r.sentBytes, err = object.WriteTo(r.writer)
 	return errors.Join(err, http.NewResponseController(r.writer).Flush())
 }

@@ -26,6 +26,7 @@ func (h *handler) postObject(r *request) error {
 		return err
 	}
 	r.ctx = r.withIdempotencyToken("")
+	upload.checkDelivery = h.guardWrite(r)
 	policy, err := r.enforcePolicy(upload)
 	if err != nil {
 		return err

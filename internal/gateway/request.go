@@ -58,6 +58,8 @@ type request struct {
 	status    int
 	errorCode string
 	sentBytes int64
+	// responseLock is that of the request's writeGuard, or nil.
+	responseLock chan struct{}
 	// awaitsDocument means that sendKeepalives has begun the response, and the root element is still to come.
 	awaitsDocument bool
 	// object is the memory of the result of handler.openObject.
@@ -130,11 +132,15 @@ func checkKeyLength(key string) error {
 // withIdempotencyToken makes a retry through any gateway the same request (R5). The AWS SDKs repeat an ID in every
 // retry, those for PHP and Android under the second name. suffix separates equal mutations. It requires r.accessKey.
 func (r *request) withIdempotencyToken(suffix string) context.Context {
-	id := cmp.Or(joinHeader(r.Header, "Amz-Sdk-Invocation-Id"), joinHeader(r.Header, "Aws-Sdk-Invocation-Id"))
+	id := r.getInvocationID()
 	if id == "" {
 		return r.ctx
 	}
 	return client.WithIdempotencyToken(r.ctx, r.accessKey.ID+"/"+id+suffix)
+}
+
+func (r *request) getInvocationID() string {
+	return cmp.Or(joinHeader(r.Header, "Amz-Sdk-Invocation-Id"), joinHeader(r.Header, "Aws-Sdk-Invocation-Id"))
 }
 
 // normalizeHost returns host in lower case, without a port and without surrounding dots.

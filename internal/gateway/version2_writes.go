@@ -14,8 +14,8 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// boto3 silently omits If-Match and If-None-Match from a URL that it presigns with Signature Version 2. Any such URL may
-// have been meant as conditional, so none may replace or delete an object.
+// boto3 silently omits If-Match and If-None-Match from a URL that it presigns with Signature Version 2. Any such URL
+// may have been meant as conditional, so none may replace or delete an object.
 var errVersion2Write = s3error.AccessDenied.Errorf("a Signature Version 2 URL cannot overwrite or delete an object, " +
 	`because it does not carry conditions; presign it with Version 4, which in boto3 is Config(signature_version="s3v4")`)
 

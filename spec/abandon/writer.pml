@@ -17,8 +17,19 @@ typedef Writer {
 }
 Writer writers[WRITERS];
 
-/* The later write and the retry begin only after the gateway's machine has received the disconnect. */
-#define CAN_START(w) (writers[w].phase == IDLE && (w == ABANDONED -> nodes[0].term == 1 : is_disconnected))
+/*
+ * The later write and the retry begin only after the gateway's machine has received the disconnect, or after the
+ * sender's last acknowledgment has become stale. The gateway then sends a probe, which a closed socket never
+ * acknowledges.
+ */
+#define HAS_CLOSE_ARRIVED (is_disconnected && (!DELAYS_CLOSE || has_close_arrived))
+#define CAN_START(w) (writers[w].phase == IDLE && \
+  (w == ABANDONED -> nodes[0].term == 1 : HAS_CLOSE_ARRIVED || is_acknowledgment_stale))
+#if defined(WITHOUT_PROBE) || defined(WITH_ACKNOWLEDGING_PROXY)
+#define NOTICES_DISCONNECT HAS_CLOSE_ARRIVED
+#else
+#define NOTICES_DISCONNECT (HAS_CLOSE_ARRIVED || is_acknowledgment_stale)
+#endif
 
 inline begin_attempt(w) {
   writers[w].attempt_count++;
@@ -78,7 +89,7 @@ inline take_position(w, n) {
 inline check_connection(w) {
   if
 #ifndef WITHOUT_CHECK
-  :: w == ABANDONED && is_disconnected ->
+  :: w == ABANDONED && NOTICES_DISCONNECT ->
     GOAL(disconnect_noticed, true);
 #ifdef WITH_STORED_DISCONNECT
     WHEN(outcomes[ABANDONED] == 0, outcomes[ABANDONED] = REFUSED);

@@ -25,9 +25,32 @@ func WithDetector(ctx context.Context, detector Detector) context.Context {
 	return context.WithValue(ctx, detectorKey{}, detector)
 }
 
+type guardKey struct{}
+
+// WithGuard returns a context under which Check also calls guard, which may block briefly. Its error ends the write
+// like a disconnect.
+func WithGuard(ctx context.Context, guard func() error) context.Context {
+	return context.WithValue(ctx, guardKey{}, guard)
+}
+
+// GuardError is the error of a guard. It also matches ErrDisconnected.
+type GuardError struct {
+	Cause error
+}
+
+func (e GuardError) Error() string { return e.Cause.Error() }
+
+// Unwrap hides Cause, whose code may be that of another request.
+func (GuardError) Unwrap() error { return ErrDisconnected }
+
 // Check returns an error if ctx has ended or its sender has disconnected. A write calls it in each attempt, after it
 // has taken its position in the key's queue and before it sends anything that a leader could commit.
 func Check(ctx context.Context) error {
+	if guard, ok := ctx.Value(guardKey{}).(func() error); ok {
+		if err := guard(); err != nil {
+			return GuardError{err}
+		}
+	}
 	if detector, ok := ctx.Value(detectorKey{}).(Detector); ok && detector.IsDisconnected() {
 		return ErrDisconnected
 	}

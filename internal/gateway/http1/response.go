@@ -33,6 +33,9 @@ type response struct {
 	chunkedWriter  io.WriteCloser
 	remainingBytes int64
 	isReusable     bool
+	checkContent   func() error
+	// senderError is the final failure of ConfirmSender.
+	senderError error
 }
 
 func (r *response) begin(c *connection, request *http.Request) {
@@ -56,6 +59,13 @@ func SetHeader(writer http.ResponseWriter, name, value string) {
 	writer.Header()[name] = values
 }
 
+// SetContentCheck makes each TryWrite of writer fail once check does.
+func SetContentCheck(writer http.ResponseWriter, check func() error) {
+	if r, ok := writer.(*response); ok {
+		r.checkContent = check
+	}
+}
+
 func (r *response) WriteHeader(statusCode int) {
 	r.statusCode = cmp.Or(r.statusCode, statusCode)
 }
@@ -73,6 +83,11 @@ func (r *response) Write(data []byte) (int, error) {
 
 // TryWrite is Write that accepts only as much of data as the client takes within a short time.
 func (r *response) TryWrite(data []byte) (int, error) {
+	if r.checkContent != nil {
+		if err := r.checkContent(); err != nil {
+			return 0, err
+		}
+	}
 	if r.sendHeader(true); r.content != io.Writer(&r.connection.output) || int64(len(data)) > r.remainingBytes {
 		return r.Write(data)
 	}
@@ -122,7 +137,7 @@ func (r *response) sendHeader(mayHaveContent bool) {
 
 // appendHeader drops malformed names and replaces line breaks in values, as http.Header.Write does, but does not sort.
 func (r *response) appendHeader(lines []byte) []byte {
-	lines = strconv.AppendInt(append(lines, "HTTP/1.1 "...), int64(r.statusCode), 10)
+	lines = strconv.AppendInt(append(lines, r.connection.takeStatusPrefix()...), int64(r.statusCode), 10)
 	lines = append(append(append(lines, ' '), http.StatusText(r.statusCode)...), lineEnd+"Date: "...)
 	lines = AppendDate(lines, time.Now())
 	for name, values := range r.header {

@@ -96,6 +96,8 @@ type Conn struct {
 	// out. All three require writeMutex.
 	backlog                []byte
 	tryDeadline, stallTime time.Time
+	// writeTime is the start of the last write that had bytes to send. It requires writeMutex.
+	writeTime time.Time
 	// records, unless nil, collects the writes of TLS for TryWrite. It requires writeMutex.
 	records []byte
 	// writeDeadline is nil unless the caller has set one.
@@ -156,7 +158,8 @@ func (c *Conn) recordWriteError(err error) error {
 
 func (c *Conn) sendUntilIdle(prefix, data []byte) (sentBytes int, err error) {
 	for idleAttemptCount := 0; idleAttemptCount < attemptsPerTimeout; {
-		deadline := time.Now().Add(c.idleTimeout / attemptsPerTimeout)
+		c.writeTime = time.Now()
+		deadline := c.writeTime.Add(c.idleTimeout / attemptsPerTimeout)
 		if limit := c.writeDeadline.Load(); limit != nil && limit.Before(deadline) {
 			deadline = *limit
 		}
@@ -177,6 +180,22 @@ func (c *Conn) sendUntilIdle(prefix, data []byte) (sentBytes int, err error) {
 		}
 	}
 	return sentBytes, err
+}
+
+// GetAcknowledgment reports whether the peer's machine has acknowledged all writes, when the last one started, and an
+// upper estimate of the round-trip time. A transport that cannot tell reports a write that has just been acknowledged.
+func (c *Conn) GetAcknowledgment() (isAcknowledged bool, writeTime time.Time, roundTripTime time.Duration) {
+	conn, isTCP := c.transport.(*tcp.Conn)
+	if !isTCP {
+		return true, time.Now(), 0
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	isAcknowledged, roundTripTime, err := conn.GetAcknowledgment()
+	if errors.Is(err, errors.ErrUnsupported) {
+		return true, time.Now(), 0
+	}
+	return isAcknowledged, c.writeTime, roundTripTime
 }
 
 // CloseWrite lets the server deliver an error response to a client that is still sending its body.

@@ -30,7 +30,8 @@ func (c *Conn) TryWrite(session io.Writer, prefix, data []byte) (acceptedBytes i
 	if c.writeError != nil {
 		return 0, c.writeError
 	}
-	c.tryDeadline = time.Now().Add(tryWriteTimeout)
+	c.writeTime = time.Now()
+	c.tryDeadline = c.writeTime.Add(tryWriteTimeout)
 	defer func() { c.tryDeadline = time.Time{} }()
 	if len(c.backlog) > 0 {
 		if _, err := c.sendUntilTryDeadline(nil, nil); err != nil || len(c.backlog) > 0 && len(prefix) == 0 {
