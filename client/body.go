@@ -19,6 +19,8 @@ type bodyRequest struct {
 	// alone is that of a link to it.
 	isCopy  bool
 	renewer *outcomeRenewer
+	// sourceVersionID is the version from which a copy reads.
+	sourceVersionID VersionID
 }
 
 // startContentRequest returns the request of a put or a part. The caller stops its renewer.

@@ -44,10 +44,31 @@ func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
 
 // DeleteBucket removes a bucket and aborts its open uploads, or fails with [ErrBucketNotEmpty].
 func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
-	return c.mutateBucket(ctx, bucket, identity{"DeleteBucket"},
-		&protocol.Mutation{Operation: &protocol.Mutation_DeleteBucket{
-			DeleteBucket: &protocol.DeleteBucket{Bucket: bucket},
-		}})
+	return c.deleteBucket(ctx, &protocol.DeleteBucket{Bucket: bucket})
+}
+
+// DeleteUnversionedBucket is [Client.DeleteBucket] that fails with [ErrBucketVersioned] unless versioning is off. From
+// cluster version 2, that check is atomic with the deletion.
+func (c *Client) DeleteUnversionedBucket(ctx context.Context, bucket string) error {
+	version, err := c.router.GetClusterVersion(ctx)
+	if err != nil {
+		return exportError(err)
+	}
+	deletion := &protocol.DeleteBucket{Bucket: bucket, IfUnversioned: version >= protocol.ClusterVersion2}
+	if !deletion.IfUnversioned {
+		info, err := c.GetBucket(ctx, bucket)
+		if err != nil && !errors.Is(err, ErrBucketNotFound) { // A repetition must reach its stored outcome.
+			return err
+		} else if info.Versioning != VersioningOff {
+			return newErrorf(ErrBucketVersioned, "bucket %q has versioning", bucket)
+		}
+	}
+	return c.deleteBucket(ctx, deletion)
+}
+
+func (c *Client) deleteBucket(ctx context.Context, deletion *protocol.DeleteBucket) error {
+	return c.mutateBucket(ctx, deletion.Bucket, identity{"DeleteBucket"},
+		&protocol.Mutation{Operation: &protocol.Mutation_DeleteBucket{DeleteBucket: deletion}})
 }
 
 // SetBucketCORS stores the CORS configuration that gateways apply to a bucket. nil removes it.

@@ -102,9 +102,15 @@ func (j *objectCopy) runAttempt(ctx context.Context, request bodyRequest) (Objec
 		if err != nil {
 			return ObjectInfo{}, err
 		}
-		return decodeWrittenObject(j.key, outcome), nil
+		info := decodeWrittenObject(j.key, outcome)
+		info.SourceVersionID = VersionID(outcome.SourceVersionId)
+		return info, nil
 	}
 	defer object.Close()
+	request.sourceVersionID = object.VersionID
+	if ctx, err = j.client.withSourceVersion(ctx, object.VersionID); err != nil {
+		return ObjectInfo{}, err
+	}
 	options := j.options
 	options.Size = object.Length
 	if options.Headers == nil {
@@ -183,13 +189,13 @@ func (c *Client) CopyPart(
 		if err != nil {
 			return Part{}, err
 		}
-		stored := outcome.GetObject()
-		return decodePart(&protocol.Part{
-			Number: uint32(number), Size: stored.GetSize(), Digests: stored.GetDigests(),
-			ModifiedUnixMs: stored.GetModifiedUnixMs(),
-		}), nil
+		return decodeWrittenPart(number, outcome), nil
 	}
 	defer object.Close()
+	request.sourceVersionID = object.VersionID
+	if ctx, err = c.withSourceVersion(ctx, object.VersionID); err != nil {
+		return Part{}, exportError(err)
+	}
 	putOptions := getOptions(options)
 	putOptions.Size = object.Length
 	part, err := c.putPart(ctx, request, upload, number, object, putOptions)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -55,4 +56,35 @@ func (s CopySource) getIdentity(fields ...string) identity {
 func (s CopySource) getOptions() *GetOptions {
 	s.OmitContent = false
 	return &s.GetOptions
+}
+
+type sourceVersionKey struct{}
+
+// withSourceVersion returns a context under which a copy stores the ID of the version that it has read with its
+// outcome, where a repetition that has read another version finds it.
+func (c *Client) withSourceVersion(ctx context.Context, id VersionID) (context.Context, error) {
+	if id == "" || getIdempotencyToken(ctx) == "" {
+		return ctx, nil
+	}
+	if version, err := c.router.GetClusterVersion(ctx); err != nil || version < protocol.ClusterVersion2 {
+		return ctx, err
+	}
+	return context.WithValue(ctx, sourceVersionKey{}, string(id)), nil
+}
+
+// getStoredSourceVersion returns the version of withSourceVersion, or "" for a request that is an internal step.
+func getStoredSourceVersion(ctx context.Context, request *protocol.Request) (id string) {
+	if request.HasIdempotencyToken {
+		id, _ = ctx.Value(sourceVersionKey{}).(string)
+	}
+	return id
+}
+
+// getSourceVersionID returns the version that the copy with outcome has read. An outcome from before cluster version 2
+// names none, and may be that of an earlier attempt, so the version of this one counts only if it has the same content.
+func (b *putBody) getSourceVersionID(outcome *protocol.Outcome) VersionID {
+	if outcome.SourceVersionId != "" || !bytes.Equal(outcome.Object.GetDigests().GetMd5(), b.digests.GetMd5()) {
+		return VersionID(outcome.SourceVersionId)
+	}
+	return b.request.sourceVersionID
 }

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"strconv"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -20,13 +22,29 @@ type Lifecycle struct {
 // SetLifecycle replaces the bucket's rules and ends their suspension. Without rules, it removes them. Once it has
 // returned, only the new rules remove anything. It needs cluster version 1.
 func (c *Client) SetLifecycle(ctx context.Context, bucket string, rules ...LifecycleRule) error {
-	return c.writeLifecycle(ctx, &protocol.SetLifecycle{Bucket: bucket}, Lifecycle{Rules: rules}, 0)
+	return c.writeLifecycle(ctx, nil, &protocol.SetLifecycle{Bucket: bucket}, Lifecycle{Rules: rules}, 0)
 }
 
 // UpdateLifecycle atomically replaces the bucket's lifecycle by what update makes of it. It calls update again after
 // a concurrent change. An error of update is returned as it is, and nothing changes.
+//
+// Under an idempotency token, all updates of one bucket are one request, whatever update would do.
 func (c *Client) UpdateLifecycle(ctx context.Context, bucket string, update func(*Lifecycle) error) error {
-	for {
+	for attemptIndex := 0; ; attemptIndex++ {
+		// A conflict is the final outcome of its attempt, so each attempt is a request of its own.
+		fields := identity{"UpdateLifecycle", strconv.Itoa(attemptIndex)}
+		if token := getIdempotencyToken(ctx); token != "" {
+			// update might refuse the rules that an earlier repetition has left.
+			switch outcome, err := c.renewOutcome(ctx, append(fields, bucket).deriveRequestID(token), time.Time{}); {
+			case err != nil:
+				return exportError(err)
+			case outcome == nil:
+			case errors.Is(exportError(getOutcomeError(outcome)), ErrPreconditionFailed):
+				continue
+			default:
+				return exportError(getOutcomeError(outcome))
+			}
+		}
 		stored, err := c.readLifecycle(ctx, bucket)
 		if err != nil {
 			return err
@@ -36,7 +54,8 @@ func (c *Client) UpdateLifecycle(ctx context.Context, bucket string, update func
 			return err
 		}
 		change := &protocol.SetLifecycle{Bucket: bucket, IsConditional: true}
-		if err := c.writeLifecycle(ctx, change, lifecycle, stored.Revision); !errors.Is(err, ErrPreconditionFailed) {
+		err = c.writeLifecycle(ctx, fields, change, lifecycle, stored.Revision)
+		if !errors.Is(err, ErrPreconditionFailed) {
 			return err
 		}
 	}
@@ -73,9 +92,10 @@ func (c *Client) readLifecycle(ctx context.Context, bucket string) (*protocol.Li
 	return stored, exportError(protocol.WithoutEffect(err))
 }
 
-// writeLifecycle completes change with lifecycle and revision, and applies it.
+// writeLifecycle completes change with lifecycle and revision, and applies it. If fields is nil, the change is its own
+// identity.
 func (c *Client) writeLifecycle(
-	ctx context.Context, change *protocol.SetLifecycle, lifecycle Lifecycle, revision uint64,
+	ctx context.Context, fields identity, change *protocol.SetLifecycle, lifecycle Lifecycle, revision uint64,
 ) error {
 	rules, err := encodeLifecycleRules(lifecycle.Rules)
 	if err != nil {
@@ -85,7 +105,10 @@ func (c *Client) writeLifecycle(
 		return err
 	}
 	change.Lifecycle = &protocol.Lifecycle{Revision: revision, Rules: rules, IsSuspended: lifecycle.Suspended}
-	encoded, _ := change.MarshalVT() // The generated encoders do not fail.
-	return c.mutateBucket(ctx, change.Bucket, identity{"SetLifecycle", string(encoded)},
+	if fields == nil {
+		encoded, _ := change.MarshalVT() // The generated encoders do not fail.
+		fields = identity{"SetLifecycle", string(encoded)}
+	}
+	return c.mutateBucket(ctx, change.Bucket, fields,
 		&protocol.Mutation{Operation: &protocol.Mutation_SetLifecycle{SetLifecycle: change}})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"strconv"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -83,12 +84,44 @@ func (c *Client) putPart(
 	}
 	if err != nil {
 		part.abort(ctx, err)
-		return Part{}, err
+		if outcome, err = body.findFinishedPart(ctx, err); err != nil {
+			return Part{}, err
+		}
 	}
-	stored := cmp.Or(outcome.Object, &protocol.Object{Size: uint64(body.size), Digests: body.digests})
-	return decodePart(&protocol.Part{
-		Number: part.number, Size: stored.Size, Digests: stored.Digests, ModifiedUnixMs: outcome.ModifiedUnixMs,
-	}), nil
+	outcome.Object = cmp.Or(outcome.Object, &protocol.Object{Size: uint64(body.size), Digests: body.digests})
+	result := decodeWrittenPart(number, outcome)
+	result.SourceVersionID = body.getSourceVersionID(outcome)
+	return result, nil
+}
+
+// findFinishedPart returns failure, unless the part's upload has ended after an earlier attempt under the same
+// idempotency token. It reads the rest of the body, whose MD5 identifies that attempt.
+func (b *putBody) findFinishedPart(ctx context.Context, failure error) (*protocol.Outcome, error) {
+	token := getIdempotencyToken(ctx)
+	if token == "" || isFromCaller(failure) || protocol.GetCode(failure) != protocol.Code_UPLOAD_NOT_FOUND {
+		return nil, failure
+	}
+	for b.digests == nil && !b.request.isCopy {
+		chunk, err := b.readChunk(ctx)
+		if err != nil {
+			return nil, failure
+		}
+		chunk.Release()
+	}
+	outcome, err := b.request.renewer.client.renewOutcome(ctx, b.getIdentity().deriveRequestID(token), time.Time{})
+	if outcome == nil {
+		return nil, cmp.Or(err, failure)
+	}
+	return outcome, getOutcomeError(outcome)
+}
+
+func decodeWrittenPart(number int, outcome *protocol.Outcome) Part {
+	part := decodePart(&protocol.Part{
+		Number: uint32(number), Size: outcome.Object.GetSize(), Digests: outcome.Object.GetDigests(),
+		ModifiedUnixMs: outcome.ModifiedUnixMs,
+	})
+	part.SourceVersionID = VersionID(outcome.SourceVersionId)
+	return part
 }
 
 // AbortUpload discards an open upload and its parts. It never affects an object.

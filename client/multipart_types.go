@@ -37,6 +37,8 @@ type Part struct {
 	Size     int64
 	Modified time.Time
 	Checksum Checksum
+	// SourceVersionID is as in ObjectInfo. Only CopyPart sets it.
+	SourceVersionID VersionID
 }
 
 // CompleteOptions configures [Client.CompleteUpload].

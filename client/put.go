@@ -53,7 +53,9 @@ func (c *Client) put(
 		return ObjectInfo{}, err
 	}
 	if outcome.Object != nil {
-		return decodeWrittenObject(key, outcome), nil
+		info := decodeWrittenObject(key, outcome)
+		info.SourceVersionID = body.getSourceVersionID(outcome)
+		return info, nil
 	}
 	return ObjectInfo{
 		Key: key, Size: body.size, ETag: protocol.FormatETag(body.digests.Md5, 0),
@@ -144,6 +146,7 @@ func (c *Client) writeChunk(
 	if description.Request, err = c.newRequest(ctx, fields, payload.Len()); err != nil {
 		return nil, nil, err
 	}
+	description.SourceVersionId = getStoredSourceVersion(ctx, description.Request)
 	outcome, chunk, err = c.writer.Write(ctx, description, payload)
 	if err != nil {
 		return nil, nil, err

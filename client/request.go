@@ -98,6 +98,7 @@ func (c *Client) mutateInOrder(
 			return nil, err
 		}
 	}
+	mutation.SourceVersionId = getStoredSourceVersion(ctx, mutation.Request)
 	var backoff retry.Backoff
 	for {
 		if owner != nil {

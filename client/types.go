@@ -33,6 +33,9 @@ type ObjectInfo struct {
 	Version  Version
 	// VersionID is empty if the bucket's versioning is off, unless the request was for versions.
 	VersionID VersionID
+	// SourceVersionID is the version that Copy has read. It is empty if the source's bucket has no versioning, and before
+	// cluster version 2 may be empty in a repetition under an idempotency token.
+	SourceVersionID VersionID
 	// IsDeleteMarker means that the version records a delete, and has no content and no ETag.
 	IsDeleteMarker bool
 	// Promoted, if not zero, is when the removal of a newer version made this one current again. Only Get and Head of the

@@ -52,17 +52,17 @@ func (h *handler) createBucket(r *request) error {
 }
 
 func (h *handler) deleteBucket(r *request) error {
-	// Deleting an empty bucket and creating it again would turn its versioning off.
-	if denial := r.accessKey.checkAccess(r.bucket, accessAdminister); denial != nil {
-		bucket, err := h.client.GetBucket(r.ctx, r.bucket)
-		if err != nil && !errors.Is(err, client.ErrBucketNotFound) { // A repetition must reach its stored outcome.
-			return err
-		} else if bucket.Versioning != client.VersioningOff {
-			return denial
-		}
-	}
 	defer h.corsCache.Invalidate(r.bucket)
-	return r.sendNoContent(h.client.DeleteBucket(r.ctx, r.bucket))
+	denial := r.accessKey.checkAccess(r.bucket, accessAdminister)
+	if denial == nil {
+		return r.sendNoContent(h.client.DeleteBucket(r.ctx, r.bucket))
+	}
+	// Deleting an empty bucket and creating it again would turn its versioning off.
+	err := h.client.DeleteUnversionedBucket(r.ctx, r.bucket)
+	if errors.Is(err, client.ErrBucketVersioned) {
+		err = denial
+	}
+	return r.sendNoContent(err)
 }
 
 func (h *handler) headBucket(r *request) error {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/zalvora/zalstore/client"
@@ -82,7 +83,9 @@ func (h *handler) preparePart(r *request, contentDigests *digests) (int, error) 
 		return 0, err
 	}
 	upload, err := h.client.GetUpload(r.ctx, r.getUpload())
-	if err != nil {
+	if errors.Is(err, client.ErrUploadNotFound) && r.getInvocationID() != "" {
+		return number, nil // A repetition must reach its stored outcome.
+	} else if err != nil {
 		return 0, err
 	}
 	return number, contentDigests.selectAlgorithm(upload.ChecksumAlgorithm)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"net/url"
@@ -79,23 +80,20 @@ func parseCopySourceName(header string) (source client.CopySource, err error) {
 	return source, err
 }
 
-// runCopy runs copyContent with keepalives, and names the version that it has read in the response.
-func runCopy[Result any](
-	r *request, source client.CopySource, copyContent func(client.CopySource) (Result, error),
-) (Result, error) {
-	versionID, checkSource := source.VersionID, source.Check
-	source.Check = func(object client.ObjectInfo) error {
-		versionID = object.VersionID
-		return checkSource(object)
-	}
-	result, err := runWithKeepalives(r, keepaliveInterval, func() (Result, error) { return copyContent(source) })
+// runCopy runs copyContent with keepalives.
+func runCopy[Result any](r *request, source client.CopySource, copyContent func() (Result, error)) (Result, error) {
+	result, err := runWithKeepalives(r, keepaliveInterval, copyContent)
 	if errors.Is(err, client.ErrVersionIsDeleteMarker) {
 		err = s3error.InvalidRequest.Errorf("version %s of the source is a delete marker", source.VersionID)
 	}
-	if err == nil && versionID != "" && !r.hasSentStatus {
-		r.setHeader(copySourceHeader+"-Version-Id", string(versionID))
-	}
 	return result, err
+}
+
+// setSourceVersionHeader takes copiedID from the result of the copy, which may be that of an earlier attempt.
+func (r *request) setSourceVersionHeader(source client.CopySource, copiedID client.VersionID) {
+	if id := cmp.Or(copiedID, source.VersionID); id != "" && !r.hasSentStatus {
+		r.setHeader(copySourceHeader+"-Version-Id", string(id))
+	}
 }
 
 func (h *handler) copyObject(r *request) error {
@@ -132,13 +130,14 @@ func (h *handler) copyObject(r *request) error {
 	default:
 		return s3error.InvalidArgument.Errorf("x-amz-metadata-directive is %q, expected COPY or REPLACE", directive)
 	}
-	object, err := runCopy(r, source, func(source client.CopySource) (client.ObjectInfo, error) {
+	object, err := runCopy(r, source, func() (client.ObjectInfo, error) {
 		return h.client.Copy(r.ctx, r.bucket, r.key, source, options)
 	})
 	if err != nil {
 		return err
 	}
-	r.setWrittenVersionHeader(object)
+	r.setSourceVersionHeader(source, object.SourceVersionID)
+	r.setVersionHeader(object.VersionID) // Unlike a put, a copy names the null version.
 	return r.sendResult("CopyObjectResult", copyResult{
 		ETag: quoteETag(object.ETag), LastModified: formatXMLTime(object.Modified),
 		checksumElements: newChecksumElements(object.Checksum, 0),
@@ -187,12 +186,13 @@ func (h *handler) copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	part, err := runCopy(r, source, func(source client.CopySource) (client.Part, error) {
+	part, err := runCopy(r, source, func() (client.Part, error) {
 		return h.client.CopyPart(r.ctx, r.getUpload(), number, source, contentDigests.newPutOptions())
 	})
 	if err != nil {
 		return err
 	}
+	r.setSourceVersionHeader(source, part.SourceVersionID)
 	return r.sendResult("CopyPartResult", copyResult{
 		ETag: quoteETag(part.ETag), LastModified: formatXMLTime(part.Modified),
 		checksumElements: newChecksumElements(part.Checksum, 0),

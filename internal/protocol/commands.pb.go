@@ -518,9 +518,11 @@ type ChunkWrite struct {
 	// Sets Outcome.object, for a request whose repetition may carry other content.
 	DescribesObject bool `protobuf:"varint,8,opt,name=describes_object,json=describesObject,proto3" json:"describes_object,omitempty"`
 	// As in Chunk, for any owner.
-	Encryption    []byte `protobuf:"bytes,15,opt,name=encryption,proto3" json:"encryption,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Encryption []byte `protobuf:"bytes,15,opt,name=encryption,proto3" json:"encryption,omitempty"`
+	// As in Mutation.
+	SourceVersionId string `protobuf:"bytes,16,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChunkWrite) Reset() {
@@ -614,6 +616,13 @@ func (x *ChunkWrite) GetEncryption() []byte {
 		return x.Encryption
 	}
 	return nil
+}
+
+func (x *ChunkWrite) GetSourceVersionId() string {
+	if x != nil {
+		return x.SourceVersionId
+	}
+	return ""
 }
 
 // Prepare makes a transaction in doubt and fixes its placement (R1). Whatever can reject the client's request is
@@ -1836,7 +1845,7 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x0eexpire_by_rule\x18Z \x01(\v2\x19.zalstore.v1.ExpireByRuleH\x00R\fexpireByRule\x12Y\n" +
 	"\x16set_lifecycle_progress\x18[ \x01(\v2!.zalstore.v1.SetLifecycleProgressH\x00R\x14setLifecycleProgress\x12O\n" +
 	"\x12suspend_lifecycles\x18\\ \x01(\v2\x1e.zalstore.v1.SuspendLifecyclesH\x00R\x11suspendLifecyclesB\v\n" +
-	"\toperation\"\xf6\x02\n" +
+	"\toperation\"\xa2\x03\n" +
 	"\n" +
 	"ChunkWrite\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12(\n" +
@@ -1849,7 +1858,8 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x10describes_object\x18\b \x01(\bR\x0fdescribesObject\x12\x1e\n" +
 	"\n" +
 	"encryption\x18\x0f \x01(\fR\n" +
-	"encryption\"\xb0\x01\n" +
+	"encryption\x12*\n" +
+	"\x11source_version_id\x18\x10 \x01(\tR\x0fsourceVersionId\"\xb0\x01\n" +
 	"\aPrepare\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12-\n" +
 	"\x05write\x18\x02 \x01(\v2\x17.zalstore.v1.ChunkWriteR\x05write\x12\x1d\n" +

@@ -268,6 +268,7 @@ func (m *ChunkWrite) CloneVT() *ChunkWrite {
 	r.Condition = m.Condition.CloneVT()
 	r.Digests = m.Digests.CloneVT()
 	r.DescribesObject = m.DescribesObject
+	r.SourceVersionId = m.SourceVersionId
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([]*Header, len(rhs))
 		for k, v := range rhs {
@@ -1382,6 +1383,9 @@ func (this *ChunkWrite) EqualVT(that *ChunkWrite) bool {
 	if string(this.Encryption) != string(that.Encryption) {
 		return false
 	}
+	if this.SourceVersionId != that.SourceVersionId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2483,6 +2487,15 @@ func (m *ChunkWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SourceVersionId) > 0 {
+		i -= len(m.SourceVersionId)
+		copy(dAtA[i:], m.SourceVersionId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceVersionId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.Encryption) > 0 {
 		i -= len(m.Encryption)
@@ -3970,6 +3983,10 @@ func (m *ChunkWrite) SizeVT() (n int) {
 	l = len(m.Encryption)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.SourceVersionId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5702,6 +5719,38 @@ func (m *ChunkWrite) UnmarshalVT(dAtA []byte) error {
 			if m.Encryption == nil {
 				m.Encryption = []byte{}
 			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceVersionId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceVersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

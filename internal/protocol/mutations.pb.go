@@ -49,9 +49,11 @@ type Mutation struct {
 	//	*Mutation_EnableFeed
 	//	*Mutation_DisableFeed
 	//	*Mutation_SetLifecycle
-	Operation     isMutation_Operation `protobuf_oneof:"operation"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Operation isMutation_Operation `protobuf_oneof:"operation"`
+	// The version from which a copy has read. It is only stored with the outcome.
+	SourceVersionId string `protobuf:"bytes,100,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -296,6 +298,13 @@ func (x *Mutation) GetSetLifecycle() *SetLifecycle {
 	return nil
 }
 
+func (x *Mutation) GetSourceVersionId() string {
+	if x != nil {
+		return x.SourceVersionId
+	}
+	return ""
+}
+
 type isMutation_Operation interface {
 	isMutation_Operation()
 }
@@ -455,8 +464,10 @@ type Outcome struct {
 	VersionId string `protobuf:"bytes,9,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// That version is a delete marker.
 	IsDeleteMarker bool `protobuf:"varint,10,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the Mutation or ChunkWrite, if it has succeeded.
+	SourceVersionId string `protobuf:"bytes,11,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -559,6 +570,13 @@ func (x *Outcome) GetIsDeleteMarker() bool {
 	return false
 }
 
+func (x *Outcome) GetSourceVersionId() string {
+	if x != nil {
+		return x.SourceVersionId
+	}
+	return ""
+}
+
 type CreateBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
@@ -605,8 +623,10 @@ func (x *CreateBucket) GetBucket() string {
 
 // DeleteBucket fails while the bucket has objects. It aborts the bucket's open uploads.
 type DeleteBucket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// As in DeleteVersion.
+	IfUnversioned bool `protobuf:"varint,2,opt,name=if_unversioned,json=ifUnversioned,proto3" json:"if_unversioned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +666,13 @@ func (x *DeleteBucket) GetBucket() string {
 		return x.Bucket
 	}
 	return ""
+}
+
+func (x *DeleteBucket) GetIfUnversioned() bool {
+	if x != nil {
+		return x.IfUnversioned
+	}
+	return false
 }
 
 type SetBucketCORS struct {
@@ -1701,7 +1728,7 @@ var File_internal_protocol_mutations_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/mutations.proto\x12\vzalstore.v1\x1a\x1cinternal/protocol/feed.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/types.proto\"\x98\f\n" +
+	"!internal/protocol/mutations.proto\x12\vzalstore.v1\x1a\x1cinternal/protocol/feed.proto\x1a!internal/protocol/lifecycle.proto\x1a\x1dinternal/protocol/types.proto\"\xc4\f\n" +
 	"\bMutation\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12@\n" +
 	"\rcreate_bucket\x18\x02 \x01(\v2\x19.zalstore.v1.CreateBucketH\x00R\fcreateBucket\x12@\n" +
@@ -1731,8 +1758,9 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\venable_feed\x18( \x01(\v2\x17.zalstore.v1.EnableFeedH\x00R\n" +
 	"enableFeed\x12=\n" +
 	"\fdisable_feed\x18) \x01(\v2\x18.zalstore.v1.DisableFeedH\x00R\vdisableFeed\x12@\n" +
-	"\rset_lifecycle\x18< \x01(\v2\x19.zalstore.v1.SetLifecycleH\x00R\fsetLifecycleB\v\n" +
-	"\toperation\"\xe7\x02\n" +
+	"\rset_lifecycle\x18< \x01(\v2\x19.zalstore.v1.SetLifecycleH\x00R\fsetLifecycle\x12*\n" +
+	"\x11source_version_id\x18d \x01(\tR\x0fsourceVersionIdB\v\n" +
+	"\toperation\"\x93\x03\n" +
 	"\aOutcome\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.zalstore.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12(\n" +
@@ -1745,11 +1773,13 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\t \x01(\tR\tversionId\x12(\n" +
 	"\x10is_delete_marker\x18\n" +
-	" \x01(\bR\x0eisDeleteMarker\"&\n" +
+	" \x01(\bR\x0eisDeleteMarker\x12*\n" +
+	"\x11source_version_id\x18\v \x01(\tR\x0fsourceVersionId\"&\n" +
 	"\fCreateBucket\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"&\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"M\n" +
 	"\fDeleteBucket\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"V\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12%\n" +
+	"\x0eif_unversioned\x18\x02 \x01(\bR\rifUnversioned\"V\n" +
 	"\rSetBucketCORS\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12-\n" +
 	"\x12cors_configuration\x18\x02 \x01(\fR\x11corsConfiguration\"\\\n" +

@@ -26,6 +26,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	}
 	r := new(Mutation)
 	r.Request = m.Request.CloneVT()
+	r.SourceVersionId = m.SourceVersionId
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isMutation_Operation }).CloneVT()
 	}
@@ -253,6 +254,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.Version = m.Version
 	r.VersionId = m.VersionId
 	r.IsDeleteMarker = m.IsDeleteMarker
+	r.SourceVersionId = m.SourceVersionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -287,6 +289,7 @@ func (m *DeleteBucket) CloneVT() *DeleteBucket {
 	}
 	r := new(DeleteBucket)
 	r.Bucket = m.Bucket
+	r.IfUnversioned = m.IfUnversioned
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -666,6 +669,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		}
 	}
 	if !this.Request.EqualVT(that.Request) {
+		return false
+	}
+	if this.SourceVersionId != that.SourceVersionId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1264,6 +1270,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 	if this.IsDeleteMarker != that.IsDeleteMarker {
 		return false
 	}
+	if this.SourceVersionId != that.SourceVersionId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1300,6 +1309,9 @@ func (this *DeleteBucket) EqualVT(that *DeleteBucket) bool {
 		return false
 	}
 	if this.Bucket != that.Bucket {
+		return false
+	}
+	if this.IfUnversioned != that.IfUnversioned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1800,6 +1812,15 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.SourceVersionId) > 0 {
+		i -= len(m.SourceVersionId)
+		copy(dAtA[i:], m.SourceVersionId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceVersionId)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.Request != nil {
 		size, err := m.Request.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2277,6 +2298,13 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SourceVersionId) > 0 {
+		i -= len(m.SourceVersionId)
+		copy(dAtA[i:], m.SourceVersionId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceVersionId)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.IsDeleteMarker {
 		i--
 		if m.IsDeleteMarker {
@@ -2419,6 +2447,16 @@ func (m *DeleteBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IfUnversioned {
+		i--
+		if m.IfUnversioned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Bucket) > 0 {
 		i -= len(m.Bucket)
@@ -3418,6 +3456,10 @@ func (m *Mutation) SizeVT() (n int) {
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	l = len(m.SourceVersionId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3726,6 +3768,10 @@ func (m *Outcome) SizeVT() (n int) {
 	if m.IsDeleteMarker {
 		n += 2
 	}
+	l = len(m.SourceVersionId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3753,6 +3799,9 @@ func (m *DeleteBucket) SizeVT() (n int) {
 	l = len(m.Bucket)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IfUnversioned {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5088,6 +5137,38 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Mutation_SetLifecycle{SetLifecycle: v}
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceVersionId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceVersionId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5381,6 +5462,38 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeleteMarker = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceVersionId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceVersionId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5547,6 +5660,26 @@ func (m *DeleteBucket) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Bucket = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfUnversioned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfUnversioned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,9 @@ func (m *Machine) deleteBucket(deletion *protocol.DeleteBucket) *protocol.Outcom
 	if b == nil {
 		return NewBucketNotFound(name)
 	}
+	if deletion.IfUnversioned && b.hasVersioning() {
+		return newRefusal(protocol.Code_BUCKET_VERSIONED, "bucket %q has versioning", name)
+	}
 	if b.usage.ObjectCount > 0 {
 		return newRefusal(protocol.Code_BUCKET_NOT_EMPTY, "bucket %q is not empty: its object count is %d",
 			name, b.usage.ObjectCount)

@@ -85,8 +85,16 @@ func (m *Machine) applyMutation(c *Command, request *protocol.Request) *protocol
 	} else {
 		outcome = c.operation.apply(m, &c.message)
 	}
-	m.outcomes.store(request, outcome, m.logTime)
+	m.storeFirstOutcome(request, c.message.GetMutation().SourceVersionId, outcome)
 	return outcome
+}
+
+// storeFirstOutcome completes the outcome of a request that has just been executed, and stores it.
+func (m *Machine) storeFirstOutcome(request *protocol.Request, sourceVersionID string, outcome *protocol.Outcome) {
+	if sourceVersionID != "" && outcome.Code == protocol.Code_OK {
+		outcome.SourceVersionId = sourceVersionID
+	}
+	m.outcomes.store(request, outcome, m.logTime)
 }
 
 // checkSenderVersion returns a refusal if a command comes from a program that is too old for the cluster (R18). It is

@@ -114,7 +114,7 @@ func (m *Machine) decideWrite(
 	} else {
 		outcome = m.putUploadChunk(prepare)
 	}
-	m.outcomes.store(write.Request, outcome, m.logTime)
+	m.storeFirstOutcome(write.Request, write.SourceVersionId, outcome)
 	if isCommitted = outcome.Code == protocol.Code_OK; isCommitted {
 		m.countAddedChunk(placement.ChunkVolumes(prepare.VolumeIds))
 	}
