@@ -6,6 +6,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // sampledVolumeCount makes it unlikely that all probed volumes are in one unreachable failure domain.
@@ -27,4 +28,11 @@ func (c *Client) CheckVolumes(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// EstimateConnectionCount returns the number of connections, and so of file descriptors, that the client can need for
+// the volumes that it knows and for the coordinators.
+func (c *Client) EstimateConnectionCount() int {
+	const coordinatorConnectionCount = 32
+	return len(c.router.GetVolumes().Routes)*rpc.MaxConnectionsPerPeer + coordinatorConnectionCount
 }

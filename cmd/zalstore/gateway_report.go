@@ -16,7 +16,8 @@ import (
 
 // startGatewayReports makes the gateway of config appear in 'zalstore status' until stop is called.
 func startGatewayReports(ctx context.Context, config *gateway.Config, environment nodeEnvironment) (stop func()) {
-	var expiryUnixSeconds atomic.Int64
+	var expiryUnixSeconds, clockOffset atomic.Int64
+	config.GetClockOffset = func() time.Duration { return time.Duration(clockOffset.Load()) }
 	config.SetCertificateExpiry = func(expiry time.Time) { expiryUnixSeconds.Store(expiry.Unix()) }
 	name, metricsAddress := replaceWildcardHost(config.ListenAddress), replaceWildcardHost(environment.metricsAddress)
 	// Gateways behind a local proxy all listen on the same loopback address.
@@ -33,7 +34,7 @@ func startGatewayReports(ctx context.Context, config *gateway.Config, environmen
 				UnreadyReason:                fmt.Sprintf("%.128s", environment.monitor.GetUnreadyReason()),
 				CertificateExpiryUnixSeconds: expiryUnixSeconds.Load(),
 			}
-		})
+		}, func(offset time.Duration) { clockOffset.Store(int64(offset)) })
 	})
 	return func() {
 		cancel()

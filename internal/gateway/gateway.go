@@ -11,7 +11,6 @@ import (
 	"math"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -53,7 +52,10 @@ type Config struct {
 	IdleTimeout time.Duration
 	// SetReadiness is told why the gateway cannot serve requests, or nil if it can.
 	SetReadiness func(cause error)
-	// MaxConnections bounds the S3 connections. The default and the maximum leave 1/8 of the process's file descriptors.
+	// GetClockOffset, if it is set, returns how far this machine's clock is ahead of the cluster's.
+	GetClockOffset func() time.Duration
+	// MaxConnections bounds the S3 connections. The default and the maximum leave 1/8 of the process's file descriptors,
+	// or up to 3/4 if the connections to the cluster need them.
 	MaxConnections int64
 	// SpoolDirectory receives large XML bodies, with the default of client.Config.SpoolDirectory.
 	SpoolDirectory string
@@ -76,8 +78,10 @@ func (c *Config) setDefaults() {
 	c.RequestLogger = cmp.Or(c.RequestLogger, slog.New(slog.DiscardHandler))
 	c.SlowRequestThreshold = cmp.Or(c.SlowRequestThreshold, DefaultSlowRequestThreshold)
 	c.MaxConnections = cmp.Or(c.MaxConnections, math.MaxInt32)
-	if descriptors := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, descriptors) == nil {
-		c.MaxConnections = int64(min(uint64(c.MaxConnections), descriptors.Cur-descriptors.Cur/8))
+	descriptorLimit := getDescriptorLimit()
+	c.MaxConnections = min(c.MaxConnections, descriptorLimit-descriptorLimit/8)
+	if c.GetClockOffset == nil {
+		c.GetClockOffset = func() time.Duration { return 0 }
 	}
 	if c.Listen == nil {
 		c.Listen = tcp.ListenForClients
@@ -104,8 +108,12 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer handler.corsCache.StopAllGoroutines()
 	defer handler.seenBuckets.StopAllGoroutines()
+	descriptorLimit := getDescriptorLimit()
 	server := &http1.Server{
 		Handler: handler,
+		GetConnectionLimit: func() int64 {
+			return computeConnectionLimit(descriptorLimit, config.Client.EstimateConnectionCount())
+		},
 		// Longer than the idle timeouts of common connection pools, so that the client is the side that closes.
 		IdleTimeout:         2 * config.IdleTimeout,
 		HeaderTimeout:       config.IdleTimeout,

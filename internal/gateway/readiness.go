@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 )
 
 const volumeCheckInterval = 2 * time.Second
@@ -25,9 +27,13 @@ func (r *readiness) runVolumeChecks(ctx context.Context) {
 
 // publish takes the context that ends when the gateway begins to stop.
 func (r *readiness) publish(ctx context.Context, accessKeyError error) {
+	clockOffset := r.config.GetClockOffset()
 	switch volumeError := r.volumeError.Load(); {
 	case ctx.Err() != nil:
 		r.config.SetReadiness(errStopping)
+	case clockOffset.Abs() > sigv4.MaxClockSkew:
+		r.config.SetReadiness(fmt.Errorf("signatures fail because the clock is off by %v from the coordinators'",
+			clockOffset.Round(time.Minute)))
 	case accessKeyError != nil || volumeError == nil:
 		r.config.SetReadiness(accessKeyError)
 	default:

@@ -31,7 +31,7 @@ var (
 	// MethodRaiseClusterVersion returns once the cluster has at least the requested version (R18).
 	MethodRaiseClusterVersion = rpc.NewMethod[RaiseClusterVersionRequest, Empty](
 		74, "RaiseClusterVersion", rpc.Control, rpc.TrustedToCoordinator)
-	MethodReportGateway = rpc.NewMethod[GatewayReport, Empty](
+	MethodReportGateway = rpc.NewMethod[GatewayReport, GatewayReportResponse](
 		140, "ReportGateway", rpc.Control, rpc.ClientToCoordinator)
 	// MethodRecordBackup needs cluster version 1.
 	MethodRecordBackup = rpc.NewMethod[RecordBackup, Empty](76, "RecordBackup", rpc.Control, rpc.TrustedToCoordinator)

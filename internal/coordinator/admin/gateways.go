@@ -30,12 +30,20 @@ type gatewayEntry struct {
 }
 
 // ReportGateway serves protocol.MethodReportGateway.
-func (s *Service) ReportGateway(_ context.Context, report *protocol.GatewayReport) (*protocol.Empty, error) {
+func (s *Service) ReportGateway(
+	_ context.Context, report *protocol.GatewayReport,
+) (*protocol.GatewayReportResponse, error) {
+	if err := s.gateways.recordReport(report); err != nil {
+		return nil, err
+	}
+	return &protocol.GatewayReportResponse{ConfirmedUnixMs: s.Node.GetConfirmedUnixMillis()}, nil
+}
+
+func (d *gatewayDirectory) recordReport(report *protocol.GatewayReport) error {
 	if size := report.SizeVT(); size > maxGatewayReportBytes {
-		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"gateway report has %d bytes, expected at most %d", size, maxGatewayReportBytes)
 	}
-	d := &s.gateways
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	delete(d.entries, report.Name)
@@ -48,7 +56,7 @@ func (s *Service) ReportGateway(_ context.Context, report *protocol.GatewayRepor
 	if !report.HasStopped && len(d.entries) < maxGatewayCount {
 		d.entries[report.Name] = gatewayEntry{report, time.Now()}
 	}
-	return &protocol.Empty{}, nil
+	return nil
 }
 
 func (d *gatewayDirectory) removeExpired() {

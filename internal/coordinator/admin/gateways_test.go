@@ -15,10 +15,7 @@ import (
 func TestGatewayDirectoryIsBoundedAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s Service
-		report := func(gateway *protocol.GatewayReport) error {
-			_, err := s.ReportGateway(t.Context(), gateway)
-			return err
-		}
+		report := s.gateways.recordReport
 		require.Error(t, report(&protocol.GatewayReport{Name: strings.Repeat("x", maxGatewayReportBytes)}))
 		for index := range maxGatewayCount + 10 {
 			require.NoError(t, report(&protocol.GatewayReport{Name: fmt.Sprint(index)}))

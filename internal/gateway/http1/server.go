@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,13 +40,18 @@ type Server struct {
 	// MaxConnections, if not 0, bounds the connections. A further one replaces another, or is closed at once if all are
 	// under ProtectConnection. While those that have been under it are near the limit, none is kept alive.
 	MaxConnections int64
+	// GetConnectionLimit, if it is set, can lower MaxConnections while the server runs.
+	GetConnectionLimit func() int64
 
-	connections         connectionTable
+	connections connectionTable
+	// connectionLimit is the limit that applied to the last new connection.
+	connectionLimit     atomic.Int64
 	handshakeFailureLog rate.Sometimes
 }
 
 func (s *Server) allowsKeepAlive() bool {
-	isNearLimit := s.MaxConnections > 0 && s.connections.provenCount.Load() >= s.MaxConnections-s.MaxConnections/32
+	limit := s.connectionLimit.Load()
+	isNearLimit := limit > 0 && s.connections.provenCount.Load() >= limit-limit/32
 	return !isNearLimit && (s.IsDraining == nil || !s.IsDraining())
 }
 
@@ -69,9 +75,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		slot, isAtLimit := s.connections.add(socket, s.MaxConnections)
+		limit := s.MaxConnections
+		if s.GetConnectionLimit != nil {
+			limit = min(limit, s.GetConnectionLimit())
+		}
+		s.connectionLimit.Store(limit)
+		slot, isAtLimit := s.connections.add(socket, limit)
 		if isAtLimit {
-			limitLog.Do(func() { s.Logger.Warn("closing connections at the limit", "max_connections", s.MaxConnections) })
+			limitLog.Do(func() { s.Logger.Warn("closing connections at the limit", "max_connections", limit) })
 		}
 		if slot == nil {
 			_ = socket.Close()

@@ -18,9 +18,11 @@ const (
 	payloadHashHeader  = "X-Amz-Content-Sha256"
 	signatureParameter = "X-Amz-Signature"
 
-	maxClockSkew       = 15 * time.Minute
 	maxPresignedExpiry = 7 * 24 * time.Hour
 )
+
+// MaxClockSkew is how far the time of a request may be from the server's.
+const MaxClockSkew = 15 * time.Minute
 
 // Authorization is a client's parsed, not yet verified, signature.
 type Authorization struct {
@@ -74,10 +76,10 @@ func ParseHeader(request *http.Request, now time.Time) (Authorization, error) {
 	if err != nil {
 		return Authorization{}, err
 	}
-	if now.Sub(signingTime).Abs() > maxClockSkew {
+	if now.Sub(signingTime).Abs() > MaxClockSkew {
 		return Authorization{},
 			s3error.RequestTimeTooSkewed.Errorf("the request time %s differs from the server time %s by more than %s",
-				a.timestamp, now.UTC().Format(timestampLayout), maxClockSkew)
+				a.timestamp, now.UTC().Format(timestampLayout), MaxClockSkew)
 	}
 	return a, nil
 }
@@ -98,7 +100,7 @@ func ParsePresigned(request *http.Request, query url.Values, now time.Time) (Aut
 		return Authorization{},
 			code.Errorf("X-Amz-Expires is %q, expected 0 to %.0f seconds",
 				query.Get("X-Amz-Expires"), maxPresignedExpiry.Seconds())
-	case signingTime.Sub(now) > maxClockSkew:
+	case signingTime.Sub(now) > MaxClockSkew:
 		return Authorization{}, s3error.AccessDenied.Errorf("Request is not valid yet: X-Amz-Date is %s", a.timestamp)
 	case now.Sub(signingTime) > expiry:
 		return Authorization{},
