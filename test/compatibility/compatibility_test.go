@@ -1,7 +1,7 @@
 // Package compatibility checks that the data of every earlier format still opens. testdata holds one archive per set of
 // formats. Archives are only ever added:
 //
-//	go test ./test/compatibility -run TestGenerateArchive -archive testdata/formats-2.tar.gz
+//	go test ./test/compatibility -run TestGenerateArchive -archive testdata/formats-3.tar.gz
 package compatibility
 
 import (

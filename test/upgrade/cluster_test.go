@@ -10,6 +10,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/test/history"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
@@ -30,14 +31,23 @@ type mixedCluster struct {
 	admin             *operator.Client
 	workload          *workload
 	gatewayEndpoints  map[*node]*endpoint
-	// sharedSecretFile is the only form of the secret that the previous release reads.
+	initialVersion    protocol.ClusterVersion
+	// sharedSecretFile is the only form of the secret that the first release reads. It is empty for a later one.
 	sharedSecretFile string
 }
 
 func startMixedCluster(t *testing.T) *mixedCluster {
+	c := formCluster(t, testcluster.GetPreviousExecutable(t), protocol.ClusterVersion0)
+	c.workload.startWorkers(c.workload.endpoints...)
+	c.workload.waitForRequests()
+	return c
+}
+
+// formCluster leaves it to the caller to start the workload.
+func formCluster(t *testing.T, previousExecutable string, initialVersion protocol.ClusterVersion) *mixedCluster {
 	c := &mixedCluster{
-		t: t, gatewayEndpoints: map[*node]*endpoint{},
-		previous: release{"the previous release", testcluster.GetPreviousExecutable(t)},
+		t: t, gatewayEndpoints: map[*node]*endpoint{}, initialVersion: initialVersion,
+		previous: release{"the previous release", previousExecutable},
 		current:  release{"this release", testcluster.GetExecutable(t)},
 	}
 	// Without a cache, every get reads a volume.
@@ -46,7 +56,9 @@ func startMixedCluster(t *testing.T) *mixedCluster {
 		Environment: []string{"ZALSTORE_CACHE_SIZE=0", "ZALSTORE_DELETION_GRACE=5s"},
 	})
 	c.MustRun("bucket", "create", workloadBucket)
-	c.addRoleSecrets()
+	if initialVersion == protocol.ClusterVersion0 {
+		c.addRoleSecrets()
+	}
 	c.admin = c.NewOperator()
 	goClient := c.NewClient()
 	c.workload = newWorkload(t)
@@ -55,8 +67,6 @@ func startMixedCluster(t *testing.T) *mixedCluster {
 		store := history.NewS3Store(c.newS3Client(gateway, c.Manifest.S3).Client, workloadBucket)
 		c.gatewayEndpoints[gateway] = c.workload.addEndpoint(gateway.Name, store)
 	}
-	c.workload.startWorkers(c.workload.endpoints...)
-	c.workload.waitForRequests()
 	return c
 }
 
@@ -75,7 +85,7 @@ func (c *mixedCluster) logStep(format string, arguments ...any) {
 func (c *mixedCluster) newCommand(r release) testcluster.Command {
 	command := c.NewCommand()
 	command.Executable = r.executable
-	if r == c.previous {
+	if r == c.previous && c.sharedSecretFile != "" {
 		command.Environment = append(slices.Clone(command.Environment), "ZALSTORE_SECRET_FILE="+c.sharedSecretFile)
 	}
 	return command

@@ -32,7 +32,7 @@ func (c *mixedCluster) requireRaiseIsRefused(previousNode *node) {
 	require.Equal(c.t, 1, result.ExitCode, result.Stderr)
 	require.Regexp(c.t, previousNode.Name+"|"+regexp.QuoteMeta(previousNode.Address), result.Stderr)
 	require.Error(c.t, c.admin.RaiseClusterVersion(c.t.Context(), protocol.SupportedClusterVersion))
-	c.requireClusterVersion(protocol.ClusterVersion0)
+	c.requireClusterVersion(c.initialVersion)
 }
 
 // raiseVersion keeps previousGateway under load, so the history shows whether it gives a wrong answer meanwhile. It

@@ -15,12 +15,18 @@ import (
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
-// The previous release stores the objects and writes the backup. This release restores it and runs every node.
 func TestBackupOfPreviousReleaseRestoresAtVersion0(t *testing.T) {
+	restoreEarlierBackup(t, testcluster.GetPreviousExecutable(t), protocol.ClusterVersion0)
+}
+
+func TestBackupOfSecondReleaseRestoresAtVersion1(t *testing.T) {
+	restoreEarlierBackup(t, testcluster.GetVersion1Executable(t), protocol.ClusterVersion1)
+}
+
+// previousExecutable stores the objects and writes the backup. This release restores it and runs every node.
+func restoreEarlierBackup(t *testing.T, previousExecutable string, expectedVersion protocol.ClusterVersion) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{
-		VolumeCount: 3, Executable: testcluster.GetPreviousExecutable(t),
-	})
+	cluster := testcluster.Start(t, testcluster.Options{VolumeCount: 3, Executable: previousExecutable})
 	cluster.MustRun("bucket", "create", "archive")
 	gateway, contents := testcluster.NewS3Client(cluster.Manifest.S3), map[string][]byte{}
 	sizes := map[string]int{"empty": 0, "icon": 700, "photo": 400_000, "video": protocol.MaxChunkBytes + 1}
@@ -62,7 +68,7 @@ func TestBackupOfPreviousReleaseRestoresAtVersion0(t *testing.T) {
 
 	status, err := cluster.NewOperator().GetLeaderStatus(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, protocol.ClusterVersion0, status.ClusterVersion)
+	require.Equal(t, expectedVersion, status.ClusterVersion)
 	store = cluster.NewClient()
 	_, err = store.CompleteUpload(t.Context(), upload, []client.Part{part}, nil)
 	require.NoError(t, err)

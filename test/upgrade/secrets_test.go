@@ -21,7 +21,7 @@ func (c *mixedCluster) addRoleSecrets() {
 func (c *mixedCluster) configureNode(n *node, r release) {
 	n.Argv[0] = r.executable
 	setSecretFile(n, c.sharedSecretFile)
-	if r == c.current {
+	if r == c.current || c.sharedSecretFile == "" {
 		name := deploy.GetSecretFileName(deploy.GetCredentialRole(n.Role))
 		setSecretFile(n, filepath.Join(filepath.Dir(c.Manifest.SecretFile), name))
 	}

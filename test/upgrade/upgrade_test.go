@@ -13,10 +13,16 @@ var (
 
 func TestUpgradeRollbackAndRaise(t *testing.T) {
 	t.Parallel()
-	c := startMixedCluster(t)
+	startMixedCluster(t).upgradeRollBackAndRaise(func(release) {})
+}
+
+// upgradeRollBackAndRaise calls onInstalled whenever all nodes have the same release.
+func (c *mixedCluster) upgradeRollBackAndRaise(onInstalled func(release)) {
+	t := c.t
 	previousGateway, currentGateway := c.Gateways[0], c.Gateways[1]
 	buckets := []*bucketContents{c.createBucketContents("before-upgrade", previousGateway, c.previous)}
 	c.workload.writeLargeObjects()
+	onInstalled(c.previous)
 
 	c.logStep("both releases serve in every role")
 	previousMember, currentMember := c.Coordinators[0], c.Coordinators[1]
@@ -37,6 +43,7 @@ func TestUpgradeRollbackAndRaise(t *testing.T) {
 	c.logStep("finishing the upgrade")
 	c.installRelease(c.current, stopGracefully, c.getRunningNodes()...)
 	buckets = append(buckets, c.createBucketContents("before-rollback", currentGateway, c.current))
+	onInstalled(c.current)
 
 	c.logStep("rolling back")
 	c.transferLeadership(currentMember)
@@ -52,6 +59,7 @@ func TestUpgradeRollbackAndRaise(t *testing.T) {
 		c.requireEqualRows()
 		c.workload.verifyHistory(c.gatewayEndpoints[previousGateway])
 	})
+	onInstalled(c.previous)
 
 	c.logStep("upgrading again")
 	lastMember, lastVolume := c.Coordinators[2], c.Volumes[0]
@@ -59,7 +67,9 @@ func TestUpgradeRollbackAndRaise(t *testing.T) {
 	for _, previousNode := range []*node{lastMember, lastVolume} {
 		c.requireRaiseIsRefused(previousNode)
 		c.installRelease(c.current, stopGracefully, previousNode)
-		c.requireRaiseNeedsRoleSecret(previousNode)
+		if c.sharedSecretFile != "" {
+			c.requireRaiseNeedsRoleSecret(previousNode)
+		}
 	}
 	c.raiseVersion(previousGateway)
 	c.requireGatewayIsRefused(previousGateway, buckets[0])
@@ -70,6 +80,7 @@ func TestUpgradeRollbackAndRaise(t *testing.T) {
 	c.logStep("reading what the previous release stored")
 	c.installRelease(c.current, stopGracefully, previousGateway)
 	c.verifyBucketContents(buckets...)
+	onInstalled(c.current)
 	c.completeOpenUpload(buckets[0], currentGateway)
 	c.verifyBucketContents(buckets[0], c.createBucketContents("after-raise", currentGateway, c.current))
 	c.workload.writeLargeObjects()

@@ -45,6 +45,7 @@ func (e *endpoint) GetName() string { return e.name }
 func (e *endpoint) checkError(request, key string, err error) error {
 	isAnswer := slices.ContainsFunc([]error{
 		nil, client.ErrKeyNotFound, client.ErrPreconditionFailed, client.ErrInvalidRange, client.ErrUploadNotFound,
+		client.ErrVersionNotFound, client.ErrVersionIsDeleteMarker,
 	}, func(class error) bool { return errors.Is(err, class) })
 	switch {
 	case isAnswer:
@@ -106,6 +107,8 @@ type workload struct {
 	history.Workload
 	t         *testing.T
 	endpoints []*endpoint
+	// waitForLastChange, if set, precedes the final reads of a history with expiry or a feed.
+	waitForLastChange func()
 
 	mutex    sync.Mutex
 	failures []error
@@ -211,6 +214,9 @@ func (w *workload) writeLargeObjects() {
 // verifyHistory reads every key through each of readers, and checks all requests so far. The workers must have stopped.
 func (w *workload) verifyHistory(readers ...*endpoint) {
 	w.t.Helper()
+	if w.waitForLastChange != nil {
+		w.waitForLastChange()
+	}
 	for _, reader := range readers {
 		require.NoError(w.t, w.Recorder.ReadAllKeys(w.t.Context(), reader, ""))
 	}
