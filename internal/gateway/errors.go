@@ -80,6 +80,9 @@ type errorDocument struct {
 	BucketName string    `xml:",omitempty"`
 	Key        echoedKey `xml:",omitempty"`
 	RequestID  string    `xml:"RequestId"`
+	// LastModified is set after a status of 200. It is no date, so that the document fails in a client that decodes it as
+	// the result of its copy, as minio-go does before v7.4.0.
+	LastModified string `xml:",omitempty"`
 }
 
 var slowDownDocument = []byte(xml.Header +
@@ -123,6 +126,9 @@ func (h *handler) reportError(r *request, err error) {
 	r.setDeleteMarkerHeaders(err)
 	document := errorDocument{
 		Code: s3Err.Code.Name, Message: s3Err.Message, BucketName: r.bucket, Key: echoedKey(r.key), RequestID: r.id,
+	}
+	if r.awaitsDocument {
+		document.LastModified = "the copy failed with " + document.Code
 	}
 	// A failed write means that the client has disconnected.
 	_ = r.sendXML(s3Err.Code.Status, xml.Name{Local: "Error"}, document)

@@ -8,8 +8,9 @@ import (
 	"time"
 )
 
-// keepaliveInterval is well below the read timeouts of common clients, such as botocore's 60 s.
-const keepaliveInterval = 10 * time.Second
+// keepaliveInterval is below the read timeouts of common clients, such as botocore's 60 s. It is above the time in
+// which an outage fails the copy of a photo, so that this failure has its own status.
+const keepaliveInterval = 25 * time.Second
 
 // runWithKeepalives returns the result of work, which must not touch the response. If work takes longer than interval,
 // the response begins with status 200, and the later sendXML only appends its document, even that of an error.

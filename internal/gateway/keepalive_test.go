@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // recordCopy returns the response to a copy that ends with copyErr after duration.
@@ -51,7 +52,7 @@ func parseWithSDK(t *testing.T, recorder *httptest.ResponseRecorder) (*s3.CopyOb
 }
 
 func TestSlowCopySendsWhitespaceBeforeItsResult(t *testing.T) {
-	recorder := recordCopy(t, 35*time.Second, nil)
+	recorder := recordCopy(t, 7*keepaliveInterval/2, nil)
 	require.True(t, recorder.Flushed)
 	require.True(t, strings.HasPrefix(recorder.Body.String(), xml.Header+"  <CopyObjectResult"), recorder.Body.String())
 	output, err := parseWithSDK(t, recorder)
@@ -61,10 +62,21 @@ func TestSlowCopySendsWhitespaceBeforeItsResult(t *testing.T) {
 
 func TestFailedCopyIsAnErrorHoweverLongItTook(t *testing.T) {
 	for duration, expectedStatus := range map[time.Duration]int{time.Second: http.StatusServiceUnavailable,
-		25 * time.Second: http.StatusOK} {
+		5 * keepaliveInterval / 2: http.StatusOK} {
 		recorder := recordCopy(t, duration, client.ErrUnavailable)
 		require.Equal(t, expectedStatus, recorder.Code)
 		_, err := parseWithSDK(t, recorder)
 		require.ErrorContains(t, err, "api error ServiceUnavailable")
 	}
+}
+
+func TestFailedSlowCopyCannotBeDecodedAsAResult(t *testing.T) {
+	var result struct{ LastModified time.Time }
+	body := recordCopy(t, time.Minute, client.ErrUnavailable).Body.Bytes()
+	require.ErrorContains(t, xml.Unmarshal(body, &result), "ServiceUnavailable")
+}
+
+func TestCopyOfAPhotoThatTimesOutHasAnErrorStatus(t *testing.T) {
+	timeout := protocol.BaseRequestTimeout + 400_000*time.Second/protocol.MinTransferBytesPerSecond
+	require.Equal(t, http.StatusServiceUnavailable, recordCopy(t, timeout, client.ErrUnavailable).Code)
 }
