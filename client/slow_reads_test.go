@@ -1,18 +1,44 @@
 package client_test
 
 import (
+	"context"
+	"net"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
-	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
+
+const slowReadBytes = 64 << 10
+
+// slowDialer opens connections that share a limited rate of input.
+type slowDialer struct {
+	dialer  client.Dialer
+	limiter *rate.Limiter
+}
+
+func (d slowDialer) Dial(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := d.dialer.Dial(ctx, address)
+	return slowConnection{connection, d.limiter}, err
+}
+
+type slowConnection struct {
+	net.Conn
+	limiter *rate.Limiter
+}
+
+func (c slowConnection) Read(destination []byte) (int, error) {
+	count, err := c.Conn.Read(destination[:min(len(destination), slowReadBytes)])
+	time.Sleep(c.limiter.ReserveN(time.Now(), count).Delay())
+	return count, err
+}
 
 func TestGetsThatQueueBehindASlowLinkSucceed(t *testing.T) {
 	for name, test := range map[string]struct{ size, bytesPerSecond int }{
@@ -22,10 +48,17 @@ func TestGetsThatQueueBehindASlowLinkSucceed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, store *fixture) {
 				store.putContent("key", generateContent(test.size))
-				reader := store.connect(client.Config{CacheBytes: client.CacheDisabled, BufferBytes: 2 << 30})
+				link := slowDialer{
+					store.cluster.NewNetwork("other-client"), rate.NewLimiter(rate.Limit(test.bytesPerSecond), slowReadBytes),
+				}
+				reader, err := client.New(client.Config{
+					Coordinators: store.cluster.CoordinatorAddresses, Dialer: link,
+					CacheBytes: client.CacheDisabled, BufferBytes: 2 << 30,
+				})
+				require.NoError(t, err)
+				defer reader.Close()
 				store.cluster.Fabric.Block("other-client", "volume-2")
 				store.cluster.Fabric.Block("other-client", "volume-3")
-				store.cluster.Fabric.SetImpairment("volume-1", rpctest.Impairment{BytesPerSecond: test.bytesPerSecond})
 				var gets sync.WaitGroup
 				for range 80 {
 					gets.Go(func() {

@@ -8,15 +8,14 @@ With 64 readers of 8 MiB objects on a link of 1 Gbit/s, 243 of 555 gets failed.
 
 ## Cause
 
-A volume read every requested chunk at once, and closed a connection on which over 128 MiB waited. Three more limits
-took a queue for a failure: the read's timeout, the silence of probes that waited in the same queue, and a write
-deadline that only payloads of 512 KiB extended.
+A volume read every requested chunk at once, and closed a connection on which over 128 MiB waited. Two more limits took
+a queue for a failure: the read's timeout, and a write deadline that only payloads of 512 KiB extended.
 
 ## Fix
 
 A read now waits, before it takes memory, until its connection has less than 48 MiB of replies. A client's read outlasts
-its timeout while other delayed reads succeed, a delayed reply counts as an answered probe, and any 512 KiB extend the
-write deadline.
+its timeout while other delayed reads succeed, and any 512 KiB extend the write deadline. A network that delays even
+pings by 4 s still counts as broken.
 
 ## Test
 

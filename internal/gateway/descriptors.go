@@ -14,7 +14,7 @@ func getDescriptorLimit() int64 {
 	return int64(min(limit.Cur, math.MaxInt32))
 }
 
-// computeConnectionLimit returns the number of S3 connections that leaves descriptors for clusterConnectionCount others.
+// computeConnectionLimit returns how many S3 connections leave descriptors for clusterConnectionCount others.
 func computeConnectionLimit(descriptorLimit int64, clusterConnectionCount int) int64 {
 	return max(descriptorLimit-fixedDescriptorCount-int64(clusterConnectionCount), descriptorLimit/4)
 }

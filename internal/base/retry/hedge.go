@@ -101,10 +101,6 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 			if err == nil {
 				attempts.updateHealths(reply.TargetIndex, latency < delay, time.Since(startTime) >= delay)
 				hedger.recordSuccess(latency)
-				if latency >= delay {
-					// The target is not silent, although its probes may wait in the queue that this reply has passed.
-					c.Targets[reply.TargetIndex].lastProbeSuccess.Store(new(time.Now()))
-				}
 				return reply, nil
 			}
 			reply.Payload.Release()

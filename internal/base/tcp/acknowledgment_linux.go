@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// GetAcknowledgment reports whether the peer's machine has acknowledged all written bytes, and the upper estimate of the
-// round-trip time from RFC 6298.
+// GetAcknowledgment reports whether the peer's machine has acknowledged all written bytes, and the upper estimate of
+// the round-trip time from RFC 6298.
 func (c *Conn) GetAcknowledgment() (isAcknowledged bool, roundTripTime time.Duration, err error) {
 	var info *unix.TCPInfo
 	controlError := c.rawConn.Control(func(descriptor uintptr) {

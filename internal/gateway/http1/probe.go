@@ -30,10 +30,10 @@ type acknowledgingTransport interface {
 	GetAcknowledgment() (isAcknowledged bool, writeTime time.Time, roundTripTime time.Duration)
 }
 
-// ConfirmSender returns nil if the client still had its connection open maxAge and a round trip ago, even if the network
-// delays its close (R23). A closed socket acknowledges no new data, so an acknowledged write shows that. Without a
-// recent one, ConfirmSender sends one byte of the response as a probe, which after the header is a space. Once
-// statusPrefix is used up, it notices only a close that has arrived.
+// ConfirmSender returns nil if the client still had its connection open maxAge and a round trip ago, even if the
+// network delays its close (R23). A closed socket acknowledges no new data, so an acknowledged write shows that.
+// Without a recent one, ConfirmSender sends one byte of the response as a probe, which after the header is a space.
+// Once statusPrefix is used up, it notices only a close that has arrived.
 func ConfirmSender(writer http.ResponseWriter, maxAge, timeout time.Duration) error {
 	r, ok := writer.(*response)
 	if !ok {
