@@ -11,6 +11,9 @@ failed before the kernel's writeback. No volume started again. With the coordina
 the data directory, and the directories above it. A failed sync refuses the start. A file that cannot be opened is left to its
 reader, which treats it as damage.
 
+The first version synced after taking the lock. Closing `LOCK` then released it, so two processes could use one directory.
+`disk.TestKernelHoldsTheLockOfADataDirectory` shows that.
+
 `syncfs` would be one call, but it also waits for every other program's writes to that file system, and the simulated disk cannot
 model it.
 

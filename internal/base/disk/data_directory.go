@@ -34,14 +34,17 @@ func LockDataDirectory(fs vfs.FS, directory, role string) (io.Closer, error) {
 	if err := CreateDirectory(fs, directory); err != nil {
 		return nil, err
 	}
+	// This precedes the lock, which closing any descriptor of its file would release.
+	if err := errors.Join(syncTree(fs, directory), syncAncestors(fs, directory)); err != nil {
+		return nil, err
+	}
 	lock, err := fs.Lock(fs.PathJoin(directory, lockFileName))
 	if _, isOpenError := errors.AsType[*os.PathError](err); isOpenError {
 		return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("data directory %s is locked by another process: %w", directory, err)
 	}
-	if err := errors.Join(claimRole(fs, directory, role), syncTree(fs, directory),
-		syncAncestors(fs, directory)); err != nil {
+	if err := claimRole(fs, directory, role); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
