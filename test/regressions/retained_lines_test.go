@@ -154,3 +154,19 @@ func (f *restoreFixture) endRetention(nodes []*clustertest.Node) {
 		require.NoError(f.t, err)
 	}
 }
+
+func TestRefusedCompletionDoesNotEndRecovery(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		path, _ := f.createBackup()
+		upload := f.createUpload("refused")
+		parts := []client.Part{f.putPart(upload, 1, []byte("too small")), f.putPart(upload, 2, []byte("last"))}
+		_, err := f.store.CompleteUpload(t.Context(), upload, parts, nil)
+		require.ErrorIs(t, err, client.ErrPartTooSmall)
+		f.putContent("video", generateContent(1, protocol.MaxChunkBytes+1))
+		f.restoreCluster(path)
+
+		entries, _ := f.recoverWrites()
+		require.Equal(t, retained.StateUnproven, entries["refused"][0].State)
+		require.Equal(t, retained.StateRecovered, entries["video"][0].State)
+	})
+}

@@ -80,6 +80,9 @@ func (r *recovery) recoverObject(ctx context.Context, c candidate) error {
 	switch err := r.writeObject(ctx, destination, l, content, client.Condition{}, func() error { return nil }); {
 	case errors.Is(err, client.ErrBadDigest):
 		return r.reportFailure(c.entry, unrecoverableError{StateIncomplete, err})
+	case errors.Is(err, client.ErrInvalidArgument):
+		// A client writes the record before the cluster checks the sizes of the parts.
+		return r.reportFailure(c.entry, newUnrecoverableError(StateUnproven, "the cluster refuses such an object: %w", err))
 	case err != nil:
 		return r.reportFailure(c.entry, err)
 	default:
