@@ -1802,7 +1802,7 @@ type Volume struct {
 	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	// Random, generated when the data directory is initialized.
 	DiskId []byte `protobuf:"bytes,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	// A different disk that registers at the same address replaces this volume.
+	// A different disk that registers at the same address makes this volume lost.
 	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	FailureDomain string `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
@@ -1816,8 +1816,10 @@ type Volume struct {
 	Location *DirectoryLocation `protobuf:"bytes,11,opt,name=location,proto3" json:"location,omitempty"`
 	// If not 0, the volume is in maintenance (R22) until the first Expire command at or after this log time.
 	MaintenanceEndLogTime int64 `protobuf:"varint,20,opt,name=maintenance_end_log_time,json=maintenanceEndLogTime,proto3" json:"maintenance_end_log_time,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The disk was not empty when it first registered at address, so it replaces no other. Set from cluster version 2.
+	IsRelocated   bool `protobuf:"varint,30,opt,name=is_relocated,json=isRelocated,proto3" json:"is_relocated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -1932,6 +1934,13 @@ func (x *Volume) GetMaintenanceEndLogTime() int64 {
 		return x.MaintenanceEndLogTime
 	}
 	return 0
+}
+
+func (x *Volume) GetIsRelocated() bool {
+	if x != nil {
+		return x.IsRelocated
+	}
+	return false
 }
 
 // DirectoryLocation tells a new disk from a mount point whose disk is not mounted.
@@ -2312,7 +2321,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbe\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xe1\x03\n" +
 	"\x06Volume\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\fR\x06diskId\x12\x18\n" +
@@ -2328,7 +2337,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"mark_state\x18\n" +
 	" \x01(\x0e2\x16.zalstore.v1.MarkStateR\tmarkState\x12:\n" +
 	"\blocation\x18\v \x01(\v2\x1e.zalstore.v1.DirectoryLocationR\blocation\x127\n" +
-	"\x18maintenance_end_log_time\x18\x14 \x01(\x03R\x15maintenanceEndLogTime\"V\n" +
+	"\x18maintenance_end_log_time\x18\x14 \x01(\x03R\x15maintenanceEndLogTime\x12!\n" +
+	"\fis_relocated\x18\x1e \x01(\bR\visRelocated\"V\n" +
 	"\x11DirectoryLocation\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x13path_in_file_system\x18\x02 \x01(\tR\x10pathInFileSystem\"\x84\x01\n" +

@@ -469,6 +469,7 @@ func (m *Volume) CloneVT() *Volume {
 	r.MarkState = m.MarkState
 	r.Location = m.Location.CloneVT()
 	r.MaintenanceEndLogTime = m.MaintenanceEndLogTime
+	r.IsRelocated = m.IsRelocated
 	if rhs := m.DiskId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1224,6 +1225,9 @@ func (this *Volume) EqualVT(that *Volume) bool {
 		return false
 	}
 	if this.MaintenanceEndLogTime != that.MaintenanceEndLogTime {
+		return false
+	}
+	if this.IsRelocated != that.IsRelocated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2604,6 +2608,18 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRelocated {
+		i--
+		if m.IsRelocated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.MaintenanceEndLogTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceEndLogTime))
 		i--
@@ -3518,6 +3534,9 @@ func (m *Volume) SizeVT() (n int) {
 	}
 	if m.MaintenanceEndLogTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceEndLogTime))
+	}
+	if m.IsRelocated {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7011,6 +7030,26 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRelocated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRelocated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

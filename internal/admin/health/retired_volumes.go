@@ -9,18 +9,11 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// IsReplaced reports whether another disk among volumes has taken the address of status, also if that has been drained
-// since. A volume that is lost only because it is silent may return.
+// IsReplaced reports whether an empty disk among volumes has taken the address of status. A volume that is lost only
+// because it is silent may return.
 func IsReplaced(status *protocol.VolumeStatus, volumes []*protocol.VolumeStatus) bool {
-	volume := status.Volume
 	return !status.IsLive && slices.ContainsFunc(volumes, func(other *protocol.VolumeStatus) bool {
-		if other.Volume.Address != volume.Address || other.Volume.VolumeId == volume.VolumeId {
-			return false
-		}
-		// A registration makes every other volume at its address lost.
-		return other.IsLive || volume.State != protocol.VolumeState_VOLUME_ACTIVE &&
-			other.Volume.State == protocol.VolumeState_VOLUME_ACTIVE ||
-			volume.State == protocol.VolumeState_VOLUME_LOST && other.Volume.VolumeId > volume.VolumeId
+		return status.Volume.IsReplacedBy(other.Volume, other.IsLive)
 	})
 }
 

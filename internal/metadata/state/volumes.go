@@ -41,6 +41,9 @@ func (m *Machine) registerVolume(registration *protocol.RegisterVolume) *protoco
 		Epoch: registration.StoredEpoch, LogPosition: registration.LogPosition,
 	}.IsBefore(v.counters.RequiredPosition)
 	m.updateVolume(v, func(description *protocol.Volume) {
+		if description.Address != registration.Address && m.state.ClusterVersion >= protocol.ClusterVersion2 {
+			description.IsRelocated = registration.StoredEpoch != 0 || registration.IsMoving || description.Address != ""
+		}
 		description.Address, description.Name = registration.Address, registration.Name
 		description.Location = registration.Location
 		description.FailureDomain, description.Weight = registration.FailureDomain, registration.Weight
