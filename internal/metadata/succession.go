@@ -1,13 +1,26 @@
 package metadata
 
 import (
+	"math/rand/v2"
+	"time"
+
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // successorIDGap exceeds the number of uploads and parts that a cluster begins between two backups, so that an upload
-// ID from the lost interval names no upload of the restored cluster.
+// ID from the lost interval names no upload of the restored cluster. A random addition separates two restores of one
+// backup.
 const successorIDGap = 1 << 36
+
+// maxDatedGeneration leaves generations for rotations even if a clock is far ahead.
+const maxDatedGeneration = 1<<32 - 1<<24
+
+// SelectUnusedGeneration returns a data key generation above those of a history that the metadata has lost. That is the
+// Unix time in seconds: rotations add 1 each, so they do not keep up with it.
+func (s *Store) SelectUnusedGeneration() uint32 {
+	return max(s.GetCurrentKeyID().Generation+1, uint32(min(max(time.Now().Unix(), 0), maxDatedGeneration)))
+}
 
 // BeginSuccessor durably applies the first entry of a restored cluster to a store that no coordinator is running. The
 // entry aborts the in-doubt transactions, whose real outcome is lost, dismisses the volumes that are ahead and suspends
@@ -35,7 +48,9 @@ func (s *Store) BeginSuccessor(entry consensus.Entry, applied consensus.AppliedS
 		}
 		entry.Commands = append(entry.Commands, encoded)
 	}
-	s.current.Load().machine.SkipIDs(successorIDGap)
+	machine := s.current.Load().machine
+	machine.SkipIDs(successorIDGap + rand.Uint64N(successorIDGap))
+	machine.RaiseDataKeyGeneration(s.SelectUnusedGeneration())
 	if _, err := s.StartApply([]consensus.Entry{entry}, applied)(); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package protocol
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 )
@@ -13,7 +14,7 @@ type (
 	ClusterID uint64
 	// VolumeID is assigned by the state machine, from 1, and never reused.
 	VolumeID uint32
-	// TransactionID holds the leader's term in its high 24 bits and a sequence number, from 1, in its low 40 bits.
+	// TransactionID holds the leader's term in its high 24 bits and a sequence number, above 0, in its low 40 bits.
 	// IDs therefore rise in log order.
 	TransactionID uint64
 )
@@ -28,6 +29,12 @@ const (
 	// a term. It allows for many restores.
 	MaxTermDistance = 1 << 16
 )
+
+// GenerateSequenceOffset returns a random start for the sequence numbers of a term. Metadata that was restored or
+// rolled back can use a term again, but must not repeat its transaction IDs, which are also the versions of objects.
+func GenerateSequenceOffset() uint64 {
+	return uint64(rand.Uint32())
+}
 
 // LimitTerm returns the term that a node in currentTerm takes for a message with requestedTerm, so that no message can
 // exhaust the terms. A message above the result has no other effect, and a correct sender repeats it.

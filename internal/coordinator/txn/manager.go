@@ -33,6 +33,8 @@ type Config struct {
 	Logger              *slog.Logger
 	// PutDuration observes the seconds from Begin until the commit applies.
 	PutDuration prometheus.Observer
+	// SequenceOffset precedes the first sequence number of the term.
+	SequenceOffset uint64
 }
 
 // transaction exists from the proposal of its Prepare until its decision has been applied.
@@ -90,6 +92,7 @@ func NewManager(config Config, inDoubt []*protocol.Prepare) *Manager {
 	manager := &Manager{
 		config:          config,
 		leadershipID:    rand.Uint64(),
+		lastSequence:    config.SequenceOffset,
 		copyWindow:      semaphore.NewWeighted(maxUnappliedCopyCommands),
 		unusedPositions: map[uint64]*position{},
 		applied:         decisionQueue{wakeup: async.NewSignal()},

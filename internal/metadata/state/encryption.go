@@ -35,12 +35,19 @@ func (m *Machine) rotateDataKey(command *protocol.RotateDataKey) *protocol.Outco
 	switch current := m.state.DataKeyGeneration; {
 	case current == 0:
 		return newRefusal(protocol.Code_ROOT_KEY_MISSING, "the cluster has no root key")
-	case uint64(command.Generation) > uint64(current)+1:
+	case uint64(command.Generation) > uint64(current)+1 && m.state.ClusterVersion < protocol.ClusterVersion2:
 		return newRefusal(protocol.Code_INVALID_ARGUMENT, "data key generation %d does not follow %d",
 			command.Generation, current)
 	default:
 		m.state.DataKeyGeneration = max(current, command.Generation)
 		return &protocol.Outcome{}
+	}
+}
+
+// RaiseDataKeyGeneration rotates the data key, if there is one, of a store that belongs to no group.
+func (m *Machine) RaiseDataKeyGeneration(generation uint32) {
+	if current := m.state.DataKeyGeneration; current != 0 {
+		m.state.DataKeyGeneration = max(current, generation)
 	}
 }
 

@@ -157,8 +157,8 @@ func (m *Machine) DescribeState() *Change {
 	return m.describeChange(&Effects{Prepared: prepares, VolumesChanged: true}, m.volumes.all)
 }
 
-// SkipIDs leaves the next count IDs of buckets, uploads, parts and versions unused. It is for a store outside any
-// group.
+// SkipIDs leaves the next count IDs of buckets, uploads, parts and versions unused. Outside a command, it is only for a
+// store that belongs to no group.
 func (m *Machine) SkipIDs(count uint64) {
 	m.state.LastId += count
 	if m.state.ClusterVersion >= protocol.ClusterVersion1 {

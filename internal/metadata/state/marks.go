@@ -9,6 +9,13 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+const (
+	// termIDGapBits is the size of the random number of IDs that a term skips.
+	termIDGapBits = 26
+	// maxSkippedID leaves half of the IDs that fit in a part ID. The gaps reach it after 4 million terms.
+	maxSkippedID = 1 << 47
+)
+
 // EndedTerms holds the last index of every term that had an ID and has ended, by that ID. It is shared with readers, so
 // it is replaced, never modified.
 type EndedTerms map[uint64]uint64
@@ -67,6 +74,10 @@ func (m *Machine) setTermID(command *protocol.SetTermID) *protocol.Outcome {
 	}
 	if m.state.TermId == 0 {
 		m.state.TermId = command.TermId
+		// A rollback can be served before it is detected, so every term continues at random IDs.
+		if m.state.ClusterVersion >= protocol.ClusterVersion2 && m.state.LastId < maxSkippedID {
+			m.SkipIDs(command.TermId >> (64 - termIDGapBits))
+		}
 	}
 	return &protocol.Outcome{}
 }
