@@ -1,0 +1,22 @@
+# `recover` applied entries that a later leader had discarded
+
+Found by independent testing of dc80f07. A leader logged an overwrite or a delete that failed, and the others continued
+without it. After `recover` from that leader, the key was unreadable or absent, `retained recover` printed no line, and
+the release erased the acknowledged version.
+
+**Cause.** The whole log was replayed, although the volumes had freed the overwrite. The replaced replicas entered a
+deletion queue, where `Resolve` calls them live, so the tools skipped them.
+
+**Fix.** The tools ask `Resolve` to tell queued replicas apart, and list and recover them. If a later term is known, or
+the witnesses cannot exclude one, the replay stops at the first entry that commits a write which its volumes have freed,
+or whose index the later term has used. A discarded delete before that point cannot be told from an acknowledged one. It
+takes effect, the preview says so, and the object has a line.
+
+**Failed attempt.** The first fix omitted every entry above the stored commit index once a later term was known.
+`TestRecoverFromLaggingSurvivorPreviewsLoss` then lost an acknowledged put, because a leader that crashes has not stored
+its last commit index.
+
+**Tests.** `TestRecoveryPublishesNoPutThatLaterLeaderDiscarded` and `TestReplicasInDeletionQueueAreRecovered`.
+
+**Cost.** `retained recover` also copies the objects that were deleted within the deletion grace before the backup.
+`recover` probes the old cluster twice.

@@ -1,0 +1,14 @@
+# A volume with retained writes could be removed
+
+Found by independent testing of dc80f07. After a restore, 3 volumes were drained and, as `status` advised, removed.
+`retained recover` then exited with 0 without the writes that only they held.
+
+**Cause.** A volume counted as empty if the metadata named no replica on it, and a drain moves no retained write.
+
+**Fix.** `CheckRemoval` refuses a volume that retains replicas or is ahead, and one that is down while another does. The
+advice, the preview and the removal all call it. An empty volume now retains too, so that it shows that a release is
+pending.
+
+**Tests.** `TestVolumeThatMayRetainWritesIsNotRemoved`.
+
+**Cost.** Dead volumes stay in the list until the release.
