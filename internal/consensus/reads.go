@@ -137,6 +137,14 @@ func (l *leaderState) publishUncommitted() {
 	}
 }
 
+// PreparingStateMachine is a StateMachine in which a later leader can finish a write that a command has prepared. That
+// leader resumes at the last entry's log time, so such a write is overdue whenever an entry is (R5).
+type PreparingStateMachine interface {
+	// VisitPreparedScopes calls visit with the scope of each write that the state or unappliedCommands have prepared.
+	// It is concurrent with Apply, and must not wait for I/O.
+	VisitPreparedScopes(unappliedCommands [][]byte, visit func(Scope))
+}
+
 // listUncommittedScopes is a readindex.ScopeLister.
 func (r *raftLoop) listUncommittedScopes(last *consensuspb.Position) (map[Scope]bool, bool) {
 	if term, err := r.tail.Term(last.Index); err != nil || term != last.Term {
@@ -144,10 +152,18 @@ func (r *raftLoop) listUncommittedScopes(last *consensuspb.Position) (map[Scope]
 	}
 	scopes := map[Scope]bool{}
 	addScope := func(scope Scope) { scopes[scope] = true }
+	var unappliedCommands [][]byte
 	for _, logEntry := range r.tail.entries[:last.Index-r.tail.baseIndex] {
 		if logEntry.GetIndex() > r.reads.GetCommittedIndex() {
 			r.visitUncommittedScopes(logEntry, addScope)
 		}
+		var entry Entry
+		if logEntry.GetIndex() > r.appliedIndex && hasCommands(logEntry) && decodeCommands(&entry, logEntry.Data) == nil {
+			unappliedCommands = append(unappliedCommands, entry.Commands...)
+		}
+	}
+	if machine, ok := r.node.config.StateMachine.(PreparingStateMachine); ok {
+		machine.VisitPreparedScopes(unappliedCommands, addScope)
 	}
 	return scopes, true
 }

@@ -75,3 +75,24 @@ func (e *decodedEntry) VisitWriteScopes(visit func(consensus.Scope)) {
 		}
 	}
 }
+
+var _ consensus.PreparingStateMachine = (*Store)(nil)
+
+// VisitPreparedScopes implements consensus.PreparingStateMachine. It omits copies and the chunks of uploads, whose
+// commits change no object.
+func (s *Store) VisitPreparedScopes(unappliedCommands [][]byte, visit func(consensus.Scope)) {
+	prepares := s.ListInDoubt()
+	for _, encoded := range unappliedCommands {
+		if command := new(protocol.Command); command.UnmarshalVT(encoded) == nil {
+			prepares = append(prepares, command.GetPrepare())
+		}
+	}
+	for _, prepare := range prepares {
+		if prepare.GetWrite().GetOwner() == nil {
+			continue
+		}
+		if name, takesLock := state.GetLockName(prepare); takesLock {
+			visit(getKeyScope(name.Key))
+		}
+	}
+}
