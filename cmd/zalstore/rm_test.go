@@ -16,6 +16,8 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
 	"github.com/zalvora/zalstore/internal/admin/transfer"
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
@@ -37,8 +39,11 @@ func runWithRemovalFixture(t *testing.T, version protocol.ClusterVersion, test f
 		f := &removalFixture{t: t, output: console.AddJSONFlag(command)}
 		f.confirmation = console.AddYesFlag(command, f.output)
 		require.NoError(t, command.ParseFlags([]string{"--yes"}))
-		f.cluster = clustertest.StartForTest(t,
-			clustertest.Config{CoordinatorCount: 1, VolumeCount: 3, InitialVersion: &version})
+		f.cluster = clustertest.StartForTest(t, clustertest.Config{
+			CoordinatorCount: 1, VolumeCount: 3, InitialVersion: &version,
+			// A large memtable keeps the tombstones.
+			ConfigureCoordinator: func(config *coordinator.Config) { config.CacheBytes = metadata.DefaultCacheBytes },
+		})
 		f.store = f.connectClient("rm")
 		require.NoError(t, f.store.CreateBucket(t.Context(), "photos"))
 		test(t, f)
@@ -97,7 +102,7 @@ func TestRemovalOfADirectoryFailsBehindAnEmptyPage(t *testing.T) {
 				return err
 			})
 		}
-		for index := range 30_000 {
+		for index := range 21_000 {
 			startPut(fmt.Sprint("album/deleted/", index))
 		}
 		startPut("album/kept")
