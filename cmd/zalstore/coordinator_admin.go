@@ -92,7 +92,7 @@ func newRemovalCommand(cluster *clusterFlags, command *cobra.Command) *cobra.Com
 			if err != nil {
 				return err
 			}
-			voterCount, err := report.PlanRemoval(oldAddress, len(newAddresses))
+			voterCount, err := report.PlanRemoval(oldAddress, newAddresses)
 			if err != nil {
 				return err
 			}

@@ -51,8 +51,8 @@ committed. The drain continues if this command is interrupted.`,
 	command.MarkFlagsMutuallyExclusive("detach", "cancel")
 	command.MarkFlagsMutuallyExclusive("force", "cancel")
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, references []string) error {
-		isCandidate := func(volume health.VolumeReport) bool { return volume.State != health.StateLost }
-		volumes, err := admin.SelectVolumes(ctx, references, false, *groups, isCandidate)
+		// Lost volumes are included, because only a drain starts their repair in a mass outage.
+		volumes, err := admin.SelectVolumes(ctx, references, false, *groups, func(health.VolumeReport) bool { return true })
 		if err != nil {
 			return err
 		}

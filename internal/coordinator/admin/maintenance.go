@@ -1,8 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -28,8 +32,23 @@ func (s *Service) PreviewMaintenance(
 	if err != nil {
 		return nil, err
 	}
-	isUsable := func(volume *liveness.Volume) bool { return volume.IsWritable && !stoppedIDs[volume.VolumeId] }
-	return &protocol.MaintenancePreview{Chunks: chunks, AcceptsPuts: volumes.CheckPuts("", isUsable) == nil}, nil
+	isUsable := func(volume *liveness.Volume) bool {
+		return volume.AcceptsPut(typicalPutBytes) && !stoppedIDs[volume.VolumeId]
+	}
+	isRunning := func(witness consensus.Witness) bool {
+		return volumes.GetVolume(witness.VolumeID).IsLive && !stoppedIDs[witness.VolumeID]
+	}
+	acceptsPuts := cmp.Or(s.CheckCoordinatorSpace(), volumes.CheckPuts("", isUsable)) == nil &&
+		canCommit(s.Node.GetStatus(), isRunning)
+	return &protocol.MaintenancePreview{Chunks: chunks, AcceptsPuts: acceptsPuts}, nil
+}
+
+// canCommit reports whether entries become final with only the witnesses that isRunning accepts (R17).
+func canCommit(group consensus.Status, isRunning func(consensus.Witness) bool) bool {
+	lacksVoter := slices.ContainsFunc(group.Members, func(member consensus.Member) bool {
+		return !member.IsLearner && !member.IsResponsive && member.Address != group.LeaderAddress
+	})
+	return !lacksVoter || len(group.Witnesses) == 0 || quorum.HoldsForMajority(group.Witnesses, isRunning)
 }
 
 // SetMaintenance serves protocol.MethodSetMaintenance.

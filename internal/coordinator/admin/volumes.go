@@ -25,17 +25,24 @@ func (s *Service) DrainVolume(ctx context.Context, request *protocol.DrainVolume
 	})
 }
 
+// typicalPutBytes is the size of the put for which a preview decides. A full volume still has space for an empty one.
+const typicalPutBytes = 400 << 10
+
+// listOtherVolumes returns the logged state of all volumes but id, with their health and usage in current.
+func (s *Service) listOtherVolumes(current *liveness.Snapshot, id protocol.VolumeID) (others []*liveness.Volume) {
+	for _, volume := range s.Store.ListVolumes() {
+		if known := current.GetVolume(volume.VolumeId); volume.VolumeId != id {
+			others = append(others, &liveness.Volume{Volume: volume, Health: known.Health, Usage: known.Usage})
+		}
+	}
+	return others
+}
+
 // checkDrain refuses a drain after which the other volumes could not take a put. Only the leader knows which are live,
 // so Apply repeats just the count of the active ones.
 func (s *Service) checkDrain(id protocol.VolumeID) error {
 	current := s.Liveness.GetSnapshot()
-	var remaining []*liveness.Volume
-	for _, volume := range s.Store.ListVolumes() {
-		if volume.VolumeId != id {
-			health := current.GetVolume(volume.VolumeId).Health
-			remaining = append(remaining, &liveness.Volume{Volume: volume, Health: health})
-		}
-	}
+	remaining := s.listOtherVolumes(current, id)
 	isUsable := func(volume *liveness.Volume) bool { return volume.IsActive() && volume.IsLive }
 	err := liveness.NewSnapshot(remaining).CheckPuts("active and live", isUsable)
 	// Draining the volumes that are gone is how an operator ends an outage in which puts are refused.
@@ -52,7 +59,20 @@ func (s *Service) checkDrainSpace(request *protocol.DrainVolumeRequest) error {
 	if request.Force || !cluster.GetVolume(request.VolumeId).IsLive {
 		return nil
 	}
-	return cluster.CheckDrain(request.VolumeId)
+	if err := cluster.CheckDrain(request.VolumeId); err != nil || cluster.CheckWritable(typicalPutBytes) != nil {
+		return err
+	}
+	// The space may suffice in total, but be on too few volumes.
+	err := liveness.NewSnapshot(s.listOtherVolumes(cluster.Snapshot, request.VolumeId)).CheckPuts(
+		"active, live and not full",
+		func(volume *liveness.Volume) bool {
+			return volume.IsActive() && volume.IsLive && !volume.IsFullFor(typicalPutBytes)
+		})
+	if err != nil {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"the drain of volume %d would stop puts: without it, %v; add volumes, or use --force", request.VolumeId, err)
+	}
+	return nil
 }
 
 // RemoveVolume serves protocol.MethodRemoveVolume. The state machine refuses it while the volume holds a replica.

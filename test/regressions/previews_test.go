@@ -1,0 +1,59 @@
+package regressions
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/volume"
+)
+
+func TestDrainIsRefusedIfTheThirdRemainingVolumeIsFull(t *testing.T) {
+	config := clustertest.Config{CoordinatorCount: 1, VolumeCount: 4, ConfigureVolume: func(config *volume.Config) {
+		if config.Name == "volume-3" {
+			config.CapacityBytes = 8 << 20
+		}
+	}}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.cluster.Volumes[3].Stop())
+		var err error
+		for index := 0; err == nil; index++ {
+			_, err = f.store.Put(t.Context(), bucket, fmt.Sprint(index), bytes.NewReader(make([]byte, 100_000)), nil)
+		}
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		f.cluster.Volumes[3].Start()
+		time.Sleep(5 * time.Second)
+
+		id := f.getVolumeReport(f.cluster.Volumes[0]).ID
+		require.ErrorContains(t, f.admin.SetDraining(t.Context(), id, true), "would stop puts")
+		preview, err := f.admin.PreviewMaintenance(t.Context(), []protocol.VolumeID{id})
+		require.NoError(t, err)
+		require.False(t, preview.AcceptsPuts)
+		require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(f.cluster.Volumes[2]).ID, true))
+	})
+}
+
+func TestMaintenancePreviewCountsTheWitnessesWhileAVoterIsDown(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 9}, func(t *testing.T, f *fixture) {
+		time.Sleep(20 * time.Second)
+		var witnessIDs []protocol.VolumeID
+		for _, volume := range f.getReport().Volumes {
+			if volume.IsWitness {
+				witnessIDs = append(witnessIDs, volume.ID)
+			}
+		}
+		for _, expected := range []bool{true, false} {
+			preview, err := f.admin.PreviewMaintenance(t.Context(), witnessIDs[:len(witnessIDs)/2+1])
+			require.NoError(t, err)
+			require.Equal(t, expected, preview.AcceptsPuts)
+			require.NoError(t, f.cluster.Coordinators[0].Stop())
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
