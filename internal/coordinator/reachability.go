@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -11,12 +13,11 @@ import (
 
 const volumeProbeInterval = 30 * time.Second
 
-// probeVolumes counts the volumes that send heartbeats but do not answer the leader. It starts no repair, because their
-// replicas are intact and the fault may be the leader's own.
+// probeVolumes finds the volumes that send heartbeats but do not answer the leader.
 func (l *leadership) probeVolumes(ctx context.Context) {
 	async.RunPeriodically(ctx, volumeProbeInterval, func() {
-		addresses := map[protocol.VolumeID]string{}
-		for _, volume := range l.liveness.GetSnapshot().Volumes {
+		volumes, addresses := l.liveness.GetSnapshot(), map[protocol.VolumeID]string{}
+		for _, volume := range volumes.Volumes {
 			// A volume that is ahead refuses the probe, and has its own metric.
 			if volume.IsServing && !volume.IsAhead() {
 				addresses[volume.VolumeId] = volume.Address
@@ -27,6 +28,7 @@ func (l *leadership) probeVolumes(ctx context.Context) {
 			return
 		}
 		l.unreachableVolumeCount.Store(uint64(len(failures)))
+		l.repair.RecordUnreachableVolumes(volumes, slices.Collect(maps.Keys(failures)))
 		for id, err := range failures {
 			l.config.Logger.Warn("volume sends heartbeats but does not answer", "volume_id", id, "address", addresses[id],
 				"error", err)

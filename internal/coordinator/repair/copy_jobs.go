@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	lostReason   = "lost"
-	drainReason  = "draining"
-	damageReason = "damaged"
+	secondCopyReason = "one readable replica"
+	lostReason       = "lost"
+	drainReason      = "draining"
+	damageReason     = "damaged"
 )
 
 // listCopyJobs returns the jobs, most urgent first. Each takes its own cycles of the scan, because sorting the 30
@@ -59,16 +60,17 @@ func (c *copier) findSecondCopyWork() copyWork {
 // runSecondCopyPass never repeats at once. Some volume of a large cluster is always down, so there would always be
 // another such chunk, and no other job would run.
 func (c *copier) runSecondCopyPass(ctx context.Context, getWork func() *copyWork) (repeatsAtOnce bool) {
-	c.runScanPass(ctx, "one readable replica", selectVolumesOf(getWork), planSecondCopy)
+	c.runScanPass(ctx, secondCopyReason, selectVolumesOf(getWork), planSecondCopy)
 	return false
 }
 
-// findLostWork includes the volumes that would be lost at their next stop.
+// findLostWork includes the volumes that would be lost at their next stop, and those that nobody reaches.
 func (c *copier) findLostWork() copyWork {
 	store, volumes := c.config.Store, c.config.Liveness.GetSnapshot()
 	deferredIDs := selectDeferred(store, volumes)
 	return c.newVolumeWork(selectOccupied(store, volumes, func(volume *liveness.Volume) bool {
-		return volume.IsLost() && !deferredIDs[volume.VolumeId] || volume.HasUnlinkedFiles
+		return volume.IsLost() && !deferredIDs[volume.VolumeId] || volume.HasUnlinkedFiles ||
+			c.isLongUnreachable(volumes, volume)
 	}))
 }
 
@@ -101,7 +103,6 @@ func (c *copier) runScanPass(
 			Select: isSelected,
 			Checkpoint: func() ([]uint64, error) {
 				p.tasks.waitForOperations()
-				p.markFailedTasks(ctx)
 				return nil, nil
 			},
 			Visit: func(owner *protocol.Owner, chunk *protocol.Chunk) error {

@@ -31,8 +31,9 @@ type Counter struct {
 }
 
 type damagePass struct {
-	initial missingReplicas
-	overlap overlap
+	startTime time.Time
+	initial   missingReplicas
+	overlap   overlap
 }
 
 // NewCounter returns a counter that measures no overlap until Run is called.
@@ -193,7 +194,7 @@ func (c *Counter) repeatDamagePass(ctx context.Context) {
 		}
 		current, startTime := c.countMissingReplicas(isUnreadable), time.Now()
 		if damage, err := measureDamageOverlap(ctx, c.Store, current.unreadableIDs); err == nil {
-			c.lastDamagePass.Store(&damagePass{initial: current, overlap: damage})
+			c.lastDamagePass.Store(&damagePass{startTime: startTime, initial: current, overlap: damage})
 		} else if ctx.Err() == nil {
 			c.logger.Warn("chunks with damaged replicas were not counted", "error", err)
 		}

@@ -12,12 +12,14 @@
 // more. An outage within one failure domain skips the job for chunks with one readable replica. Audits and counts share
 // a second scan. Each scan is one goroutine. From cluster version 1 its cursor is logged every 10 s, past the rows
 // whose copies or damage marks have applied, with the end of each audit and recount, and a new leader continues there.
-// A replica that must move but has no readable source is queued as damaged, and needs no further scan.
+// A replica that must move but has no readable source is left to a later scan, because it may be intact.
 // The scans read every version, by key and then by version ID, so a cursor may lie among the versions of one key.
 //
 // The scan feeds up to 8,192 concurrent moves and waits while they are busy, so memory does not depend on the backlog.
-// Each move goes to the volume that ranks next for its key, which spreads the work over the cluster. One volume sends
-// and receives 32 MiB/s of copies at most, each counted as at least 32 KiB; the rate is logged and adjustable.
+// Each move goes to the volume that ranks next for its key, which spreads the work over the cluster. If the copy
+// fails there, up to 3 further volumes are tried, and all moves avoid for a minute a volume that alone has failed. One
+// volume sends and receives 32 MiB/s of copies at most, each counted as at least 32 KiB; the rate is logged and
+// adjustable.
 //
 // Replicas that a read, a scrubber or an audit reported damaged are queued with their owners and repaired beside these
 // scans. A copy normally returns to the same volume. While more than 10,240 are queued (at the default rate), it goes

@@ -1,55 +1,57 @@
 package repair
 
 import (
-	"context"
-	"errors"
+	"slices"
+	"time"
 
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// A replica that must leave its volume, but whose chunk has no readable source, is marked as damaged. It is then
-// retried from that table, so it keeps no scan running.
+const (
+	// maxDestinationCount bounds the volumes on which one pass tries a copy, because its sources may be at fault.
+	maxDestinationCount = 4
+	// A copy that has failed on failedDomainVolumeCount volumes of a failure domain tries the other domains first.
+	failedDomainVolumeCount = 2
+	// suspicionDuration is how long all copies avoid a volume that has failed one that another volume then made. Copies
+	// that wait for a silent destination would otherwise fill the pipeline.
+	suspicionDuration = time.Minute
+)
 
-// damageBatchSize is small because applying MarkDamaged reads one row per replica, which delays the puts behind it.
-const damageBatchSize = 256
+// suspicion also ends when its volume restarts.
+type suspicion struct {
+	epoch   uint64
+	endTime time.Time
+}
 
-var errNoLiveSource = errors.New("no source is live")
-
-// recordFailedTask leaves a chunk without a destination to the scan: a full cluster can have billions of them.
-func (p *pipeline) recordFailedTask(ctx context.Context, task chunkTask, err error) {
-	if p.reason != lostReason && p.reason != drainReason ||
-		!errors.Is(err, errNoLiveSource) && protocol.GetCode(err) != protocol.Code_UNAVAILABLE {
-		return
-	}
-	p.mutex.Lock()
-	p.unmarkedTasks = append(p.unmarkedTasks, task)
-	isFull := len(p.unmarkedTasks) >= damageBatchSize
-	p.mutex.Unlock()
-	if isFull {
-		p.markFailedTasks(ctx)
+func (m *Manager) suspectDestinations(volumes *liveness.Snapshot, ids ...protocol.VolumeID) {
+	for _, id := range ids {
+		m.suspicions.Store(id, suspicion{epoch: volumes.GetVolume(id).Epoch, endTime: time.Now().Add(suspicionDuration)})
 	}
 }
 
-// markFailedTasks leaves to the next cycle what it cannot log.
-func (p *pipeline) markFailedTasks(ctx context.Context) {
-	p.mutex.Lock()
-	tasks := p.unmarkedTasks
-	p.unmarkedTasks = nil
-	p.mutex.Unlock()
-	replicas := map[protocol.VolumeID][]*protocol.OwnedReplica{}
-	for _, task := range tasks {
-		for _, step := range task.moves {
-			replicas[step.replica.VolumeId] = append(replicas[step.replica.VolumeId],
-				&protocol.OwnedReplica{TransactionId: step.replica.TransactionId, Owner: task.owner})
+func (m *Manager) isSuspected(volume *liveness.Volume) bool {
+	value, _ := m.suspicions.Load(volume.VolumeId)
+	last, isKnown := value.(suspicion)
+	return isKnown && last.epoch == volume.Epoch && time.Now().Before(last.endTime)
+}
+
+// getFailureTier ranks the volume id as a destination for task by the copies that have failed.
+func (m *Manager) getFailureTier(task chunkTask, id protocol.VolumeID) liveness.Tier {
+	volume, domainFailureCount := task.volumes.GetVolume(id), 0
+	for _, failedID := range task.failedIDs {
+		if volume.SharesFailureDomain(task.volumes.GetVolume(failedID)) {
+			domainFailureCount++
 		}
 	}
-	for id := range replicas {
-		p.logFailure(ctx, p.markDamaged(ctx, id, replicas[id]), "failed copies were not logged", "volume_id", id)
+	switch {
+	case slices.Contains(task.failedIDs, id):
+		return liveness.TierExcluded
+	case m.isSuspected(volume):
+		return liveness.TierFailed
+	case domainFailureCount >= failedDomainVolumeCount:
+		return liveness.TierFailedDomain
+	default:
+		return liveness.TierPreferred
 	}
-}
-
-func (m *Manager) markDamaged(ctx context.Context, id protocol.VolumeID, replicas []*protocol.OwnedReplica) error {
-	mark := &protocol.MarkDamaged{VolumeId: id, Replicas: replicas}
-	_, err := m.config.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_MarkDamaged{MarkDamaged: mark}})
-	return err
 }

@@ -55,6 +55,10 @@ type Manager struct {
 	copiedBytes     atomic.Uint64
 	failedCopyCount atomic.Uint64
 	noDestination   noDestinationCounts
+
+	// suspicions maps a protocol.VolumeID to its last suspicion.
+	suspicions sync.Map
+	silences   atomic.Pointer[map[protocol.VolumeID]silence]
 }
 
 // NewManager returns a manager that does nothing until Run is called.

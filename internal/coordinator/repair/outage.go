@@ -55,6 +55,10 @@ func isMassOutage(volumes *liveness.Snapshot, getReplicaCount func(protocol.Volu
 			downCount++
 		}
 	}
+	return exceedsOutageLimit(downCount, totalCount)
+}
+
+func exceedsOutageLimit(downCount, totalCount int) bool {
 	return downCount > 2 && 3*downCount > totalCount
 }
 

@@ -30,8 +30,8 @@ func TestMassOutageCountsOnlyVolumesThatAreExpectedBack(t *testing.T) {
 
 func TestSeparationCopiesOnlyToGainADomain(t *testing.T) {
 	chunk := newChunk(1, 2, 3)
-	first := move{replica: chunk.Replicas[0], destinationID: 4}
-	third := move{replica: chunk.Replicas[2], destinationID: 4}
+	first := move{replica: chunk.Replicas[0], mustGainDomain: true}
+	third := move{replica: chunk.Replicas[2], mustGainDomain: true}
 	for volumes, expected := range map[string][]move{
 		"a b a c":        {third, first},
 		"a:down b a c":   {first, third},
@@ -39,7 +39,11 @@ func TestSeparationCopiesOnlyToGainADomain(t *testing.T) {
 		"a b:lost a c":   nil,
 		"a b c d":        nil,
 	} {
-		require.Equal(t, expected, planSeparation(livenesstest.ParseSnapshot(volumes), testOwner, chunk), volumes)
+		snapshot := livenesstest.ParseSnapshot(volumes)
+		require.Equal(t, expected, planSeparation(snapshot, testOwner, chunk), volumes)
+		for _, step := range expected {
+			require.EqualValues(t, 4, selectDestination(snapshot, testOwner, chunk, step).VolumeId, volumes)
+		}
 	}
 }
 

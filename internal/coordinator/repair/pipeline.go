@@ -36,7 +36,7 @@ type copier struct {
 
 // passResult counts the chunks of one pass.
 type passResult struct {
-	movedCount uint64
+	movedCount, failedCount uint64
 	// isComplete means that the pass saw every chunk and left none that needs a move.
 	hasSeenAllChunks, isComplete bool
 }
@@ -50,6 +50,11 @@ type chunkTask struct {
 	// moves is the result of plan for chunk and volumes.
 	volumes *liveness.Snapshot
 	moves   []move
+	// failedIDs holds the destinations on which the next copy has failed, the last one with copyErr.
+	failedIDs []protocol.VolumeID
+	copyErr   error
+	// isLastResort means that the destination was selected although it was suspected.
+	isLastResort bool
 }
 
 // copyBatch holds copies to one volume. copies[i] performs a move of tasks[i].
@@ -75,7 +80,6 @@ type pipeline struct {
 	mutex                   sync.Mutex
 	openBatches             map[protocol.VolumeID]*copyBatch
 	movedCount, failedCount uint64
-	unmarkedTasks           []chunkTask
 	noDestinationCount      uint64
 	firstErr                error
 }
@@ -90,7 +94,6 @@ func (c *copier) runPipeline(ctx context.Context, reason string, produce func(*p
 	err := produce(p)
 	close(p.inputEnded)
 	p.batches.Wait()
-	p.markFailedTasks(ctx)
 	hasSeenAllChunks := err == nil
 	c.noDestination.recordCount(reason, p.noDestinationCount, hasSeenAllChunks)
 	err = errors.Join(err, p.firstErr, ctx.Err())
@@ -99,7 +102,9 @@ func (c *copier) runPipeline(ctx context.Context, reason string, produce func(*p
 			"reason", reason, "chunk_count", p.movedCount, "duration", time.Since(startTime))
 	}
 	c.logFailure(ctx, err, "replicas were not moved", "reason", reason, "chunk_count", p.failedCount)
-	return passResult{movedCount: p.movedCount, hasSeenAllChunks: hasSeenAllChunks, isComplete: err == nil}
+	return passResult{
+		movedCount: p.movedCount, failedCount: p.failedCount, hasSeenAllChunks: hasSeenAllChunks, isComplete: err == nil,
+	}
 }
 
 // submitChunk starts the moves that plan requires of chunk. It blocks while the pipeline is full.
@@ -120,29 +125,30 @@ func (p *pipeline) planTask(task chunkTask, chunk *protocol.Chunk) chunkTask {
 // startTask adds the first possible move of task to a batch, or finishes task if there is none.
 func (p *pipeline) startTask(ctx context.Context, task chunkTask) {
 	if len(task.moves) == 0 {
-		p.finishTask(ctx, task, nil)
+		p.finishTask(task, nil)
 		return
 	}
 	for _, step := range task.moves {
 		sources := listSources(task.volumes, task.chunk, step.replica)
 		if len(sources) == 0 {
-			p.finishTask(ctx, task, fmt.Errorf("%w among the volumes %v", errNoLiveSource, listVolumeIDs(task.chunk)))
+			p.finishTask(task, fmt.Errorf("no source is live among the volumes %v", listVolumeIDs(task.chunk)))
 			return
 		}
+		step.getTier = func(id protocol.VolumeID) liveness.Tier { return p.getFailureTier(task, id) }
 		if destination := selectDestination(task.volumes, task.owner, task.chunk, step); destination != nil {
 			job := txn.Copy{Owner: task.owner, Chunk: task.chunk, Replaces: step.replica, Sources: sources}
 			job.MayFillVolume = mayFillVolume(task.volumes, task.chunk, step, destination.VolumeId)
+			task.isLastResort = p.isSuspected(destination)
 			p.addCopy(ctx, destination.VolumeId, task, job)
 			return
 		}
 	}
-	p.finishTask(ctx, task, fmt.Errorf("%w can replace volume %d among %v",
-		errNoDestination, task.moves[0].replica.VolumeId, listVolumeIDs(task.chunk)))
+	p.finishTask(task, cmp.Or(task.copyErr, fmt.Errorf("%w can replace volume %d among %v",
+		errNoDestination, task.moves[0].replica.VolumeId, listVolumeIDs(task.chunk))))
 }
 
-func (p *pipeline) finishTask(ctx context.Context, task chunkTask, err error) {
+func (p *pipeline) finishTask(task chunkTask, err error) {
 	defer task.finish()
-	p.recordFailedTask(ctx, task, err)
 	p.slots.Release(1)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -199,7 +205,7 @@ func (p *pipeline) runBatch(ctx context.Context, batch *copyBatch) {
 	})
 	if err != nil {
 		for _, task := range batch.tasks {
-			p.finishTask(ctx, task, err)
+			p.finishTask(task, err)
 		}
 	}
 }
@@ -213,6 +219,10 @@ func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
 	var unlocks []func()
 	for index, task := range batch.tasks {
 		job := batch.copies[index]
+		if !task.isLastResort && p.isSuspected(volumes.GetVolume(batch.destinationID)) {
+			p.startTask(ctx, p.planTask(task, task.chunk))
+			continue
+		}
 		if task.volumes != volumes {
 			task = p.planTask(task, task.chunk)
 			isPlanned := slices.ContainsFunc(task.moves, func(step move) bool {
@@ -225,7 +235,7 @@ func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
 			}
 		}
 		if unlock, err := p.lockChunkBeforeRaise(task); err != nil {
-			p.continueTask(ctx, task, err)
+			p.continueTask(ctx, task, 0, err)
 		} else {
 			tasks, copies, unlocks = append(tasks, task), append(copies, job), append(unlocks, unlock)
 		}
@@ -236,7 +246,7 @@ func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
 	for index, err := range p.config.Transactions.RunCopies(ctx, volumes.GetVolume(batch.destinationID).Route, copies) {
 		unlocks[index]()
 		p.countCopy(tasks[index], err)
-		p.continueTask(ctx, tasks[index], err)
+		p.continueTask(ctx, tasks[index], batch.destinationID, err)
 	}
 }
 
@@ -250,18 +260,28 @@ func (p *pipeline) countCopy(task chunkTask, copyErr error) {
 }
 
 // continueTask plans again from the current row, unless the copy that has just ended was the last move of task.
-func (p *pipeline) continueTask(ctx context.Context, task chunkTask, copyErr error) {
+// destinationID is 0 if the copy was not started.
+func (p *pipeline) continueTask(ctx context.Context, task chunkTask, destinationID protocol.VolumeID, copyErr error) {
+	if task.copyErr = copyErr; copyErr == nil {
+		p.suspectDestinations(task.volumes, task.failedIDs...)
+		task.failedIDs = nil
+	}
 	if copyErr == nil && len(task.moves) == 1 {
-		p.finishTask(ctx, task, nil)
+		p.finishTask(task, nil)
 		return
 	}
 	switch current, err := readChunk(p.config.Store, task.owner); {
 	case current == nil:
-		p.finishTask(ctx, task, err)
-	case current.EqualVT(task.chunk):
-		p.finishTask(ctx, task, copyErr)
-	default:
+		p.finishTask(task, err)
+	case !current.EqualVT(task.chunk):
 		// A copy that lost to an overwrite or to another copy has not failed.
+		task.failedIDs, task.copyErr = nil, nil
+		p.startTask(ctx, p.planTask(task, current))
+	case copyErr == nil || destinationID == 0 || len(task.failedIDs)+1 == maxDestinationCount || ctx.Err() != nil ||
+		protocol.GetCode(copyErr) == protocol.Code_OVERLOADED:
+		p.finishTask(task, copyErr)
+	default:
+		task.failedIDs = append(task.failedIDs, destinationID)
 		p.startTask(ctx, p.planTask(task, current))
 	}
 }

@@ -18,6 +18,23 @@ type move struct {
 	avoidsOwnVolume bool
 	// isDamaged means that replica is unreadable even if its volume serves reads.
 	isDamaged bool
+	// isUrgent means that the chunk has at most one readable replica that is not damaged.
+	isUrgent bool
+	// mustGainDomain excludes the destinations with which the chunk would span no further failure domain.
+	mustGainDomain bool
+	// getTier, if not nil, demotes or excludes destinations.
+	getTier func(protocol.VolumeID) liveness.Tier
+}
+
+func (m move) getDestinationTier(id protocol.VolumeID) liveness.Tier {
+	tier := liveness.TierPreferred
+	if m.avoidsOwnVolume && id == m.replica.VolumeId {
+		tier = liveness.TierSaturated
+	}
+	if m.getTier != nil {
+		tier = max(tier, m.getTier(id))
+	}
+	return tier
 }
 
 // planner returns the moves that a chunk needs. The first that is possible is made, and then it is asked again.
@@ -53,17 +70,17 @@ func planSecondCopy(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *pr
 // planSeparation moves a replica out of a failure domain that has several, if the chunk gains a domain (R21). A chunk
 // with a replica on a volume that is not active is left to the job for that volume.
 func planSeparation(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk) []move {
-	ids := placement.GetChunkVolumes(chunk)
 	var moves []move
 	for _, replica := range slices.Backward(chunk.Replicas) {
-		volume, step := volumes.GetVolume(replica.VolumeId), move{replica: replica}
+		volume, step := volumes.GetVolume(replica.VolumeId), move{replica: replica, mustGainDomain: true}
 		if !volume.IsActive() {
 			return nil
 		}
-		step.destinationID = selectByRank(volumes, owner, chunk, step)
-		after := placement.ReplaceVolume(ids, replica.VolumeId, step.destinationID)
+		sharesDomain := slices.ContainsFunc(chunk.Replicas, func(other *protocol.Replica) bool {
+			return other != replica && volume.SharesFailureDomain(volumes.GetVolume(other.VolumeId))
+		})
 		switch {
-		case step.destinationID == 0 || volumes.Domains.CountSpanned(after[:]) <= volumes.Domains.CountSpanned(ids[:]):
+		case !sharesDomain || selectByRank(volumes, owner, chunk, step) == 0:
 		case volume.IsServing:
 			moves = append(moves, step)
 		default:
@@ -74,12 +91,12 @@ func planSeparation(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *pr
 }
 
 // planReplacement moves the replica damaged while the chunk still has it.
-func planReplacement(damaged *protocol.Replica, avoidsOwnVolume bool) planner {
+func planReplacement(damaged *protocol.Replica, avoidsOwnVolume, isUrgent bool) planner {
 	return func(_ *liveness.Snapshot, _ *protocol.Owner, chunk *protocol.Chunk) []move {
 		if !slices.ContainsFunc(chunk.Replicas, damaged.EqualVT) {
 			return nil
 		}
-		return []move{{replica: damaged, avoidsOwnVolume: avoidsOwnVolume, isDamaged: true}}
+		return []move{{replica: damaged, avoidsOwnVolume: avoidsOwnVolume, isDamaged: true, isUrgent: isUrgent}}
 	}
 }
 
@@ -91,6 +108,8 @@ func selectDestination(
 	id := step.destinationID
 	if id == 0 {
 		id = selectByRank(volumes, owner, chunk, step)
+	} else if step.getDestinationTier(id) >= liveness.TierFailed {
+		return nil
 	}
 	if !canCopyTo(volumes, chunk, step, id) {
 		return nil
@@ -104,8 +123,10 @@ func canCopyTo(volumes *liveness.Snapshot, chunk *protocol.Chunk, step move, des
 	hasSpace := destination.Space.CanStore(sizeBytes, protocol.CopyFullnessLimit) ||
 		destination.Space.CanStore(sizeBytes, protocol.UrgentCopyFullnessLimit) &&
 			mayFillVolume(volumes, chunk, step, destinationID)
-	return destination.IsWritable && hasSpace &&
-		volumes.Domains.AllowsCopy(placement.GetChunkVolumes(chunk), step.replica.VolumeId, destinationID)
+	ids := placement.GetChunkVolumes(chunk)
+	after := placement.ReplaceVolume(ids, step.replica.VolumeId, destinationID)
+	return destination.IsWritable && hasSpace && volumes.Domains.AllowsCopy(ids, step.replica.VolumeId, destinationID) &&
+		(!step.mustGainDomain || volumes.Domains.CountSpanned(after[:]) > volumes.Domains.CountSpanned(ids[:]))
 }
 
 // mayFillVolume reports whether the copy of step may use all free space of the volume destinationID: it copies the
@@ -127,14 +148,10 @@ func selectByRank(
 	isOwn := func(id protocol.VolumeID) bool { return id == step.replica.VolumeId }
 	keptIDs := slices.DeleteFunc(listVolumeIDs(chunk), isOwn)
 	selected := volumes.SelectForCopy(owner, keptIDs, func(id protocol.VolumeID) liveness.Tier {
-		switch {
-		case !canCopyTo(volumes, chunk, step, id):
+		if !canCopyTo(volumes, chunk, step, id) {
 			return liveness.TierExcluded
-		case step.avoidsOwnVolume && isOwn(id):
-			return liveness.TierSaturated
-		default:
-			return liveness.TierPreferred
 		}
+		return step.getDestinationTier(id)
 	})
 	if len(selected) == 0 {
 		return 0

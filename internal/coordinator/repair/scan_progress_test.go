@@ -44,7 +44,7 @@ func TestAuditFinishesAcrossElectionsAndMarksEveryLoss(t *testing.T) {
 	})
 }
 
-func TestChunksWithoutASourceKeepNoScanRunning(t *testing.T) {
+func TestChunksWithoutASourceAreNotMarkedAndTheirScansBackOff(t *testing.T) {
 	runWithSlowStore(t, func(t *testing.T, s *slowStore) {
 		s.fs.SetInjector(nil)
 		loss := &protocol.SetVolumeState{VolumeId: 1, State: protocol.VolumeState_VOLUME_LOST}
@@ -54,12 +54,16 @@ func TestChunksWithoutASourceKeepNoScanRunning(t *testing.T) {
 		s.applyCommands(replacement)
 		c := &copier{Manager: s.newManager(s.newTracker(), nil)}
 		require.Equal(t, s.GetReplicaCount(1), c.findLostWork().backlog)
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		c.superviseCopies(ctx)
-		require.Equal(t, s.GetReplicaCount(1), s.GetDamagedCount(1))
-		for index, job := range c.listCopyJobs() {
-			require.Zero(t, job.findWork().backlog, "job %d", index)
+		job, passCount := c.newEvacuationJob(lostReason, c.findLostWork), 0
+		runPass := job.runPass
+		job.runPass = func(ctx context.Context, getWork func() *copyWork) bool {
+			passCount++
+			return runPass(ctx, getWork)
 		}
+		c.runCopyJobs(ctx, []*copyJob{job})
+		require.Zero(t, s.CountDamaged())
+		require.Equal(t, 4, passCount, "the pauses are 1, 2, 4 and 8 s")
 	})
 }
