@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/tcp"
@@ -27,8 +26,8 @@ func newDialer() *dialer {
 }
 
 func (d *dialer) dial(ctx context.Context, address string) (net.Conn, error) {
-	host, port, err := net.SplitHostPort(address)
-	if _, parseErr := netip.ParseAddr(host); err != nil || host == "" || parseErr == nil {
+	host, port, isName := splitHostName(address)
+	if !isName {
 		return d.dialIP(ctx, "tcp", address)
 	}
 	addresses, lookupErr := d.hosts.resolveHost(ctx, host)

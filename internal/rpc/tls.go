@@ -11,6 +11,7 @@ import (
 )
 
 type tlsNetwork struct {
+	*hostCache
 	authenticator *authenticator
 	handshakes    handshakePool
 }
@@ -21,8 +22,8 @@ func NewTLSNetwork(secret Secret) (Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	network := &tlsNetwork{authenticator: authenticator}
 	dialer := newDialer()
+	network := &tlsNetwork{hostCache: dialer.hosts, authenticator: authenticator}
 	dialSocket := func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := dialer.dial(ctx, address)
 		if err != nil {
