@@ -4,6 +4,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"mime"
@@ -78,8 +79,15 @@ func WriteFile(filePath string, write func(io.Writer) error) error {
 	if target, err := filepath.EvalSymlinks(filePath); err == nil {
 		filePath = target
 	}
-	file, err := renameio.NewPendingFile(filePath,
-		renameio.WithTempDir(filepath.Dir(filePath)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+	directory, permissions := filepath.Dir(filePath), renameio.WithPermissions(0o666)
+	if existing, err := os.Stat(filePath); err == nil {
+		permissions = renameio.WithStaticPermissions(existing.Mode().Perm())
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("create %s: %w", filePath, err)
+	}
+	// renameio appends to the name that it is given, and that of filePath may have the maximum length.
+	file, err := renameio.NewPendingFile(
+		filepath.Join(directory, "zalstore"), renameio.WithTempDir(directory), permissions)
 	if err != nil {
 		return fmt.Errorf("create %s: %w", filePath, err)
 	}
@@ -87,5 +95,8 @@ func WriteFile(filePath string, write func(io.Writer) error) error {
 	if err := write(file); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), filePath)
 }
