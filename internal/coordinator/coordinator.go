@@ -53,6 +53,7 @@ type coordinator struct {
 	lookups, queries, accessKeyReads *readPool
 	oldCallers                       oldCallerTable
 	latencies                        latencyExchange
+	marks                            markCheck
 
 	// leadership is nil unless this coordinator leads.
 	leadership atomic.Pointer[leadership]
@@ -194,6 +195,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	c.goroutines.Go(func() { c.runLatencyExchange(componentContext) })
 	c.goroutines.Go(func() { c.ignoreCongestedLeaders(componentContext) })
 	c.goroutines.Go(func() { c.liveness.Run(componentContext) })
+	c.goroutines.Go(func() { c.runMarkCheck(componentContext) })
 	c.goroutines.Go(func() { c.repairCounter.Run(componentContext) })
 	c.goroutines.Go(func() { c.stateChecker.Run(componentContext) })
 	c.goroutines.Go(func() { c.lookups.run(componentContext) })
@@ -216,7 +218,7 @@ func (c *coordinator) checkReadiness(ctx context.Context) error {
 	if err := c.node.WaitForRead(ctx); err != nil {
 		return fmt.Errorf("cannot serve linearizable reads: %w", err)
 	}
-	return nil
+	return c.checkMarksAreKnown()
 }
 
 func (c *coordinator) setReadiness(cause error) {

@@ -24,7 +24,7 @@ func (c *coordinator) registerLeaderMethods() {
 	handleOnLeader(c, protocol.MethodTakePosition, (*leadership).servePositionRequest)
 	handleCallerOnLeader(c, protocol.MethodMutateAtPosition, (*leadership).servePositionedMutation)
 	handleOnLeader(c, protocol.MethodRegister, (*leadership).serveRegistration)
-	handleOnLeader(c, protocol.MethodReportDamage, (*leadership).serveDamageReport)
+	handleCallerOnLeader(c, protocol.MethodReportDamage, (*leadership).serveDamageReport)
 
 	handleAdmin(c, protocol.MethodGetStatus, (*admin.Service).GetStatus)
 	handleAdmin(c, protocol.MethodReportGateway, (*admin.Service).ReportGateway)
@@ -64,8 +64,10 @@ func handleCallerOnLeader[Request, Response rpc.Message](
 			c.oldCallers.recordRequest(ctx, request)
 			if err := checkCallerRole(ctx, request); err != nil {
 				reply.Fail(err)
-			} else if leader := c.leadership.Load(); leader == nil {
+			} else if leader := c.leadership.Load(); leader == nil && mayForward(ctx, request) {
 				forwardToLeader(c, method, request, reply)
+			} else if leader == nil {
+				reply.Fail(protocol.NewNotLeaderError())
 			} else if err := leader.checkRequest(request); err != nil {
 				reply.Fail(err)
 			} else {
@@ -185,12 +187,5 @@ func (l *leadership) logRegistration(request *protocol.RegisterVolume, reply rpc
 	l.proposer.Submit(command, func(outcome *protocol.Outcome, err error) {
 		response := &protocol.RegisterResponse{ClusterId: l.clusterID, Volume: outcome.GetVolume()}
 		sendReply(reply, response, proposer.RequireSuccess(outcome, err))
-	})
-}
-
-func (l *leadership) serveDamageReport(request *protocol.MarkDamaged, reply rpc.Reply[*protocol.Empty]) {
-	command := &protocol.Command{Operation: &protocol.Command_MarkDamaged{MarkDamaged: request}}
-	l.proposer.Submit(command, func(outcome *protocol.Outcome, err error) {
-		sendReply(reply, &protocol.Empty{}, proposer.RequireSuccess(outcome, err))
 	})
 }

@@ -19,6 +19,7 @@ func (l *leadership) runLifecycleRules(ctx context.Context) {
 	})
 }
 
+// acceptsDeletes waits for every volume's mark, because a rollback may have brought back a rule or a tag (R20).
 func (l *leadership) acceptsDeletes() bool {
-	return l.liveness.HasRecentHeartbeats() && l.checkNotRolledBack() == nil
+	return l.marks.hasCheckedAll.Load() && l.liveness.HasRecentHeartbeats() && l.checkNotRolledBack() == nil
 }

@@ -34,17 +34,20 @@ func (l *leadership) logTermID(ctx context.Context) {
 func (l *leadership) exchangeMarks(heartbeat *protocol.Heartbeat, response *protocol.HeartbeatResponse) {
 	isContained, latest := l.store.CheckMark(heartbeat.Mark)
 	if isContained {
+		// Without the voters, a volume erases nothing. One that has lost its mark must rely on those of the others.
+		if heartbeat.HasLostMark && (!l.marks.hasCheckedAll.Load() || l.store.CountAheadVolumes() > 0) {
+			return
+		}
 		if response.Mark = latest; latest != nil {
 			latest.ClusterId = l.clusterID
+			response.MarkSignature = l.store.SignMark(latest)
 		}
 		response.VoterAddresses = listVoters(l.node.GetStatus().Members)
 		return
 	}
 	// This covers the time until the command applies, and a rollback to a version that has no such command.
 	heartbeat.IsWritable = false
-	logged := response.Volume
-	if logged == nil || logged.State == protocol.VolumeState_VOLUME_REMOVED ||
-		logged.MarkState != protocol.MarkState_MARK_CONTAINED {
+	if logged := response.Volume; logged == nil || !logged.CanBecomeAhead() || !l.isMarkCredible(heartbeat) {
 		return
 	}
 	check := &protocol.CheckMark{VolumeId: heartbeat.VolumeId, Mark: heartbeat.Mark}
@@ -58,13 +61,26 @@ func (l *leadership) exchangeMarks(heartbeat *protocol.Heartbeat, response *prot
 		})
 }
 
-// checkNotRolledBack refuses every request of a client and every erasure while enough volumes are ahead (R20).
+// isMarkCredible reports whether the mark in heartbeat counts as evidence of a rollback. Any holder of the volumes'
+// secret can invent one, so it needs a leader's signature once all leaders and volumes support that.
+func (c *coordinator) isMarkCredible(heartbeat *protocol.Heartbeat) bool {
+	if signature := c.store.SignMark(heartbeat.Mark); signature != 0 &&
+		c.store.GetClusterVersion() >= protocol.ClusterVersion2 {
+		return heartbeat.MarkSignature == signature && heartbeat.Mark.GetClusterId() == heartbeat.ClusterId
+	}
+	return !c.liveness.IsFromDuplicate(heartbeat)
+}
+
+// checkNotRolledBack refuses every request of a client and every erasure while enough volumes are ahead, or may turn
+// out to be (R20).
 func (c *coordinator) checkNotRolledBack() error {
+	// The marks are logged before they count as known, so the count is read last.
+	unknownErr := c.checkMarksAreKnown()
 	if count := c.store.CountAheadVolumes(); count >= protocol.RollbackVolumeCount {
 		return protocol.Errorf(protocol.Code_UNAVAILABLE,
 			"the coordinators were rolled back: %d volumes have seen changes that the metadata lacks; "+
 				"see 'zalstore status'",
 			count)
 	}
-	return nil
+	return unknownErr
 }

@@ -1,8 +1,10 @@
 package metadata
 
 import (
+	"fmt"
 	"math"
 
+	"github.com/zalvora/zalstore/internal/base/chunkcipher"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -18,6 +20,15 @@ func (s *Store) CheckMark(mark *protocol.Mark) (isContained bool, latest *protoc
 		latest = &protocol.Mark{TermId: row.TermId, Index: row.AppliedIndex}
 	}
 	return isContained, latest
+}
+
+// SignMark returns the signature of mark, or 0 without a root key. A rollback leaves that key as it is.
+func (s *Store) SignMark(mark *protocol.Mark) uint64 {
+	root, err := chunkcipher.NewRootKey(s.getStateRow().RootKey)
+	if err != nil {
+		return 0
+	}
+	return root.SignMessage(fmt.Appendf(nil, "mark %d %d %d", mark.GetClusterId(), mark.GetTermId(), mark.GetIndex()))
 }
 
 // CountAheadVolumes returns the number of volumes that are logged as ahead.

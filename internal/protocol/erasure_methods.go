@@ -20,3 +20,8 @@ const RollbackVolumeCount = 2
 func (v *Volume) IsAhead() bool {
 	return v.GetMarkState() == MarkState_MARK_AHEAD && v.State != VolumeState_VOLUME_REMOVED
 }
+
+// CanBecomeAhead reports whether the log has yet to record a mark of the volume that the metadata lacks. v may be nil.
+func (v *Volume) CanBecomeAhead() bool {
+	return v.GetMarkState() == MarkState_MARK_CONTAINED && v.GetState() != VolumeState_VOLUME_REMOVED
+}

@@ -38,7 +38,8 @@ func (v *volume) eraseReplicas(
 
 // needsMajority is false only before the raise, when the coordinators may be of a release that confirms nothing.
 func (v *volume) needsMajority() bool {
-	return v.isClusterRaised.Load() || v.history.Load().mark != nil
+	history := v.history.Load()
+	return v.isClusterRaised.Load() || history.mark != nil || history.isLost
 }
 
 // confirmErasure returns those of ids that a majority of the voters confirm.

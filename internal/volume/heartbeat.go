@@ -90,7 +90,8 @@ func (v *volume) startHeartbeats(
 	current, usage := v.status.Load(), v.getUsage()
 	history := v.history.Load()
 	heartbeat := &protocol.Heartbeat{
-		Mark: history.mark, Sequence: v.heartbeatSequence.Add(1),
+		Mark: history.mark, MarkSignature: history.signature, HasLostMark: history.isLost,
+		Sequence: v.heartbeatSequence.Add(1), Address: v.config.AdvertiseAddress,
 		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Epoch: current.epoch,
 		SupportedVersion: protocol.SupportedClusterVersion, Release: v.config.Release,
 		IsRetaining: v.getLastRetainedID() != 0,

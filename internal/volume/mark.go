@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -12,35 +11,41 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-var markFile = stateFile[storedMark]{name: "mark", formatVersion: 1}
+var markFile = stateFile[storedMark]{name: "mark", formatVersion: 1, optionalBytes: 8}
 
 // storedMark is the content of markFile. Its zero value means no mark.
 type storedMark struct {
 	ClusterID     protocol.ClusterID
 	TermID, Index uint64
+	Signature     uint64
 }
 
 // knownHistory is what the volume has last heard from a leader whose state contained its mark (R20). It is immutable.
 type knownHistory struct {
 	// mark is nil until the volume has one of its own cluster.
-	mark   *protocol.Mark
-	voters []string
+	mark      *protocol.Mark
+	signature uint64
+	voters    []string
+	// isLost means that the volume may have had a mark before its start.
+	isLost bool
 }
 
-func newKnownHistory(stored storedMark, clusterID protocol.ClusterID) *knownHistory {
+func newKnownHistory(state storedState, clusterID protocol.ClusterID) *knownHistory {
+	stored := state.mark
 	if stored.ClusterID != clusterID || stored.TermID == 0 {
-		return &knownHistory{}
+		return &knownHistory{isLost: state.hasNoMarkFile && state.isRaised && state.identity.ClusterID == clusterID}
 	}
-	return &knownHistory{mark: &protocol.Mark{ClusterId: clusterID, TermId: stored.TermID, Index: stored.Index}}
+	mark := &protocol.Mark{ClusterId: clusterID, TermId: stored.TermID, Index: stored.Index}
+	return &knownHistory{mark: mark, signature: stored.Signature}
 }
 
 // readMark returns no mark if the file is missing or damaged. The other volumes' marks still reveal a rollback.
-func readMark(fs vfs.FS, directory string) (storedMark, error) {
-	mark, err := markFile.read(fs, directory)
+func readMark(fs vfs.FS, directory string) (mark storedMark, isMissing bool, err error) {
+	mark, err = markFile.read(fs, directory)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
-		return storedMark{}, nil
+		return storedMark{}, true, nil
 	}
-	return mark, err
+	return mark, false, err
 }
 
 // advanceHistory takes the mark and the voters from the response to a heartbeat that carried the mark of sent. The
@@ -49,7 +54,10 @@ func (v *volume) advanceHistory(sent *knownHistory, response *protocol.Heartbeat
 	if len(response.VoterAddresses) == 0 {
 		return
 	}
-	next := &knownHistory{mark: cmp.Or(response.Mark, sent.mark), voters: response.VoterAddresses}
+	next := &knownHistory{mark: sent.mark, signature: sent.signature, voters: response.VoterAddresses}
+	if response.Mark != nil {
+		next.mark, next.signature = response.Mark, response.MarkSignature
+	}
 	if v.history.CompareAndSwap(sent, next) && response.Mark != nil {
 		v.markChanges.Notify()
 	}
@@ -77,8 +85,11 @@ func (v *volume) writeMark(ctx context.Context) error {
 		return err
 	}
 	defer v.markLock.Release(1)
-	mark := v.history.Load().mark
-	next := storedMark{ClusterID: mark.GetClusterId(), TermID: mark.GetTermId(), Index: mark.GetIndex()}
+	history := v.history.Load()
+	next := storedMark{
+		ClusterID: history.mark.GetClusterId(), TermID: history.mark.GetTermId(), Index: history.mark.GetIndex(),
+		Signature: history.signature,
+	}
 	if next == v.durableMark {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -43,9 +44,14 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 		}
 		isAuditDue := store.GetPosition().UnauditedLossCount > 0 && time.Since(lastAuditTime) >= minAuditInterval
 		isLocationDue := v.location != nil && location.isDue(v.status.Load(), logged)
+		if current := v.status.Load(); exchange.isFromLeader && exchange.heartbeat.VolumeId == current.VolumeID {
+			// Metadata that was rolled back can give the volume's ID, and by chance its epoch, to another disk.
+			mustRegister = mustRegister || logged != nil && logged.State != protocol.VolumeState_VOLUME_REMOVED &&
+				!bytes.Equal(logged.DiskId, current.DiskID[:])
+		}
 		// A registration would bring a lost volume back into service.
 		if (mustRegister || isAuditDue || isLocationDue || v.hasStaleEpoch(exchange)) && !v.isDiskHung() {
-			isRegistered, err := v.register(ctx)
+			isRegistered, err := v.register(ctx, logged)
 			if err != nil {
 				return err
 			}
@@ -70,8 +76,8 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 	}
 }
 
-// register makes one attempt to obtain a new epoch.
-func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
+// register makes one attempt to obtain a new epoch. logged is what a coordinator has under the volume's ID, or nil.
+func (v *volume) register(ctx context.Context, logged *protocol.Volume) (isRegistered bool, err error) {
 	// Voting stops before the position is read, because a later vote could commit and make this disk look old.
 	next := *v.status.Load()
 	next.isEpochDurable = false
@@ -80,8 +86,14 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 	position := store.GetPosition()
 	var lastID protocol.TransactionID
 	isDismissed := next.markState == protocol.MarkState_MARK_DISMISSED
-	if next.isMoving() || isDismissed {
+	isMoving := next.isMoving() || isDismissed || next.isUnlisted
+	if isMoving {
 		lastID = v.findLastTransactionID()
+	}
+	if next.isUnlisted {
+		if err := v.retainReplicas(lastID); err != nil {
+			return false, err
+		}
 	}
 	if isDismissed {
 		if err := v.forgetHistory(ctx, lastID); err != nil {
@@ -96,10 +108,19 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 		ClusterId: next.ClusterID, DiskId: next.DiskID[:], Address: v.config.AdvertiseAddress,
 		Name: v.config.Name, FailureDomain: v.config.FailureDomain, Weight: 1,
 		StoredEpoch: position.Epoch, LogPosition: position.Sequence, RequestsAudit: position.UnauditedLossCount > 0,
-		IsMoving: next.isMoving() || isDismissed, LastTransactionId: lastID,
+		IsMoving: isMoving, LastTransactionId: lastID,
 		SupportedVersion: protocol.SupportedClusterVersion, ProcessId: v.processID, Location: v.location,
 		RootKeyHash: v.getRequiredRootKey(),
 	})
+	// Another ID is the result of an earlier attempt, which ended before it had stored that ID.
+	if !isMoving && next.VolumeID != 0 && !bytes.Equal(logged.GetDiskId(), next.DiskID[:]) &&
+		(protocol.GetCode(err) == protocol.Code_VOLUME_NOT_FOUND ||
+			response.GetClusterId() == next.ClusterID && response.Volume.GetVolumeId() != next.VolumeID) {
+		v.logger.Error("the metadata lacks this volume, so it joins again and retains its replicas")
+		next.isUnlisted = true
+		v.setStatus(next)
+		return false, nil
+	}
 	switch protocol.GetCode(err) {
 	case protocol.Code_OK:
 	case protocol.Code_WRONG_CLUSTER:
@@ -128,6 +149,9 @@ func (v *volume) register(ctx context.Context) (isRegistered bool, err error) {
 		next.hasMoved = true
 	}
 	assigned := identity{DiskID: next.DiskID, ClusterID: response.ClusterId, VolumeID: response.Volume.GetVolumeId()}
+	if next.isUnlisted {
+		next.VolumeID, next.isUnlisted, next.hasMoved = 0, false, true
+	}
 	if err := v.adoptIdentity(next.identity, assigned); err != nil {
 		return false, err
 	}

@@ -15,6 +15,9 @@ import (
 type stateFile[Value any] struct {
 	name          string
 	formatVersion uint32
+	// optionalBytes is the size of the last fields, which are zero if an earlier release has written the file. Such a
+	// release ignores them.
+	optionalBytes int
 	// merge, if not nil, makes the file mirrored. It returns the value to use if both copies are intact. Either may be
 	// the older one.
 	merge func(first, second Value) Value
@@ -29,7 +32,8 @@ func (f stateFile[Value]) read(fs vfs.FS, directory string) (value Value, err er
 	}
 	values := make([]Value, len(contents))
 	for index := 0; err == nil && index < len(contents); index++ {
-		_, err = binary.Decode(contents[index], binary.LittleEndian, &values[index])
+		padded := append(contents[index], make([]byte, f.optionalBytes)...)
+		_, err = binary.Decode(padded, binary.LittleEndian, &values[index])
 	}
 	switch {
 	case err != nil:

@@ -34,6 +34,9 @@ type status struct {
 	// not an older disk, so reads do not wait for it.
 	hasMoved  bool
 	markState protocol.MarkState
+	// isUnlisted means that the volume's cluster was rolled back to before its first registration. The volume then
+	// moves to that cluster like one that was added after a backup, and gets a new ID.
+	isUnlisted bool
 	// clusterVersion is the highest version of its cluster to which this process has raised the data directory.
 	clusterVersion protocol.ClusterVersion
 }
@@ -61,7 +64,8 @@ func (v *volume) setStatus(next status) {
 func (v *volume) assertTransition(previous, next *status) {
 	var violation string
 	switch {
-	case next.DiskID != previous.DiskID || previous.VolumeID != 0 && next.identity != previous.identity:
+	case next.DiskID != previous.DiskID ||
+		previous.VolumeID != 0 && !previous.isUnlisted && next.identity != previous.identity:
 		violation = "identity has changed"
 	case previous.access >= accessRead && next.access < accessRead:
 		violation = "reads are revoked"

@@ -17,6 +17,7 @@ type storedState struct {
 	lastRetainedID protocol.TransactionID
 	deletions      deletionProgress
 	mark           storedMark
+	hasNoMarkFile  bool
 	rootKeyHash    chunkcipher.RootKeyHash
 	isRaised       bool
 }
@@ -48,7 +49,7 @@ func readStoredState(fs vfs.FS, directory string) (stored storedState, err error
 	if stored.rootKeyHash, err = readRootKeyHash(fs, directory); err != nil {
 		return stored, err
 	}
-	if stored.mark, err = readMark(fs, directory); err != nil {
+	if stored.mark, stored.hasNoMarkFile, err = readMark(fs, directory); err != nil {
 		return stored, err
 	}
 	stored.deletions, err = readDeletionProgress(fs, directory)
@@ -77,7 +78,7 @@ func ReadState(fs vfs.FS, dataDirectory string) (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	mark := newKnownHistory(stored.mark, stored.identity.ClusterID).mark
+	mark := newKnownHistory(stored, stored.identity.ClusterID).mark
 	return State{
 		ClusterID:               protocol.FormatClusterID(stored.identity.ClusterID),
 		VolumeID:                stored.identity.VolumeID,

@@ -181,7 +181,7 @@ func newVolume(config Config, stored storedState, probe *disk.Probe) *volume {
 	v.rpcClient.RetireSharedSecretWhen(v.isSharedSecretRetired.Load)
 	v.router = routing.New(v.rpcClient, config.Coordinators)
 	v.status.Store(&status{identity: stored.identity.withMove(config.MoveToClusterID)})
-	v.history.Store(newKnownHistory(stored.mark, v.status.Load().ClusterID))
+	v.history.Store(newKnownHistory(stored, v.status.Load().ClusterID))
 	v.rootKeyHash.Store(uint64(stored.rootKeyHash))
 	v.lastRetainedID.Store(uint64(stored.lastRetainedID))
 	v.leaderHeardTime.Store(&time.Time{})

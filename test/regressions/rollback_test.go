@@ -155,7 +155,9 @@ func TestRollbackToBeforeTheRaiseErasesNothing(t *testing.T) {
 }
 
 func TestOneVolumeThatIsAheadStopsOnlyItself(t *testing.T) {
-	runWithCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *fixture) {
+	// Version 1 accepts a mark without a signature.
+	config := clustertest.Config{VolumeCount: 4, InitialVersion: new(protocol.ClusterVersion1)}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
 		keys := f.putKeys("photo/", 10, rollbackKeyBytes)
 		status, err := f.admin.GetLeaderStatus(t.Context())
 		require.NoError(t, err)
@@ -163,7 +165,8 @@ func TestOneVolumeThatIsAheadStopsOnlyItself(t *testing.T) {
 		leader := f.admin.RPC.GetPeer(status.LeaderAddress)
 		_, err = protocol.MethodHeartbeat.Call(t.Context(), leader, &protocol.Heartbeat{
 			ClusterId: status.ClusterId, VolumeId: ahead.VolumeId, SupportedVersion: protocol.SupportedClusterVersion,
-			Mark: &protocol.Mark{ClusterId: status.ClusterId, TermId: 2, Index: 1},
+			Mark:      &protocol.Mark{ClusterId: status.ClusterId, TermId: 2, Index: 1},
+			ProcessId: status.Volumes[0].Heartbeat.ProcessId,
 		})
 		require.NoError(t, err)
 		time.Sleep(5 * time.Second)

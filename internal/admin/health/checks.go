@@ -87,6 +87,7 @@ var Checks = []Check{
 	{SeverityWarning, describeOverdueBackup, "ZalstoreBackupOverdue", "Back up the metadata"},
 	{SeverityWarning, describeRetention, "ZalstoreReplicasRetained", "Recover writes after a restore"},
 	{SeverityWarning, describeSuspendedLifecycles, "ZalstoreLifecyclesSuspended", "Lifecycle rules are suspended"},
+	{SeverityWarning, describeWaitingLifecycles, "ZalstoreNodeDown", "Cold start"},
 }
 
 // AssessHealth sets Problems, Warnings and IsHealthy. Whoever changes another field calls it again.

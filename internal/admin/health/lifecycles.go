@@ -14,3 +14,11 @@ func describeSuspendedLifecycles(r *Report) string {
 		"review them with 'zalstore bucket lifecycle resume %s'",
 		english.Plural(len(r.SuspendedLifecycles), "bucket", ""), r.SuspendedLifecycles[0])
 }
+
+func describeWaitingLifecycles(r *Report) string {
+	if len(r.UncheckedVolumes) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("lifecycle rules wait for %s, such as %s, to rule out a rollback of the restarted coordinators; "+
+		"start, replace or remove them", english.Plural(len(r.UncheckedVolumes), "volume", ""), r.UncheckedVolumes[0])
+}

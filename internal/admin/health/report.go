@@ -35,6 +35,8 @@ type Report struct {
 	HasBackup        bool  `json:"has_backup"`
 	// SuspendedLifecycles names the buckets whose lifecycle rules are suspended.
 	SuspendedLifecycles []string `json:"suspended_lifecycles,omitempty"`
+	// UncheckedVolumes names the volumes for which the lifecycle rules wait after a start of all coordinators.
+	UncheckedVolumes []string `json:"unchecked_volumes,omitempty"`
 	// PutRefusal is set if AcceptsPuts is false for lack of space.
 	PutRefusal string       `json:"put_refusal,omitempty"`
 	Space      *SpaceReport `json:"space,omitempty"`
@@ -182,6 +184,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 		Space:                newSpaceReport(status.Space),
 		Encryption:           NewEncryptionReport(status.Encryption),
 		SuspendedLifecycles:  status.SuspendedLifecycles,
+		UncheckedVolumes:     status.UncheckedVolumes,
 		Repair: RepairReport{
 			UnderReplicatedCount:     repair.GetUnderReplicatedCount(),
 			BacklogCount:             repair.GetBacklogCount(),

@@ -23,7 +23,7 @@ func describeAheadVolumes(r *Report) string {
 	switch {
 	case len(volumes) < protocol.RollbackVolumeCount:
 	case r.ClusterVersion == protocol.ClusterVersion0:
-		consequence = "the coordinators were rolled back to before the raise, and answer from the old metadata"
+		consequence = "the coordinators were rolled back to before the raise, and may answer from the old metadata"
 	default:
 		consequence = "the coordinators were rolled back, so nothing is freed and requests are refused"
 	}

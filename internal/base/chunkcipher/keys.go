@@ -19,6 +19,7 @@ const (
 	rootKeyHashLabel = "zalstore root key hash v1"
 	dataKeyLabel     = "zalstore data key v1"
 	chunkKeyLabel    = "zalstore chunk key v1"
+	signatureLabel   = "zalstore signature v1"
 )
 
 // RootKeyHash identifies a root key and reveals nothing about it. 0 means none.
@@ -99,6 +100,11 @@ func (k *RootKey) GetMaterial() []byte {
 // ComputeHash returns the key's hash, which is never 0.
 func (k *RootKey) ComputeHash() RootKeyHash {
 	return RootKeyHash(max(binary.BigEndian.Uint64(k.secret.deriveKey(rootKeyHashLabel, nil)), 1))
+}
+
+// SignMessage returns an authentication code of message, which is never 0.
+func (k *RootKey) SignMessage(message []byte) uint64 {
+	return max(binary.BigEndian.Uint64(k.secret.deriveKey(signatureLabel, message)), 1)
 }
 
 // DeriveDataKey returns the data key of generation.

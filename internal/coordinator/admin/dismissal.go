@@ -18,7 +18,8 @@ func (s *Service) DismissVolumes(
 	}
 	var aheadIDs, otherIDs []protocol.VolumeID
 	for _, volume := range s.Store.ListVolumes() {
-		if volume.IsAhead() && slices.Contains(request.VolumeIds, volume.VolumeId) {
+		if s.isAhead(volume, s.Liveness.GetHeartbeat(volume.VolumeId)) &&
+			slices.Contains(request.VolumeIds, volume.VolumeId) {
 			aheadIDs = append(aheadIDs, volume.VolumeId)
 		} else if volume.State != protocol.VolumeState_VOLUME_REMOVED {
 			otherIDs = append(otherIDs, volume.VolumeId)
@@ -47,8 +48,8 @@ func (s *Service) dismissVolume(ctx context.Context, id protocol.VolumeID) error
 	return err
 }
 
-// isAhead also recognizes a rollback to cluster version 0, at which nothing can be logged about a mark and no volume
-// gets one.
+// isAhead also recognizes a mark that is not logged: at cluster version 0, or because it has no valid signature.
 func (s *Service) isAhead(volume *protocol.Volume, heartbeat *protocol.Heartbeat) bool {
-	return volume.IsAhead() || heartbeat.GetMark() != nil && s.Store.GetClusterVersion() == protocol.ClusterVersion0
+	isContained, _ := s.Store.CheckMark(heartbeat.GetMark())
+	return volume.IsAhead() || !isContained && volume.CanBecomeAhead() && heartbeat.Epoch >= volume.Epoch
 }

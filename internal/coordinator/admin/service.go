@@ -27,6 +27,8 @@ type Service struct {
 	Counter      *repair.Counter
 	// ListRefusedRegistrations returns ClusterStatus.RefusedRegistrations.
 	ListRefusedRegistrations func() []string
+	// ListUncheckedVolumes returns the names of the volumes whose marks the leader has yet to check.
+	ListUncheckedVolumes func() []string
 	// GetSlowReason returns the symptom of a slow coordinator, or "".
 	GetSlowReason func(address string) string
 	// CheckCoordinatorSpace returns the error that puts get while the coordinators are full.

@@ -35,6 +35,9 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 	}
 	status.Encryption, status.Gateways = s.GetEncryptionStatus(), s.gateways.listGateways()
 	status.SuspendedLifecycles, _ = s.Store.ListSuspendedLifecycles() // The store reports its own failure.
+	if s.Store.GetLifecycleRevision() > 0 {
+		status.UncheckedVolumes = s.ListUncheckedVolumes()
+	}
 	status.RefusedRegistrations = s.ListRefusedRegistrations()
 	status.FailureDomainCount = uint32(volumes.Domains.Count())
 	backupAge, hasBackup := s.Store.GetBackupAge(group.LogTime)

@@ -63,6 +63,13 @@ func (h *history) isHeartbeatCurrent() bool {
 	}
 }
 
+// isFromDuplicate reports whether heartbeat comes from another process than the volume's running one, without the
+// registration that would replace it. The sender runs on a copy of the volume's directory, or is no volume at all.
+func (h *history) isFromDuplicate(heartbeat *protocol.Heartbeat) bool {
+	return h.isHeartbeatCurrent() && heartbeat.ProcessId != h.heartbeat.ProcessId && h.heartbeat.Epoch != 0 &&
+		(heartbeat.Epoch != h.loggedEpoch || h.heartbeat.Epoch == h.loggedEpoch)
+}
+
 func (h *history) updateHealth(volume *protocol.Volume) {
 	isLive := h.isHeartbeatCurrent() && h.heartbeat.Epoch >= volume.Epoch && !h.heartbeat.IsDiskHung &&
 		volume.State != protocol.VolumeState_VOLUME_LOST
@@ -139,13 +146,38 @@ func (t *Tracker) RecordHeartbeat(heartbeat *protocol.Heartbeat, connectionClose
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	history := t.getHistory(heartbeat.VolumeId)
-	if history.isHeartbeatCurrent() && heartbeat.ProcessId != history.heartbeat.ProcessId &&
-		heartbeat.Epoch < history.heartbeat.Epoch {
-		return // The sender runs on a copy of the volume's directory.
+	if history.isFromDuplicate(heartbeat) {
+		return
 	}
 	t.hasNewUsage = t.hasNewUsage || getUsage(heartbeat) != getUsage(history.heartbeat)
 	history.heartbeat, history.connectionClosed, history.heartbeatAge = heartbeat, connectionClosed, 0
 	history.heartbeatTime = t.freshness.getHeartbeatTime()
+}
+
+// IsFromDuplicate reports whether RecordHeartbeat would ignore heartbeat.
+func (t *Tracker) IsFromDuplicate(heartbeat *protocol.Heartbeat) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getHistory(heartbeat.VolumeId).isFromDuplicate(heartbeat)
+}
+
+// IsHeartbeatConnection reports whether connectionClosed belongs to the connection of the volume's last heartbeat.
+func (t *Tracker) IsHeartbeatConnection(id protocol.VolumeID, connectionClosed <-chan struct{}) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.histories[id] != nil && t.histories[id].connectionClosed == connectionClosed
+}
+
+// ListCurrentHeartbeats returns the last heartbeat of each running volume, even if the logged state lacks the volume.
+func (t *Tracker) ListCurrentHeartbeats() (heartbeats []*protocol.Heartbeat) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, history := range t.histories {
+		if history.isHeartbeatCurrent() {
+			heartbeats = append(heartbeats, history.heartbeat)
+		}
+	}
+	return heartbeats
 }
 
 // GetCurrentHeartbeat is GetHeartbeat, but returns nil once the sender has stopped.
