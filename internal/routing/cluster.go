@@ -71,12 +71,20 @@ func (r *Router) shouldSelectCluster(address string, candidate *VolumeTable) boo
 	}
 }
 
-// isMostlyIn reports whether other lists most volumes of t with the same ID and address.
+// isMostlyIn reports whether other lists most volumes of t with the same disk, or the same ID and address.
 func (t *VolumeTable) isMostlyIn(other *VolumeTable, needsLive bool) bool {
+	routeByDisk := make(map[uint64]*protocol.VolumeRoute, len(other.Routes))
+	for _, route := range other.Routes {
+		routeByDisk[route.DiskHash] = route
+	}
+	delete(routeByDisk, 0)
 	count := 0
 	for id, route := range t.Routes {
-		found := other.Routes[id]
-		if found != nil && found.Address == route.Address && (found.IsLive || found.IsAuditing || !needsLive) {
+		found := routeByDisk[route.DiskHash]
+		if found == nil && other.Routes[id].GetAddress() == route.Address {
+			found = other.Routes[id]
+		}
+		if found != nil && (found.IsLive || found.IsAuditing || !needsLive) {
 			count++
 		}
 	}

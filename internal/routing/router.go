@@ -134,6 +134,7 @@ func (r *Router) newCoordinator(address string) *coordinator {
 }
 
 func (r *Router) runPolls() {
+	var search voterSearch
 	for {
 		select {
 		case <-r.pollRequests:
@@ -144,6 +145,7 @@ func (r *Router) runPolls() {
 			r.startPoll(target)
 			r.startRelayPoll(target)
 		}
+		search.searchIfDue(r)
 		select {
 		case <-time.After(pollInterval):
 		case <-r.closed:

@@ -73,10 +73,11 @@ func NewSnapshot(volumes []*Volume) *Snapshot {
 		volume.Route = &protocol.VolumeRoute{
 			VolumeId:   volume.VolumeId,
 			Address:    volume.Address,
+			DiskHash:   protocol.HashDiskID(volume.DiskId),
 			IsLive:     volume.IsServing,
 			IsAuditing: volume.IsLive && !volume.IsServing,
 		}
-		_, _ = fmt.Fprintln(routesHash, volume.VolumeId, volume.Address, volume.IsServing)
+		_, _ = fmt.Fprintln(routesHash, volume.VolumeId, volume.Address, volume.IsServing, volume.Route.DiskHash)
 		snapshot.volumeByID[volume.VolumeId] = volume
 		snapshot.Routes = append(snapshot.Routes, volume.Route)
 		if volume.IsServing {
