@@ -53,7 +53,7 @@ func newRecoveryCommand(
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "new data `directory` of this coordinator (required)")
 	flags.StringVar(&config.Address, "advertise", "", "`host:port` of this coordinator, as in the manifest (required)")
 	flags.BoolVar(&config.SkipsFence, "skip-fence", false,
-		"do not fence the old coordinators; for a drill, or if most witnesses are lost too")
+		"do not fence the old coordinators; for a drill, or if too many witnesses are lost")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	cobra.CheckErr(command.MarkFlagRequired("advertise"))
 

@@ -136,6 +136,8 @@ type Config struct {
 	OnLogRewritten func()
 	// GetVolumeClusterID returns a cluster ID that some volume has named, or 0. It may be nil.
 	GetVolumeClusterID func() protocol.ClusterID
+	// GetVolumeAddress returns the address at which a witness is called instead of the logged one, or "". It may be nil.
+	GetVolumeAddress func(protocol.VolumeID) string
 	// PrepareClusterVersion is called before the node uses a state of version, at every start and whenever the version
 	// rises. Its error stops the node. It may be nil.
 	PrepareClusterVersion func(version protocol.ClusterVersion) error

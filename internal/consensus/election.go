@@ -129,7 +129,7 @@ func (n *Node) recordTerm(ctx context.Context, active configurations, term uint6
 		}
 		isOnAllVoters <- ok
 	}()
-	outcome := n.witnesses.Write(ctx, active, term, nil)
+	outcome := n.writeWitnesses(ctx, active, term, nil)
 	if outcome.HasMajority || outcome.Term > term {
 		cancel()
 	}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 	// One round is not enough: an entry can move to a member that has replied from one that then loses its disk.
 	received, _ := j.requestReports(ctx, active.listMembers(), 0, quorum.QueryTimeout, nil)
 	j.removeForeignReports(received)
+	j.removeStalledReports(firstReports)
+	j.removeStalledReports(received)
 	state := j.log.GetState()
 	floor := floor{term: state.Term, position: getLastPosition(state)}
 	floor.addReports(firstReports)
@@ -56,6 +59,9 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 		if err := j.checkWitnesses(outcome, voters); err != nil {
 			return 0, err
 		}
+		if err := j.checkVotersAreCurrent(ctx, active, outcome, voters); err != nil {
+			return 0, err
+		}
 		floor.raise(outcome.Term, outcome.Position)
 	}
 	if err := j.reachPosition(ctx, active, received, floor.position); err != nil {
@@ -68,6 +74,15 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 	return floor.term + 1, j.fenceTerms(ctx, active, floor.term+1)
 }
 
+// removeStalledReports treats a member as unreachable while it reports a position that it has failed to provide, as one
+// with a hung disk does. The other members and the witnesses then tell whether that position can have committed.
+func (j *joiner) removeStalledReports(received reports) {
+	last := getLastPosition(j.log.GetState())
+	maps.DeleteFunc(received, func(address string, report *consensuspb.Report) bool {
+		return last.IsBehind(report.Last) && report.Last.EqualVT(j.lastFailedReports[address].GetLast())
+	})
+}
+
 // voterCount tells what the voters that reported can prove without the witnesses.
 type voterCount struct {
 	// hasAll means that every voter reported in both rounds, or that isWaived holds.
@@ -77,6 +92,8 @@ type voterCount struct {
 	isWaived bool
 	// hasRunningMajority means that a majority has completed R16 and has run since.
 	hasRunningMajority bool
+	// hasSeveralLogs means that more than one voter has a log, so that one old copy is not all that is known.
+	hasSeveralLogs bool
 }
 
 func (j *joiner) countVoters(active configurations, firstReports, lastReports reports) voterCount {
@@ -92,12 +109,36 @@ func (j *joiner) countVoters(active configurations, firstReports, lastReports re
 	}
 	hasJoined := func(address string) bool { return getReport(address).GetHasJoined() }
 	isIntact := func(address string) bool { return hasJoined(address) || getReport(address).GetIsDiskAsserted() }
+	hasLog := func(address string) bool { return getReport(address).GetLast().GetIndex() > 0 }
 	isWaived := waiver != nil &&
 		active.holdsForAllVoters(waiver.extendPredicate(hasReported)) && active.holdsForVoterMajorities(isIntact)
 	return voterCount{
 		hasAll: isWaived || active.holdsForAllVoters(hasReported), isWaived: isWaived,
 		hasRunningMajority: active.holdsForVoterMajorities(hasJoined),
+		hasSeveralLogs:     quorum.Count(active.getApplied().Voters, hasLog) > 1,
 	}
+}
+
+// checkVotersAreCurrent fails if the log may be an old copy from a time when the cluster had other voters. outcome is
+// that of a read of its witnesses.
+func (j *joiner) checkVotersAreCurrent(
+	ctx context.Context, active configurations, outcome witness.Outcome, voters voterCount,
+) error {
+	if voters.hasRunningMajority {
+		return nil
+	}
+	hasRecord, err := j.checkRecordedVoters(ctx, active, outcome.ReplyAddresses)
+	if err != nil || voters.hasSeveralLogs || outcome.HasMajority || j.getWaiver() != nil {
+		return err
+	}
+	hasRegister := len(outcome.Missing) < len(active.listWitnessAddresses())
+	// A witness with an empty disk knows nothing, so such replies suffice only if no other witness is left to ask.
+	if replyCount, setSize := len(outcome.ReplyAddresses), len(active.getApplied().Witnesses); replyCount == setSize ||
+		(hasRecord || hasRegister) && replyCount > setSize/2 {
+		return nil
+	}
+	return newRetryableError("most witnesses are unreachable, and only they know whether voters were added since: %s",
+		witness.FormatList(outcome.Missing))
 }
 
 // checkWitnesses returns nil if enough witnesses have answered for the node to join with voters.
@@ -162,6 +203,7 @@ func (j *joiner) reachPosition(
 	ctx context.Context, active configurations, received reports, target *consensuspb.Position,
 ) error {
 	if err := j.copyThrough(ctx, received, target); err != nil {
+		maps.Copy(j.lastFailedReports, received)
 		return err
 	}
 	current, err := j.refreshConfigurations()

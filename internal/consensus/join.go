@@ -49,13 +49,17 @@ type joiner struct {
 	checkpointID uint64
 	// reportError tells the operator why coordinators did not answer the last attempt.
 	reportError error
+	// lastFailedReports holds each member's last report in an attempt that could not copy the log up to its floor.
+	lastFailedReports reports
 
 	isAddressChecked, hasSeenDuplicate bool
 }
 
 // join returns nil once the node may take part in Raft.
 func (n *Node) join(ctx context.Context) error {
-	j := &joiner{Node: n, startTime: time.Now(), addresses: n.config.Peers, limiter: newCopyLimiter()}
+	j := &joiner{
+		Node: n, startTime: time.Now(), addresses: n.config.Peers, limiter: newCopyLimiter(), lastFailedReports: reports{},
+	}
 	if err := j.replayLog(ctx); err != nil {
 		return err
 	}

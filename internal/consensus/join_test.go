@@ -26,10 +26,14 @@ func TestPowerLossOfAllNodes(t *testing.T) {
 				c.write(20)
 				c.kill(c.members...)
 				c.killProcesses(c.witnesses...)
-				// Only a majority of the witnesses can tell that no restore has replaced the cluster meanwhile.
+				// Only a witness can tell that no restore has replaced the cluster meanwhile.
 				c.start(c.members...)
-				c.startWitness(c.witnesses[0])
 				c.requireUnavailable(c.members...)
+				if memberCount == 1 {
+					// A sole voter needs most of them, because its disk may precede the addition of others.
+					c.startWitness(c.witnesses[0])
+					c.requireUnavailable(c.members...)
+				}
 				// With all coordinators up, neither the start nor the election needs their registers.
 				c.witnesses[1].fs = disktest.New()
 				c.startWitness(c.witnesses[1])

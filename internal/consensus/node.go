@@ -37,6 +37,8 @@ type Node struct {
 	// hasJoined is set once the node has completed R16, and stays set while it catches up again.
 	hasJoined atomic.Bool
 	waiver    atomic.Pointer[waiver]
+	// needsWitnessRelay means that the last write reached the witnesses only through another member.
+	needsWitnessRelay atomic.Bool
 	// joinError is why the last attempt to join failed, or nil while the node is not joining.
 	joinError atomic.Pointer[error]
 
@@ -67,7 +69,7 @@ func Open(config Config) (node *Node, err error) {
 	node = &Node{
 		startID: consensuspb.GenerateID(), monotonicStartTime: stored.config.GetMonotonicTime(),
 		storage: stored, source: &catchUpSource{storage: stored},
-		witnesses: witness.NewClient(config.Client, stored.getClusterID),
+		witnesses: stored.newWitnessClient(),
 		inbox:     make(chan incomingMessage, maxQueuedMessages), wakeup: async.NewSignal(),
 		actions: make(chan func(*raftLoop)),
 	}
@@ -91,6 +93,7 @@ func Open(config Config) (node *Node, err error) {
 	consensuspb.MethodReport.Handle(config.Server, node.handleReport)
 	consensuspb.MethodDiagnose.Handle(config.Server, node.handleDiagnose)
 	consensuspb.MethodWaive.Handle(config.Server, node.handleWaive)
+	consensuspb.MethodWriteWitnesses.Handle(config.Server, node.handleWitnessWrite)
 	return node, nil
 }
 

@@ -157,6 +157,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		OnLeadership:       c.changeLeadership,
 		OnLogRewritten:     c.config.countRestoredFile,
 		GetVolumeClusterID: func() protocol.ClusterID { return protocol.ClusterID(c.volumeClusterID.Load()) },
+		GetVolumeAddress:   c.getAnnouncedAddress,
 		PrepareClusterVersion: func(version protocol.ClusterVersion) error {
 			return disk.RaiseDirectoryVersion(c.config.FS, c.config.DataDirectory,
 				string(manifest.RoleCoordinator), uint32(version))

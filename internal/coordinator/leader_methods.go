@@ -159,6 +159,21 @@ func (l *leadership) serveRegistration(request *protocol.RegisterVolume, reply r
 		reply.Fail(err)
 		return
 	}
+	if !l.takesOverAddress(request) {
+		l.acceptRegistration(request, reply)
+		return
+	}
+	l.goroutines.Go(func() {
+		if err := l.checkAddressOwner(request); err != nil {
+			reply.Fail(err)
+			return
+		}
+		l.acceptRegistration(request, reply)
+	})
+}
+
+func (l *leadership) acceptRegistration(request *protocol.RegisterVolume, reply rpc.Reply[*protocol.RegisterResponse]) {
+	l.refusals.remove(request.Address)
 	if !request.IsMoving {
 		l.logRegistration(request, reply)
 		return

@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"bytes"
+	"context"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -35,7 +37,6 @@ func (l *leadership) admitRegistration(request *protocol.RegisterVolume) error {
 		l.refusals.add(request.Address, err, minReportedConflictDuration)
 		return err
 	}
-	l.refusals.remove(request.Address)
 	if request.ProcessId = 0; l.proposer.GetClusterVersion() == protocol.ClusterVersion0 {
 		request.Location = nil
 	}
@@ -88,6 +89,34 @@ func findRunningDuplicate(
 		}
 	}
 	return nil
+}
+
+// takesOverAddress reports whether request gives its disk an address that another disk has had.
+func (l *leadership) takesOverAddress(request *protocol.RegisterVolume) (isTakeover bool) {
+	for _, volume := range l.liveness.GetSnapshot().Volumes {
+		switch {
+		case volume.Address != request.Address:
+		case !bytes.Equal(volume.DiskId, request.DiskId):
+			isTakeover = true
+		case !volume.IsLost():
+			return false
+		}
+	}
+	return isTakeover
+}
+
+// checkAddressOwner returns an error unless the address of request leads to its sender. The previous owner may lack
+// heartbeats only because it is paused or cut off (R12).
+func (l *leadership) checkAddressOwner(request *protocol.RegisterVolume) error {
+	report := quorum.GatherMemberships(
+		context.Background(), l.client, quorum.SyncTimeout, []string{request.Address})[request.Address]
+	if report != nil && (report.DiskHash == 0 || report.DiskHash == protocol.HashDiskID(request.DiskId)) {
+		return nil
+	}
+	err := protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+		"%q advertises %q, the address of another volume, and does not answer there", request.Name, request.Address)
+	l.refusals.add(request.Address, err, minReportedConflictDuration)
+	return err
 }
 
 // refusalLog holds the recent refusals of registrations, by address. Its zero value is empty.

@@ -39,12 +39,14 @@ type witnessCandidate struct {
 	domainUseCount int
 }
 
-// maintainWitnesses keeps the logged witness set on healthy volumes.
+// maintainWitnesses keeps the logged witness set on healthy volumes. The volumes learn of a set before it is logged, so
+// that a restore of earlier metadata finds and fences it.
 func (l *leadership) maintainWitnesses(ctx context.Context) {
+	announcer := membershipAnnouncer{client: l.client, announcements: map[protocol.VolumeID]announcement{}}
 	async.RunPeriodically(ctx, witnessCheckInterval, func() {
-		current := l.node.GetStatus().Witnesses
-		selected := selectWitnesses(
-			current, l.liveness.GetSnapshot(), l.liveness.GetDownDuration, l.node.GetWitnessFailure)
+		current, volumes := l.node.GetStatus().Witnesses, l.liveness.GetSnapshot()
+		selected := selectWitnesses(current, volumes, l.liveness.GetDownDuration, l.node.GetWitnessFailure)
+		announcer.announceMembership(ctx, volumes.Volumes, l.node.GetMembership(l.proposer.GetTerm(), selected))
 		if selected == nil {
 			return
 		}
@@ -56,6 +58,17 @@ func (l *leadership) maintainWitnesses(ctx context.Context) {
 			l.config.Logger.Warn("witnesses were not changed", "error", err)
 		}
 	})
+}
+
+// getAnnouncedAddress returns the address of a running volume that has not registered yet, or "". Without a leader the
+// log cannot learn that a witness has moved.
+func (c *coordinator) getAnnouncedAddress(id protocol.VolumeID) string {
+	heartbeat := c.liveness.GetCurrentHeartbeat(id)
+	// The witness set follows a registration only with the next change of the configuration.
+	if heartbeat.GetEpoch() == 0 || heartbeat.Address == c.store.GetVolume(id).GetAddress() {
+		return heartbeat.GetAddress()
+	}
+	return ""
 }
 
 // selectWitnesses returns the set that should replace current, or nil if current should stay. The set is spread as

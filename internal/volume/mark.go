@@ -109,6 +109,9 @@ func (v *volume) forgetHistory(ctx context.Context, lastID protocol.TransactionI
 	if err := v.resetDeletions(ctx); err != nil {
 		return err
 	}
+	if err := v.replaceMembership(ctx, &protocol.Membership{}); err != nil {
+		return err
+	}
 	v.history.Store(&knownHistory{})
 	return v.writeMark(ctx)
 }

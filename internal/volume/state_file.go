@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,7 +33,7 @@ func (f stateFile[Value]) read(fs vfs.FS, directory string) (value Value, err er
 	}
 	values := make([]Value, len(contents))
 	for index := 0; err == nil && index < len(contents); index++ {
-		padded := append(contents[index], make([]byte, f.optionalBytes)...)
+		padded := slices.Concat(contents[index], make([]byte, f.optionalBytes))
 		_, err = binary.Decode(padded, binary.LittleEndian, &values[index])
 	}
 	switch {

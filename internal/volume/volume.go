@@ -73,6 +73,9 @@ type volume struct {
 	// markLock guards durableMark and its file.
 	markLock    *semaphore.Weighted
 	durableMark storedMark
+	// membershipLock guards the changes of membership, which is the content of its file or nil.
+	membershipLock *semaphore.Weighted
+	membership     atomic.Pointer[protocol.Membership]
 
 	// registrationFailureTime is when maintainRegistration last logged a failure.
 	registrationFailureTime time.Time
@@ -172,6 +175,7 @@ func newVolume(config Config, stored storedState, probe *disk.Probe) *volume {
 		markChanges:        async.NewSignal(),
 		markLock:           semaphore.NewWeighted(1),
 		durableMark:        stored.mark,
+		membershipLock:     semaphore.NewWeighted(1),
 		heartbeatExchanges: make(chan heartbeatExchange, maxQueuedHeartbeatReplies),
 		readJobs:           make(chan func(), maxQueuedReads),
 		copyBytes:          semaphore.NewWeighted(maxCopyBytes),
@@ -182,6 +186,7 @@ func newVolume(config Config, stored storedState, probe *disk.Probe) *volume {
 	v.router = routing.New(v.rpcClient, config.Coordinators)
 	v.status.Store(&status{identity: stored.identity.withMove(config.MoveToClusterID)})
 	v.history.Store(newKnownHistory(stored, v.status.Load().ClusterID))
+	v.loadMembership()
 	v.rootKeyHash.Store(uint64(stored.rootKeyHash))
 	v.lastRetainedID.Store(uint64(stored.lastRetainedID))
 	v.leaderHeardTime.Store(&time.Time{})
@@ -201,6 +206,8 @@ func (v *volume) addHandlers(server *rpc.Server) {
 	protocol.MethodListReplicas.Handle(server, v.handleListReplicas)
 	protocol.MethodReadOwners.Handle(server, v.handleReadOwners)
 	protocol.MethodEndRetention.Handle(server, v.handleEndRetention)
+	protocol.MethodRecordMembership.Handle(server, v.handleRecordMembership)
+	protocol.MethodGetMembership.Handle(server, v.handleGetMembership)
 }
 
 // runStore recovers the chunk store, and then runs it and the services that need it.

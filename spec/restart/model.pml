@@ -94,9 +94,14 @@ active [NODES] proctype coordinator() {
 #if WITNESSES >= 3
   WITNESS_STEPS(2)
 #endif
-#if WITNESSES == 5
+#if WITNESSES >= 4
   WITNESS_STEPS(3)
+#endif
+#if WITNESSES >= 5
   WITNESS_STEPS(4)
+#endif
+#if WITNESSES >= 6
+  WITNESS_STEPS(5)
 #endif
   INDEX_STEPS(1)
 #if APPEND_LIMIT >= 2

@@ -1,6 +1,6 @@
 /* Raft elections and replication, with the two gates of R17. */
 
-#define IS_ON_WITNESSES(n) HAS_WITNESS_QUORUM(n, ACTIVE_SETS(n), WITNESS_MAJORITY)
+#define IS_ON_WITNESSES(n) HAS_WITNESS_QUORUM(n, ACTIVE_SETS(n), WRITE_REPLIES)
 
 /* The first gate: votes are requested once every member or the witnesses have stored the term. */
 #ifdef WITHOUT_STORED_TERM
@@ -188,7 +188,7 @@ inline start_recording(n, index) {
 #define IS_RECORDED(n, index) \
   (nodes[n].recording_index >= index && IS_ON_WITNESSES(n) || \
    nodes[n].earlier_index >= index && \
-   HAS_WITNESS_QUORUM(EARLIER_CALLER(n), ACTIVE_SETS(n), WITNESS_MAJORITY))
+   HAS_WITNESS_QUORUM(EARLIER_CALLER(n), ACTIVE_SETS(n), WRITE_REPLIES))
 #ifdef WITHOUT_COMMIT_GATE
 #define CAN_COMMIT(n, index) IS_ON_MAJORITY(n, index)
 #else

@@ -40,6 +40,9 @@
 #define EMPTY_WITNESSES 0
 #endif
 #define WITNESS_MAJORITY (SET_SIZE / 2 + 1)
+#ifndef WRITE_REPLIES       /* Witnesses of each set that record a term or a position. */
+#define WRITE_REPLIES WITNESS_MAJORITY
+#endif
 #ifndef START_REPLIES       /* Witnesses of each set that a starting node reaches, at least. */
 #define START_REPLIES WITNESS_MAJORITY
 #endif
@@ -117,7 +120,7 @@ hidden byte k, common_index, node_mask, swapped_value;
   (offset < SET_SIZE && HAS_BIT(witnesses[((set - 1) * SET_SIZE + offset) % WITNESSES].callers, n))
 #define HAS_SET_QUORUM(n, sets, set, size) \
   (!HAS_BIT(sets, set) || HAS_REPLY(n, set, 0) + HAS_REPLY(n, set, 1) + HAS_REPLY(n, set, 2) + \
-   HAS_REPLY(n, set, 3) + HAS_REPLY(n, set, 4) >= (size))
+   HAS_REPLY(n, set, 3) + HAS_REPLY(n, set, 4) + HAS_REPLY(n, set, 5) >= (size))
 #define HAS_WITNESS_QUORUM(n, sets, size) \
   (HAS_SET_QUORUM(n, sets, 1, size) && HAS_SET_QUORUM(n, sets, 2, size))
 

@@ -2,7 +2,6 @@ package regressions
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 

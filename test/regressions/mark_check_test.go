@@ -92,6 +92,7 @@ func TestRulesWaitForDeadVolumeOnlyAfterAllCoordinatorsHaveStopped(t *testing.T)
 		f.requireObjectCount(0)
 
 		f.cutCoordinatorPower()
+		startNodes(f.cluster.Coordinators)
 		time.Sleep(5 * time.Second)
 		f.putKeys("second/", 1, rollbackKeyBytes)
 		f.requireObjectCount(1)

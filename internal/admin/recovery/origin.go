@@ -93,5 +93,6 @@ func RecoverCoordinator(ctx context.Context, config Config, oldDirectory string)
 func (o *origin) newSuccessor(config Config, directory string) (*restore.Successor, error) {
 	return restore.NewSuccessor(restore.Config{
 		FS: config.FS, Directory: directory, Address: config.Address, Peers: config.Coordinators, Client: config.Client,
+		Volumes: o.store.ListVolumes(),
 	}, o.cluster, o.store.GetAppliedState())
 }

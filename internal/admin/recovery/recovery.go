@@ -15,7 +15,6 @@ import (
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/consensus/restore"
 	"github.com/zalvora/zalstore/internal/coordinator"
-	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -101,7 +100,7 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 			source.cluster.ClusterId, predecessor.RunningMembers)
 	}
 	if !predecessor.CanFence && !config.SkipsFence {
-		return nil, fmt.Errorf("most witnesses of cluster %016x are unreachable, so its coordinators cannot be fenced; "+
+		return nil, fmt.Errorf("witnesses of cluster %016x are unreachable, so its coordinators cannot be fenced; "+
 			"start the volumes and check the cluster secret, or pass --skip-fence", source.cluster.ClusterId)
 	}
 	plan := newPlan(config, source, successor.ClusterID, predecessor)
@@ -121,12 +120,5 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 	if err != nil || config.SkipsFence {
 		return plan, err
 	}
-	// Any volume may have become a witness since the metadata was current.
-	var addresses []string
-	for _, volume := range source.store.ListVolumes() {
-		if volume.State != protocol.VolumeState_VOLUME_REMOVED {
-			addresses = append(addresses, volume.Address)
-		}
-	}
-	return plan, successor.Fence(ctx, addresses)
+	return plan, successor.Fence(ctx)
 }

@@ -25,6 +25,9 @@ var (
 	MethodGetMemberState = rpc.NewMethod[Empty, MemberState](120, "GetMemberState", rpc.Control, rpc.ClientToCoordinator)
 	// MethodWaive replaces the member's waiver, which it keeps in memory for WaiverDuration.
 	MethodWaive = rpc.NewMethod[Waiver, Empty](111, "Waive", rpc.Control, rpc.TrustedToCoordinator)
+	// MethodWriteWitnesses writes to the witnesses for the caller.
+	MethodWriteWitnesses = rpc.NewMethod[WitnessWrite, WitnessWriteResult](
+		114, "WriteWitnesses", rpc.Control, rpc.TrustedToCoordinator)
 )
 
 // WaiverDuration is how long a waiver holds unless it is sent again.

@@ -4,13 +4,10 @@ package restore
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
@@ -24,9 +21,6 @@ const (
 	// successorTermGap puts a successor's terms above those that its predecessor is likely to have reached, so that
 	// running clients prefer its leader. Safety does not depend on it.
 	successorTermGap = 1024
-	// fenceTimeout exceeds the time for which a volume refuses enrollment after it last heard of a leader.
-	fenceTimeout    = 5 * time.Second
-	fenceRetryDelay = 5 * time.Millisecond
 )
 
 // Config describes the first member of the new cluster.
@@ -38,6 +32,8 @@ type Config struct {
 	Peers   []string
 	Address string
 	Client  *rpc.Client
+	// Volumes holds the volumes in the state from which the new cluster continues.
+	Volumes []*protocol.Volume
 }
 
 // Successor is a new cluster that has not started yet.
@@ -52,6 +48,8 @@ type Successor struct {
 	group         *consensuspb.GroupState
 	configuration *consensuspb.Configuration
 	highestTerm   uint64
+	// targets is set by ProbePredecessor.
+	targets fenceTargets
 }
 
 // NewSuccessor starts from a state of predecessor.
@@ -113,8 +111,8 @@ func (s *Successor) ProbePredecessor(ctx context.Context) PredecessorStatus {
 	witnesses := s.newWitnessClient(s.predecessorID).Probe(ctx, []*consensuspb.Configuration{s.configuration})
 	s.highestTerm, last = max(s.highestTerm, witnesses.Term), consensuspb.GetLaterPosition(last, witnesses.Position)
 	witnessCount := len(s.configuration.Witnesses)
-	status.CanFence = witnessCount == 0 || witnesses.ReplyCount > witnessCount/2
-	status.IsWitnessed = witnessCount > 0 && witnesses.HasMajority
+	status.CanFence = s.findFenceTargets(ctx)
+	status.IsWitnessed = witnessCount > 0 && witnesses.HasMajority && !s.targets.hasLaterConfiguration
 	status.LastTerm, status.LastIndex, status.IsAhead = last.Term, last.Index, s.applied.IsBehind(last)
 	return status
 }
@@ -132,32 +130,6 @@ func (s *Successor) requestReports(ctx context.Context) map[string]*consensuspb.
 
 func (s *Successor) newWitnessClient(clusterID protocol.ClusterID) *witness.Client {
 	return witness.NewClient(s.config.Client, func() protocol.ClusterID { return clusterID })
-}
-
-// Fence enrolls the registers of the volumes at addresses in the new cluster. If it returns nil, these include most of
-// the predecessor's witnesses, so that its members refuse to serve if they return.
-func (s *Successor) Fence(ctx context.Context, addresses []string) error {
-	witnesses, addresses := s.configuration.Witnesses, slices.Clone(addresses)
-	for _, logged := range witnesses {
-		if !slices.Contains(addresses, logged.Address) {
-			addresses = append(addresses, logged.Address)
-		}
-	}
-	for deadline := time.Now().Add(fenceTimeout); ; {
-		enrolled := s.newWitnessClient(s.ClusterID).Enroll(ctx, addresses)
-		count := quorum.Count(witnesses, func(logged *consensuspb.Witness) bool {
-			return enrolled[logged.Address] != nil
-		})
-		switch {
-		case len(witnesses) == 0 || count > len(witnesses)/2:
-			return nil
-		case time.Now().After(deadline):
-			return fmt.Errorf("only %d of %d witnesses were fenced; the others are unreachable or still hear a leader",
-				count, len(witnesses))
-		case !async.Sleep(ctx, fenceRetryDelay):
-			return ctx.Err()
-		}
-	}
 }
 
 // GetFirstEntry returns the first entry of the new cluster, and the state with which the caller applies it. The new

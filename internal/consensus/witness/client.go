@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,11 +23,13 @@ type (
 
 // Outcome summarizes the replies of the witnesses.
 type Outcome struct {
-	// HasMajority means that a majority of each configuration's witnesses replied with the logged register.
+	// HasMajority means that a quorum of each configuration's witnesses replied with the logged register: the write
+	// quorum for Write, and otherwise the read quorum.
 	HasMajority bool
-	// IsUnfenced means that a majority of the applied configuration's witnesses replied and belong to no other cluster.
+	// IsUnfenced means that enough of the applied configuration's witnesses replied and belong to no other cluster.
 	IsUnfenced bool
-	ReplyCount int
+	// ReplyAddresses holds the addresses at which those witnesses replied, with any register.
+	ReplyAddresses []string
 	// Missing holds the witnesses without such a reply. Write does not wait for all, and leaves it empty.
 	Missing []*consensuspb.Witness
 	// Term and Position are the highest ones in any such reply.
@@ -39,13 +42,14 @@ func (o Outcome) IsAccepted(term uint64) bool {
 	return o.HasMajority && o.Term == term
 }
 
-func summarizeReplies(active []*consensuspb.Configuration, received replies) Outcome {
+func summarizeReplies(active []*consensuspb.Configuration, received replies, getQuorum func(setSize int) int) Outcome {
 	hasRegister := func(witness *consensuspb.Witness) bool {
 		return received[witness].GetRegisterId() == witness.RegisterId
 	}
-	outcome := Outcome{ReplyCount: len(received)}
+	var outcome Outcome
 	outcome.HasMajority = quorum.HoldsForAll(active, func(configuration *consensuspb.Configuration) bool {
-		return len(configuration.Witnesses) == 0 || quorum.HoldsForMajority(configuration.Witnesses, hasRegister)
+		setSize := len(configuration.Witnesses)
+		return setSize == 0 || quorum.Count(configuration.Witnesses, hasRegister) >= getQuorum(setSize)
 	})
 	for witness, register := range received {
 		if hasRegister(witness) {
@@ -59,6 +63,9 @@ func summarizeReplies(active []*consensuspb.Configuration, received replies) Out
 // Client calls the witnesses of one cluster. Its methods take the active configurations of a log, the applied one
 // first.
 type Client struct {
+	// GetVolumeAddress, if set before the first call, returns an address that replaces the logged one, or "".
+	GetVolumeAddress func(protocol.VolumeID) string
+
 	rpc          *rpc.Client
 	getClusterID func() protocol.ClusterID
 	isSuperseded atomic.Bool
@@ -82,13 +89,11 @@ func (c *Client) IsMajorityLost() bool {
 	return c.isMajorityLost.Load()
 }
 
-// Write sends term and position to all witnesses and waits for a majority.
+// Write sends term and position to all witnesses and waits for a write quorum.
 func (c *Client) Write(
 	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.Position,
 ) Outcome {
-	return c.update(ctx, active, term, position, quorum.SyncTimeout, func(received replies) bool {
-		return summarizeReplies(active, received).HasMajority
-	})
+	return c.update(ctx, active, term, position, quorum.SyncTimeout, getWriteQuorum)
 }
 
 // Read raises the witnesses' term to minTerm and reads them. It waits briefly for more than a majority, because any
@@ -96,7 +101,7 @@ func (c *Client) Write(
 func (c *Client) Read(ctx context.Context, active []*consensuspb.Configuration, minTerm uint64) Outcome {
 	outcome := c.update(ctx, active, minTerm, nil, quorum.QueryTimeout, nil)
 	if !outcome.HasMajority && minTerm > 0 {
-		return c.Write(ctx, active, minTerm, nil)
+		return c.update(ctx, active, minTerm, nil, quorum.SyncTimeout, getReadQuorum)
 	}
 	return outcome
 }
@@ -106,9 +111,17 @@ func (c *Client) Probe(ctx context.Context, active []*consensuspb.Configuration)
 	return c.update(ctx, active, 0, nil, quorum.SyncTimeout, nil)
 }
 
+func (c *Client) getAddress(witness *consensuspb.Witness) string {
+	if c.GetVolumeAddress == nil {
+		return witness.Address
+	}
+	return cmp.Or(c.GetVolumeAddress(witness.VolumeId), witness.Address)
+}
+
+// update returns as soon as it has the quorum of getQuorum. If that is nil, it waits for all and needs a read quorum.
 func (c *Client) update(
 	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.Position,
-	timeout time.Duration, isEnough func(replies) bool,
+	timeout time.Duration, getQuorum func(setSize int) int,
 ) Outcome {
 	var witnesses []*consensuspb.Witness
 	for _, configuration := range active {
@@ -116,28 +129,42 @@ func (c *Client) update(
 	}
 	start := func(witness *consensuspb.Witness, onReply callback) rpc.Call {
 		request := &consensuspb.WitnessRegister{RegisterId: witness.RegisterId, Term: term, Position: position}
-		return consensuspb.MethodUpdateWitness.Start(c.rpc.GetPeer(witness.Address), request, nil, onReply)
+		return consensuspb.MethodUpdateWitness.Start(c.rpc.GetPeer(c.getAddress(witness)), request, nil, onReply)
+	}
+	isEnough := func(received replies) bool { return summarizeReplies(active, received, getQuorum).HasMajority }
+	if getQuorum == nil {
+		isEnough, getQuorum = nil, getReadQuorum
 	}
 	received, _ := quorum.Gather(ctx, timeout, witnesses, start, isEnough)
-	isForeign := func(witness *consensuspb.Witness) bool {
-		clusterID := received[witness].GetClusterId()
-		return clusterID != 0 && clusterID != c.getClusterID()
-	}
-	applied := active[0].Witnesses
-	if quorum.HoldsForMajority(applied, isForeign) {
-		c.isSuperseded.Store(true)
-	}
-	outcome := summarizeReplies(active, received)
-	outcome.IsUnfenced = len(applied) == 0 || quorum.HoldsForMajority(applied, func(witness *consensuspb.Witness) bool {
-		return received[witness] != nil && !isForeign(witness)
-	})
+	outcome := summarizeReplies(active, received, getQuorum)
+	c.checkFence(active[0].Witnesses, received, &outcome)
 	if isEnough == nil {
 		outcome.Missing = listMissing(witnesses, received)
 	}
 	if ctx.Err() == nil {
-		c.isMajorityLost.Store(!outcome.HasMajority)
+		c.isMajorityLost.Store(!summarizeReplies(active, received, getWriteQuorum).HasMajority)
 	}
 	return outcome
+}
+
+// checkFence sets IsUnfenced and ReplyAddresses of outcome, and notes if the cluster is superseded.
+func (c *Client) checkFence(applied []*consensuspb.Witness, received replies, outcome *Outcome) {
+	foreignCount := 0
+	for _, witness := range applied {
+		if register := received[witness]; register != nil {
+			outcome.ReplyAddresses = append(outcome.ReplyAddresses, c.getAddress(witness))
+			if register.ClusterId != 0 && register.ClusterId != c.getClusterID() {
+				foreignCount++
+			}
+		}
+	}
+	setSize, unfencedCount := len(applied), len(outcome.ReplyAddresses)-foreignCount
+	if foreignCount > setSize/2 {
+		c.isSuperseded.Store(true)
+	}
+	// A restore of an earlier release has fenced only a majority, so a minority must be unanimous.
+	outcome.IsUnfenced = setSize == 0 || unfencedCount > setSize/2 ||
+		foreignCount == 0 && unfencedCount >= getUnfencedQuorum(setSize)
 }
 
 func listMissing(witnesses []*consensuspb.Witness, received replies) (missing []*consensuspb.Witness) {

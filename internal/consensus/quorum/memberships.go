@@ -1,0 +1,28 @@
+package quorum
+
+import (
+	"context"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// GatherMemberships returns the reports of the volumes at addresses that answer within timeout, by address. A volume
+// of a release without the method has an empty report.
+func GatherMemberships(
+	ctx context.Context, client *rpc.Client, timeout time.Duration, addresses []string,
+) map[string]*protocol.MembershipReport {
+	start := func(address string, callback func(*protocol.MembershipReport, *buffer.Buffer, error)) rpc.Call {
+		return protocol.MethodGetMembership.Start(client.GetPeer(address), &protocol.Empty{}, nil,
+			func(report *protocol.MembershipReport, payload *buffer.Buffer, err error) {
+				if protocol.GetCode(err) == protocol.Code_INTERNAL {
+					report, err = &protocol.MembershipReport{}, nil
+				}
+				callback(report, payload, err)
+			})
+	}
+	reports, _ := Gather(ctx, timeout, addresses, start, nil)
+	return reports
+}

@@ -1,0 +1,54 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// announcementRetryDelay follows a failed call. Every call to a volume of an earlier release fails.
+const announcementRetryDelay = 2 * time.Second
+
+// announcement is the last call that told a volume the membership.
+type announcement struct {
+	epoch      uint64
+	membership *protocol.Membership
+	// retryTime is zero if the call succeeded.
+	retryTime time.Time
+}
+
+// membershipAnnouncer keeps the membership on the disks of the live volumes current (R17).
+type membershipAnnouncer struct {
+	client        *rpc.Client
+	announcements map[protocol.VolumeID]announcement
+}
+
+// announceMembership waits up to quorum.QueryTimeout for those of volumes that have yet to record membership.
+func (a membershipAnnouncer) announceMembership(
+	ctx context.Context, volumes []*liveness.Volume, membership *protocol.Membership,
+) {
+	var outdated []*liveness.Volume
+	for _, volume := range volumes {
+		last := a.announcements[volume.VolumeId]
+		isRetryDue := !last.retryTime.IsZero() && time.Now().After(last.retryTime)
+		if volume.IsLive && (last.epoch != volume.Epoch || !membership.EqualVT(last.membership) || isRetryDue) {
+			outdated = append(outdated, volume)
+		}
+	}
+	start := func(volume *liveness.Volume, callback func(*protocol.Empty, *buffer.Buffer, error)) rpc.Call {
+		return protocol.MethodRecordMembership.Start(a.client.GetPeer(volume.Address), membership, nil, callback)
+	}
+	replies, _ := quorum.Gather(ctx, quorum.QueryTimeout, outdated, start, nil)
+	for _, volume := range outdated {
+		sent := announcement{epoch: volume.Epoch, membership: membership}
+		if _, isRecorded := replies[volume]; !isRecorded {
+			sent.retryTime = time.Now().Add(announcementRetryDelay)
+		}
+		a.announcements[volume.VolumeId] = sent
+	}
+}

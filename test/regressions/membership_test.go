@@ -1,0 +1,91 @@
+package regressions
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/volume"
+)
+
+func TestCopyFromTheTimeOfOneVoterDoesNotLeadAlone(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		first := f.cluster.Coordinators[0]
+		oldDisk := first.FS.(*disktest.FS).Crash(nil)
+		for range 2 {
+			require.NoError(t, f.addCoordinator(f.cluster.AddCoordinator().Address))
+		}
+		for _, node := range f.cluster.Volumes {
+			node.Kill()
+			node.FS = disktest.New()
+			node.Start()
+			time.Sleep(10 * time.Second)
+		}
+		keys := f.putKeys("photo/", 1, 1000)
+		killNodes(slices.Concat(f.cluster.Coordinators, f.cluster.Volumes))
+
+		first.FS = oldDisk
+		first.Start()
+		startNodes(f.cluster.Volumes)
+		time.Sleep(20 * time.Second)
+		_, err := f.connectClient("later-client", 0).Head(t.Context(), bucket, keys[0])
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.Contains(t, f.describeProblems(), "knows the later voters")
+
+		startNodes(f.cluster.Coordinators[1:])
+		time.Sleep(20 * time.Second)
+		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}
+
+func TestRestoreFencesWitnessesThatWereAddedAfterTheBackup(t *testing.T) {
+	config := clustertest.Config{VolumeCount: 3, ConfigureVolume: func(config *volume.Config) {
+		config.FailureDomain = max(config.Name, "volume-3")
+	}}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		path, _ := (&restoreFixture{fixture: f}).createBackup()
+		for range 4 {
+			f.cluster.AddVolume()
+		}
+		time.Sleep(10 * time.Second)
+		addedVolumes := f.cluster.Volumes[3:]
+		killNodes(slices.Concat(f.cluster.Coordinators, addedVolumes))
+		restore := func() error {
+			_, err := recovery.RestoreBackup(t.Context(), recovery.Config{
+				FS: disktest.New(), DataDirectory: "/successor",
+				Coordinators: []string{"127.0.0.1:8001"}, Address: "127.0.0.1:8001",
+				Client: f.admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil }, OnProgress: ignoreProgress,
+			}, path)
+			return err
+		}
+		require.ErrorContains(t, restore(), "cannot be fenced")
+		startNodes(addedVolumes)
+		time.Sleep(time.Second)
+		require.NoError(t, restore())
+
+		startNodes(f.cluster.Coordinators)
+		time.Sleep(20 * time.Second)
+		require.ErrorIs(t, f.store.CreateBucket(t.Context(), "videos"), client.ErrUnavailable)
+	})
+}
+
+func TestIdleClientFindsCoordinatorsThatHaveReplacedAllOthers(t *testing.T) {
+	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+		keys := f.putKeys("photo/", 1, 1000)
+		time.Sleep(5 * time.Second)
+		for _, removed := range slices.Clone(f.cluster.Coordinators) {
+			require.NoError(t, f.addCoordinator(f.cluster.AddCoordinator().Address))
+			require.NoError(t, f.admin.RemoveCoordinator(t.Context(), removed.Address))
+			removed.Kill()
+			time.Sleep(5 * time.Second)
+		}
+		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}
