@@ -53,7 +53,7 @@ func callReader[Request, Response rpc.Message](
 		members, isOverloaded := router.members.Load(), false
 		if members.votingCount == 0 {
 			// Only a view shows which coordinators belong to the caller's cluster.
-			discovery := leaderCall{router: router, startTime: time.Now(), timeout: noTimeout}
+			discovery := leaderCall{router: router, stopwatch: async.StartStopwatch(), timeout: noTimeout}
 			if _, err := discovery.waitForLeader(ctx); err != nil {
 				return zero, protocol.WithCode(protocol.Code_UNAVAILABLE, err)
 			}
@@ -91,6 +91,7 @@ func callReader[Request, Response rpc.Message](
 		members.pendingReadCounts[firstIndex].Add(1)
 		reply, err := call.Run(ctx, hedger)
 		members.pendingReadCounts[firstIndex].Add(-1)
+		startTime = startTime.Add(call.PausedTime)
 		switch {
 		case err == nil:
 			return reply.Response, reply.Err

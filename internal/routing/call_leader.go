@@ -17,6 +17,9 @@ import (
 // delayedCallTimeout is how long a call waits for its reply before the router polls for a newer leader.
 const delayedCallTimeout = 50 * time.Millisecond
 
+// maxWaitInterval bounds each wait of a call, so that a longer one reveals a pause of this process.
+const maxWaitInterval = 250 * time.Millisecond
+
 const noTimeout time.Duration = math.MaxInt64
 
 var errLeaderReplaced = errors.New("leader was replaced before it replied")
@@ -63,10 +66,11 @@ type startFunc[Response any] func(leader *leaderState, callback func(Response, *
 
 // leaderCall is the state that the attempts of one call share.
 type leaderCall struct {
-	router           *Router
-	startTime        time.Time
-	timeout          time.Duration
-	firstFailureTime time.Time
+	router    *Router
+	stopwatch async.Stopwatch
+	timeout   time.Duration
+	// firstFailureTime is a reading of stopwatch, or nil.
+	firstFailureTime *time.Duration
 	mayHaveExecuted  bool
 	backoff          retry.Backoff
 }
@@ -74,7 +78,7 @@ type leaderCall struct {
 func callLeader[Response any](
 	ctx context.Context, router *Router, timeout time.Duration, start startFunc[Response],
 ) (Response, error) {
-	call := leaderCall{router: router, startTime: time.Now(), timeout: timeout}
+	call := leaderCall{router: router, stopwatch: async.StartStopwatch(), timeout: timeout}
 	for {
 		leader, err := call.waitForLeader(ctx)
 		if err == nil {
@@ -152,22 +156,26 @@ func waitWithPolls(
 			return reply, async.GetContextError(ctx)
 		case <-router.closed:
 			return reply, ErrClosed
-		case <-time.After(call.getRemainingTime()):
+		case <-time.After(min(call.getRemainingTime(), maxWaitInterval)):
 		}
 	}
-	if time.Since(call.startTime) >= call.timeout {
+	if call.getElapsed() >= call.timeout {
 		return reply, fmt.Errorf("leader did not reply within %v", call.timeout)
 	}
 	return reply, router.newNoLeaderError()
 }
 
+func (c *leaderCall) getElapsed() time.Duration {
+	return c.stopwatch.GetElapsed(maxWaitInterval)
+}
+
 // getRemainingTime returns the time until the call gives up, unless a leader is heard before then.
 func (c *leaderCall) getRemainingTime() time.Duration {
-	remainingTime := protocol.UnavailableTimeout - time.Since(c.startTime)
+	remainingTime := protocol.UnavailableTimeout - c.getElapsed()
 	if sample := c.router.clock.Load(); sample != nil {
 		remainingTime = max(remainingTime, protocol.PendingCallTimeout-time.Since(sample.localTime))
 	}
-	return min(remainingTime, c.timeout-time.Since(c.startTime))
+	return min(remainingTime, c.timeout-c.getElapsed())
 }
 
 func (c *leaderCall) isRetryable(err error) bool {
@@ -184,8 +192,8 @@ func (c *leaderCall) isRetryable(err error) bool {
 func (c *leaderCall) prepareRetry(ctx context.Context, leader *leaderState, failure error) error {
 	code := protocol.GetCode(failure)
 	c.mayHaveExecuted = c.mayHaveExecuted || code == protocol.Code_OUTCOME_UNKNOWN
-	if c.firstFailureTime.IsZero() {
-		c.firstFailureTime = time.Now()
+	if c.firstFailureTime == nil {
+		c.firstFailureTime = new(c.getElapsed())
 	}
 	_, isReply := errors.AsType[*rpc.Error](failure)
 	switch {
@@ -193,7 +201,7 @@ func (c *leaderCall) prepareRetry(ctx context.Context, leader *leaderState, fail
 		return ErrClosed
 	case ctx.Err() != nil:
 		return async.GetContextError(ctx)
-	case c.getRemainingTime() <= 0 || time.Since(c.firstFailureTime) >= protocol.UnavailableTimeout:
+	case c.getRemainingTime() <= 0 || c.getElapsed()-*c.firstFailureTime >= protocol.UnavailableTimeout:
 		return failure
 	case isReply && code != protocol.Code_NOT_LEADER:
 		c.router.RequestViews()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/disconnect"
 	"github.com/zalvora/zalstore/internal/base/requesttrace"
@@ -20,7 +21,7 @@ func MutateInOrder(
 	ctx context.Context, router *Router, owner *protocol.Owner, mutation *protocol.Mutation, timeout time.Duration,
 ) (*protocol.Outcome, error) {
 	call := orderedCall{
-		leaderCall: leaderCall{router: router, startTime: time.Now(), timeout: timeout},
+		leaderCall: leaderCall{router: router, stopwatch: async.StartStopwatch(), timeout: timeout},
 		request:    &protocol.PositionRequest{Owner: owner}, mutation: mutation,
 	}
 	for {
@@ -77,7 +78,7 @@ func (c *orderedCall) prepareNextAttempt(ctx context.Context, leader *leaderStat
 	switch code := protocol.GetCode(failure); {
 	case errors.Is(failure, disconnect.ErrDisconnected):
 		return failure
-	case code == protocol.Code_ABORTED && time.Since(c.startTime) >= c.timeout:
+	case code == protocol.Code_ABORTED && c.getElapsed() >= c.timeout:
 		return fmt.Errorf("%d positions became void within %v: %w", c.request.RetryCount+1, c.timeout, failure)
 	case code == protocol.Code_ABORTED:
 		c.request.RetryCount++

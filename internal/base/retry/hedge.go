@@ -70,6 +70,8 @@ type HedgedCall[Response any] struct {
 	Timeout      time.Duration
 	// SpentTime is the part of Timeout that earlier calls of the same request have used.
 	SpentTime time.Duration
+	// PausedTime is set by a failed Run to the time for which this process was paused, which no timeout counts.
+	PausedTime time.Duration
 	// ExtendsTimeout, if not nil, reports whether the call goes on although elapsed exceeds Timeout.
 	ExtendsTimeout func(elapsed time.Duration) bool
 	// SilenceTimeout, if not 0, replaces Timeout while no target answers probes, which tells an outage from a slow
@@ -87,7 +89,12 @@ type HedgedCall[Response any] struct {
 // or is slow. It fails when all targets have, after a timeout, or when ctx ends.
 func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[Response], error) {
 	startTime, delay := time.Now(), hedger.getDelay()+c.TransferTime
-	firstDelay := hedger.getFirstDelay(delay)
+	firstDelay, stopwatch := hedger.getFirstDelay(delay), async.StartStopwatch()
+	getElapsed := func() time.Duration {
+		elapsed := stopwatch.GetElapsed(delay)
+		c.PausedTime = time.Since(startTime) - elapsed
+		return elapsed
+	}
 	isEarly := firstDelay < delay
 	waiter := hedger.waiters.Get(len(c.Targets), firstDelay)
 	defer hedger.waiters.Release(waiter)
@@ -118,7 +125,7 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 			}
 		default:
 			waiter.ticker.Reset(delay)
-			if err := c.checkTimeouts(attempts, time.Since(startTime)); err != nil {
+			if err := c.checkTimeouts(attempts, getElapsed()); err != nil {
 				return Reply[Response]{}, appendError(attempts.joinFailures(), err)
 			}
 			index := attempts.findHedgeTarget()
@@ -128,6 +135,7 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 			}
 		}
 	}
+	getElapsed()
 	return Reply[Response]{}, attempts.joinFailures()
 }
 

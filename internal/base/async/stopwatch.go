@@ -1,0 +1,29 @@
+package async
+
+import "time"
+
+// minPauseDuration is the lateness from which a reading shows that the process did not run.
+const minPauseDuration = time.Second
+
+// Stopwatch measures how long a caller has waited for others, without the pauses of its own process.
+type Stopwatch struct {
+	elapsed      time.Duration
+	lastReadTime time.Time
+}
+
+// StartStopwatch returns a stopwatch that begins now.
+func StartStopwatch() Stopwatch {
+	return Stopwatch{lastReadTime: time.Now()}
+}
+
+// GetElapsed returns the measured time. The caller has waited for at most maxWait since the last reading.
+func (s *Stopwatch) GetElapsed(maxWait time.Duration) time.Duration {
+	now := time.Now()
+	if interval := now.Sub(s.lastReadTime); interval < maxWait+minPauseDuration {
+		s.elapsed += interval
+	} else {
+		s.elapsed += maxWait
+	}
+	s.lastReadTime = now
+	return s.elapsed
+}
