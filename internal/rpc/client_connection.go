@@ -166,6 +166,9 @@ func (c *clientConnection) readReply(reader frameReader, connection net.Conn) er
 	if err != nil {
 		return err
 	}
+	if header.kind == kindPong {
+		_ = connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // The peer is reading. A failure ends the next read.
+	}
 	if header.kind == kindWrongPeer {
 		return errors.Join(c.handleRefusal(header.callID, message, connection), reader.discardPayload(header))
 	}

@@ -123,6 +123,8 @@ type frameReader struct {
 	// writer is the other direction of the connection.
 	writer    *frameWriter
 	readCount *atomic.Uint64
+	// reportsProgress makes a server send pongs during a slow request, behind which its caller's pings wait.
+	reportsProgress bool
 }
 
 // newFrameReader returns a reader that increments readCount after each read of connection.

@@ -85,6 +85,7 @@ func (s *Server) serveConnection(serverContext context.Context, connection net.C
 		_ = writer.run(connection)
 	})
 	reader := newFrameReader(connection, writer, new(atomic.Uint64))
+	reader.reportsProgress = true
 	err := reader.readPreamble()
 	// A check of the port closes its connection without a byte.
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, errWireVersion) && serverContext.Err() == nil {

@@ -32,6 +32,9 @@ func (r frameReader) checkProgress(isStopped *atomic.Bool, previousReadCount uin
 	case stalledCount == maxStalledChecks:
 		r.writer.close()
 	default:
+		if r.reportsProgress && stalledCount == 0 {
+			_ = r.writer.enqueue(frameHeader{kind: kindPong}, nil, nil) // Only a closed writer refuses it.
+		}
 		time.AfterFunc(progressCheckInterval, func() { r.checkProgress(isStopped, readCount, stalledCount) })
 	}
 }

@@ -18,6 +18,8 @@ const (
 	stageCheckInterval = 40 * time.Millisecond
 	// A volume is slow once it has taken slowVoteFactor times as long as the last vote, plus protocol.SlowVoteMargin.
 	slowVoteFactor = 2
+	// stageTimeSmoothing is the reciprocal of a sample's weight in Writer.meanStageTime.
+	stageTimeSmoothing = 8
 )
 
 // staging is the first phase of one transaction.
@@ -62,6 +64,8 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 		w.mayCommit = w.mayCommit || !phase.wasRefused
 		return nil, err
 	}
+	mean := w.writer.meanStageTime.Load() // Losing a concurrent sample does not bias it.
+	w.writer.meanStageTime.Store(mean + (int64(time.Since(phase.startTime))-mean)/stageTimeSmoothing)
 	return phase.votes, nil
 }
 
@@ -131,8 +135,15 @@ func (s *staging) checkProgress() error {
 	if slices.ContainsFunc(s.pendingVolumeIDs, s.isIrreplaceable) {
 		margin = protocol.SlowDomainVoteMargin
 	}
-	isSlow := len(s.votes) > 0 &&
-		time.Since(s.startTime) >= slowVoteFactor*s.timedVotes[len(s.votes)-1].latency+margin
+	if len(s.votes) == 0 {
+		return nil
+	}
+	reference := s.timedVotes[len(s.votes)-1].latency
+	if !areAllPaused {
+		// On a saturated link, votes differ by their connections' queues, and a second payload would lengthen those.
+		reference = max(reference, time.Duration(writer.meanStageTime.Load()))
+	}
+	isSlow := time.Since(s.startTime) >= slowVoteFactor*reference+margin
 	if isSlow && s.hasAlternatives() && (areAllPaused || writer.retryBudget.TryRetry()) {
 		s.abandonedVolumeIDs = s.pendingVolumeIDs
 		// A volume never receives the replicas that it misses while it is avoided (journal/write-avoidance.md).

@@ -3,9 +3,11 @@ package chunkio
 import (
 	"context"
 	"errors"
+	"slices"
+	"sort"
+	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"github.com/zalvora/zalstore/client/internal/memory"
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -13,37 +15,125 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// windowBytes bounds the payload of one client's transactions. It fits the send queue of a single connection, and is
-// half of what the leader admits for a single volume.
-const windowBytes = 128 << 20
+const (
+	// windowBytes bounds the payload of one client's transactions. It fits the send queue of a single connection, and is
+	// half of what the leader admits for a single volume.
+	windowBytes        = 128 << 20
+	initialWindowBytes = 2 << 20
+	minWindowBytes     = 512 << 10
+	// maxTransferTime is how long the link may need for the window's content. It is well within every write's deadline.
+	maxTransferTime = protocol.BaseRequestTimeout / 3
+)
 
-// window makes a burst of large writes wait in arrival order in the client, where it holds no lock, instead of
-// overflowing the cluster's queues, which would refuse it. Small writes pass freely.
+var errWindowFull = protocol.Errorf(protocol.Code_OVERLOADED,
+	"earlier writes of this client have occupied its link to the volumes for a third of this write's deadline")
+
+// window makes a burst of large writes wait in the client, where it holds no lock. They would otherwise overflow the
+// cluster's queues, or share a slow link until all have missed their deadlines. Small writes pass freely.
 type window struct {
-	bytes *semaphore.Weighted
 	// outage is the error of the latest write if the cluster was unavailable to it, else nil.
 	outage atomic.Pointer[error]
+
+	mutex                   sync.Mutex
+	limitBytes, activeBytes int
+	storedBytes             int64
+	// queue is ordered by deadline.
+	queue []*windowEntry
+}
+
+type windowEntry struct {
+	size     int
+	deadline time.Time
+	started  chan struct{}
+	// The other fields are set before started is closed.
+	reservedBytes      int
+	initialStoredBytes int64
+	startTime          time.Time
 }
 
 func newWindow() *window {
-	return &window{bytes: semaphore.NewWeighted(windowBytes)}
+	return &window{limitBytes: initialWindowBytes}
+}
+
+// acquire refuses a write with a deadline that would begin with less than two thirds of its time left.
+func (w *window) acquire(ctx context.Context, size int, hasDeadline bool) (entry *windowEntry, err error) {
+	timeout := ComputeRequestTimeout(size) / 3
+	entry = &windowEntry{size: size, deadline: time.Now().Add(timeout), started: make(chan struct{})}
+	w.mutex.Lock()
+	index := sort.Search(len(w.queue), func(i int) bool { return w.queue[i].deadline.After(entry.deadline) })
+	w.queue = slices.Insert(w.queue, index, entry)
+	w.startQueuedWrites()
+	hasStarted := entry.reservedBytes > 0
+	w.mutex.Unlock()
+	if hasStarted {
+		return entry, nil
+	}
+	var expired <-chan time.Time
+	if hasDeadline {
+		expired = time.After(timeout)
+	}
+	select {
+	case <-entry.started:
+		return entry, nil
+	case <-ctx.Done():
+		err = protocol.WithCode(protocol.Code_UNAVAILABLE, async.GetContextError(ctx))
+	case <-expired:
+		err = errWindowFull
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.activeBytes -= entry.reservedBytes
+	w.queue = slices.DeleteFunc(w.queue, func(queued *windowEntry) bool { return queued == entry })
+	w.startQueuedWrites()
+	return nil, err
+}
+
+func (w *window) startQueuedWrites() {
+	for ; len(w.queue) > 0; w.queue = w.queue[1:] {
+		// A write that exceeds the window leaves room for smaller ones.
+		entry, reservedBytes := w.queue[0], min(w.queue[0].size, w.limitBytes/4*3)
+		if w.activeBytes+reservedBytes > w.limitBytes {
+			return
+		}
+		w.activeBytes += reservedBytes
+		entry.reservedBytes, entry.initialStoredBytes, entry.startTime = reservedBytes, w.storedBytes, time.Now()
+		close(entry.started)
+	}
+}
+
+// release shrinks the window to the measured rate after a slow write, and extends a full one after a fast write.
+func (w *window) release(entry *windowEntry, isStored bool) {
+	duration := time.Since(entry.startTime)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.activeBytes -= entry.reservedBytes; isStored {
+		w.storedBytes += int64(entry.size)
+	}
+	if duration > maxTransferTime {
+		bytesPerSecond := float64(w.storedBytes-entry.initialStoredBytes) / duration.Seconds()
+		w.limitBytes = int(min(max(bytesPerSecond*maxTransferTime.Seconds(), minWindowBytes), windowBytes))
+	} else if isStored && duration < maxTransferTime/2 && len(w.queue) > 0 {
+		w.limitBytes = min(w.limitBytes+entry.size, windowBytes)
+	}
+	w.startQueuedWrites()
 }
 
 // runWrite calls write once the window has room for size bytes. If a write has timed out meanwhile, it fails instead,
 // so that the queued writes do not each wait for their own timeout in turn.
-func (w *window) runWrite(ctx context.Context, size int, write func() error) error {
+func (w *window) runWrite(ctx context.Context, size int, hasDeadline bool, write func() error) (err error) {
 	if size <= memory.ExemptBytes {
 		return write()
 	}
 	earlierOutage := w.outage.Load()
-	if w.bytes.Acquire(ctx, int64(size)) != nil {
-		return protocol.WithCode(protocol.Code_UNAVAILABLE, async.GetContextError(ctx))
+	entry, err := w.acquire(ctx, size, hasDeadline)
+	if err != nil {
+		return err
 	}
-	defer w.bytes.Release(int64(size))
+	defer func() { w.release(entry, err == nil) }()
 	if outage := w.outage.Load(); outage != nil && outage != earlierOutage {
 		return protocol.WithoutEffect(*outage)
 	}
-	err := write()
+	err = write()
 	if ctx.Err() == nil && isOutage(err) {
 		w.outage.Store(new(err))
 	} else if err == nil && w.outage.Load() != nil {

@@ -19,7 +19,7 @@ func runBurst(t *testing.T, w *window, size int, result error) (codes [3]protoco
 	startTime := time.Now()
 	for index := range codes {
 		writes.Go(func() {
-			err := w.runWrite(t.Context(), size, func() error {
+			err := w.runWrite(t.Context(), size, true, func() error {
 				time.Sleep(time.Second)
 				return result
 			})
@@ -38,7 +38,7 @@ func TestWindowQueuesOnlyLargeWritesInOrder(t *testing.T) {
 		require.Zero(t, codes)
 		require.Equal(t, [3]time.Duration{time.Second, 2 * time.Second, 3 * time.Second}, durations)
 
-		require.True(t, w.bytes.TryAcquire(windowBytes))
+		w.activeBytes = windowBytes
 		_, durations = runBurst(t, w, memory.ExemptBytes, nil)
 		require.Equal(t, [3]time.Duration{time.Second, time.Second, time.Second}, durations)
 	})

@@ -43,6 +43,8 @@ type Writer struct {
 	waiters      retry.WaiterPool
 	retryBudget  retry.Budget
 	retryCount   atomic.Uint64
+	// meanStageTime is the moving mean of the time until the last of a transaction's votes, in nanoseconds.
+	meanStageTime atomic.Int64
 
 	stopKeepalives func()
 }
@@ -75,8 +77,19 @@ func (w *Writer) CountRetries() uint64 {
 func (w *Writer) Write(
 	ctx context.Context, description *protocol.ChunkWrite, payload *buffer.Buffer,
 ) (outcome *protocol.Outcome, chunk *protocol.Chunk, err error) {
-	err = w.window.runWrite(ctx, payload.Len(), func() (err error) {
+	defer func() { payload.Release() }()
+	// The chunk of an upload makes nothing visible, so its deadline can begin with its transfer.
+	size, isUploadChunk := payload.Len(), description.Owner.UploadId != 0
+	err = w.window.runWrite(ctx, size, !isUploadChunk, func() (err error) {
+		if isUploadChunk {
+			logTime, err := w.router.GetLogTime(ctx)
+			if err != nil {
+				return err
+			}
+			description.Request.DeadlineLogTime = logTime + ComputeRequestTimeout(size).Milliseconds()
+		}
 		outcome, chunk, err = w.runTransactions(ctx, description, payload)
+		payload = nil
 		return err
 	})
 	return outcome, chunk, err
