@@ -195,6 +195,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	c.goroutines.Go(func() { c.server.Serve(componentContext, listener) })
 	c.goroutines.Go(func() { c.runLatencyExchange(componentContext) })
 	c.goroutines.Go(func() { c.ignoreCongestedLeaders(componentContext) })
+	c.goroutines.Go(func() { c.client.KeepHostsResolved(componentContext, c.listNodeAddresses) })
 	c.goroutines.Go(func() { c.liveness.Run(componentContext) })
 	c.goroutines.Go(func() { c.runMarkCheck(componentContext) })
 	c.goroutines.Go(func() { c.repairCounter.Run(componentContext) })

@@ -42,3 +42,14 @@ func (c *coordinator) countUnreachableVolumes() uint64 {
 	}
 	return 0
 }
+
+// listNodeAddresses returns the nodes that this coordinator would call as a candidate or the leader.
+func (c *coordinator) listNodeAddresses() (addresses []string) {
+	for _, member := range c.node.GetStatus().Members {
+		addresses = append(addresses, member.Address)
+	}
+	for _, volume := range c.liveness.GetSnapshot().Volumes {
+		addresses = append(addresses, volume.Address)
+	}
+	return addresses
+}

@@ -101,6 +101,7 @@ func New(rpcClient *rpc.Client, addresses []string) *Router {
 		router.coordinators[address].isConfigured = true
 	}
 	router.goroutines.Go(router.runPolls)
+	router.goroutines.Go(func() { rpcClient.KeepHostsResolved(ctx, router.listNodeAddresses) })
 	return router
 }
 
@@ -113,6 +114,14 @@ func (r *Router) Close() {
 // RequestViews makes the router poll every coordinator soon. It does not block.
 func (r *Router) RequestViews() {
 	r.pollRequests.Notify()
+}
+
+func (r *Router) listNodeAddresses() []string {
+	addresses := slices.Clone(r.members.Load().addresses)
+	for _, route := range r.volumes.Load().Routes {
+		addresses = append(addresses, route.Address)
+	}
+	return addresses
 }
 
 func (r *Router) isClosed() bool {

@@ -3,7 +3,9 @@ package volume
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -12,6 +14,17 @@ import (
 
 // maxCopyBytes bounds the payload that the copies in progress hold in memory.
 const maxCopyBytes = 128 << 20
+
+const sourceRefreshInterval = 5 * time.Second
+
+// refreshSources lets the router learn the other volumes, so that it resolves their names before a copy needs them.
+func (v *volume) refreshSources(ctx context.Context) {
+	async.RunPeriodically(ctx, sourceRefreshInterval, func() {
+		if v.rpcClient.ResolvesNames() && v.canCallCoordinators() {
+			v.router.RequestViews()
+		}
+	})
+}
 
 // handleCopy stages a replica that it reads from another volume (R13).
 func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) (*protocol.Vote, error) {

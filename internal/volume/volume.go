@@ -232,6 +232,7 @@ func (v *volume) runStore(ctx context.Context) error {
 	services.Go(func() error { return v.runWhileLinked(ctx, store.Run) })
 	services.Go(func() error { return v.tolerateUnlinkedFiles(v.maintainRegistration(ctx)) })
 	startService(ctx, services, v.runResolver)
+	startService(ctx, services, v.refreshSources)
 	startService(ctx, services, v.runMarkWriter)
 	startService(ctx, services, func(ctx context.Context) { v.runScrubber(ctx, recoveredUsage) })
 	startService(ctx, services, v.runDamageChecks)
