@@ -79,6 +79,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Client:              c.client,
 		Logger:              logger,
 		PutDuration:         c.durations.WithLabelValues(operationPut),
+		SequenceOffset:      protocol.GenerateSequenceOffset(),
 	}, c.store.ListInDoubt())
 	leader.repair = repair.NewManager(repair.Config{
 		ClusterID:         leader.clusterID,

@@ -28,6 +28,12 @@ func (s *Service) DismissVolumes(
 	if len(aheadIDs) == 0 {
 		return &protocol.Empty{}, nil
 	}
+	// The lost changes may have retired the current data key and its successors.
+	if s.Store.GetClusterVersion() >= protocol.ClusterVersion2 && s.Store.GetCurrentKeyID().Generation != 0 {
+		if _, err := s.RotateDataKey(ctx, &protocol.RotateDataKey{Generation: s.Store.SelectUnusedGeneration()}); err != nil {
+			return nil, err
+		}
+	}
 	// aheadIDs come last, so an interrupted request leaves the erasures stopped and can be repeated.
 	for _, id := range append(otherIDs, aheadIDs...) {
 		if err := s.dismissVolume(ctx, id); err != nil {

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -96,16 +97,11 @@ func NewSnapshot(volumes []*Volume) *Snapshot {
 	return snapshot
 }
 
-// markReplacedVolumes takes the newest volume of an address for its owner, unless an older one is not lost.
 func markReplacedVolumes(volumes []*Volume) {
-	ownerByAddress := make(map[string]*Volume, len(volumes))
 	for _, volume := range volumes {
-		if owner := ownerByAddress[volume.Address]; owner == nil || owner.IsLost() || !volume.IsLost() {
-			ownerByAddress[volume.Address] = volume
-		}
-	}
-	for _, volume := range volumes {
-		volume.IsReplaced = volume.IsLost() && ownerByAddress[volume.Address] != volume
+		volume.IsReplaced = volume.IsLost() && slices.ContainsFunc(volumes, func(other *Volume) bool {
+			return volume.IsReplacedBy(other.Volume, other.IsLive)
+		})
 	}
 }
 
