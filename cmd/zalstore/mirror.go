@@ -7,8 +7,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"runtime"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -73,6 +75,7 @@ enable'. The destination must exist, and nothing else may write to it. Without
 			return err
 		}
 		defer runtime.KeepAlive(goheap.AllocateUntouched(mirrorGCHeadroom))
+		signal.Ignore(syscall.SIGPIPE) // The reader of the status or the log may restart.
 		config.Source = store
 		return f.runMirror(ctx, command, arguments)
 	})
