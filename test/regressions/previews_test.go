@@ -57,3 +57,18 @@ func TestMaintenancePreviewCountsTheWitnessesWhileAVoterIsDown(t *testing.T) {
 		}
 	})
 }
+
+func TestPutsAfterTheMaintenancePreviewStayReadable(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 4}, func(t *testing.T, f *fixture) {
+		var ids []protocol.VolumeID
+		for _, node := range f.cluster.Volumes[:3] {
+			ids = append(ids, f.getVolumeReport(node).ID)
+		}
+		require.NoError(t, f.admin.SetMaintenance(t.Context(), ids, time.Hour))
+		keys := f.putKeys("photo", 50, 100)
+		for _, node := range f.cluster.Volumes[:3] {
+			require.NoError(t, node.Stop())
+		}
+		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}

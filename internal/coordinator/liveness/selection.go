@@ -55,9 +55,33 @@ func (s *Snapshot) SelectForCopy(
 	return s.selectWritable(s.CopyPlacement, owner, kept, getTier)
 }
 
-// selectWritable returns the writable volumes that complete existing to 3 replicas for owner's key, or fewer if there
-// are too few. It gains as many failure domains as it can (R21). A volume's health can worsen the result of getTier.
+// selectWritable is selectByTier, but leaves a chunk one replica outside maintenance if any volume allows that.
 func (s *Snapshot) selectWritable(
+	table *placement.Table, owner *protocol.Owner, existing []protocol.VolumeID, getTier func(protocol.VolumeID) Tier,
+) []protocol.VolumeID {
+	ids := s.selectByTier(table, owner, existing, getTier)
+	if len(ids) == 0 || !s.AreInMaintenance(ids) || !s.AreInMaintenance(existing) {
+		return ids
+	}
+	lastIndex := len(ids) - 1
+	kept := slices.Concat(existing, ids[:lastIndex])
+	copy(ids[lastIndex:], s.selectByTier(table, owner, kept, func(id protocol.VolumeID) Tier {
+		if tier := getTier(id); tier <= TierSaturated && !s.GetVolume(id).IsInMaintenance() {
+			return tier
+		}
+		return TierExcluded
+	}))
+	return ids
+}
+
+// AreInMaintenance reports whether all of the volumes ids may stop at any moment.
+func (s *Snapshot) AreInMaintenance(ids []protocol.VolumeID) bool {
+	return !slices.ContainsFunc(ids, func(id protocol.VolumeID) bool { return !s.GetVolume(id).IsInMaintenance() })
+}
+
+// selectByTier returns the writable volumes that complete existing to 3 replicas for owner's key, or fewer if there
+// are too few. It gains as many failure domains as it can (R21). A volume's health can worsen the result of getTier.
+func (s *Snapshot) selectByTier(
 	table *placement.Table, owner *protocol.Owner, existing []protocol.VolumeID, getTier func(protocol.VolumeID) Tier,
 ) []protocol.VolumeID {
 	choice := selection{volumes: s, owner: owner, getTier: getTier, ids: slices.Clip(existing)}

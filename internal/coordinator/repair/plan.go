@@ -125,6 +125,10 @@ func canCopyTo(volumes *liveness.Snapshot, chunk *protocol.Chunk, step move, des
 			mayFillVolume(volumes, chunk, step, destinationID)
 	ids := placement.GetChunkVolumes(chunk)
 	after := placement.ReplaceVolume(ids, step.replica.VolumeId, destinationID)
+	// A move that can wait does not take a chunk's last replica into maintenance.
+	if canWait := step.mustGainDomain || step.destinationID != 0; canWait && volumes.AreInMaintenance(after[:]) {
+		return false
+	}
 	return destination.IsWritable && hasSpace && volumes.Domains.AllowsCopy(ids, step.replica.VolumeId, destinationID) &&
 		(!step.mustGainDomain || volumes.Domains.CountSpanned(after[:]) > volumes.Domains.CountSpanned(ids[:]))
 }
