@@ -32,3 +32,5 @@ visits share both. A state file of an earlier release whose cursor has expired p
 
 A rollback that also reverts the leader's memory keeps the term's ID. Only the digest shows it, so the mirror must run
 once before the feed discards the events up to its checkpoint.
+That case is open, and `metadata.TestExpiredCheckpointShowsARollbackWithinATerm` shows it. Keeping every digest, or refusing
+every expired checkpoint, would close it, at the cost of the feed's size limit or of the automatic comparison.

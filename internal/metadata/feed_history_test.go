@@ -1,0 +1,48 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
+)
+
+// checkExpiredCheckpoint verifies a checkpoint in a store that has diverged before it, and has discarded its events.
+func checkExpiredCheckpoint(t *testing.T, hasNewTerm bool) error {
+	var stores [2]*fixture
+	for index := range stores {
+		stores[index] = newFixture(t, testLimits)
+		stores[index].mustSucceed(stores[index].setTermID(7))
+		stores[index].mustSucceed(stores[index].mutate(newEnableFeed(1, 0)))
+	}
+	stores[0].putObject("lost")
+	request := &protocol.ReadFeedRequest{Bucket: testBucket, ChecksHistory: true}
+	checkpoint, err := stores[0].ReadFeed(request)
+	require.NoError(t, err)
+
+	reverted := stores[1]
+	if hasNewTerm {
+		reverted.startTerm()
+		reverted.mustSucceed(reverted.setTermID(8))
+	}
+	reverted.putObject("other")
+	reverted.putObject("later")
+	reverted.logTime += 2000
+	reverted.apply(newExpire())
+	require.Zero(t, reverted.getFeed().GetBytes())
+	request.FeedId, request.Position, request.Mark = checkpoint.Feed.Id, checkpoint.Feed.End, checkpoint.Mark
+	_, err = reverted.ReadFeed(request)
+	return err
+}
+
+func TestExpiredCheckpointShowsARollback(t *testing.T) {
+	require.Equal(t, protocol.Code_FEED_REPLACED, protocol.GetCode(checkExpiredCheckpoint(t, true)))
+}
+
+func TestExpiredCheckpointShowsARollbackWithinATerm(t *testing.T) {
+	const failure = "the lost checkpoint was accepted"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A stopped mirror can miss a rollback with memory", Failure: failure})
+	require.Equal(t, protocol.Code_FEED_REPLACED, protocol.GetCode(checkExpiredCheckpoint(t, false)), failure)
+}
