@@ -104,11 +104,17 @@ func (b *putBody) getIdentity() identity {
 }
 
 // prepareOutcome checks that a slow write can still find an earlier outcome, and lets a slow repetition find its own.
-// A body of one chunk that arrived quickly costs no call.
+// A body of one chunk that arrived quickly costs no call, except at cluster version 0, which cannot hold outcomes.
 func (b *putBody) prepareOutcome(ctx context.Context) error {
 	renewer := b.request.renewer
-	if renewer == nil || b.chunkCount == 1 && time.Since(renewer.startTime) < outcomeRenewalInterval {
+	if renewer == nil {
 		return nil
+	}
+	if b.chunkCount == 1 && time.Since(renewer.startTime) < outcomeRenewalInterval {
+		version, err := renewer.client.router.GetClusterVersion(ctx)
+		if err != nil || version >= protocol.ClusterVersion1 {
+			return err
+		}
 	}
 	if err := renewer.checkRenewals(); err != nil || b.request.isCopy {
 		return err

@@ -19,7 +19,7 @@ const maxCopyAttempts = 8
 //
 // A copy of a key onto itself, which changes its headers, never restores a version that was replaced or deleted
 // meanwhile. It starts over instead, after calling the Reset method of options.Tee, or fails with [ErrUnavailable] if
-// that has none. At cluster version 0 it recognizes a version only by its ETag. With the VersionID of an earlier
+// that has none. At cluster version 0 it must set options.Headers. With the VersionID of an earlier
 // version, the copy restores that version.
 func (c *Client) Copy(
 	ctx context.Context, bucket, key string, source CopySource, options *PutOptions,
@@ -167,6 +167,11 @@ func (j *objectCopy) newCondition(ctx context.Context, source *Object) (*protoco
 			IfLatestVersion: condition.GetIfLatestVersion(),
 			IfTagsHash:      protocol.HashTags(source.Headers[protocol.TagsHeader]),
 		}, nil
+	case clusterVersion == protocol.ClusterVersion0 &&
+		(j.options.Headers == nil || !j.isGuardedByETag() && j.options.Condition.IfMatch != source.ETag):
+		// A concurrent change of headers keeps the ETag, which is all that this version can compare.
+		return nil, newErrorf(ErrUnsupported, "a copy of key %q onto itself that keeps its headers or has another "+
+			"condition needs cluster version 1: run 'zalstore cluster-version raise'", j.key)
 	case j.isGuardedByETag():
 		return &protocol.Condition{IfMatch: source.ETag}, nil
 	default:
