@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -47,11 +48,16 @@ type Config struct {
 	LostRootKey chunkcipher.RootKeyHash
 	// Release is the version of the program, for the status.
 	Release string
+	// GetWallTime replaces time.Now as the scrubber's wall clock, in tests.
+	GetWallTime func() time.Time
 }
 
 func (c *Config) applyDefaults() {
 	if c.FS == nil {
 		c.FS = disk.OS
+	}
+	if c.GetWallTime == nil {
+		c.GetWallTime = time.Now
 	}
 	if c.SetReadiness == nil {
 		c.SetReadiness = func(error) {}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +23,9 @@ const (
 
 // fakeCoordinator is a one-node cluster whose answers the test controls.
 type fakeCoordinator struct {
+	// clockError is the time.Duration by which the wall clocks of its volumes are ahead.
+	clockError atomic.Int64
+
 	t      *testing.T
 	fabric *rpctest.Fabric
 	host   *rpctest.Host

@@ -53,6 +53,7 @@ func (c *fakeCoordinator) startVolume(id protocol.VolumeID, fs *disktest.FS) *te
 			v.isReady.Store(cause == nil)
 		},
 	}
+	v.config.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(c.clockError.Load())) }
 	v.peer = c.client.GetPeer(v.config.ListenAddress)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup

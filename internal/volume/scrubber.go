@@ -30,13 +30,14 @@ func (v *volume) runScrubber(ctx context.Context, recoveredUsage chunkstore.Usag
 		v.saveScrubPass(schedule.pass)
 	}
 	savedPass, saveTime := schedule.pass, time.Now()
+	v.publishScrubStart(schedule.pass)
 	for delay := scrubRetryInterval; async.Sleep(ctx, delay); {
-		v.scrubStartUnixSeconds.Store(schedule.pass.StartUnixSeconds)
 		if delay = scrubRetryInterval; !v.canCallCoordinators() {
 			continue
 		}
 		startTime := time.Now()
-		ids, interval := schedule.takeBatch(startTime)
+		ids, interval := schedule.takeBatch(v.config.GetWallTime())
+		v.publishScrubStart(schedule.pass)
 		replicas, _ := v.verifyReplicas(ids)
 		v.metrics.scrubbedReplicas.Add(float64(len(ids)))
 		if schedule.pass.IsResolving {
@@ -58,16 +59,34 @@ func (v *volume) runScrubber(ctx context.Context, recoveredUsage chunkstore.Usag
 	}
 }
 
+// saveScrubPass stores the start of pass by the present wall clock, which may have stepped since.
 func (v *volume) saveScrubPass(pass scrubPass) {
+	if pass.StartUnixSeconds != 0 {
+		pass.StartUnixSeconds = v.config.GetWallTime().Add(-v.getScrubPassAge()).Round(time.Second).Unix()
+	}
 	if err := scrubFile.write(v.config.FS, v.config.DataDirectory, pass); err != nil {
 		v.logger.Warn("scrub progress was not recorded", "error", err)
 	}
 }
 
-// getScrubPassAge returns for how long the scrubber's current pass has lasted, downtime included.
+// scrubStart is the start of a pass by the wall clock, and the same instant by the monotonic clock.
+type scrubStart struct {
+	wallTime, monotonicTime time.Time
+}
+
+func (v *volume) publishScrubStart(pass scrubPass) {
+	switch start, wallTime := v.scrubStart.Load(), time.Unix(pass.StartUnixSeconds, 0); {
+	case pass.StartUnixSeconds == 0:
+		v.scrubStart.Store(nil)
+	case start == nil || !start.wallTime.Equal(wallTime):
+		v.scrubStart.Store(&scrubStart{wallTime, time.Now().Add(min(wallTime.Sub(v.config.GetWallTime()), 0))})
+	}
+}
+
+// getScrubPassAge returns for how long the scrubber's current pass has lasted by both clocks, downtime included.
 func (v *volume) getScrubPassAge() time.Duration {
-	if startSeconds := v.scrubStartUnixSeconds.Load(); startSeconds != 0 {
-		return time.Since(time.Unix(startSeconds, 0))
+	if start := v.scrubStart.Load(); start != nil {
+		return min(v.config.GetWallTime().Sub(start.wallTime), time.Since(start.monotonicTime))
 	}
 	return 0
 }

@@ -39,9 +39,9 @@ type volume struct {
 
 	probe *disk.Probe
 	// linkedContext ends, through markUnlinked, once a file is known to be unlinked.
-	linkedContext         context.Context
-	markUnlinked          context.CancelFunc
-	scrubStartUnixSeconds atomic.Int64
+	linkedContext context.Context
+	markUnlinked  context.CancelFunc
+	scrubStart    atomic.Pointer[scrubStart]
 
 	// store is nil until recovery has finished. A status with an epoch implies that it is set.
 	store          atomic.Pointer[chunkstore.Store]
