@@ -56,7 +56,8 @@ type coordinator struct {
 	marks                            markCheck
 
 	// leadership is nil unless this coordinator leads.
-	leadership atomic.Pointer[leadership]
+	leadership     atomic.Pointer[leadership]
+	lastLeaderTerm atomic.Uint64
 	// volumeClusterID is a cluster ID that some volume's heartbeat named, or 0.
 	volumeClusterID atomic.Uint64
 	// completionCheckCount is the number of completions whose chunk rows are being read.
@@ -180,6 +181,7 @@ func (c *coordinator) applyEffects(effects *state.Effects) {
 	if leader := c.leadership.Load(); leader != nil && len(effects.Decided) > 0 {
 		leader.transactions.ApplyDecisions(effects.Decided)
 	}
+	c.logExpiries(effects.Expired)
 	if c.config.InspectStore != nil {
 		c.config.InspectStore(c.store)
 	}

@@ -120,7 +120,9 @@ func (l *leadership) serveMutation(
 	ctx context.Context, mutation *protocol.Mutation, reply rpc.Reply[*protocol.Outcome],
 ) {
 	callback := l.logMutationOutcome(ctx, mutation, false, l.newMutationCallback(reply))
-	l.checkCompletion(mutation, callback, func() { l.transactions.Mutate(mutation, callback) })
+	l.checkLiveVolumes(mutation, callback, func() {
+		l.checkCompletion(mutation, callback, func() { l.transactions.Mutate(mutation, callback) })
+	})
 }
 
 func (l *leadership) servePositionRequest(request *protocol.PositionRequest, reply rpc.Reply[*protocol.Position]) {
@@ -133,7 +135,9 @@ func (l *leadership) servePositionedMutation(
 	ctx context.Context, request *protocol.PositionedMutation, reply rpc.Reply[*protocol.Outcome],
 ) {
 	callback := l.logMutationOutcome(ctx, request.Mutation, request.IsLogged, l.newMutationCallback(reply))
-	l.checkCompletion(request.Mutation, callback, func() { l.transactions.MutateAtPosition(request, callback) })
+	l.checkLiveVolumes(request.Mutation, callback, func() {
+		l.checkCompletion(request.Mutation, callback, func() { l.transactions.MutateAtPosition(request, callback) })
+	})
 }
 
 func (l *leadership) newMutationCallback(reply rpc.Reply[*protocol.Outcome]) proposer.Callback {

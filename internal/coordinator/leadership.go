@@ -33,6 +33,7 @@ type leadership struct {
 	latencyReports async.Signal
 	partitions     partitionDetector
 	refusals       refusalLog
+	liveRounds     liveRounds
 	// fullDisksError is nil unless commits need a voter whose disk is full.
 	fullDisksError atomic.Pointer[error]
 }
@@ -46,6 +47,7 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	leader := c.newLeadership(term, cancel)
 	c.leadership.Store(leader)
+	c.lastLeaderTerm.Store(term)
 	for _, runTask := range []func(context.Context){
 		leader.transactions.Run, leader.repair.Run, leader.maintainWitnesses, leader.runExpiry, leader.runLeadershipChecks,
 		leader.probeVolumes, leader.runLifecycleRules, leader.logTermID, leader.watchFullVoters,

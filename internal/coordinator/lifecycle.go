@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/zalvora/zalstore/internal/coordinator/expiry"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 )
 
 func (l *leadership) runLifecycleRules(ctx context.Context) {
@@ -15,11 +16,21 @@ func (l *leadership) runLifecycleRules(ctx context.Context) {
 		HasSpace:               func() bool { return l.checkCoordinatorSpace() == nil },
 		Metrics:                l.expiryMetrics,
 		Logger:                 l.config.Logger,
-		RequestLogger:          l.config.RequestLogger,
+		SubmitExpiry:           l.transactions.Expire,
 	})
 }
 
 // acceptsDeletes waits for every volume's mark, because a rollback may have brought back a rule or a tag (R20).
 func (l *leadership) acceptsDeletes() bool {
 	return l.marks.hasCheckedAll.Load() && l.liveness.HasRecentHeartbeats() && l.checkNotRolledBack() == nil
+}
+
+// logExpiries writes the removals that this coordinator has proposed, even if its term has ended, and those that it
+// applies as the leader, whose predecessor may have died.
+func (c *coordinator) logExpiries(removals []state.Expiry) {
+	for _, removal := range removals {
+		if removal.Term == c.lastLeaderTerm.Load() || c.node.GetStatus().LeaderAddress == c.config.AdvertiseAddress {
+			expiry.LogRemoval(c.config.RequestLogger, removal)
+		}
+	}
 }

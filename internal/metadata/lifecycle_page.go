@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -28,6 +29,7 @@ func (s *Store) ReadLifecyclePage(scan *LifecycleScan, confirmedUnixMillis int64
 		b := lifecyclePageBuilder{database: d, reader: r, scan: scan, clock: lifecycle.Clock{
 			ConfirmedUnixMillis: confirmedUnixMillis, EarliestUnixMillis: s.getStateRow().EarliestUnixMs,
 		}}
+		b.namesKeptVersions = s.GetClusterVersion() >= protocol.ClusterVersion2
 		if scan.ID.GetTable() == schema.TableUploadListing {
 			b.readUploads()
 		} else {
@@ -44,10 +46,14 @@ type lifecyclePageBuilder struct {
 	scan     *LifecycleScan
 	clock    lifecycle.Clock
 	page     LifecyclePage
+	// namesKeptVersions allows protocol.ExpireByRule.KeptVersionIds.
+	namesKeptVersions bool
 
-	// key is the object key of the last row, and newerCount the lifecycle.Subject.NewerCount of its next version.
-	key        string
-	newerCount uint32
+	// key is the object key of the last row. newerIDs holds its first protocol.MaxKeptNoncurrentCount noncurrent
+	// versions, and markerCount counts its delete markers.
+	key         string
+	newerIDs    []schema.VersionID
+	markerCount int
 	// markerExpiry removes the current delete marker of key. It is set while every older version has been due too.
 	markerExpiry *protocol.ExpireByRule
 }
@@ -93,10 +99,15 @@ func (b *lifecyclePageBuilder) resumeKey(cursor []byte) {
 	}
 	bucket, key, id := schema.ParseVersionKey(cursor)
 	versions := schema.ReadKeyVersions(b.reader, bucket, key)
+	b.key = key
 	rowKey, value := schema.FindFirstRow(b.reader, cursor, schema.MakePrefixEnd(schema.MakeKeyVersionsPrefix(bucket, key)))
-	next := schema.DecodeObject(b.reader, rowKey, value)
-	b.key, b.newerCount = key, lifecycle.CountNewerVersions(versions, next.Newer, protocol.MaxKeptNoncurrentCount)
-	if marker := versions.GetIndex().LatestMarker; marker != nil && marker.Compare(id) > 0 && b.newerCount == 0 {
+	for version := schema.DecodeObject(b.reader, rowKey, value); version.Newer.IsSet && !b.hasAllNewerIDs(); {
+		if version = versions.FollowLink(version.Newer); !version.IsLatest() {
+			b.countVersion(&version)
+		}
+	}
+	slices.Reverse(b.newerIDs)
+	if marker := versions.GetIndex().LatestMarker; marker != nil && marker.Compare(id) > 0 && len(b.newerIDs) == 0 {
 		rowKey := schema.MakeVersionKey(bucket, key, *marker)
 		b.visitVersion(rowKey, b.reader.Get(rowKey))
 	}
@@ -115,9 +126,8 @@ func (b *lifecyclePageBuilder) visitVersion(rowKey, value []byte) (hasRoom bool)
 	}
 	version := schema.DecodeObject(b.reader, rowKey, value)
 	subject := lifecycle.DescribeVersion(key, &version)
-	if subject.NewerCount = b.newerCount; !version.IsDeleteMarker {
-		b.newerCount++
-	}
+	subject.NewerCount = uint32(len(b.newerIDs))
+	b.countVersion(&version)
 	expiry := b.findExpiry(&subject)
 	if expiry == nil {
 		b.markerExpiry = nil
@@ -134,11 +144,23 @@ func (b *lifecyclePageBuilder) visitVersion(rowKey, value []byte) (hasRoom bool)
 	return len(b.page.Expiries) < maxPageExpiryCount
 }
 
+func (b *lifecyclePageBuilder) hasAllNewerIDs() bool {
+	return len(b.newerIDs) == protocol.MaxKeptNoncurrentCount
+}
+
+func (b *lifecyclePageBuilder) countVersion(version *schema.ObjectRow) {
+	if version.IsDeleteMarker {
+		b.markerCount++
+	} else if !b.hasAllNewerIDs() {
+		b.newerIDs = append(b.newerIDs, version.GetVersionID())
+	}
+}
+
 func (b *lifecyclePageBuilder) finishKey() {
 	if b.markerExpiry != nil {
 		b.page.Expiries = append(b.page.Expiries, b.markerExpiry)
 	}
-	b.newerCount, b.markerExpiry = 0, nil
+	b.newerIDs, b.markerCount, b.markerExpiry = b.newerIDs[:0], 0, nil
 }
 
 func (b *lifecyclePageBuilder) readUploads() {
@@ -165,8 +187,15 @@ func (b *lifecyclePageBuilder) findExpiry(subject *lifecycle.Subject) *protocol.
 	if !isDue {
 		return nil
 	}
-	return &protocol.ExpireByRule{
+	expiry := &protocol.ExpireByRule{
 		Bucket: b.scan.Bucket, Revision: b.scan.Lifecycle.Revision, RuleIndex: ruleIndex, Action: subject.Action,
 		Key: subject.Key, ConfirmedUnixMs: b.clock.ConfirmedUnixMillis,
 	}
+	if b.namesKeptVersions && subject.Action == protocol.LifecycleAction_EXPIRE_NONCURRENT &&
+		b.markerCount >= lifecycle.MaxSkippedMarkers {
+		for _, id := range b.newerIDs[:b.scan.Lifecycle.Rules[ruleIndex].KeptNoncurrentCount] {
+			expiry.KeptVersionIds = append(expiry.KeptVersionIds, id.String())
+		}
+	}
+	return expiry
 }

@@ -441,8 +441,14 @@ type ExpireByRule struct {
 	Version uint64 `protobuf:"fixed64,7,opt,name=version,proto3" json:"version,omitempty"`
 	// A time that the clocks of a majority of the voters have reached.
 	ConfirmedUnixMs int64 `protobuf:"varint,8,opt,name=confirmed_unix_ms,json=confirmedUnixMs,proto3" json:"confirmed_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The expiry of a current version aborts the key's in-doubt transactions, as a delete does (R4). Otherwise they
+	// refuse it.
+	AbortsWrites bool `protobuf:"varint,9,opt,name=aborts_writes,json=abortsWrites,proto3" json:"aborts_writes,omitempty"`
+	// If set, the schema.VersionID of each newer noncurrent version that the rule keeps, newest first. Apply then need
+	// not find them among the delete markers.
+	KeptVersionIds []string `protobuf:"bytes,10,rep,name=kept_version_ids,json=keptVersionIds,proto3" json:"kept_version_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExpireByRule) Reset() {
@@ -529,6 +535,20 @@ func (x *ExpireByRule) GetConfirmedUnixMs() int64 {
 		return x.ConfirmedUnixMs
 	}
 	return 0
+}
+
+func (x *ExpireByRule) GetAbortsWrites() bool {
+	if x != nil {
+		return x.AbortsWrites
+	}
+	return false
+}
+
+func (x *ExpireByRule) GetKeptVersionIds() []string {
+	if x != nil {
+		return x.KeptVersionIds
+	}
+	return nil
 }
 
 // LifecycleProgress is the state of one periodic scan of a bucket.
@@ -696,7 +716,7 @@ const file_internal_protocol_lifecycle_proto_rawDesc = "" +
 	"\x0eis_conditional\x18\x03 \x01(\bR\risConditional\"-\n" +
 	"\x13GetLifecycleRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"\x13\n" +
-	"\x11SuspendLifecycles\"\x8e\x02\n" +
+	"\x11SuspendLifecycles\"\xdd\x02\n" +
 	"\fExpireByRule\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -707,7 +727,10 @@ const file_internal_protocol_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x06 \x01(\tR\tversionId\x12\x18\n" +
 	"\aversion\x18\a \x01(\x06R\aversion\x12*\n" +
-	"\x11confirmed_unix_ms\x18\b \x01(\x03R\x0fconfirmedUnixMs\"t\n" +
+	"\x11confirmed_unix_ms\x18\b \x01(\x03R\x0fconfirmedUnixMs\x12#\n" +
+	"\raborts_writes\x18\t \x01(\bR\fabortsWrites\x12(\n" +
+	"\x10kept_version_ids\x18\n" +
+	" \x03(\tR\x0ekeptVersionIds\"t\n" +
 	"\x11LifecycleProgress\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +
 	"\x12next_cycle_unix_ms\x18\x02 \x01(\x03R\x0fnextCycleUnixMs\x12\x16\n" +

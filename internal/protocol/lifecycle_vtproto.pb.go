@@ -139,6 +139,12 @@ func (m *ExpireByRule) CloneVT() *ExpireByRule {
 	r.VersionId = m.VersionId
 	r.Version = m.Version
 	r.ConfirmedUnixMs = m.ConfirmedUnixMs
+	r.AbortsWrites = m.AbortsWrites
+	if rhs := m.KeptVersionIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KeptVersionIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -380,6 +386,18 @@ func (this *ExpireByRule) EqualVT(that *ExpireByRule) bool {
 	}
 	if this.ConfirmedUnixMs != that.ConfirmedUnixMs {
 		return false
+	}
+	if this.AbortsWrites != that.AbortsWrites {
+		return false
+	}
+	if len(this.KeptVersionIds) != len(that.KeptVersionIds) {
+		return false
+	}
+	for i, vx := range this.KeptVersionIds {
+		vy := that.KeptVersionIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -786,6 +804,25 @@ func (m *ExpireByRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KeptVersionIds) > 0 {
+		for iNdEx := len(m.KeptVersionIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KeptVersionIds[iNdEx])
+			copy(dAtA[i:], m.KeptVersionIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeptVersionIds[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
+	if m.AbortsWrites {
+		i--
+		if m.AbortsWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ConfirmedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedUnixMs))
 		i--
@@ -1099,6 +1136,15 @@ func (m *ExpireByRule) SizeVT() (n int) {
 	}
 	if m.ConfirmedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedUnixMs))
+	}
+	if m.AbortsWrites {
+		n += 2
+	}
+	if len(m.KeptVersionIds) > 0 {
+		for _, s := range m.KeptVersionIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2097,6 +2143,58 @@ func (m *ExpireByRule) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbortsWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AbortsWrites = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptVersionIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeptVersionIds = append(m.KeptVersionIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

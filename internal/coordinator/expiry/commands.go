@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -32,7 +33,7 @@ func (m *manager) logExpiries(
 			}
 		}
 		endTime := time.Now().Add(m.Store.GetPacer().ScalePause(time.Duration(cost) * time.Second / maxCostPerSecond))
-		if err := m.logBatch(ctx, rules, expiries[:count]); err != nil {
+		if err := m.logBatch(ctx, expiries[:count]); err != nil {
 			return err
 		}
 		if expiries = expiries[count:]; !async.Sleep(ctx, time.Until(endTime)) {
@@ -42,7 +43,7 @@ func (m *manager) logExpiries(
 	return nil
 }
 
-func (m *manager) logBatch(ctx context.Context, rules []*protocol.LifecycleRule, batch []*protocol.ExpireByRule) error {
+func (m *manager) logBatch(ctx context.Context, batch []*protocol.ExpireByRule) error {
 	type result struct {
 		expiry  *protocol.ExpireByRule
 		outcome *protocol.Outcome
@@ -50,15 +51,14 @@ func (m *manager) logBatch(ctx context.Context, rules []*protocol.LifecycleRule,
 	}
 	results := make(chan result, len(batch))
 	for _, expiry := range batch {
-		command := &protocol.Command{Operation: &protocol.Command_ExpireByRule{ExpireByRule: expiry}}
-		m.Proposer.Submit(command, func(outcome *protocol.Outcome, err error) { results <- result{expiry, outcome, err} })
+		m.SubmitExpiry(expiry, func(outcome *protocol.Outcome, err error) { results <- result{expiry, outcome, err} })
 	}
 	var firstErr error
 	for range batch {
 		select {
 		case r := <-results:
 			if firstErr = cmp.Or(firstErr, r.err); r.err == nil && r.outcome.Code == protocol.Code_OK {
-				m.recordRemoval(ctx, rules[r.expiry.RuleIndex], r.expiry)
+				m.Metrics.removals.WithLabelValues(kindNames[r.expiry.Action]).Inc()
 			}
 		case <-ctx.Done():
 			return ctx.Err()
@@ -67,14 +67,15 @@ func (m *manager) logBatch(ctx context.Context, rules []*protocol.LifecycleRule,
 	return firstErr
 }
 
-func (m *manager) recordRemoval(ctx context.Context, rule *protocol.LifecycleRule, expiry *protocol.ExpireByRule) {
-	m.Metrics.removals.WithLabelValues(kindNames[expiry.Action]).Inc()
+// LogRemoval writes the line of the request log for removal.
+func LogRemoval(logger *slog.Logger, removal state.Expiry) {
+	expiry := removal.Command
 	attributes := []slog.Attr{
 		slog.String("operation", "Expire"), slog.String("bucket", expiry.Bucket), slog.String("key", expiry.Key),
-		slog.String("kind", kindNames[expiry.Action]), slog.String("rule", rule.Id),
+		slog.String("kind", kindNames[expiry.Action]), slog.String("rule", removal.RuleID),
 	}
 	if expiry.VersionId != "" {
 		attributes = append(attributes, slog.String("version_id", expiry.VersionId))
 	}
-	m.RequestLogger.LogAttrs(ctx, slog.LevelInfo, "change", attributes...)
+	logger.LogAttrs(context.Background(), slog.LevelInfo, "change", attributes...)
 }

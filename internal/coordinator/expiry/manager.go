@@ -25,6 +25,8 @@ const (
 type Config struct {
 	Store    *metadata.Store
 	Proposer *proposer.Proposer
+	// SubmitExpiry is txn.Manager.Expire.
+	SubmitExpiry func(*protocol.ExpireByRule, proposer.Callback)
 	// GetConfirmedUnixMillis returns a time that the clocks of a majority of the voters have reached, or 0.
 	GetConfirmedUnixMillis func() int64
 	// AcceptsDeletes reports whether the leader would serve a client's delete.
@@ -33,8 +35,6 @@ type Config struct {
 	HasSpace func() bool
 	Metrics  *Metrics
 	Logger   *slog.Logger
-	// RequestLogger receives each removal. It must not block.
-	RequestLogger *slog.Logger
 }
 
 type manager struct {

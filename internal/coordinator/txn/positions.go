@@ -87,6 +87,21 @@ func (m *Manager) Mutate(mutation *protocol.Mutation, callback proposer.Callback
 		m.config.Proposer.Submit(waiting.command, callback)
 		return
 	}
+	m.enqueueCommand(name, waiting)
+}
+
+// Expire proposes expiry. That of a current version follows the key's earlier writes, as a delete does.
+func (m *Manager) Expire(expiry *protocol.ExpireByRule, callback proposer.Callback) {
+	command := &protocol.Command{Operation: &protocol.Command_ExpireByRule{ExpireByRule: expiry}}
+	if expiry.Action == protocol.LifecycleAction_EXPIRE_CURRENT {
+		expiry.AbortsWrites = m.config.Proposer.GetClusterVersion() >= protocol.ClusterVersion2
+		m.enqueueCommand(queueName{bucket: expiry.Bucket, key: expiry.Key}, newWaitingCommand(command, callback))
+	} else {
+		m.config.Proposer.Submit(command, callback)
+	}
+}
+
+func (m *Manager) enqueueCommand(name queueName, waiting waitingCommand) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	queue := m.getOrCreateQueue(name)

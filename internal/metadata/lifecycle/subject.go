@@ -2,13 +2,18 @@ package lifecycle
 
 import (
 	"net/url"
+	"slices"
 
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// maxCountedRows bounds the work of CountNewerVersions among many delete markers.
-const maxCountedRows = 10 * protocol.MaxKeptNoncurrentCount
+const (
+	// maxCountedRows bounds the work of CountNewerVersions among many delete markers.
+	maxCountedRows = 10 * protocol.MaxKeptNoncurrentCount
+	// MaxSkippedMarkers is a number of newer delete markers up to which CountNewerVersions is exact.
+	MaxSkippedMarkers = maxCountedRows - protocol.MaxKeptNoncurrentCount
+)
 
 // Subject is a version or an unfinished upload.
 type Subject struct {
@@ -64,9 +69,26 @@ func (s *Subject) getTags() url.Values {
 func CountNewerVersions(versions *schema.KeyVersions, link schema.VersionLink, limit uint32) (count uint32) {
 	for rowCount := 0; link.IsSet && count < limit && rowCount < maxCountedRows; rowCount++ {
 		newer := versions.FollowLink(link)
-		if link = newer.Newer; !newer.IsDeleteMarker && !newer.IsLatest() {
+		if link = newer.Newer; isCounted(&newer) {
 			count++
 		}
 	}
 	return count
+}
+
+// CountNamedVersions returns how many of ids, which must descend, count towards the Subject.NewerCount of version.
+func CountNamedVersions(versions *schema.KeyVersions, version *schema.ObjectRow, ids []string) (count uint32) {
+	olderID := version.GetVersionID()
+	for _, text := range slices.Backward(ids) {
+		if id, isValid := schema.ParseVersionID(text); isValid && id.Compare(olderID) > 0 {
+			if olderID = id; isCounted(new(versions.GetVersion(id))) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func isCounted(version *schema.ObjectRow) bool {
+	return version.Kind != schema.ObjectAbsent && !version.IsDeleteMarker && !version.IsLatest()
 }

@@ -10,10 +10,19 @@ type Effects struct {
 	// Decided lists the transactions that ended, in log order, including refused Prepares and transactions that
 	// another command on their key aborted (R4).
 	Decided []Decision
+	// Expired lists what lifecycle rules have removed.
+	Expired []Expiry
 	// VolumesChanged reports that the result of ListVolumes changed.
 	VolumesChanged bool
 	// IsRestored reports that a checkpoint replaced the whole state.
 	IsRestored bool
+}
+
+// Expiry is a removal by a lifecycle rule, which the leader of Term has logged.
+type Expiry struct {
+	Command *protocol.ExpireByRule
+	RuleID  string
+	Term    uint64
 }
 
 // Decision is the final, applied result of a transaction.

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"github.com/zalvora/zalstore/internal/metadata/lifecycle"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -24,10 +26,16 @@ func (m *Machine) expireByRule(expiry *protocol.ExpireByRule) *protocol.Outcome 
 	clock := lifecycle.Clock{
 		ConfirmedUnixMillis: min(expiry.ConfirmedUnixMs, m.unixMillis), EarliestUnixMillis: m.state.EarliestUnixMs,
 	}
+	expire := m.expireVersion
 	if expiry.Action == protocol.LifecycleAction_EXPIRE_UPLOAD {
-		return m.expireUpload(expiry, rule, clock)
+		expire = m.expireUpload
 	}
-	return m.expireVersion(expiry, rule, clock)
+	outcome := expire(expiry, rule, clock)
+	if outcome.Code == protocol.Code_OK {
+		term, _ := protocol.SplitTransactionID(m.state.Watermark)
+		m.effects.Expired = append(m.effects.Expired, Expiry{Command: expiry, RuleID: rule.Id, Term: term})
+	}
+	return outcome
 }
 
 func (m *Machine) expireVersion(
@@ -40,7 +48,11 @@ func (m *Machine) expireVersion(
 		return newRefusal(protocol.Code_VERSION_CHANGED, "key %q no longer has the scanned version", name.Key)
 	}
 	subject := lifecycle.DescribeVersion(name.Key, &version)
-	subject.NewerCount = lifecycle.CountNewerVersions(&versions, version.Newer, rule.KeptNoncurrentCount)
+	if len(expiry.KeptVersionIds) > 0 {
+		subject.NewerCount = lifecycle.CountNamedVersions(&versions, &version, expiry.KeptVersionIds)
+	} else {
+		subject.NewerCount = lifecycle.CountNewerVersions(&versions, version.Newer, rule.KeptNoncurrentCount)
+	}
 	switch {
 	case subject.Action != expiry.Action || !rule.IsDue(&subject, clock):
 		return newNotDue(rule, name.Key)
@@ -49,7 +61,7 @@ func (m *Machine) expireVersion(
 	case !version.IsCurrentObject():
 		m.removeVersion(m.buckets.byName[name.Bucket], &versions, &version)
 		return &protocol.Outcome{}
-	case len(m.transactions.lockQueues[name]) > 0: // A delete would abort them (R4).
+	case len(m.transactions.lockQueues[name]) > 0 && !expiry.AbortsWrites:
 		return newRefusal(protocol.Code_PRECONDITION_FAILED, "key %q has a write in doubt", name.Key)
 	default:
 		return m.deleteObject(&protocol.DeleteObject{Bucket: name.Bucket, Key: name.Key})
@@ -77,5 +89,6 @@ func newNotDue(rule lifecycle.Rule, key string) *protocol.Outcome {
 }
 
 func validateExpiry(expiry *protocol.ExpireByRule) error {
-	return protocol.ValidateKey(expiry.Key)
+	return cmp.Or(protocol.ValidateKey(expiry.Key),
+		validateRange("number of kept versions", len(expiry.KeptVersionIds), 0, protocol.MaxKeptNoncurrentCount))
 }
