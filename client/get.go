@@ -146,7 +146,9 @@ func (c *Client) openVersion(
 		PartChecksum: decodeChecksum(response.PartDigests), IsEncrypted: response.Object.IsEncrypted,
 	}
 	if options.Check != nil {
-		if err := options.Check(object.ObjectInfo); err != nil {
+		info := object.ObjectInfo
+		info.SharesSecond = response.Object.SharesSecond
+		if err := options.Check(info); err != nil {
 			return nil, callbackError{err}
 		}
 	}

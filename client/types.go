@@ -41,6 +41,9 @@ type ObjectInfo struct {
 	// Promoted, if not zero, is when the removal of a newer version made this one current again. Only Get and Head of the
 	// current version set it.
 	Promoted time.Time
+	// SharesSecond means that the key has had another version with the same second of Modified, so that an HTTP date does
+	// not identify this one. It is set only for the [GetOptions] Check of a current version, from cluster version 2.
+	SharesSecond bool
 	// Headers has lower-case names. Only Get and Head set it.
 	Headers  map[string]string
 	Checksum Checksum

@@ -59,10 +59,14 @@ func (c *readConditions) evaluate(object *client.ObjectInfo) error {
 	return nil
 }
 
-// isModifiedSince also holds for the date of a newer version whose removal has made object current again.
+// isModifiedSince holds for every date that a client can have from another version: one of the same second, or a newer
+// one whose removal has made object current again.
 func isModifiedSince(object *client.ObjectInfo, date time.Time) bool {
 	modified := object.Modified.Truncate(time.Second)
-	return modified.After(date) || !modified.Equal(date) && !object.Promoted.Before(date)
+	if modified.Equal(date) {
+		return object.SharesSecond
+	}
+	return modified.After(date) || !object.Promoted.Before(date)
 }
 
 // dateLayouts holds those of HTTP, and the variants that clients write instead, such as a day of one digit.

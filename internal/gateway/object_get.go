@@ -153,12 +153,8 @@ func (r *request) setLastModifiedHeader(object *client.ObjectInfo) {
 	r.setHeader("Last-Modified", formatLastModified(object.Modified))
 }
 
-// formatLastModified returns no date in the future (RFC 9110, 8.8.2.1), with which a cache would take later versions
-// for unmodified.
+// formatLastModified ignores the gateway's own clock, because a majority of the coordinators' has dated the object.
 func formatLastModified(modified time.Time) string {
-	if now := time.Now(); modified.After(now) {
-		modified = now
-	}
 	return string(http1.AppendDate(make([]byte, 0, len(http.TimeFormat)), modified))
 }
 

@@ -96,6 +96,9 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 		return dumpedRow{"damaged", describeReplica(key), describeOwner(value)}
 	case schema.TableTerm:
 		return dumpedRow{"term", nil, decode(&metadatapb.Term{})}
+	case schema.TableRemovedDate:
+		fields := dumpedFields{"name_hash": fmt.Sprintf("%016x", schema.ParseFirstUint64(key))}
+		return dumpedRow{"removed_date", fields, schema.DecodeRemovedDate(r, key, value)}
 	case schema.TableFeed:
 		return dumpedRow{"feed", dumpedFields{"bucket": string(key[1:])}, decode(&protocol.Feed{})}
 	case schema.TableLifecycle:
@@ -163,6 +166,7 @@ func describeCounters(counters schema.VolumeCounters) dumpedFields {
 func (r *reader) describeObject(key, value []byte) dumpedFields {
 	row := schema.DecodeObject(r, key, value)
 	object := row.ToMessage()
+	object.SharesSecond = row.SharesSecond
 	if row.IsFirstVersion || row.HasChanged() {
 		describeHistory(object, &row)
 	}

@@ -116,7 +116,7 @@ func newLookupResponse(
 	response := &protocol.LookupResponse{Object: object.ToMessage()}
 	response.Object.Headers, response.Object.Version = headers, object.GetVersion()
 	if request.VersionId == "" {
-		response.Object.PromotedUnixMs = object.PromotedUnixMillis
+		response.Object.PromotedUnixMs, response.Object.SharesSecond = object.PromotedUnixMillis, object.SharesSecond
 	}
 	if request.PartNumber != 0 {
 		response.RangeOffset, response.RangeLength = selectPart(partSizes, request.PartNumber)

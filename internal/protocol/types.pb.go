@@ -1028,6 +1028,9 @@ type Object struct {
 	// The date at which the removal of a newer version made this one current again, or 0. Only in a lookup of the current
 	// version.
 	PromotedUnixMs int64 `protobuf:"varint,11,opt,name=promoted_unix_ms,json=promotedUnixMs,proto3" json:"promoted_unix_ms,omitempty"`
+	// The key has had another version whose date is in the same second. Only in a lookup of the current version, from
+	// cluster version 2.
+	SharesSecond bool `protobuf:"varint,12,opt,name=shares_second,json=sharesSecond,proto3" json:"shares_second,omitempty"`
 	// The key had no version or delete marker when this one was written.
 	IsFirstVersion bool `protobuf:"varint,20,opt,name=is_first_version,json=isFirstVersion,proto3" json:"is_first_version,omitempty"`
 	// The last promotion of this version, or change of its tags while it was current. The ID sorts among version IDs.
@@ -1151,6 +1154,13 @@ func (x *Object) GetPromotedUnixMs() int64 {
 		return x.PromotedUnixMs
 	}
 	return 0
+}
+
+func (x *Object) GetSharesSecond() bool {
+	if x != nil {
+		return x.SharesSecond
+	}
+	return false
 }
 
 func (x *Object) GetIsFirstVersion() bool {
@@ -2251,7 +2261,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x03md5\x18\x01 \x01(\fR\x03md5\x12-\n" +
 	"\x12checksum_algorithm\x18\x02 \x01(\tR\x11checksumAlgorithm\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x122\n" +
-	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\xbf\x04\n" +
+	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\xe4\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x12\n" +
@@ -2267,7 +2277,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x10is_delete_marker\x18\t \x01(\bR\x0eisDeleteMarker\x12,\n" +
 	"\x12noncurrent_unix_ms\x18\n" +
 	" \x01(\x03R\x10noncurrentUnixMs\x12(\n" +
-	"\x10promoted_unix_ms\x18\v \x01(\x03R\x0epromotedUnixMs\x12(\n" +
+	"\x10promoted_unix_ms\x18\v \x01(\x03R\x0epromotedUnixMs\x12#\n" +
+	"\rshares_second\x18\f \x01(\bR\fsharesSecond\x12(\n" +
 	"\x10is_first_version\x18\x14 \x01(\bR\x0eisFirstVersion\x12\x1b\n" +
 	"\tchange_id\x18\x15 \x01(\tR\bchangeId\x12&\n" +
 	"\x0fchanged_unix_ms\x18\x16 \x01(\x03R\rchangedUnixMs\x12\x1a\n" +

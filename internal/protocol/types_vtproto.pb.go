@@ -240,6 +240,7 @@ func (m *Object) CloneVT() *Object {
 	r.IsDeleteMarker = m.IsDeleteMarker
 	r.NoncurrentUnixMs = m.NoncurrentUnixMs
 	r.PromotedUnixMs = m.PromotedUnixMs
+	r.SharesSecond = m.SharesSecond
 	r.IsFirstVersion = m.IsFirstVersion
 	r.ChangeId = m.ChangeId
 	r.ChangedUnixMs = m.ChangedUnixMs
@@ -879,6 +880,9 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if this.PromotedUnixMs != that.PromotedUnixMs {
+		return false
+	}
+	if this.SharesSecond != that.SharesSecond {
 		return false
 	}
 	if this.IsEncrypted != that.IsEncrypted {
@@ -1958,6 +1962,16 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.SharesSecond {
+		i--
+		if m.SharesSecond {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.PromotedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromotedUnixMs))
@@ -3247,6 +3261,9 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.PromotedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PromotedUnixMs))
+	}
+	if m.SharesSecond {
+		n += 2
 	}
 	if m.IsEncrypted {
 		n += 2
@@ -5206,6 +5223,26 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesSecond", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesSecond = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsEncrypted", wireType)

@@ -21,6 +21,8 @@ const (
 	TableFeed = 'F'
 	// (bucket name) -> protocol.Lifecycle
 	TableLifecycle = 'L'
+	// (hash of a key of TableObject) -> uvarint Unix milliseconds, the date of a removed version while it is recent
+	TableRemovedDate = 'R'
 	// (bucket name, 0x00, lifecycle.ScanID) -> protocol.LifecycleProgress
 	TableLifecycleProgress = 'S'
 

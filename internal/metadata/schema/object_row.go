@@ -60,6 +60,8 @@ type ObjectRow struct {
 	IsEncryptedUpload bool
 	// EmptyVersion is the version of an ObjectEmpty, or 0 if that was written at cluster version 0.
 	EmptyVersion uint64
+	// SharesSecond is protocol.Object.SharesSecond. A delete marker passes it on to the next version.
+	SharesSecond bool
 	versionFields
 	historyFields
 }
@@ -86,7 +88,7 @@ func (o *ObjectRow) AppendTo(buffer []byte) []byte {
 	}
 	version, encryption := byte(objectRowVersion1), o.Chunk.getEncryption()
 	if encryption != nil || o.IsEncryptedUpload || o.EmptyVersion != 0 || o.versionFields != (versionFields{}) ||
-		o.historyFields != (historyFields{}) {
+		o.historyFields != (historyFields{}) || o.SharesSecond {
 		version = objectRowVersion2
 	}
 	buffer = append(buffer, version<<objectKindBits|byte(o.Kind))
@@ -114,7 +116,10 @@ func (o *ObjectRow) AppendTo(buffer []byte) []byte {
 	if o.EmptyVersion != 0 {
 		buffer = binary.BigEndian.AppendUint64(append(buffer, tagEmptyVersion, 8), o.EmptyVersion)
 	}
-	return o.appendHistoryField(o.appendVersionField(buffer))
+	if buffer = o.appendHistoryField(o.appendVersionField(buffer)); o.SharesSecond {
+		buffer = append(buffer, tagSharesSecond, 0)
+	}
+	return buffer
 }
 
 func readObjectKind(d *decoder) (kind ObjectKind, version uint64) {

@@ -21,6 +21,8 @@ const (
 	tagVersion = 5
 	// tagHistory has the historyFields.
 	tagHistory = 6
+	// tagSharesSecond is empty, and stands for ObjectRow.SharesSecond.
+	tagSharesSecond = 7
 )
 
 // appendOptionalField omits an empty value.
@@ -48,6 +50,8 @@ func (d *decoder) readOptionalFields(object *ObjectRow, chunk *ChunkRow) {
 			object.EmptyVersion = binary.BigEndian.Uint64(value)
 		case tag == tagVersion && object != nil && object.decodeVersionField(value):
 		case tag == tagHistory && object != nil && object.decodeHistoryField(value):
+		case tag == tagSharesSecond && object != nil && len(value) == 0:
+			object.SharesSecond = true
 		default:
 			d.remaining = nil
 			d.err = fmt.Errorf("%w: row has a field with tag %d and %d bytes", ErrUnknownFormat, tag, len(value))

@@ -53,6 +53,7 @@ type Machine struct {
 	outcomes       outcomeTable
 	deltaLog       deltaLog
 	endedTerms     EndedTerms
+	removedDates   removedDateTable
 	// effects and samples belong to the current batch.
 	effects *Effects
 	samples []*protocol.StateSample
@@ -78,6 +79,7 @@ func Load(r schema.Reader, limits Limits) *Machine {
 		volumes:        loadVolumeTable(r, batch, replayed.Counters),
 		transactions:   newTransactionTable(replayed.ListInDoubt()),
 		endedTerms:     loadEndedTerms(r),
+		removedDates:   loadRemovedDates(r, batch),
 		outcomes:       outcomeTable{batch: batch, state: state, generationSize: limits.OutcomesPerGeneration},
 	}
 	m.outcomes.load(r)
@@ -109,6 +111,7 @@ func (m *Machine) ApplyEntry(entry Entry, commands []Command, results []any) []a
 	m.outcomes.removeExpiredGenerations(m.logTime)
 	m.raiseClusterVersion(entry.ClusterVersion)
 	m.recordEarliestDate()
+	m.removedDates.removeOld(m.unixMillis)
 	m.rowBudget = min(rowsPerEntry, m.limits.RowsPerCommand)
 	for index := range commands {
 		if m.state.ClusterVersion == protocol.ClusterVersion0 {

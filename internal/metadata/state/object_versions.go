@@ -20,7 +20,7 @@ func (m *Machine) addLatestVersion(b *bucket, versions *schema.KeyVersions, obje
 	}
 	older, replaced := versions.FindVersion(""), schema.ObjectRow{}
 	checkVersionOrder(m.batch, versions.Key, &older, object)
-	m.stampVersion(object, &older)
+	m.stampVersion(ObjectName{versions.Bucket, versions.Key}, object, &older)
 	object.IsFirstVersion = older.Kind == schema.ObjectAbsent && m.state.ClusterVersion >= protocol.ClusterVersion2
 	if object.IsNullVersion() {
 		replaced = versions.FindVersion(protocol.NullVersionID)
@@ -116,6 +116,9 @@ func (m *Machine) removeVersion(b *bucket, versions *schema.KeyVersions, version
 	m.replaceVersion(b, versions.Key, version, &schema.ObjectRow{})
 	m.releaseContent(version)
 	m.updateVersion(b, versions.Key, &promoted, func() {
+		if m.state.ClusterVersion >= protocol.ClusterVersion2 && promoted.HasSecondOf(promoted.NoncurrentUnixMillis) {
+			promoted.SharesSecond = true
+		}
 		promoted.Newer, promoted.NoncurrentUnixMillis = schema.VersionLink{}, 0
 		promoted.PromotedUnixMillis = max(m.unixMillis, version.GetModifiedUnixMillis(), version.PromotedUnixMillis)
 		m.stampChange(b, &promoted)

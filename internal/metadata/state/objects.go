@@ -37,7 +37,7 @@ func (m *Machine) replaceObject(
 	case versions.Current.Kind == schema.ObjectAbsent && object.Kind == schema.ObjectAbsent:
 		return nil
 	default:
-		m.stampVersion(object, &versions.Current)
+		m.stampVersion(name, object, &versions.Current)
 		m.replaceVersion(b, name.Key, &versions.Current, object)
 		m.releaseContent(&versions.Current)
 	}
@@ -46,12 +46,11 @@ func (m *Machine) replaceObject(
 }
 
 // stampVersion gives object, which follows previous, its final date and its Object.version.
-func (m *Machine) stampVersion(object, previous *schema.ObjectRow) {
+func (m *Machine) stampVersion(name ObjectName, object, previous *schema.ObjectRow) {
 	if m.state.ClusterVersion == protocol.ClusterVersion0 || object.Kind == schema.ObjectAbsent {
 		return
 	}
-	// A date that fell would let If-Modified-Since pass the new version off as one that a cache holds.
-	object.RaiseDate(previous)
+	m.orderDate(name, object, previous)
 	if object.Kind == schema.ObjectEmpty {
 		m.state.EmptyVersionCount++
 		object.EmptyVersion = schema.EmptyVersionFlag | m.state.EmptyVersionCount

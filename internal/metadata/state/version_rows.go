@@ -18,11 +18,15 @@ func (m *Machine) getVersions(name ObjectName) schema.KeyVersions {
 	}
 }
 
-// replaceVersion is replaceVersionRows that also maintains the usage of b.
+// replaceVersion is replaceVersionRows that also maintains the usage of b and the removed dates.
 func (m *Machine) replaceVersion(b *bucket, key string, previous, next *schema.ObjectRow) {
 	m.countVersion(b, key, previous, -1)
 	m.countVersion(b, key, next, +1)
-	m.replaceVersionRows(ObjectName{b.Description.Name, key}, previous, next)
+	name := ObjectName{b.Description.Name, key}
+	if next.Kind == schema.ObjectAbsent {
+		m.recordRemovedDate(name, previous)
+	}
+	m.replaceVersionRows(name, previous, next)
 }
 
 func (m *Machine) countVersion(b *bucket, key string, version *schema.ObjectRow, sign int64) {
