@@ -28,8 +28,8 @@
 //
 // Outcomes outlive their deadlines; those of requests with an idempotency token, such as an AWS SDK's invocation ID,
 // are kept for 15 minutes. An abort is no outcome: the request may try another transaction. An entry has the log time
-// of its proposal, so once it has not committed for 5 s, the reads that it can change fail until it has. No read
-// therefore contradicts a deadline, or shortens a deletion grace, by more than that.
+// of its proposal, so once it has not committed for 5 s, the reads that it or a prepared put can change fail until it
+// has. No read therefore contradicts a deadline, or shortens a deletion grace, by more than that.
 //
 // The ID of a put or a part depends on its MD5. One that has several chunks, or took a minute, first stores a link to
 // that ID under an ID without the MD5. A write that is still reading its body renews the link and the outcome once a
