@@ -11,9 +11,21 @@ import (
 
 	"github.com/zalvora/zalstore/internal/metadata/pebbleguard"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestTableReplacedBeforeItsFirstReadIsDamage(t *testing.T) {
+	requireReplacedTableIsDamage(t, "old", "a newer value")
+}
+
+func TestTableReplacedByOneOfEqualSizeIsDamage(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "Metadata damage that passes every checksum gives wrong answers", Failure: `value is "old"`,
+	})
+	requireReplacedTableIsDamage(t, "old", "new")
+}
+
+func requireReplacedTableIsDamage(t *testing.T, oldValue, newValue string) {
 	for _, isReopened := range []bool{false, true} {
 		fs, failure := disktest.New(), pebbleguard.NewFailureLatch()
 		openDB := func() *pebble.DB {
@@ -26,7 +38,7 @@ func TestTableReplacedBeforeItsFirstReadIsDamage(t *testing.T) {
 			return db
 		}
 		db := openDB()
-		for _, value := range []string{"old", "a newer value"} {
+		for _, value := range []string{oldValue, newValue} {
 			require.NoError(t, db.Set([]byte("key"), []byte(value), pebble.NoSync))
 			require.NoError(t, db.Flush())
 		}

@@ -14,15 +14,15 @@ import (
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
-// truncateLogFiles empties the *.log files below directory in place, as logrotate's copytruncate does.
-func truncateLogFiles(t *testing.T, node *clustertest.Node, directory string) {
+// truncateFiles empties the files with suffix below directory in place, as logrotate's copytruncate does.
+func truncateFiles(t *testing.T, node *clustertest.Node, directory, suffix string) {
 	names, err := node.FS.List(directory)
 	require.NoError(t, err)
 	for _, name := range names {
 		path := filepath.Join(directory, name)
 		if info, err := node.FS.Stat(path); err == nil && info.IsDir() {
-			truncateLogFiles(t, node, path)
-		} else if strings.HasSuffix(name, ".log") {
+			truncateFiles(t, node, path, suffix)
+		} else if strings.HasSuffix(name, suffix) {
 			file, err := node.FS.OpenSparseFile(path)
 			require.NoError(t, err)
 			require.NoError(t, errors.Join(file.Truncate(0), file.Sync(), file.Close()))
@@ -53,7 +53,7 @@ func TestLogsTruncatedUnderAllRunningCoordinatorsLoseNothing(t *testing.T) {
 				keys := f.putKeys("before/", 8, 1000)
 				time.Sleep(time.Minute)
 				for _, node := range f.cluster.Coordinators {
-					truncateLogFiles(t, node, node.DataDirectory)
+					truncateFiles(t, node, node.DataDirectory, ".log")
 				}
 				switch ending {
 				case "power loss after a put":
@@ -93,7 +93,7 @@ func TestFirstCoordinatorOfAGrownClusterRebuilds(t *testing.T) {
 		image := first.FS.(*disktest.FS).Crash(nil)
 		first.Kill()
 		first.FS = image
-		truncateLogFiles(t, first, first.DataDirectory)
+		truncateFiles(t, first, first.DataDirectory, ".log")
 		first.Start()
 		time.Sleep(time.Minute)
 
