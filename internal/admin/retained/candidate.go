@@ -9,6 +9,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/fsck"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -112,9 +113,30 @@ func (r *recovery) matchNoncurrentVersion(ctx context.Context, c *candidate, eta
 		return nil, nil
 	}
 	version, err := r.inspectVersion(ctx, c.entry.getName(), c.versionID)
+	if version == nil && err == nil && c.mayBeRepairCopy {
+		version, err = r.findSupersededNullVersion(ctx, c)
+	}
 	if version == nil || !version.IsNoncurrent || version.ETag != etag {
 		return nil, err
 	}
 	c.entry.NoncurrentVersionID, c.entry.Headers = version.VersionID, version.Headers
 	return version, nil
+}
+
+// findSupersededNullVersion returns the null version of the key if its latest version is newer than c. A repair copy
+// of a null version that was current names no version.
+func (r *recovery) findSupersededNullVersion(ctx context.Context, c *candidate) (*fsck.ObjectReport, error) {
+	null, err := r.inspectVersion(ctx, c.entry.getName(), protocol.NullVersionID)
+	if null == nil || !null.IsNoncurrent {
+		return nil, err
+	}
+	page, err := r.Store.ListVersions(ctx, c.entry.Bucket,
+		&client.ListVersionsOptions{ListOptions: client.ListOptions{Prefix: c.entry.Key, Limit: 1}})
+	if len(page.Versions) == 0 || page.Versions[0].Key != c.entry.Key {
+		return nil, err
+	}
+	if latest, _ := schema.ParseVersionID(string(page.Versions[0].VersionID)); latest.TransactionID <= c.writeID {
+		return nil, nil
+	}
+	return null, nil
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // Reinstatement is a checked list of recovered objects that return to their keys.
@@ -102,7 +103,7 @@ func (c Cluster) Reinstate(
 func (c Cluster) moveObject(ctx context.Context, source objectName, entry Entry) (refusal, err error) {
 	marker := getMarkerName(source.bucket, entry)
 	switch err := c.copyObject(ctx, source, marker, entry); {
-	case errors.Is(err, errHeadersChanged):
+	case errors.Is(err, errHeadersChanged), errors.Is(err, errReplacesNullVersion):
 		return err, nil
 	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrPreconditionFailed), errors.Is(err, errMarked),
 		errors.Is(err, client.ErrUnreadable), errors.Is(err, client.ErrInvalidArgument), errors.Is(err, errWrongETag):
@@ -152,7 +153,22 @@ func (c Cluster) selectHeaders(
 	}, err
 }
 
+// checkNullVersion refuses a put that would destroy a version other than the current one.
+func (c Cluster) checkNullVersion(ctx context.Context, entry Entry) error {
+	bucket, err := c.Store.GetBucket(ctx, entry.Bucket)
+	if err != nil || bucket.Versioning != client.VersioningSuspended {
+		return err
+	}
+	null, err := c.inspectVersion(ctx, entry.getName(), protocol.NullVersionID)
+	if null != nil && null.IsNoncurrent {
+		return errReplacesNullVersion
+	}
+	return err
+}
+
 var (
+	errReplacesNullVersion = errors.New("versioning is suspended, so a put would destroy the noncurrent null version; " +
+		"enable versioning, repeat the command, and suspend it again")
 	errHeadersChanged = errors.New("its headers or tags changed during the copy; repeat the command")
 	errWrongETag      = errors.New("etag is not that of the recovered object")
 	errMarked         = errors.New("an earlier run has tried this line, and the key may have been deleted since")
@@ -193,7 +209,7 @@ func (c Cluster) copyObject(ctx context.Context, source, marker objectName, entr
 	condition := client.Condition{IfMatch: entry.CurrentETag, IfAbsent: entry.CurrentETag == ""}
 	isMarked := false
 	err = c.writeObject(ctx, entry.getName(), l, object, condition, func() error {
-		if err := checkHeaders(); err != nil {
+		if err := cmp.Or(c.checkNullVersion(ctx, entry), checkHeaders()); err != nil {
 			return err
 		}
 		err := c.createMarker(ctx, marker)
