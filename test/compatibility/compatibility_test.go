@@ -96,7 +96,7 @@ func verifyArchive(t *testing.T, path string) {
 	require.NoError(t, err)
 	require.Empty(t, result.Problems)
 	require.Equal(t, len(objectSizes), result.KeyCount)
-	require.Equal(t, 3, result.RetainedReplicaCount)
+	require.Equal(t, 3*protocol.ReplicaCount, result.RetainedReplicaCount, "a later, a deleted and an overwritten object")
 
 	bucketInfo, err := cluster.store.GetBucket(ctx, bucket)
 	require.NoError(t, err)
