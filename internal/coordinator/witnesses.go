@@ -15,7 +15,7 @@ import (
 const (
 	smallWitnessCount    = 3
 	fullWitnessCount     = 5
-	maxWitnessCount      = 9
+	maxWitnessCount      = 12
 	witnessCheckInterval = 250 * time.Millisecond
 	witnessChangeTimeout = 5 * time.Second
 )
@@ -99,7 +99,7 @@ func selectWitnesses(
 		}
 	}
 	ordered := orderWitnessCandidates(candidates)
-	ordered = ordered[:getWitnessCount(ordered)]
+	ordered = ordered[:getWitnessCount(ordered, len(volumes.Volumes))]
 	isNew := func(candidate *witnessCandidate) bool { return candidate.rank == rankNewWitness }
 	if len(ordered) == len(current) && !slices.ContainsFunc(ordered, isNew) {
 		return nil
@@ -131,19 +131,27 @@ func orderWitnessCandidates(candidates []*witnessCandidate) (ordered []*witnessC
 
 // getWitnessCount returns the length of the shortest prefix of ordered that keeps its majority after the loss of any
 // failure domain and of one more volume (R17). If none does, a longer prefix would only cost more writes.
-func getWitnessCount(ordered []*witnessCandidate) int {
-	for count := fullWitnessCount; count <= len(ordered); count += 2 {
-		// No domain has more witnesses than that of the last one.
-		if lostCount := ordered[count-1].domainUseCount + 2; count-lostCount > count/2 {
-			return count
+//
+// Two majorities of an even set share 2 witnesses, so such a set also tolerates one with an old disk. It is used if it
+// takes at most half of the cluster's volumeCount volumes.
+func getWitnessCount(ordered []*witnessCandidate, volumeCount int) int {
+	maxEvenCount := min(len(ordered), volumeCount/2)
+	for _, bounds := range [][2]int{{fullWitnessCount + 1, maxEvenCount}, {fullWitnessCount, len(ordered)}} {
+		for count := bounds[0]; count <= bounds[1]; count += 2 {
+			// No domain has more witnesses than that of the last one.
+			if lostCount := ordered[count-1].domainUseCount + 2; count-lostCount > count/2 {
+				return count
+			}
 		}
 	}
-	for _, count := range []int{fullWitnessCount, smallWitnessCount} {
-		if count <= len(ordered) {
-			return count
-		}
+	switch {
+	case maxEvenCount > fullWitnessCount:
+		return fullWitnessCount + 1
+	case len(ordered) >= smallWitnessCount:
+		return min(len(ordered), fullWitnessCount)
+	default:
+		return 0
 	}
-	return 0
 }
 
 func newWitness(volume *liveness.Volume) consensus.Witness {

@@ -11,10 +11,12 @@ import (
 var goneWitnessesPattern = regexp.MustCompile(`most witnesses are gone \((volume \d+ at [^)]+)\)`)
 
 // isBlockedByDestroyedWitnesses reports whether serviceErr blames most witnesses and names only machines that no longer
-// exist. Restarted coordinators then cannot rule out that a restore has replaced their cluster, and need an operator.
+// exist. A sole coordinator then cannot rule out that its disk precedes other voters, and needs an operator. A larger
+// group must resume by itself.
 func (s *simulation) isBlockedByDestroyedWitnesses(serviceErr error) bool {
 	match := goneWitnessesPattern.FindStringSubmatch(fmt.Sprint(serviceErr))
-	return match != nil && !slices.ContainsFunc(s.listVolumes(), func(member *node) bool {
+	isSole := s.CoordinatorCount == 1
+	return isSole && match != nil && !slices.ContainsFunc(s.listVolumes(), func(member *node) bool {
 		return strings.Contains(match[1], " at "+member.address)
 	})
 }

@@ -1,0 +1,80 @@
+package consensus_test
+
+import (
+	"testing"
+
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
+)
+
+func loseLeaderAndTwoWitnesses(t *testing.T, c *cluster) {
+	t.Helper()
+	c.kill(c.waitForLeader())
+	c.killProcesses(c.witnesses[:2]...)
+	c.waitForConvergence()
+}
+
+func TestFourWitnessesSurviveLossOfLeaderAndTwo(t *testing.T) {
+	runWithCluster(t, 3, 4, loseLeaderAndTwoWitnesses)
+}
+
+func TestThreeWitnessesSurviveLossOfLeaderAndTwo(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "A cluster of 3 volumes needs an operator after losing 2 and a coordinator", Failure: "a write succeeds",
+	})
+	runWithCluster(t, 3, 3, loseLeaderAndTwoWitnesses)
+}
+
+func TestAllMembersRestartAfterLossOfTwoOfThreeWitnesses(t *testing.T) {
+	runWithCluster(t, 3, 3, func(_ *testing.T, c *cluster) {
+		c.kill(c.members...)
+		c.killProcesses(c.witnesses[:2]...)
+		c.start(c.members...)
+		c.waitForConvergence()
+	})
+}
+
+// requireWitnessedCommitSurvives commits on 2 members and the first recordCount witnesses. One of those members and
+// the first oldCount witnesses then return on old disks, while the other holders of the commit are down.
+func requireWitnessedCommitSurvives(t *testing.T, witnessCount, recordCount, oldCount int) {
+	runWithCluster(t, 3, witnessCount, func(t *testing.T, c *cluster) {
+		leader, followers := c.waitForRoles()
+		reverted := append([]*process{&followers[0].process}, c.witnesses[:oldCount]...)
+		var oldProcesses []process
+		for _, p := range reverted {
+			oldProcesses = append(oldProcesses, process{fs: p.fs.Crash(nil)})
+		}
+		c.kill(followers[1])
+		c.killProcesses(c.witnesses[recordCount:]...)
+		c.write(3)
+		c.kill(c.members...)
+		c.killProcesses(c.witnesses...)
+		for index, p := range reverted {
+			p.fs = oldProcesses[index].fs
+		}
+		for index, witness := range c.witnesses {
+			if index < oldCount || index >= recordCount {
+				c.startWitness(witness)
+			}
+		}
+		c.start(followers...)
+		c.requireUnavailable(followers...)
+		c.start(leader)
+		c.startWitness(c.witnesses[oldCount])
+		c.waitForConvergence()
+	})
+}
+
+func TestCommitOnTwoOfFourWitnessesSurvivesOldMemberDisk(t *testing.T) {
+	requireWitnessedCommitSurvives(t, 4, 2, 0)
+}
+
+func TestCommitOnFourOfSixWitnessesSurvivesOldMemberAndWitnessDisks(t *testing.T) {
+	requireWitnessedCommitSurvives(t, 6, 4, 1)
+}
+
+func TestCommitOnThreeOfFiveWitnessesSurvivesOldMemberAndWitnessDisks(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "Old disks of a coordinator and a witness can lose writes in a small cluster", Failure: "Expected nil",
+	})
+	requireWitnessedCommitSurvives(t, 5, 3, 1)
+}
