@@ -1,7 +1,10 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -14,10 +17,14 @@ func (c *coordinator) confirmErasure(
 		return nil, err
 	}
 	// The store can be replaced during the read, so both its old and its new state must be allowed to confirm.
-	if err := c.checkMayConfirm(request); err != nil {
+	isVerified, listErasableReplicas := c.store.IsVerified(), c.store.ListErasableReplicas
+	if err := c.checkMayConfirm(request, isVerified); err != nil {
 		return nil, err
 	}
-	ids, err := c.store.ListErasableReplicas(request.VolumeId, request.Replicas, request.QueueRanges)
+	if !isVerified {
+		listErasableReplicas = c.listFailedWrites
+	}
+	ids, err := listErasableReplicas(request.VolumeId, request.Replicas, request.QueueRanges)
 	if err != nil {
 		return nil, err
 	}
@@ -25,16 +32,38 @@ func (c *coordinator) confirmErasure(
 		ClusterId: status.ClusterID, Address: c.config.AdvertiseAddress, VoterAddresses: listVoters(status.Members),
 		ErasableTransactionIds: ids,
 		IsRemoved: c.store.GetVolume(request.VolumeId).GetState() == protocol.VolumeState_VOLUME_REMOVED &&
-			c.store.GetReplicaCount(request.VolumeId) == 0,
-	}, c.checkMayConfirm(request)
+			c.store.GetReplicaCount(request.VolumeId) == 0 && isVerified,
+	}, c.checkMayConfirm(request, isVerified)
 }
 
-func (c *coordinator) checkMayConfirm(request *protocol.ConfirmErasureRequest) error {
+// listFailedWrites is ListErasableReplicas for an unverified copy, which may share the damage of its source (R19). It
+// covers only writes that never became visible, that began after the copy, and whose leader has the same state. No
+// client has then heard of another outcome.
+func (c *coordinator) listFailedWrites(
+	volumeID protocol.VolumeID, replicas []*protocol.OwnedReplica, queueRanges []*protocol.QueueRange,
+) ([]protocol.TransactionID, error) {
+	immediateRanges := queueRanges[:min(len(queueRanges), int(schema.QueueImmediate)+1)]
+	ids, err := c.store.ListErasableReplicas(volumeID, replicas, immediateRanges)
+	term, watermark := c.stateChecker.GetMatchedTerm(), c.store.GetLoadedWatermark()
+	if err == nil && (term == 0 || term != c.node.GetStatus().Term) {
+		err = c.newUnverifiedError()
+	}
+	return slices.DeleteFunc(ids, func(id protocol.TransactionID) bool {
+		idTerm, _ := protocol.SplitTransactionID(id)
+		return id <= watermark || idTerm != term
+	}), err
+}
+
+func (c *coordinator) newUnverifiedError() error {
+	return protocol.Errorf(protocol.Code_UNAVAILABLE, "coordinator %s is not a verified voter", c.config.AdvertiseAddress)
+}
+
+// checkMayConfirm fails if the store has changed from or to wasVerified.
+func (c *coordinator) checkMayConfirm(request *protocol.ConfirmErasureRequest, wasVerified bool) error {
 	isContained, _ := c.store.CheckMark(request.Mark)
 	switch {
-	case !c.countsInMajority():
-		return protocol.Errorf(protocol.Code_UNAVAILABLE, "coordinator %s is not a verified voter",
-			c.config.AdvertiseAddress)
+	case !c.isVoter() || c.store.GetDamage() != nil || c.store.IsVerified() != wasVerified:
+		return c.newUnverifiedError()
 	case !isContained || c.store.GetVolume(request.VolumeId).GetMarkState() != protocol.MarkState_MARK_CONTAINED:
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d has seen changes that the metadata of %s lacks",
 			request.VolumeId, c.config.AdvertiseAddress)

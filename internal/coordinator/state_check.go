@@ -11,10 +11,8 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// countsInMajority reports whether this member is a voter whose store is verified and not known to be damaged (R19).
-// The result covers the rows that the caller has already read.
-func (c *coordinator) countsInMajority() bool {
-	return c.store.IsVerified() && slices.ContainsFunc(c.node.GetStatus().Members, func(member consensus.Member) bool {
+func (c *coordinator) isVoter() bool {
+	return slices.ContainsFunc(c.node.GetStatus().Members, func(member consensus.Member) bool {
 		return member.Address == c.config.AdvertiseAddress && !member.IsLearner
 	})
 }

@@ -28,6 +28,8 @@ type summary struct {
 	counters   map[protocol.VolumeID]schema.VolumeCounters
 	inDoubt    map[protocol.TransactionID]*protocol.Prepare
 	endedTerms state.EndedTerms
+	// loadedWatermark is the watermark of the files that were opened. It never changes.
+	loadedWatermark protocol.TransactionID
 	// These fields are read by every request, without the mutex.
 	versionedBuckets atomic.Pointer[state.BucketSet]
 	aheadCount       atomic.Uint64
@@ -38,6 +40,7 @@ func newSummary(loaded *state.Change) *summary {
 		counters: map[protocol.VolumeID]schema.VolumeCounters{},
 		inDoubt:  map[protocol.TransactionID]*protocol.Prepare{},
 	}
+	s.loadedWatermark = loaded.State.Watermark
 	s.update(loaded)
 	return s
 }

@@ -17,8 +17,15 @@
 #define DAMAGES_VOTER_LIST 0
 #endif
 
+#ifndef RECENT_WRITES                 /* Both replicas were written after every checkpoint, in the leader's term. */
+#define RECENT_WRITES 0
+#endif
+
 /* Goals. */
-mtype = { erased_beside_damage, erased_after_change, erased_by_lone_voter, damaged_copy_promoted, stale_list_refused }
+mtype = {
+  erased_beside_damage, erased_after_change, erased_by_lone_voter, damaged_copy_promoted, stale_list_refused,
+  erased_with_unverified_voter
+}
 
 byte members = INITIAL_VOTERS, voters = INITIAL_VOTERS;
 byte damaged, unverified;
@@ -33,8 +40,17 @@ byte live_confirmations, dead_confirmations;
 #define IS_MAJORITY(count) (2 * (count) > COUNT_BITS(known_voters))
 #define REPORTED_VOTERS(n) (DAMAGES_VOTER_LIST && HAS_BIT(damaged, n) -> BIT(n) : voters)
 
+/* The live replica of a recent write exists only if the leader that decided it is undamaged. */
+#ifdef WITHOUT_LEADER_MATCH
+#define MATCHES_LEADER(n) true
+#else
+#define MATCHES_LEADER(n) !HAS_BIT(damaged, n)
+#endif
+
 #ifdef WITHOUT_VERIFICATION
 #define COUNTS(n) HAS_BIT(voters, n)
+#elif RECENT_WRITES
+#define COUNTS(n) (HAS_BIT(voters, n) && (!HAS_BIT(unverified, n) || MATCHES_LEADER(n)))
 #else
 #define COUNTS(n) (HAS_BIT(voters, n) && !HAS_BIT(unverified, n))
 #endif
@@ -77,6 +93,7 @@ inline answer_request(n, address) {
     counted = counted | BIT(n);
     live_confirmations = live_confirmations + HAS_BIT(damaged, n);
     dead_confirmations++;
+    GOAL(erased_with_unverified_voter, IS_MAJORITY(dead_confirmations) && HAS_BIT(unverified, n));
     erase_confirmed_replicas()
   :: else
   fi

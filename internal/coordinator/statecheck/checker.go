@@ -100,6 +100,7 @@ func (c *Checker) runRound(ctx context.Context) *round {
 	latest := &round{own: c.getOwnReport()}
 	status := c.GetStatus()
 	latest.hasCurrentVoters = status.LeaderAddress != ""
+	latest.leaderAddress, latest.term = status.LeaderAddress, status.Term
 	var addresses []string
 	for _, member := range status.Members {
 		if !member.IsLearner {
@@ -176,6 +177,20 @@ func (c *Checker) GetCheck(address string) *protocol.StateCheck {
 		IsUnverified: !report.IsVerified, IsRebuilding: report.IsRebuilding, HasEvidence: report.HasEvidence,
 		IsDifferent: isDifferent, Recount: report.Recount, HasAlteredRows: report.HasAlteredRows,
 	}
+}
+
+// GetMatchedTerm returns the term of the last round if this member was its leader or matched that leader, and found no
+// difference or altered rows. Otherwise it returns 0.
+func (c *Checker) GetMatchedTerm() uint64 {
+	latest := c.lastRound.Load()
+	if latest == nil || latest.hasAlteredRows() || c.HasDifference() {
+		return 0
+	}
+	if isMatch, _ := compareReports(latest.own, latest.others[latest.leaderAddress]); isMatch ||
+		latest.leaderAddress == c.Address {
+		return latest.term
+	}
+	return 0
 }
 
 // HasDifference reports whether the last round has found a member with other metadata.

@@ -60,6 +60,9 @@ type round struct {
 	// the initial members.
 	hasCurrentVoters bool
 	others           reports
+	// leaderAddress leads term.
+	leaderAddress string
+	term          uint64
 }
 
 // isVerified reports whether the member matches verified voters that are a majority of the other voters, or all other
