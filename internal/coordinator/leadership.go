@@ -78,6 +78,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Proposer:            leader.proposer,
 		HasRecentHeartbeats: c.liveness.HasRecentHeartbeats,
 		GetVolumes:          c.liveness.GetSnapshot,
+		GetMark:             leader.getMark,
 		Client:              c.client,
 		Logger:              logger,
 		PutDuration:         c.durations.WithLabelValues(operationPut),

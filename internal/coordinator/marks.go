@@ -32,16 +32,12 @@ func (l *leadership) logTermID(ctx context.Context) {
 // exchangeMarks answers the mark in heartbeat, which belongs to this cluster. Only the leader gives marks, so a later
 // leader contains each of them unless the log was rolled back. It does not block.
 func (l *leadership) exchangeMarks(heartbeat *protocol.Heartbeat, response *protocol.HeartbeatResponse) {
-	isContained, latest := l.store.CheckMark(heartbeat.Mark)
-	if isContained {
+	if isContained, _ := l.store.CheckMark(heartbeat.Mark); isContained {
 		// Without the voters, a volume erases nothing. One that has lost its mark must rely on those of the others.
 		if heartbeat.HasLostMark && (!l.marks.hasCheckedAll.Load() || l.store.CountAheadVolumes() > 0) {
 			return
 		}
-		if response.Mark = latest; latest != nil {
-			latest.ClusterId = l.clusterID
-			response.MarkSignature = l.store.SignMark(latest)
-		}
+		response.Mark, response.MarkSignature = l.getMark()
 		response.VoterAddresses = listVoters(l.node.GetStatus().Members)
 		return
 	}
@@ -59,6 +55,15 @@ func (l *leadership) exchangeMarks(heartbeat *protocol.Heartbeat, response *prot
 					"volume_id", check.VolumeId, "mark_index", check.Mark.Index)
 			}
 		})
+}
+
+// getMark returns the mark of the applied state, which is nil until the term has an ID.
+func (l *leadership) getMark() (mark *protocol.Mark, signature uint64) {
+	if _, mark = l.store.CheckMark(nil); mark == nil {
+		return nil, 0
+	}
+	mark.ClusterId = l.clusterID
+	return mark, l.store.SignMark(mark)
 }
 
 // isMarkCredible reports whether the mark in heartbeat counts as evidence of a rollback. Any holder of the volumes'

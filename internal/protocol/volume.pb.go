@@ -370,8 +370,11 @@ type DecisionsRequest struct {
 	PublishTransactionIds []TransactionID        `protobuf:"fixed64,3,rep,packed,name=publish_transaction_ids,json=publishTransactionIds,proto3" json:"publish_transaction_ids,omitempty"`
 	// Only a leader of the first release sends these, and they only make the volume call Resolve (R20).
 	DiscardTransactionIds []TransactionID `protobuf:"fixed64,4,rep,packed,name=discard_transaction_ids,json=discardTransactionIds,proto3" json:"discard_transaction_ids,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A mark that covers the commits, and its signature (R20).
+	Mark          *Mark  `protobuf:"bytes,5,opt,name=mark,proto3" json:"mark,omitempty"`
+	MarkSignature uint64 `protobuf:"fixed64,6,opt,name=mark_signature,json=markSignature,proto3" json:"mark_signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DecisionsRequest) Reset() {
@@ -430,6 +433,20 @@ func (x *DecisionsRequest) GetDiscardTransactionIds() []TransactionID {
 		return x.DiscardTransactionIds
 	}
 	return nil
+}
+
+func (x *DecisionsRequest) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *DecisionsRequest) GetMarkSignature() uint64 {
+	if x != nil {
+		return x.MarkSignature
+	}
+	return 0
 }
 
 // DeleteReplicasRequest delivers entries of the deletion queue. The removal is durable before the reply.
@@ -1176,13 +1193,15 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\n" +
 	"VotesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.zalstore.v1.VoteR\x05value:\x028\x01\"\xbe\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.zalstore.v1.VoteR\x05value:\x028\x01\"\x8c\x02\n" +
 	"\x10DecisionsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x126\n" +
 	"\x17publish_transaction_ids\x18\x03 \x03(\x06R\x15publishTransactionIds\x126\n" +
-	"\x17discard_transaction_ids\x18\x04 \x03(\x06R\x15discardTransactionIds\"\xb8\x01\n" +
+	"\x17discard_transaction_ids\x18\x04 \x03(\x06R\x15discardTransactionIds\x12%\n" +
+	"\x04mark\x18\x05 \x01(\v2\x11.zalstore.v1.MarkR\x04mark\x12%\n" +
+	"\x0emark_signature\x18\x06 \x01(\x06R\rmarkSignature\"\xb8\x01\n" +
 	"\x15DeleteReplicasRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1280,26 +1299,28 @@ var file_internal_protocol_volume_proto_goTypes = []any{
 	nil,                           // 18: zalstore.v1.ListReplicasResponse.RetainedSizesEntry
 	nil,                           // 19: zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
 	(*Owner)(nil),                 // 20: zalstore.v1.Owner
-	(*Replica)(nil),               // 21: zalstore.v1.Replica
-	(*OwnedReplica)(nil),          // 22: zalstore.v1.OwnedReplica
-	(*Vote)(nil),                  // 23: zalstore.v1.Vote
+	(*Mark)(nil),                  // 21: zalstore.v1.Mark
+	(*Replica)(nil),               // 22: zalstore.v1.Replica
+	(*OwnedReplica)(nil),          // 23: zalstore.v1.OwnedReplica
+	(*Vote)(nil),                  // 24: zalstore.v1.Vote
 }
 var file_internal_protocol_volume_proto_depIdxs = []int32{
 	20, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
 	17, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
-	7,  // 2: zalstore.v1.DeleteReplicasRequest.queue_ranges:type_name -> zalstore.v1.QueueRange
-	21, // 3: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
-	0,  // 4: zalstore.v1.CopyRequest.stage:type_name -> zalstore.v1.StageRequest
-	8,  // 5: zalstore.v1.CopyRequest.sources:type_name -> zalstore.v1.CopySource
-	18, // 6: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	22, // 7: zalstore.v1.ReadOwnersResponse.replicas:type_name -> zalstore.v1.OwnedReplica
-	19, // 8: zalstore.v1.ReadOwnersResponse.chunk_checksums:type_name -> zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
-	23, // 9: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	21, // 2: zalstore.v1.DecisionsRequest.mark:type_name -> zalstore.v1.Mark
+	7,  // 3: zalstore.v1.DeleteReplicasRequest.queue_ranges:type_name -> zalstore.v1.QueueRange
+	22, // 4: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
+	0,  // 5: zalstore.v1.CopyRequest.stage:type_name -> zalstore.v1.StageRequest
+	8,  // 6: zalstore.v1.CopyRequest.sources:type_name -> zalstore.v1.CopySource
+	18, // 7: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
+	23, // 8: zalstore.v1.ReadOwnersResponse.replicas:type_name -> zalstore.v1.OwnedReplica
+	19, // 9: zalstore.v1.ReadOwnersResponse.chunk_checksums:type_name -> zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
+	24, // 10: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_volume_proto_init() }

@@ -144,6 +144,8 @@ func (m *DecisionsRequest) CloneVT() *DecisionsRequest {
 	r := new(DecisionsRequest)
 	r.ClusterId = m.ClusterId
 	r.VolumeId = m.VolumeId
+	r.Mark = m.Mark.CloneVT()
+	r.MarkSignature = m.MarkSignature
 	if rhs := m.PublishTransactionIds; rhs != nil {
 		tmpContainer := make([]TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -620,6 +622,12 @@ func (this *DecisionsRequest) EqualVT(that *DecisionsRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.Mark.EqualVT(that.Mark) {
+		return false
+	}
+	if this.MarkSignature != that.MarkSignature {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1352,6 +1360,22 @@ func (m *DecisionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MarkSignature != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MarkSignature))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.Mark != nil {
+		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.DiscardTransactionIds) > 0 {
 		for iNdEx := len(m.DiscardTransactionIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2181,6 +2205,13 @@ func (m *DecisionsRequest) SizeVT() (n int) {
 	}
 	if len(m.DiscardTransactionIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DiscardTransactionIds)*8)) + len(m.DiscardTransactionIds)*8
+	}
+	if m.Mark != nil {
+		l = m.Mark.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MarkSignature != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3320,6 +3351,52 @@ func (m *DecisionsRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiscardTransactionIds", wireType)
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Mark == nil {
+				m.Mark = &Mark{}
+			}
+			if err := m.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkSignature", wireType)
+			}
+			m.MarkSignature = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarkSignature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,6 +19,7 @@ func (v *volume) handleApplyDecisions(
 		reply.Fail(err)
 		return
 	}
+	v.history.Load().observeCommits(request)
 	store.Publish(request.PublishTransactionIds)
 	if len(request.DiscardTransactionIds) > 0 {
 		async.TrySend(v.discards, request.DiscardTransactionIds)

@@ -84,7 +84,8 @@ func (v *volume) askVoters(
 	ctx, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
 	defer cancel()
 	current, history := v.status.Load(), v.history.Load()
-	request.ClusterId, request.VolumeId, request.Mark = current.ClusterID, current.VolumeID, history.mark
+	request.ClusterId, request.VolumeId = current.ClusterID, current.VolumeID
+	request.Mark, _ = history.getLatestMark()
 	type reply struct {
 		answer *protocol.ConfirmErasureResponse
 		err    error

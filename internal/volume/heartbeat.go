@@ -89,8 +89,12 @@ func (v *volume) startHeartbeats(
 	}
 	current, usage := v.status.Load(), v.getUsage()
 	history := v.history.Load()
+	mark, signature := history.getLatestMark()
+	if mark != history.mark {
+		v.markChanges.Notify()
+	}
 	heartbeat := &protocol.Heartbeat{
-		Mark: history.mark, MarkSignature: history.signature, HasLostMark: history.isLost,
+		Mark: mark, MarkSignature: signature, HasLostMark: history.isLost,
 		Sequence: v.heartbeatSequence.Add(1), Address: v.config.AdvertiseAddress,
 		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Epoch: current.epoch,
 		SupportedVersion: protocol.SupportedClusterVersion, Release: v.config.Release,

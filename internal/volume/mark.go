@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,7 +21,7 @@ type storedMark struct {
 	Signature     uint64
 }
 
-// knownHistory is what the volume has last heard from a leader whose state contained its mark (R20). It is immutable.
+// knownHistory is what the volume has last heard from a leader whose state contained its mark (R20).
 type knownHistory struct {
 	// mark is nil until the volume has one of its own cluster.
 	mark      *protocol.Mark
@@ -28,6 +29,24 @@ type knownHistory struct {
 	voters    []string
 	// isLost means that the volume may have had a mark before its start.
 	isLost bool
+	// published, the only field that changes, is the latest batch of commits whose mark is later in the same term.
+	published atomic.Pointer[protocol.DecisionsRequest]
+}
+
+// getLatestMark returns the mark that the volume sends and stores.
+func (h *knownHistory) getLatestMark() (mark *protocol.Mark, signature uint64) {
+	if published := h.published.Load(); published != nil {
+		return published.Mark, published.MarkSignature
+	}
+	return h.mark, h.signature
+}
+
+// observeCommits takes the mark of request, which may be nil, if that implies the present one.
+func (h *knownHistory) observeCommits(request *protocol.DecisionsRequest) {
+	mark, _ := h.getLatestMark()
+	if next := request.GetMark(); mark != nil && next.GetTermId() == mark.TermId && next.GetIndex() > mark.Index {
+		h.published.Store(request)
+	}
 }
 
 func newKnownHistory(state storedState, clusterID protocol.ClusterID) *knownHistory {
@@ -59,6 +78,7 @@ func (v *volume) advanceHistory(sent *knownHistory, response *protocol.Heartbeat
 		next.mark, next.signature = response.Mark, response.MarkSignature
 	}
 	if v.history.CompareAndSwap(sent, next) && response.Mark != nil {
+		next.observeCommits(sent.published.Load())
 		v.markChanges.Notify()
 	}
 }
@@ -85,10 +105,9 @@ func (v *volume) writeMark(ctx context.Context) error {
 		return err
 	}
 	defer v.markLock.Release(1)
-	history := v.history.Load()
+	mark, signature := v.history.Load().getLatestMark()
 	next := storedMark{
-		ClusterID: history.mark.GetClusterId(), TermID: history.mark.GetTermId(), Index: history.mark.GetIndex(),
-		Signature: history.signature,
+		ClusterID: mark.GetClusterId(), TermID: mark.GetTermId(), Index: mark.GetIndex(), Signature: signature,
 	}
 	if next == v.durableMark {
 		return nil

@@ -46,11 +46,14 @@ func (m *Manager) consumeDecisions(ctx context.Context) {
 }
 
 func (m *Manager) endTransactions(decisions []state.Decision) {
-	now := time.Now()
+	now, volumes := time.Now(), m.config.GetVolumes()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, decision := range decisions {
 		m.unsent.addDecision(decision)
+		if decision.IsCommitted {
+			m.recentCommits.addCommit(decision.Prepare, volumes)
+		}
 		if txn := m.transactions[decision.Prepare.TransactionId]; txn != nil {
 			m.removeTransaction(txn)
 			if decision.IsCommitted && !txn.beginTime.IsZero() {

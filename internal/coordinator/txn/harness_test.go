@@ -62,6 +62,7 @@ func runWithManager(t *testing.T, volumes string, inDoubt []*protocol.Prepare, t
 			protocol.MethodPollVotes.Handle(server, h.servePoll)
 			protocol.MethodApplyDecisions.Handle(server, h.serveDecisions)
 			protocol.MethodCopy.Handle(server, serveCopy)
+			protocol.MethodCheckReplicas.Handle(server, h.serveReplicaCheck)
 			goroutines.Go(func() { server.Serve(t.Context(), listener) })
 		}
 		client := rpc.NewClient(h.fabric.NewHost("leader"))
@@ -69,6 +70,7 @@ func runWithManager(t *testing.T, volumes string, inDoubt []*protocol.Prepare, t
 		h.Manager = NewManager(Config{
 			ClusterID: 7, Proposer: proposer.New(h, testTerm), HasRecentHeartbeats: func() bool { return true },
 			GetVolumes: func() *liveness.Snapshot { return snapshot },
+			GetMark:    func() (*protocol.Mark, uint64) { return nil, 0 },
 			Client:     client, Logger: logger, PutDuration: prometheus.ObserverFunc(func(float64) {}),
 		}, inDoubt)
 		ctx, cancel := context.WithCancel(t.Context())

@@ -31,6 +31,8 @@ type Config struct {
 	HasRecentHeartbeats func() bool
 	Client              *rpc.Client
 	Logger              *slog.Logger
+	// GetMark returns the mark of the applied state and its signature, or nil (R20).
+	GetMark func() (mark *protocol.Mark, signature uint64)
 	// PutDuration observes the seconds from Begin until the commit applies.
 	PutDuration prometheus.Observer
 	// SequenceOffset precedes the first sequence number of the term.
@@ -80,6 +82,7 @@ type Manager struct {
 	tickCount       uint64
 	bytesInFlight   map[protocol.VolumeID]int64
 	unsent          outcomeBatches
+	recentCommits   recentCommits
 	// unusedPositions holds, by sequence number, the positions whose mutations have not arrived.
 	unusedPositions      map[uint64]*position
 	lastPositionSequence uint64
@@ -94,6 +97,7 @@ func NewManager(config Config, inDoubt []*protocol.Prepare) *Manager {
 		leadershipID:    rand.Uint64(),
 		lastSequence:    config.SequenceOffset,
 		copyWindow:      semaphore.NewWeighted(maxUnappliedCopyCommands),
+		recentCommits:   recentCommits{},
 		unusedPositions: map[uint64]*position{},
 		applied:         decisionQueue{wakeup: async.NewSignal()},
 		transactions:    map[protocol.TransactionID]*transaction{},
@@ -112,6 +116,7 @@ func NewManager(config Config, inDoubt []*protocol.Prepare) *Manager {
 // Run resolves the inherited transactions and then serves timeouts until ctx, which ends with the term, is done.
 func (m *Manager) Run(ctx context.Context) {
 	m.goroutines.Go(func() { m.consumeDecisions(ctx) })
+	m.goroutines.Go(func() { m.runRechecks(ctx) })
 	m.startPoll(ctx, m.timers.takeInherited(m.config.Proposer.GetTerm()))
 	async.RunPeriodically(ctx, tickInterval, func() {
 		m.startPoll(ctx, m.timers.takeExpired())

@@ -48,10 +48,14 @@ func (m *Manager) sendOutcomes(maxBatchCount int) {
 	batches := m.unsent.takeOldest(maxBatchCount)
 	m.mutex.Unlock()
 
+	if len(batches) == 0 {
+		return
+	}
 	volumes := m.config.GetVolumes()
+	mark, signature := m.config.GetMark()
 	for _, batch := range batches {
 		if volume := volumes.GetVolume(batch.VolumeId); volume.IsLive {
-			batch.ClusterId = m.config.ClusterID
+			batch.ClusterId, batch.Mark, batch.MarkSignature = m.config.ClusterID, mark, signature
 			protocol.MethodApplyDecisions.Start(m.config.Client.GetPeer(volume.Address), batch, nil,
 				func(*protocol.Empty, *buffer.Buffer, error) {})
 		}
