@@ -1,0 +1,21 @@
+# Old lifecycle rules ran after a rollback
+
+Found by independent testing of dc80f07.
+
+**Symptom.** Users had removed a tag that a rule expires, and the coordinators were reverted to before that. The volumes that were
+ahead started 10 s late. The rule deleted 50 of 50 photos, and 6 were erased after the dismissal.
+
+**Cause.** The rules waited only 2 s for the marks. The reverted volumes then ran their deletion queues
+([bug-dismissal-erases-other-volumes.md](bug-dismissal-erases-other-volumes.md)).
+
+**Fix.** After a start of all coordinators, the rules wait without a timeout until every volume has shown its mark, or has been
+replaced or removed. `status` names the missing ones. The same wait applies to the erasures of a volume that has lost its `mark` file,
+which otherwise erased its later writes before the others arrived.
+
+Ending the wait when a volume is declared lost was rejected, because it only moves the limit from 2 s to 5 minutes.
+
+**Tests.** `TestRulesWaitForVolumesThatAreLateAfterRollback`, `TestVolumeWithoutMarkWaitsForVolumesThatAreLateAfterRollback`,
+`TestRulesWaitForDeadVolumeOnlyAfterAllCoordinatorsHaveStopped` and `spec/dismissal`.
+
+**Cost.** If a volume is dead when all coordinators restart, or during the upgrade to this release, nothing expires until it is
+replaced or removed.
