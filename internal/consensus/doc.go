@@ -52,11 +52,13 @@
 // # Witnesses (R17)
 //
 // The witnesses are volumes that each hold a register of a term and a log position. They stand in for a coordinator
-// that is down. "The witnesses" means a majority of the applied set and of every later set in the log.
+// that is down. "The witnesses" means a majority of the applied set and of every later set in the log. Package
+// witness lowers some quorums of the sets of 3 and 4, so that they survive the loss of 2.
 //
 //   - An entry commits when every voter holds it, or a majority does and the witnesses have recorded it. The leader
 //     turns to them when a voter is 10 ms late, and refreshes them once a second.
 //   - A candidate records its term on every voter or on the witnesses before it requests votes.
+//   - A member that does not reach the witnesses writes to them through the other voters.
 //   - A starting coordinator that misses a voter adds the witnesses to its floor. If the leader did not answer, it then
 //     raises the term of the witnesses and of a majority of the voters, which deposes that leader.
 //   - One message raises the term of a member or a witness by at most 65,536. A witness fails a call that asks for
@@ -65,13 +67,15 @@
 //     again.
 //   - A restore enrolls the registers in the new cluster. A coordinator that finds most of its witnesses enrolled
 //     elsewhere is superseded and stays out of Raft. A volume that hears its own leader refuses such an enrollment.
-//     Unless a majority of the voters is already running, a start therefore waits until most witnesses have answered.
+//     Unless a majority of the voters is already running, a start therefore waits until enough witnesses have answered.
+//   - Such a start also waits for any later voter that a witness has in its recorded membership.
 //
 // The leader uses the smallest set that keeps its majority after the loss of any failure domain and one more volume. It
 // replaces a witness that has been down, or has not answered its calls, for 30 s.
 //
 // With 5 or more domains there are 5 witnesses, with 4 domains 7, and with 3 domains 9, spread evenly. With fewer
-// domains or too few volumes there are 5, or 3 in a cluster of 3 or 4 volumes.
+// domains or too few volumes there are 5, or all in a cluster of 3 or 4 volumes. An even set of 6, 8 or 12 is preferred
+// if it takes at most half of the volumes.
 //
 // # Resuming without the witnesses
 //

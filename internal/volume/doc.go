@@ -3,10 +3,10 @@
 // # Freeing bytes (R6, R7, R20)
 //
 // A delete or the answer "dead" only makes the volume ask every voter. It erases the replicas that a majority find
-// dead, or in the deletion queue, in their own stores. Only verified voters (R19) answer, and an answer counts only if
-// it lists the same voters as the leader's last heartbeat reply. The leader tells no volume about an abort: a volume
-// resolves what stays staged for 2 s. A removed volume erases its whole store once a majority confirms that no row
-// names it, unless it retains replicas.
+// dead, or in the deletion queue, in their own stores. An unverified voter (R19) confirms only recent failed writes.
+// An answer counts only if it lists the same voters as the leader's last heartbeat reply. The leader tells no volume
+// about an abort: a volume resolves what stays staged for 2 s. A removed volume erases its whole store once a majority
+// confirms that no row names it, unless it retains replicas.
 //
 // A majority can also be wrong together, after a rollback of all coordinators, which uses terms and indexes again:
 //
@@ -17,8 +17,8 @@
 //   - Ahead: The leader logs a mark that it does not contain. If the state still lacks it when that command applies,
 //     the volume is ahead: it frees nothing and casts no vote. With 2 such volumes, the cluster frees nothing and
 //     refuses requests.
-//   - Way out: A restore or an operator's command dismisses the volumes. Each then joins like a volume from another
-//     cluster (R7).
+//   - Way out: A restore or an operator's command dismisses all volumes. Each then joins like a volume from another
+//     cluster (R7). So does a volume that the metadata does not list.
 //
 // All of this begins at the raise (R18), before which a volume obeys one coordinator.
 //
