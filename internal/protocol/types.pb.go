@@ -1826,6 +1826,8 @@ type Volume struct {
 	Location *DirectoryLocation `protobuf:"bytes,11,opt,name=location,proto3" json:"location,omitempty"`
 	// If not 0, the volume is in maintenance (R22) until the first Expire command at or after this log time.
 	MaintenanceEndLogTime int64 `protobuf:"varint,20,opt,name=maintenance_end_log_time,json=maintenanceEndLogTime,proto3" json:"maintenance_end_log_time,omitempty"`
+	// The volume was draining when another disk took its address, and will be if it returns. It needs cluster version 2.
+	ResumesDrain bool `protobuf:"varint,21,opt,name=resumes_drain,json=resumesDrain,proto3" json:"resumes_drain,omitempty"`
 	// The disk was not empty when it first registered at address, so it replaces no other. Set from cluster version 2.
 	IsRelocated   bool `protobuf:"varint,30,opt,name=is_relocated,json=isRelocated,proto3" json:"is_relocated,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1944,6 +1946,13 @@ func (x *Volume) GetMaintenanceEndLogTime() int64 {
 		return x.MaintenanceEndLogTime
 	}
 	return 0
+}
+
+func (x *Volume) GetResumesDrain() bool {
+	if x != nil {
+		return x.ResumesDrain
+	}
+	return false
 }
 
 func (x *Volume) GetIsRelocated() bool {
@@ -2332,7 +2341,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xe1\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x86\x04\n" +
 	"\x06Volume\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\fR\x06diskId\x12\x18\n" +
@@ -2348,7 +2357,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"mark_state\x18\n" +
 	" \x01(\x0e2\x16.zalstore.v1.MarkStateR\tmarkState\x12:\n" +
 	"\blocation\x18\v \x01(\v2\x1e.zalstore.v1.DirectoryLocationR\blocation\x127\n" +
-	"\x18maintenance_end_log_time\x18\x14 \x01(\x03R\x15maintenanceEndLogTime\x12!\n" +
+	"\x18maintenance_end_log_time\x18\x14 \x01(\x03R\x15maintenanceEndLogTime\x12#\n" +
+	"\rresumes_drain\x18\x15 \x01(\bR\fresumesDrain\x12!\n" +
 	"\fis_relocated\x18\x1e \x01(\bR\visRelocated\"V\n" +
 	"\x11DirectoryLocation\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +

@@ -470,6 +470,7 @@ func (m *Volume) CloneVT() *Volume {
 	r.MarkState = m.MarkState
 	r.Location = m.Location.CloneVT()
 	r.MaintenanceEndLogTime = m.MaintenanceEndLogTime
+	r.ResumesDrain = m.ResumesDrain
 	r.IsRelocated = m.IsRelocated
 	if rhs := m.DiskId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1229,6 +1230,9 @@ func (this *Volume) EqualVT(that *Volume) bool {
 		return false
 	}
 	if this.MaintenanceEndLogTime != that.MaintenanceEndLogTime {
+		return false
+	}
+	if this.ResumesDrain != that.ResumesDrain {
 		return false
 	}
 	if this.IsRelocated != that.IsRelocated {
@@ -2634,6 +2638,18 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.ResumesDrain {
+		i--
+		if m.ResumesDrain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.MaintenanceEndLogTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceEndLogTime))
 		i--
@@ -3551,6 +3567,9 @@ func (m *Volume) SizeVT() (n int) {
 	}
 	if m.MaintenanceEndLogTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceEndLogTime))
+	}
+	if m.ResumesDrain {
+		n += 3
 	}
 	if m.IsRelocated {
 		n += 3
@@ -7067,6 +7086,26 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumesDrain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumesDrain = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRelocated", wireType)

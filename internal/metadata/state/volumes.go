@@ -57,6 +57,9 @@ func (m *Machine) registerVolume(registration *protocol.RegisterVolume) *protoco
 		if description.State == protocol.VolumeState_VOLUME_LOST {
 			description.State = protocol.VolumeState_VOLUME_ACTIVE
 		}
+		if description.ResumesDrain {
+			description.State, description.ResumesDrain = protocol.VolumeState_VOLUME_DRAINING, false
+		}
 	})
 	return &protocol.Outcome{Volume: v.description}
 }
@@ -100,6 +103,8 @@ func isInService(state protocol.VolumeState) bool {
 // behind the repair scan (R12).
 func (m *Machine) changeVolumeState(v *volume, state protocol.VolumeState) {
 	m.updateVolume(v, func(description *protocol.Volume) {
+		description.ResumesDrain = m.state.ClusterVersion >= protocol.ClusterVersion2 &&
+			description.State == protocol.VolumeState_VOLUME_DRAINING && state == protocol.VolumeState_VOLUME_LOST
 		description.State = state
 		if !isInService(state) {
 			description.Epoch++
