@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -21,9 +22,12 @@ func TestArbitraryInputIsAnswered(t *testing.T) {
 		f := newFixtureWithEveryTable(t, protocol.ClusterVersion(g.IntN(int(protocol.SupportedClusterVersion)+1)))
 		defer func() { require.NoError(t, f.Close()) }()
 		for range 100 {
-			mutation := fillMessage(g, &protocol.Mutation{})
-			mutation.Request = nil
-			entries := f.appendEntry(fillMessage(g, &protocol.Command{}), f.newMutationCommand(mutation))
+			command := drawLoggable(f.version, func() *protocol.Command { return fillMessage(g, &protocol.Command{}) })
+			entries := f.appendEntry(command, drawLoggable(f.version, func() *protocol.Command {
+				mutation := fillMessage(g, &protocol.Mutation{})
+				mutation.Request = nil
+				return f.newMutationCommand(mutation)
+			}))
 			if f.version > protocol.ClusterVersion0 {
 				f.applyEntries(entries)
 			} else {
@@ -46,6 +50,17 @@ func TestArbitraryInputIsAnswered(t *testing.T) {
 		f.restart()
 		require.Equal(rapidT, expected, f.getDigest())
 	})
+}
+
+// drawLoggable returns a result of draw that a leader could log at version. The first release's logs anything.
+func drawLoggable(version protocol.ClusterVersion, draw func() *protocol.Command) *protocol.Command {
+	for {
+		command := draw()
+		encoded, _ := command.MarshalVT()
+		if version == protocol.ClusterVersion0 || state.CheckVersion(encoded, version) == nil {
+			return command
+		}
+	}
 }
 
 type messageGenerator struct{ *rand.Rand }
