@@ -32,7 +32,8 @@ func (c *offsetClock) getTime() time.Time {
 // monotonic clock, for good.
 func (f *fault) jumpClock() {
 	target := f.drawCoordinator()
-	step := drawElement[time.Duration](f.random, 1, 1, -1) * drawLogUniform(f.random, 5*time.Second, 1000*time.Hour)
+	step := drawLogUniform(f.random, 5*time.Second, 1000*time.Hour)
+	step = drawElement(f.random, step, step, -step)
 	f.logStart(target.name, step)
 	target.monotonicClock.offset.Add(int64(max(step, 0)))
 	target.wallClock.offset.Add(int64(step))
@@ -62,13 +63,13 @@ func TestClockJumpsDuringRandomFaults(t *testing.T) {
 	longtest.SkipIfShort(t)
 	kind := faultKind{name: "clock jump", inject: (*fault).jumpClock}
 	runSeeds(t, (*seedCount+15)/16, func(t *testing.T, seed uint64) map[string]int {
-		generated, jumpCount := generateScenario(3*seed), time.Duration(0)
+		generated, jumpAllowance := generateScenario(3*seed), time.Duration(0)
 		generated.CoordinatorCount = max(generated.CoordinatorCount, 3)
 		for index := range generated.rounds {
 			r := &generated.rounds[index]
 			for offset := time.Duration(0); offset+clockJumpInterval < r.duration; offset += 2 * clockJumpInterval {
 				r.faults = append(r.faults, scheduledFault{kind, offset, clockJumpInterval, generated.random.Uint64()})
-				jumpCount++
+				jumpAllowance += maxLogTimePerJump
 			}
 		}
 		return runSimulation(t, generated, generated.settings, generated.random, func(s *simulation) error {
@@ -77,7 +78,7 @@ func TestClockJumpsDuringRandomFaults(t *testing.T) {
 				return err
 			}
 			require.True(t, s.hasExpiryRules)
-			return s.checkLogTime(time.Since(startTime) + jumpCount*maxLogTimePerJump)
+			return s.checkLogTime(time.Since(startTime) + jumpAllowance)
 		})
 	}, func(_ int, eventCounts map[string]int) {
 		require.Positive(t, eventCounts[formatFaultEvent(kind.name)])
