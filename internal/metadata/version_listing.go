@@ -48,14 +48,21 @@ func (d *database) queryVersions(r *reader, query *protocol.ListVersions) (*prot
 	if err := protocol.ValidateOptionalVersionID(query.GetStartAfterVersionId()); err != nil {
 		return nil, err
 	}
-	if bucket := query.GetRange().GetBucket(); r.Get(schema.MakeBucketKey(bucket)) == nil {
-		return nil, toError(state.NewBucketNotFound(bucket))
+	bucket := schema.GetBucket(r, query.GetRange().GetBucket())
+	if bucket == nil {
+		return nil, toError(state.NewBucketNotFound(query.GetRange().GetBucket()))
 	}
 	l := &versionListing{database: d, reader: r, query: query}
 	l.hasRevisions = schema.GetState(r).ClusterVersion >= protocol.ClusterVersion2
-	objectStart, versionStart := l.findStartKeys()
-	l.readTable(objectStart, schema.MakeObjectKey)
-	l.readTable(versionStart, schema.MakeVersionPrefix)
+	if bucket.Description.Versioning == protocol.Versioning_VERSIONING_UNSET {
+		// The marker's key has been listed. Its only version may since have been replaced by one with a lower ID.
+		name, _ := parseStartAfter(query.Range.StartAfter)
+		l.readTable(schema.MakeObjectKey(query.Range.Bucket, name).AddByte(0), schema.MakeObjectKey)
+	} else {
+		objectStart, versionStart := l.findStartKeys()
+		l.readTable(objectStart, schema.MakeObjectKey)
+		l.readTable(versionStart, schema.MakeVersionPrefix)
+	}
 	return l.mergePages(), nil
 }
 
