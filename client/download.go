@@ -148,6 +148,7 @@ func (d *download) readInline() (segment, error) {
 		// Get has returned, so nothing else shows the limiter that this request waits for the cluster again.
 		defer d.source.client.admission.StartActivity(d.ctx, admission.Read).End(false)
 	}
+	next.isFirst = d.lastReturnTime.IsZero()
 	end := d.markRequested(next)
 	content, err := d.source.readSegment(d.ctx, next, reservation)
 	content.end = end

@@ -30,6 +30,8 @@ type chunkRange struct {
 	chunk       *protocol.Chunk
 	chunkOffset int64
 	start, end  int
+	// isFirst means that Get has not returned, and can still start over with another version.
+	isFirst bool
 }
 
 // alignToBlocks returns the smallest range of whole blocks that contains r.
@@ -87,6 +89,7 @@ func (s *versionSource) readBlocks(ctx context.Context, selection chunkRange) (c
 		cached, err = cache.GetOrLoad(ctx, unit, func() (*buffer.Buffer, error) {
 			return s.readFromVolumes(ctx, chunkRange{
 				chunk: unit.Chunk, chunkOffset: selection.chunkOffset, start: unit.Start, end: unit.End,
+				isFirst: selection.isFirst,
 			})
 		})
 	} else if cached = cache.Get(unit); cached == nil {
@@ -126,11 +129,14 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 		cancel()
 		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 			return nil, newErrorf(ErrUnavailable, "no coordinator answered after a read of key %q failed: %v", s.key, readError)
-		} else if err != nil {
-			return nil, err
 		}
 		needsOtherReplicas := errors.Is(readError, chunkio.ErrAllReplicasDamaged) ||
 			time.Since(startTime) >= protocol.UnavailableTimeout
+		if errors.Is(err, errVersionReclaimed) && !needsOtherReplicas && !selection.isFirst {
+			continue // The replicas outlive their row by the deletion grace.
+		} else if err != nil {
+			return nil, err
+		}
 		if needsOtherReplicas && hasSameReplicas(current[0], blocks.Chunk) {
 			return nil, newErrorf(ErrUnreadable, "chunk at offset %d of key %q is unreadable: %v",
 				selection.chunkOffset, s.key, readError)
