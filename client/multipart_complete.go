@@ -122,6 +122,8 @@ func (c *Client) readAllParts(
 		result, err := c.runAdmittedQuery(ctx, query)
 		if err != nil {
 			return nil, nil, err
+		} else if !result.Uploads[0].IsMultipart {
+			return nil, nil, errUploadOfPut
 		}
 		for _, part := range result.Parts {
 			parts[int(part.Number)], request.StartAfterNumber = part, part.Number

@@ -7,6 +7,9 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// errUploadOfPut refuses the ID of the upload that carries a large put, which no caller has been given.
+var errUploadOfPut = newErrorf(ErrUploadNotFound, "no multipart upload has this ID")
+
 // GetUpload describes an open upload, or fails with [ErrUploadNotFound].
 func (c *Client) GetUpload(ctx context.Context, upload Upload) (UploadInfo, error) {
 	page, err := c.ListParts(ctx, upload, &ListPartsOptions{Limit: 1})
@@ -28,6 +31,8 @@ func (c *Client) ListParts(ctx context.Context, upload Upload, options *ListPart
 	}}})
 	if err != nil {
 		return PartsPage{}, exportError(err)
+	} else if !result.Uploads[0].IsMultipart {
+		return PartsPage{}, errUploadOfPut
 	}
 	return PartsPage{
 		Upload: decodeUpload(result.Uploads[0]), Parts: convertSlice(result.Parts, decodePart),

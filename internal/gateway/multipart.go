@@ -7,6 +7,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/checksum"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 func (r *request) getUpload() client.Upload {
@@ -83,7 +84,7 @@ func (h *handler) preparePart(r *request, contentDigests *digests) (int, error) 
 		return 0, err
 	}
 	upload, err := h.client.GetUpload(r.ctx, r.getUpload())
-	if errors.Is(err, client.ErrUploadNotFound) && r.getInvocationID() != "" {
+	if hasUploadEnded(err) && r.getInvocationID() != "" {
 		return number, nil // A repetition must reach its stored outcome.
 	} else if err != nil {
 		return 0, err
@@ -108,6 +109,17 @@ func (h *handler) uploadPart(r *request) error {
 	return nil
 }
 
+// hasUploadEnded tells the coordinators' refusal from that of the open upload of a large put, which the multipart
+// operations must not change.
+func hasUploadEnded(err error) bool {
+	return protocol.GetCode(err) == protocol.Code_UPLOAD_NOT_FOUND
+}
+
 func (h *handler) abortUpload(r *request) error {
+	// A repetition must reach its stored outcome.
+	_, err := h.client.GetUpload(r.ctx, r.getUpload())
+	if err != nil && !hasUploadEnded(err) && !errors.Is(err, client.ErrBucketNotFound) {
+		return err
+	}
 	return r.sendNoContent(h.client.AbortUpload(r.ctx, r.getUpload()))
 }
