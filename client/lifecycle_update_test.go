@@ -13,6 +13,7 @@ func TestRepeatedLifecycleUpdateChangesNothing(t *testing.T) {
 		ctx := client.WithIdempotencyToken(t.Context(), "token")
 		rule, callCount := client.LifecycleRule{ID: "rule", ExpireAfter: client.Day}, 0
 		addRule := func(lifecycle *client.Lifecycle) error {
+			require.Less(t, callCount, 2)
 			lifecycle.Rules = []client.LifecycleRule{rule}
 			if callCount++; callCount == 1 {
 				return store.SetLifecycle(t.Context(), bucket, client.LifecycleRule{ID: "other", ExpireAfter: client.Day})

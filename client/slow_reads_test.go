@@ -41,39 +41,32 @@ func (c slowConnection) Read(destination []byte) (int, error) {
 }
 
 func TestGetsThatQueueBehindASlowLinkSucceed(t *testing.T) {
-	for name, test := range map[string]struct{ size, bytesPerSecond int }{
-		"replies exceed the send queues": {protocol.MaxChunkBytes, 100 << 20},
-		"queue outlasts the timeout":     {1 << 20, 2 << 20},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, store *fixture) {
-				store.putContent("key", generateContent(test.size))
-				link := slowDialer{
-					store.cluster.NewNetwork("other-client"), rate.NewLimiter(rate.Limit(test.bytesPerSecond), slowReadBytes),
-				}
-				reader, err := client.New(client.Config{
-					Coordinators: store.cluster.CoordinatorAddresses, Dialer: link,
-					CacheBytes: client.CacheDisabled, BufferBytes: 2 << 30,
-				})
-				require.NoError(t, err)
-				defer reader.Close()
-				store.cluster.Fabric.Block("other-client", "volume-2")
-				store.cluster.Fabric.Block("other-client", "volume-3")
-				var gets sync.WaitGroup
-				for range 80 {
-					gets.Go(func() {
-						object, err := reader.Get(t.Context(), bucket, "key", nil)
-						if err == nil {
-							assert.NoError(t, object.Close())
-						} else {
-							assert.ErrorIs(t, err, client.ErrOverloaded)
-						}
-					})
-				}
-				gets.Wait()
-			})
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, store *fixture) {
+		store.putContent("key", generateContent(1<<20))
+		link := slowDialer{
+			store.cluster.NewNetwork("other-client"), rate.NewLimiter(2<<20, slowReadBytes),
+		}
+		reader, err := client.New(client.Config{
+			Coordinators: store.cluster.CoordinatorAddresses, Dialer: link,
+			CacheBytes: client.CacheDisabled, BufferBytes: 2 << 30,
 		})
-	}
+		require.NoError(t, err)
+		defer reader.Close()
+		store.cluster.Fabric.Block("other-client", "volume-2")
+		store.cluster.Fabric.Block("other-client", "volume-3")
+		var gets sync.WaitGroup
+		for range 80 {
+			gets.Go(func() {
+				object, err := reader.Get(t.Context(), bucket, "key", nil)
+				if err == nil {
+					assert.NoError(t, object.Close())
+				} else {
+					assert.ErrorIs(t, err, client.ErrOverloaded)
+				}
+			})
+		}
+		gets.Wait()
+	})
 }
 
 func TestGetFailsInTimeIfItsClientIsCutOffAfterTheLookup(t *testing.T) {

@@ -19,7 +19,7 @@ pings by 4 s still counts as broken.
 
 ## Test
 
-`TestGetsThatQueueBehindASlowLinkSucceed`.
+`TestVolumeAnswersMoreReadsThanFitItsSendQueue` and `TestGetsThatQueueBehindASlowLinkSucceed`.
 
 ## Cost
 
