@@ -12,10 +12,12 @@ ahead started 10 s late. The rule deleted 50 of 50 photos, and 6 were erased aft
 replaced or removed. `status` names the missing ones. The same wait applies to the erasures of a volume that has lost its `mark` file,
 which otherwise erased its later writes before the others arrived.
 
-Ending the wait when a volume is declared lost was rejected, because it only moves the limit from 2 s to 5 minutes.
+The first version also waited for lost volumes. Seed 30 of the simulation then failed: after a destroyed volume and a power loss,
+nothing expired. The cluster cannot tell that from a rollback whose only survivor is down, so the wait now ends once at most 2 volumes
+are missing and have been declared lost. That case stays open (`TestRulesWaitForOnlySurvivorAfterItIsDeclaredLost`).
 
 **Tests.** `TestRulesWaitForVolumesThatAreLateAfterRollback`, `TestVolumeWithoutMarkWaitsForVolumesThatAreLateAfterRollback`,
 `TestRulesWaitForDeadVolumeOnlyAfterAllCoordinatorsHaveStopped` and `spec/dismissal`.
 
-**Cost.** If a volume is dead when all coordinators restart, or during the upgrade to this release, nothing expires until it is
-replaced or removed.
+**Cost.** If a volume is down when all coordinators restart, or during the upgrade to this release, nothing expires until it returns or is
+declared lost. With more than 2, or in maintenance, that can need an operator.

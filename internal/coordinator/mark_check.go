@@ -75,18 +75,21 @@ func (c *coordinator) checkMarks(
 	}
 	hasUnloggedMark := len(mayBeAhead) > 0
 	var uncheckedNames []string
+	areAllLost := true
 	for _, volume := range c.liveness.GetSnapshot().Volumes {
 		if isChecked[volume.VolumeId] || volume.IsReplaced || !volume.CanBecomeAhead() {
 			continue
 		}
 		uncheckedNames = append(uncheckedNames, volume.Name)
+		areAllLost = areAllLost && volume.IsLost() && !awaitsSilent
 		if awaitsSilent && !volume.IsLost() {
 			mayBeAhead[volume.VolumeId] = true
 		}
 	}
 	c.marks.uncheckedNames.Store(&uncheckedNames)
 	switch count := uint64(len(mayBeAhead)); {
-	case len(uncheckedNames) == 0 && !hasUnloggedMark:
+	// The cluster must do without as many lost volumes as its fault bound allows.
+	case areAllLost && len(uncheckedNames) < protocol.ReplicaCount && !hasUnloggedMark:
 		c.marks.setComplete()
 	case count == 0 || count+c.store.CountAheadVolumes() < protocol.RollbackVolumeCount:
 		c.marks.hasCheckedRunning.Store(true)

@@ -11,7 +11,7 @@ import (
 // A leader that is reverted with its memory continues its term, and uses that term's indexes again.
 func TestMarkOfLostEntryIsNotContainedInTheSameTerm(t *testing.T) {
 	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Two kinds of rollback of all coordinators go unnoticed", Failure: "the mark of a lost entry",
+		Title: "Some rollbacks of all coordinators go unnoticed", Failure: "the mark of a lost entry",
 	})
 	lost, reverted := newFixture(t, testLimits), newFixture(t, testLimits)
 	for key, f := range map[string]*fixture{"lost": lost, "later": reverted} {

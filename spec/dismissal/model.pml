@@ -1,6 +1,7 @@
 /*
  * What coordinators may do between a rollback and the release of the retained replicas (R20). The search begins after
- * the rollback; spec/rollback shows that an intact mark reveals it. Defining a WITHOUT_* macro removes one rule.
+ * the rollback; spec/rollback shows that an intact mark reveals it. A volume that is declared lost counts as
+ * destroyed, and is left out. Defining a WITHOUT_* macro removes one rule.
  */
 
 #include "../common.pml"

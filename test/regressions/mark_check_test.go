@@ -10,6 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func startNodes(nodes []*clustertest.Node) {
@@ -37,10 +38,26 @@ func TestRevertedCoordinatorsServeNothingBeforeTheMarksArrive(t *testing.T) {
 }
 
 func TestRulesWaitForVolumesThatAreLateAfterRollback(t *testing.T) {
+	requireRulesWaitForLateVolumes(t, survivorCount)
+}
+
+func TestRulesWaitForOnlySurvivorAfterItIsDeclaredLost(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "Some rollbacks of all coordinators go unnoticed", Failure: "the removed rule has run",
+	})
+	requireRulesWaitForLateVolumes(t, 1)
+}
+
+// requireRulesWaitForLateVolumes reverts all nodes but lateCount volumes to before the removal of a rule.
+func requireRulesWaitForLateVolumes(t *testing.T, lateCount int) {
 	runWithCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *fixture) {
 		keys := f.putKeys("photo/", 3, rollbackKeyBytes)
 		f.setRules(client.LifecycleRule{ExpireAfter: 2 * time.Minute})
 		r := f.prepareRollback()
+		for _, node := range r.survivors[lateCount:] {
+			r.disks[node] = node.FS.(*disktest.FS).Crash(nil)
+		}
+		r.survivors = r.survivors[:lateCount]
 		f.setRules()
 		time.Sleep(time.Minute)
 		for _, node := range r.survivors {
@@ -48,7 +65,7 @@ func TestRulesWaitForVolumesThatAreLateAfterRollback(t *testing.T) {
 		}
 		r.revertNodes()
 		time.Sleep(protocol.DefaultVolumeLostTimeout + time.Minute)
-		require.Equal(t, len(keys), f.countObjects())
+		require.Equal(t, len(keys), f.countObjects(), "the removed rule has run")
 
 		startNodes(r.survivors)
 		time.Sleep(5 * time.Second)
@@ -98,8 +115,7 @@ func TestRulesWaitForDeadVolumeOnlyAfterAllCoordinatorsHaveStopped(t *testing.T)
 		f.requireObjectCount(1)
 		require.Equal(t, []string{dead.Name}, f.getReport().UncheckedVolumes)
 
-		dead.FS = disktest.New()
-		dead.Start()
+		time.Sleep(protocol.DefaultVolumeLostTimeout)
 		f.requireObjectCount(0)
 	})
 }

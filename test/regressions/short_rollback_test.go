@@ -53,7 +53,7 @@ func TestRollbackBetweenTwoHeartbeatsErasesNothing(t *testing.T) {
 
 func TestRollbackBeforeThePublicationErasesNothing(t *testing.T) {
 	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Two kinds of rollback of all coordinators go unnoticed", Failure: "the rollback was not detected",
+		Title: "Some rollbacks of all coordinators go unnoticed", Failure: "the rollback was not detected",
 	})
 	requireShortRollbackErasesNothing(t, 0)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
-// requireRefusedPutIsFreed refuses a put while the third voter is down and the second is an unverified copy of the first.
+// requireRefusedPutIsFreed refuses a put while the third voter is down and the second is an unverified copy.
 func requireRefusedPutIsFreed(t *testing.T, afterPut func(*fixture)) {
 	var secondStore atomic.Pointer[metadata.Store]
 	config := clustertest.Config{ConfigureCoordinator: func(config *coordinator.Config) {

@@ -20,9 +20,9 @@
 //     checkpoint. It keeps its log, term and vote unless those are damaged too, and moves its store aside only once the
 //     checkpoint is installed.
 //   - Without such a majority a difference stops nobody, and raises an alert.
-//   - A member that has installed a checkpoint or a backup is unverified, and counts in no majority of R19 or R20. It
-//     is verified once its fingerprint and its own recount match most of the other voters, if these are verified, or
-//     else all of them.
+//   - A member that has installed a checkpoint or a backup is unverified, and counts in no majority of R19, and in R20
+//     only for recent failed writes. It is verified once its fingerprint and its own recount match most of the other
+//     voters, if these are verified, or else all of them.
 //   - That includes a checkpoint which the first release installed, as the number of the store's directory shows. Files
 //     that an operator has copied between data directories cannot be told from the original.
 //   - A member draws either conclusion only while it leads or follows a leader, because it may not know the voters
