@@ -25,7 +25,7 @@ Writer writers[WRITERS];
 #define HAS_CLOSE_ARRIVED (is_disconnected && (!DELAYS_CLOSE || has_close_arrived))
 #define CAN_START(w) (writers[w].phase == IDLE && \
   (w == ABANDONED -> nodes[0].term == 1 : HAS_CLOSE_ARRIVED || is_acknowledgment_stale))
-#if defined(WITHOUT_PROBE) || defined(WITH_ACKNOWLEDGING_PROXY)
+#ifdef WITHOUT_PROBE
 #define NOTICES_DISCONNECT HAS_CLOSE_ARRIVED
 #else
 #define NOTICES_DISCONNECT (HAS_CLOSE_ARRIVED || is_acknowledgment_stale)

@@ -1,0 +1,23 @@
+# Copies omitted their version ID
+
+Found by earlier reviews and checks. The slow copy is open.
+
+## Symptom
+
+A copy into a bucket with suspended versioning did not name the version `null`, and a slow copy names no version.
+
+## Cause
+
+A copy shared the put's rule for `null`. A slow copy sends its header as a keepalive, before the commit assigns the ID.
+
+## Fix
+
+A copy names `null`, and its header waits for 25 s instead of 10.
+
+SDKs read the ID neither from trailers nor from the body. Sending the header slowly would fail the clients and proxies
+that limit its total time. An ID cannot be assigned in advance, because a key's IDs must ascend in the order of the
+commits.
+
+## Test
+
+`TestS3/TestCopyIntoASuspendedBucketNamesTheNullVersion`. `TestSlowCopyNamesItsVersion` is expected to fail.
