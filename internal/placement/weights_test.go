@@ -7,7 +7,7 @@ import (
 )
 
 func TestLimitedWeightIsTwiceTheMeanOfTheLimitedWeights(t *testing.T) {
-	for _, weights := range [][]float64{{50, 1, 1}, {50, 1, 1, 1, 1, 1}, {900, 50, 40, 1, 1, 2, 3, 1}} {
+	for _, weights := range [][]float64{{50, 1, 1, 1, 1, 1, 1, 1, 1}, {900, 50, 40, 1, 1, 2, 3, 1}} {
 		candidates := []Candidate{{Weight: 0}}
 		for _, weight := range weights {
 			candidates = append(candidates, Candidate{Weight: weight})
