@@ -8,7 +8,8 @@
 
 **Fix.** A server sends a pong for each second in which it has received a part of a large request, and a pong extends the caller's
 write deadline. Callers of earlier releases ignore the frame, and count it as a sign of life too. Counting the bytes that the socket
-accepts would not do, because a paused peer's kernel accepts megabytes.
+accepts would not do, because a paused peer's kernel accepts megabytes. The first version reported any byte, so pings kept a
+truncated frame alive and `regressions.TestStageChangedOnTheWireGetsNoVote` failed. A pong now needs 1 KiB.
 
 **Tests.** `client.TestChunkArrivesOnASlowLinkWithoutReplies` and `TestVideoOnASlowLinkOutlastsTheDeadlineOfAChunk`. The original case holds.
 

@@ -127,7 +127,7 @@ type frameReader struct {
 	reportsProgress bool
 }
 
-// newFrameReader returns a reader that increments readCount after each read of connection.
+// newFrameReader returns a reader that adds the bytes of each read of connection to readCount.
 func newFrameReader(connection io.Reader, writer *frameWriter, readCount *atomic.Uint64) frameReader {
 	reader := frameReader{
 		input: bufio.NewReader(countingReader{connection.Read, readCount}), writer: writer, readCount: readCount,
@@ -144,8 +144,9 @@ type countingReader struct {
 }
 
 func (r countingReader) Read(destination []byte) (int, error) {
-	defer r.readCount.Add(1)
-	return r.read(destination)
+	byteCount, err := r.read(destination)
+	r.readCount.Add(uint64(max(byteCount, 0)))
+	return byteCount, err
 }
 
 func (r frameReader) readPreamble() error {

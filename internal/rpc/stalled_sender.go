@@ -10,6 +10,8 @@ import (
 const (
 	progressCheckInterval = time.Second
 	maxStalledChecks      = int(writeTimeout / progressCheckInterval)
+	// minReportedBytes exceeds an interval's pings, which a truncated frame would consume as its payload.
+	minReportedBytes = 1 << 10
 )
 
 // watchProgress ends the connection if its reads stall before stop is called.
@@ -32,7 +34,7 @@ func (r frameReader) checkProgress(isStopped *atomic.Bool, previousReadCount uin
 	case stalledCount == maxStalledChecks:
 		r.writer.close()
 	default:
-		if r.reportsProgress && stalledCount == 0 {
+		if r.reportsProgress && readCount-previousReadCount >= minReportedBytes {
 			_ = r.writer.enqueue(frameHeader{kind: kindPong}, nil, nil) // Only a closed writer refuses it.
 		}
 		time.AfterFunc(progressCheckInterval, func() { r.checkProgress(isStopped, readCount, stalledCount) })
