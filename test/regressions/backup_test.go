@@ -44,9 +44,20 @@ func (f *restoreFixture) putPaddedKeys() {
 	}
 }
 
+func pauseCompactions(node *clustertest.Node) (resume func()) {
+	var isResumed atomic.Bool
+	node.FS.(*disktest.FS).SetInjector(func(disktest.Operation) error {
+		for !isResumed.Load() && bytes.Contains(debug.Stack(), []byte("(*DB).compact1")) {
+			time.Sleep(time.Second)
+		}
+		return nil
+	})
+	return func() { isResumed.Store(true) }
+}
+
 // corruptBackupSource calls putPaddedKeys. On the coordinator that serves backups, it flips a bit in the filter block
-// of the second table, which holds only object rows.
-func (f *restoreFixture) corruptBackupSource() (address string) {
+// of the second table, which holds only object rows. It pauses compactions, which would rewrite that block.
+func (f *restoreFixture) corruptBackupSource() (address string, resumeCompactions func()) {
 	f.putPaddedKeys()
 	_, summary := f.createBackup()
 	node := f.cluster.Coordinators[slices.Index(f.cluster.CoordinatorAddresses, summary.Source)]
@@ -71,15 +82,18 @@ func (f *restoreFixture) corruptBackupSource() (address string) {
 	layout, err := table.Layout()
 	require.NoError(f.t, err)
 	require.NoError(f.t, node.FS.(*disktest.FS).FlipBit(path, int64(layout.Filter[0].Offset)+10))
+	resumeCompactions = pauseCompactions(node)
+	f.t.Cleanup(resumeCompactions)
 	f.putKeys("2027/", 100, 100)
-	return node.Address
+	return node.Address, resumeCompactions
 }
 
 // A scan of the rows reads no filter block, but a restore checks every block.
 func TestVerifiedBackupCanBeRestored(t *testing.T) {
 	runWithRestorableCluster(t, singleFlushConfig, func(t *testing.T, f *restoreFixture) {
-		damagedAddress := f.corruptBackupSource()
+		damagedAddress, resumeCompactions := f.corruptBackupSource()
 		path, summary := f.createBackup()
+		resumeCompactions()
 		require.NotEqual(t, damagedAddress, summary.Source)
 		require.Contains(t, summary.RejectedSources[damagedAddress], "checksum mismatch")
 		verified, err := backup.VerifyFile(t.Context(), path, ignoreProgress)
@@ -132,14 +146,8 @@ func TestBackupKeepsItsTablesWhenItsSourceRestarts(t *testing.T) {
 	runWithRestorableCluster(t, singleFlushConfig, func(t *testing.T, f *restoreFixture) {
 		f.putPaddedKeys()
 		// A compaction would replace every table of so small a store, so the restarted source finishes none in time.
-		var isCompactionSlow atomic.Bool
-		defer isCompactionSlow.Store(false)
-		delayCompaction := func(disktest.Operation) error {
-			for isCompactionSlow.Load() && bytes.Contains(debug.Stack(), []byte("(*DB).compact1")) {
-				time.Sleep(time.Second)
-			}
-			return nil
-		}
+		resumeCompactions := func() {}
+		defer func() { resumeCompactions() }()
 		var restarted *clustertest.Node
 		restartSource := func(progress string) {
 			address, isNearlyCopied := strings.CutSuffix(strings.TrimPrefix(progress, "copying from "), ": 18 MiB of 20 MiB")
@@ -148,8 +156,7 @@ func TestBackupKeepsItsTablesWhenItsSourceRestarts(t *testing.T) {
 			}
 			restarted = f.cluster.Coordinators[slices.Index(f.cluster.CoordinatorAddresses, address)]
 			restarted.Kill()
-			isCompactionSlow.Store(true)
-			restarted.FS.(*disktest.FS).SetInjector(delayCompaction)
+			resumeCompactions = pauseCompactions(restarted)
 			restarted.Start()
 		}
 		directory := t.TempDir()
