@@ -28,6 +28,7 @@ func (c *coordinator) registerLeaderMethods() {
 
 	handleAdmin(c, protocol.MethodGetStatus, (*admin.Service).GetStatus)
 	handleAdmin(c, protocol.MethodReportGateway, (*admin.Service).ReportGateway)
+	handleAdmin(c, protocol.MethodIdentifyDisk, (*admin.Service).IdentifyDisk)
 	handleAdmin(c, protocol.MethodDrainVolume, (*admin.Service).DrainVolume)
 	handleAdmin(c, protocol.MethodRemoveVolume, (*admin.Service).RemoveVolume)
 	handleAdmin(c, protocol.MethodPreviewMaintenance, (*admin.Service).PreviewMaintenance)

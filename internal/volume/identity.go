@@ -39,8 +39,7 @@ func ensureIdentity(fs vfs.FS, directory string) error {
 	}
 	// Under a new volume ID, all existing replicas would resolve as dead (R7).
 	if _, statErr := fs.Stat(fs.PathJoin(directory, StoreDirectoryName)); !errors.Is(statErr, os.ErrNotExist) {
-		return fmt.Errorf("data directory %s has a chunk store but no identity; restore that file or empty the "+
-			"directory: %w", directory, err)
+		return fmt.Errorf("data directory %s %w: %w", directory, errLostIdentity, err)
 	}
 	var created identity
 	_, _ = rand.Read(created.DiskID[:]) // It never fails.

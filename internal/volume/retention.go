@@ -19,7 +19,7 @@ const unboundedRetention protocol.TransactionID = math.MaxUint64
 
 // retentionFile holds the last retained transaction ID. Of two copies, the one that retains more counts.
 var retentionFile = stateFile[protocol.TransactionID]{
-	name: "retention", formatVersion: 1,
+	name: "retention", formatVersion: 1, fallback: new(unboundedRetention),
 	merge: func(first, second protocol.TransactionID) protocol.TransactionID { return max(first, second) },
 }
 

@@ -15,6 +15,8 @@ import (
 // volume, so a restore cannot drop the key unnoticed (R25).
 var rootKeyFile = stateFile[chunkcipher.RootKeyHash]{
 	name: "root-key-hash", formatVersion: 1,
+	// The next vote records the hash again, and the other volumes still have it.
+	fallback: new(chunkcipher.RootKeyHash),
 	// A hash is replaced only through 0.
 	merge: func(first, second chunkcipher.RootKeyHash) chunkcipher.RootKeyHash { return max(first, second) },
 }

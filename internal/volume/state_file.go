@@ -22,6 +22,8 @@ type stateFile[Value any] struct {
 	// merge, if not nil, makes the file mirrored. It returns the value to use if both copies are intact. Either may be
 	// the older one.
 	merge func(first, second Value) Value
+	// fallback, if not nil, replaces a mirrored file of which no copy is intact.
+	fallback *Value
 }
 
 func (f stateFile[Value]) read(fs vfs.FS, directory string) (value Value, err error) {
@@ -63,6 +65,8 @@ func (f stateFile[Value]) repair(fs vfs.FS, directory string) error {
 	value, err := f.read(fs, directory)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
+	} else if errors.Is(err, disk.ErrCorrupt) && f.fallback != nil {
+		value = *f.fallback
 	} else if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -119,6 +120,12 @@ func Run(ctx context.Context, config Config) error {
 	defer config.reserve.Close()
 	config.FS = config.reserve.WrapFS(config.FS)
 	stored, err := loadStoredState(config.FS, config.DataDirectory)
+	if errors.Is(err, errLostIdentity) {
+		if recoveryErr := recoverIdentity(ctx, config); recoveryErr != nil {
+			return fmt.Errorf("%w; it was not recovered: %w", err, recoveryErr)
+		}
+		stored, err = loadStoredState(config.FS, config.DataDirectory)
+	}
 	if err != nil {
 		return err
 	}

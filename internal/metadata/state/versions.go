@@ -12,8 +12,8 @@ import (
 )
 
 // version0Fields holds the highest field number of each message, and the highest value of each enumeration, that may
-// be logged at cluster version 0. It never changes: whatever it lacks needs a later one. Operations have their version in
-// commandTable. The supported_version fields are included because the first release logs and ignores them.
+// be logged at cluster version 0. It never changes: whatever it lacks needs a later one. Operations have their version
+// in commandTable. The supported_version fields are included because the first release logs and ignores them.
 var version0Fields = map[protoreflect.Name]int32{
 	"Abort": 1, "AbortPart": 2, "AbortUpload": 1, "AccessKey": 5, "AuditDone": 2, "BeginPart": 2, "ChunkWrite": 8,
 	"Command": 10, "Commit": 3, "CompleteUpload": 4, "Condition": 2, "CreateAccessKey": 1, "CreateBucket": 1,

@@ -1,0 +1,69 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/zalvora/zalstore/internal/chunkstore"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+var errLostIdentity = errors.New("has a chunk store but no identity")
+
+// recoverIdentity stores the identity of the volume that had this address and one of these replicas. Another of that
+// replica's disks would match too if it had taken the address, so the volume retains all replicas and is audited (R7).
+func recoverIdentity(ctx context.Context, config Config) error {
+	store, err := chunkstore.Open(ctx, chunkstore.Options{
+		FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, StoreDirectoryName),
+		SegmentBytes: config.SegmentBytes, Reserve: config.reserve, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	recovered, err := requestIdentity(ctx, config, store)
+	if err = errors.Join(err, store.Close()); err != nil {
+		return err
+	}
+	config.Logger.Error("the lost identity was recovered; all replicas are retained")
+	return identityFile.write(config.FS, config.DataDirectory, recovered)
+}
+
+func requestIdentity(ctx context.Context, config Config, store *chunkstore.Store) (identity, error) {
+	client := rpc.NewClient(config.Network)
+	defer client.Close()
+	router := routing.New(client, config.Coordinators)
+	defer router.Close()
+	for lastID := protocol.TransactionID(0); ; {
+		request := &protocol.IdentifyDiskRequest{Address: config.AdvertiseAddress, Replicas: listOwnersAfter(store, lastID)}
+		if len(request.Replicas) == 0 {
+			return identity{}, fmt.Errorf("the metadata lists none of its replicas on a volume at %q", request.Address)
+		}
+		callContext, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
+		response, err := routing.CallLeader(callContext, router, protocol.MethodIdentifyDisk, request)
+		if cancel(); err != nil {
+			return identity{}, err
+		}
+		if volume := response.Volume; volume != nil {
+			// Without a volume ID, the first registration is a move, which begins the retention and the audit.
+			recovered := identity{ClusterID: response.ClusterId}
+			copy(recovered.DiskID[:], volume.DiskId)
+			return recovered, nil
+		}
+		lastID = request.Replicas[len(request.Replicas)-1].TransactionId
+	}
+}
+
+func listOwnersAfter(store *chunkstore.Store, lastID protocol.TransactionID) (replicas []*protocol.OwnedReplica) {
+	for entry := range store.IterateReplicas(lastID + 1) {
+		if description, err := store.Describe(entry.TransactionID); err == nil {
+			replicas = append(replicas, &protocol.OwnedReplica{TransactionId: entry.TransactionID, Owner: description.Owner})
+		}
+		if len(replicas) == resolveBatchReplicas {
+			break
+		}
+	}
+	return replicas
+}

@@ -1,0 +1,59 @@
+package regressions
+
+import (
+	"path"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/volume"
+)
+
+func corruptBothCopies(t *testing.T, node *clustertest.Node, name string) {
+	filePath := path.Join(node.DataDirectory, name)
+	require.NoError(t, disk.WriteMirroredFile(node.FS, filePath, 1, nil))
+	for _, suffix := range []string{"", disk.MirrorSuffix} {
+		require.NoError(t, node.FS.(*disktest.FS).FlipBit(filePath+suffix, 0))
+	}
+}
+
+func TestLastVolumeServesWithoutEitherCopyOfAMirroredFile(t *testing.T) {
+	for name, isRetaining := range map[string]bool{
+		"identity": true, "retention": true, "root-key-hash": false, "chunks/marker": false,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+				keys, survivor := f.putKeys("photo/", 10, 10_000), f.cluster.Volumes[0]
+				for _, node := range f.cluster.Volumes {
+					node.Kill()
+				}
+				expected, err := volume.ReadState(survivor.FS, survivor.DataDirectory)
+				require.NoError(t, err)
+				corruptBothCopies(t, survivor, name)
+				survivor.Start()
+				time.Sleep(30 * time.Second)
+				require.Zero(t, f.countUnreadableKeys(keys))
+				actual, err := volume.ReadState(survivor.FS, survivor.DataDirectory)
+				require.NoError(t, err)
+				require.Equal(t, expected.VolumeID, actual.VolumeID)
+				require.Equal(t, isRetaining, actual.LastRetainedTransaction != "0.0")
+			})
+		})
+	}
+}
+
+func TestVolumeWithoutIdentityAndListedReplicaIsRefused(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		node := f.cluster.Volumes[0]
+		require.NoError(t, f.store.Delete(t.Context(), bucket, f.putKeys("photo/", 1, 10_000)[0], nil))
+		node.Kill()
+		corruptBothCopies(t, node, "identity")
+		node.Start()
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, node.Stop(), "the metadata lists none of its replicas")
+	})
+}
