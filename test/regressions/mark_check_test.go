@@ -53,9 +53,13 @@ func requireRulesWaitForLateVolumes(t *testing.T, lateCount int) {
 	runWithCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *fixture) {
 		keys := f.putKeys("photo/", 3, rollbackKeyBytes)
 		f.setRules(client.LifecycleRule{ExpireAfter: 2 * time.Minute})
+		earlierDisks := map[*clustertest.Node]*disktest.FS{}
+		for _, node := range f.cluster.Volumes {
+			earlierDisks[node] = node.FS.(*disktest.FS).Crash(nil)
+		}
 		r := f.prepareRollback()
 		for _, node := range r.survivors[lateCount:] {
-			r.disks[node] = node.FS.(*disktest.FS).Crash(nil)
+			r.disks[node] = earlierDisks[node]
 		}
 		r.survivors = r.survivors[:lateCount]
 		f.setRules()
