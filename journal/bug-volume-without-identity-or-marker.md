@@ -11,7 +11,7 @@ at every start. If it had an object's last replica, that object was lost.
   plaintext payload can imitate a footer. The real footers then add a second marker, so the search accepts only a single one, and refuses
   after any read error.
 - **`identity`.** The volume sends the leader its address and its replicas. The leader names the only volume at that address on which it
-  lists one of them. The volume then joins as after a restore: it retains every replica and is audited. Matching by address alone was
+  lists one of them, unless that volume is running. The volume then joins as after a restore: it retains every replica and is audited. Matching by address alone was
   rejected, because a disk of another cluster has other content under the same transaction IDs.
 - **`retention`** retains everything, and **`root-key-hash`** is recorded again at the next vote.
 

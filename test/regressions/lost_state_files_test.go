@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/volume"
@@ -44,6 +46,18 @@ func TestLastVolumeServesWithoutEitherCopyOfAMirroredFile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDiskOfARunningVolumeIsNotIdentified(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		key := f.putKeys("photo/", 1, 10_000)[0]
+		_, err := routing.CallLeader(t.Context(), f.admin.Router, protocol.MethodIdentifyDisk, &protocol.IdentifyDiskRequest{
+			Address: f.cluster.Volumes[0].Address, Replicas: []*protocol.OwnedReplica{
+				{TransactionId: f.listReplicas(key)[0].TransactionId, Owner: &protocol.Owner{Bucket: bucket, Key: key}},
+			},
+		})
+		require.ErrorContains(t, err, "is running")
+	})
 }
 
 func TestVolumeWithoutIdentityAndListedReplicaIsRefused(t *testing.T) {

@@ -20,6 +20,9 @@ func (s *Service) IdentifyDisk(
 		case err != nil:
 			return nil, err
 		case !slices.Contains(resolutions, protocol.Resolution_RESOLUTION_LIVE):
+		case s.Liveness.GetCurrentHeartbeat(volume.VolumeId) != nil:
+			// Its disk ID would let the caller act in its name.
+			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d is running", volume.VolumeId)
 		case response.Volume != nil:
 			return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "volumes %d and %d at %q both have these replicas",
 				response.Volume.VolumeId, volume.VolumeId, request.Address)
