@@ -17,8 +17,8 @@ without escaping them.
 ## Fix
 
 Such a URL can only create its key: puts, copies and completions get `If-None-Match: *`, and deletes get 403. A browser
-repeats an upload without an idempotency token, so a refused put still succeeds if the key has the same headers, tags
-and SHA-256.
+repeats an upload without an idempotency token, so a put may also replace an object with the same headers, tags and
+SHA-256.
 
 A valid header can contain `&name=` only inside a quoted string, so a value that ends inside quotes must be the last
 signed parameter. Refusing every URL with two `response-*` parameters would have broken common downloads.
@@ -29,7 +29,7 @@ signed parameter. Refusing every URL with two `response-*` parameters would have
 
 ## Cost
 
-Programs that overwrite or delete through a URL must presign it with Version 4. A Version 2 put computes a SHA-256.
+Programs that overwrite or delete through a URL must presign it with Version 4. A Version 2 put looks its key up.
 
 ## What cannot be fixed
 

@@ -41,34 +41,51 @@ func (h *handler) restrictVersion2Write(r *request) error {
 	return err
 }
 
-// putRepeatably is a Put with IfAbsent that also succeeds, and changes nothing, if the key has exactly what it would
-// store. That lets a sender without an idempotency token repeat an upload whose response was lost.
+// putRepeatably is a Put with IfAbsent that may also replace an object by exactly the same one. That lets a sender
+// without an idempotency token repeat an upload whose response was lost. Only a real write aborts earlier ones (R4).
 func (h *handler) putRepeatably(r *request, content *payload, options *client.PutOptions) (client.ObjectInfo, error) {
-	expectedHash := sha256.New()
-	options.Tee = io.MultiWriter(&content.digests, expectedHash)
-	info, refusal := h.client.Put(r.ctx, r.bucket, r.key, content.reader, options)
-	if !errors.Is(refusal, client.ErrPreconditionFailed) {
-		return info, refusal
+	stored, err := h.client.Head(r.ctx, r.bucket, r.key)
+	if err == nil {
+		contentHash := sha256.New()
+		options.Condition = client.Condition{IfMatch: stored.ETag}
+		options.Tee = io.MultiWriter(&content.digests, contentHash)
+		options.Verify = func() (client.Checksum, error) {
+			checksum, err := content.verify()
+			if err != nil {
+				return checksum, err
+			}
+			return checksum, h.checkEqualObject(r, options, contentHash.Sum(nil))
+		}
+	} else if !errors.Is(err, client.ErrNotFound) {
+		return stored, err
 	}
+	stored, err = h.client.Put(r.ctx, r.bucket, r.key, content.reader, options)
+	if errors.Is(err, client.ErrPreconditionFailed) || errors.Is(err, client.ErrKeyNotFound) {
+		// An earlier attempt may have taken effect meanwhile, which only a repetition can find out.
+		err = s3error.ServiceUnavailable.Errorf("the key changed during the upload")
+	}
+	return stored, err
+}
 
+// checkEqualObject returns nil if the key of r has the ETag, headers and tags of options, and content with
+// expectedSHA256.
+func (h *handler) checkEqualObject(r *request, options *client.PutOptions, expectedSHA256 []byte) error {
 	object, err := h.client.Get(r.ctx, r.bucket, r.key, &client.GetOptions{Check: func(stored client.ObjectInfo) error {
 		headers := maps.Clone(stored.Headers)
 		delete(headers, protocol.TagsHeader)
-		if stored.Size > r.body.readBytes || stored.PartCount > 0 || !maps.Equal(headers, options.Headers) ||
-			!maps.Equal(stored.GetTags(), options.Tags) {
-			return refusal
+		if stored.ETag != options.Condition.IfMatch || stored.Size > r.body.readBytes ||
+			!maps.Equal(headers, options.Headers) || !maps.Equal(stored.GetTags(), options.Tags) {
+			return errVersion2Write
 		}
 		return nil
 	}})
-	if errors.Is(err, client.ErrNotFound) {
-		return info, refusal
-	} else if err != nil {
-		return info, err
+	if err != nil {
+		return err
 	}
 	defer object.Close()
 	actualHash := sha256.New()
-	if _, err := object.WriteTo(actualHash); err != nil || !bytes.Equal(actualHash.Sum(nil), expectedHash.Sum(nil)) {
-		return info, cmp.Or(err, refusal)
+	if _, err := object.WriteTo(actualHash); err != nil || !bytes.Equal(actualHash.Sum(nil), expectedSHA256) {
+		return cmp.Or(err, errVersion2Write)
 	}
-	return object.ObjectInfo, nil
+	return nil
 }

@@ -3,6 +3,8 @@ package s3_test
 import (
 	"net/http"
 	"net/url"
+
+	"github.com/zalvora/zalstore/client"
 )
 
 func (s *s3Suite) TestVersion2URLCreatesButNeverReplacesOrDeletes() {
@@ -43,4 +45,16 @@ func (s *s3Suite) TestVersion2FileNameCannotBeSplitIntoParameters() {
 	s.requireStatus(200, sendGet(`inline;filename="a\"b"`))
 	s.requireFailure("403 AccessDenied", sendGet(`inline;filename="a`))
 	s.requireFailure("403 AccessDenied", sendGet(`inline;filename="a\"`))
+}
+
+// A success without a write would let an abandoned put that is still in doubt take effect afterwards (R4).
+func (s *s3Suite) TestRepeatedVersion2PutIsAWrite() {
+	var versions []client.Version
+	for range 2 {
+		s.requireStatus(200, s.sendUnsigned(http.MethodPut, s.presignV2(http.MethodPut, "key", 3600), "photo", nil))
+		stored, err := s.store.Head(s.ctx, s.bucket, "key")
+		s.NoError(err)
+		versions = append(versions, stored.Version)
+	}
+	s.NotEqual(versions[0], versions[1])
 }
