@@ -27,14 +27,13 @@ func (c *Client) Copy(
 	ctx, call := c.startCall(ctx, "Copy", bucket, key)
 	defer call.end(&err)
 	job := objectCopy{client: c, bucket: bucket, key: key, source: source, options: getOptions(options)}
-	// A conflict is the final outcome of its attempt, so each attempt is a request of its own.
-	attempts := []identity{source.getIdentity("Copy", bucket, key, "0")}
-	for job.isInPlace() && len(attempts) < maxCopyAttempts {
-		attempts = append(attempts, source.getIdentity("Copy", bucket, key, strconv.Itoa(len(attempts))))
+	attempts, firstIndex, err := job.listAttempts(ctx)
+	if err != nil {
+		return ObjectInfo{}, exportError(err)
 	}
 	renewer := c.startRenewals(ctx, attempts...)
 	defer renewer.stop()
-	for _, fields := range attempts {
+	for _, fields := range attempts[firstIndex:] {
 		info, err := job.runAttempt(ctx, bodyRequest{fields: fields, isCopy: true, renewer: renewer})
 		if !job.isConflict(err) {
 			return info, exportError(err)
@@ -59,6 +58,26 @@ type objectCopy struct {
 func (j *objectCopy) isInPlace() bool {
 	return j.bucket == j.source.Bucket && j.key == j.source.Key &&
 		cmp.Or(j.source.VersionID, NullVersionID) == NullVersionID
+}
+
+// listAttempts returns the identities of the attempts. A conflict is the final outcome of its attempt, so each one is a
+// request of its own. Those before firstIndex belong to earlier calls under the same token that had only conflicts.
+func (j *objectCopy) listAttempts(ctx context.Context) (attempts []identity, firstIndex int, _ error) {
+	if !j.isInPlace() {
+		return []identity{j.source.getIdentity("Copy", j.bucket, j.key, "0")}, 0, nil
+	}
+	for token := getIdempotencyToken(ctx); ; firstIndex += maxCopyAttempts {
+		for range maxCopyAttempts {
+			attempts = append(attempts, j.source.getIdentity("Copy", j.bucket, j.key, strconv.Itoa(len(attempts))))
+		}
+		if token == "" {
+			return attempts, 0, nil
+		}
+		outcome, err := j.client.renewOutcome(ctx, getLast(attempts).deriveRequestID(token), time.Time{})
+		if outcome == nil || !j.isConflict(getOutcomeError(outcome)) {
+			return attempts, firstIndex, err
+		}
+	}
 }
 
 // isSourceCurrent is false for a copy that is meant to restore a version.
