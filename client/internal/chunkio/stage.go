@@ -16,6 +16,8 @@ import (
 
 const (
 	stageCheckInterval = 40 * time.Millisecond
+	// reconnectionTime is the least that a transaction waits for a volume whose previous connection has failed.
+	reconnectionTime = 500 * time.Millisecond
 	// A volume is slow once it has taken slowVoteFactor times as long as the last vote, plus protocol.SlowVoteMargin.
 	slowVoteFactor = 2
 	// stageTimeSmoothing is the reciprocal of a sample's weight in Writer.meanStageTime.
@@ -106,6 +108,9 @@ func (s *staging) recordReply(reply retry.Reply[*protocol.Vote]) error {
 	if code == protocol.Code_OVERLOADED && !s.write.followsAdmittedChunk() && !s.tryAcquireRetry(volumeID) {
 		return reply.Err
 	}
+	if _, isReply := errors.AsType[*rpc.Error](reply.Err); !isReply && code != protocol.Code_OVERLOADED {
+		s.write.unreachableVolumeIDs = mergeVolumeIDs(s.write.unreachableVolumeIDs, volumeID)
+	}
 	return s.avoidVolumes(reply.Err, false, volumeID)
 }
 
@@ -128,6 +133,9 @@ func (s *staging) checkProgress() error {
 			areAllPaused = false
 		} else if !writer.router.GetVolumes().Routes[volumeID].GetIsLive() {
 			return s.avoidVolumes(fmt.Errorf("volume %d is down", volumeID), false, volumeID)
+		} else if slices.Contains(s.write.unreachableVolumeIDs, volumeID) &&
+			time.Since(s.write.startTime) >= protocol.UnavailableTimeout && time.Since(s.startTime) >= reconnectionTime {
+			return fmt.Errorf("volume %d is unreachable, and the leader has found no other", volumeID)
 		}
 	}
 	// Without a vote there is nothing to compare with: the cause may be overload or this client's own link.

@@ -144,6 +144,8 @@ type chunkWrite struct {
 	backoff    retry.Backoff
 	// failedVolumeIDs stay avoided for this request, even after the writer trusts them again.
 	failedVolumeIDs []protocol.VolumeID
+	// unreachableVolumeIDs are those of failedVolumeIDs whose connection failed.
+	unreachableVolumeIDs []protocol.VolumeID
 	// mayCommit is set once a transaction may have all of its votes, because a leader can then commit it by itself.
 	mayCommit bool
 }
