@@ -17,10 +17,12 @@ const (
 )
 
 // ignoreCongestedLeaders replaces a leader behind a link that is far too narrow (R22). Its old messages keep arriving,
-// so no election timeout expires, and it cannot learn that it is slow or transfer leadership.
+// so no election timeout expires, and it cannot learn that it is slow or transfer leadership. The same holds for one
+// that receives no full packets.
 func (c *coordinator) ignoreCongestedLeaders(ctx context.Context) {
 	async.RunPeriodically(ctx, promptCallAge, func() {
-		c.node.IgnoreLeaders(c.latencies.listCongested(listVoters(c.node.GetStatus().Members), c.config.AdvertiseAddress))
+		congested := c.latencies.listCongested(listVoters(c.node.GetStatus().Members), c.config.AdvertiseAddress)
+		c.node.IgnoreLeaders(append(congested, c.getLinks().listBlackHoles()...))
 	})
 }
 

@@ -53,6 +53,7 @@ type coordinator struct {
 	lookups, queries, accessKeyReads *readPool
 	oldCallers                       oldCallerTable
 	latencies                        latencyExchange
+	links                            atomic.Pointer[linkState]
 	marks                            markCheck
 
 	// leadership is nil unless this coordinator leads.
@@ -196,6 +197,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	storage.Go(func() error { return c.store.WaitForFailure(componentContext) })
 	c.goroutines.Go(func() { c.server.Serve(componentContext, listener) })
 	c.goroutines.Go(func() { c.runLatencyExchange(componentContext) })
+	c.goroutines.Go(func() { c.runLinkProbes(componentContext) })
 	c.goroutines.Go(func() { c.ignoreCongestedLeaders(componentContext) })
 	c.goroutines.Go(func() { c.client.KeepHostsResolved(componentContext, c.listNodeAddresses) })
 	c.goroutines.Go(func() { c.liveness.Run(componentContext) })

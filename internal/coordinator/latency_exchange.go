@@ -93,8 +93,9 @@ func (c *coordinator) runLatencyExchange(ctx context.Context) {
 		transferTime := c.latencies.slowTransferTime.Load()
 		c.latencies.report.Store(&protocol.CoordinatorLatency{
 			LogWriteMicros: logWrite.Microseconds(), ApplyMicros: apply.Microseconds(),
-			RoundTripMicros: c.latencies.takeMajorityRoundTrip(after.Members).Microseconds(),
-			WasSlowLeader:   transferTime != nil && time.Since(*transferTime) < slowLeaderExclusion,
+			RoundTripMicros:   c.latencies.takeMajorityRoundTrip(after.Members).Microseconds(),
+			WasSlowLeader:     transferTime != nil && time.Since(*transferTime) < slowLeaderExclusion,
+			UnreachableVoters: c.getLinks().listUnreachable(),
 		})
 		if leader := c.leadership.Load(); leader != nil {
 			leader.latencyReports.Notify()

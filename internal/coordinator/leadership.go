@@ -101,7 +101,8 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Node: c.node, StateChecker: c.stateChecker, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer,
 		Repair:  leader.repair,
 		Counter: c.repairCounter, ListRefusedRegistrations: leader.refusals.listMessages,
-		GetSlowReason: leader.getSlowReason, ListUncheckedVolumes: c.marks.listUncheckedVolumes,
+		DescribeBrokenLinks: leader.describeBrokenLinks,
+		GetSlowReason:       leader.getSlowReason, ListUncheckedVolumes: c.marks.listUncheckedVolumes,
 		DeletionGrace: c.config.DeletionGrace, CheckCoordinatorSpace: leader.checkCoordinatorSpace,
 	}
 	return leader

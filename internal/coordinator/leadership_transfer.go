@@ -27,6 +27,7 @@ func (l *leadership) runLeadershipChecks(ctx context.Context) {
 		if l.transactions.NeedsNewTerm() {
 			l.transferLeadership(ctx, "", "term is running out of transaction IDs")
 		}
+		l.transferIfWitnessesAreMissed(ctx)
 		volumes := l.liveness.GetSnapshot()
 		if volumes.CheckPuts("", isServing) == nil && slices.ContainsFunc(volumes.Volumes, l.isPartitioned) {
 			l.transferToBestVoter(ctx, "more volumes reach another coordinator", l.countGainedVolumes)

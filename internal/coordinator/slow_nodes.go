@@ -40,6 +40,11 @@ func (l *leadership) publishVerdict(ctx context.Context, detector *liveness.Slow
 	reports, missingVolumeCounts := l.latencies.listReports(address)
 	verdict := detector.EvaluateReports(reports, listVoters(l.node.GetStatus().Members), address)
 	symptoms := l.partitions.findSymptoms(missingVolumeCounts)
+	for voter := range reports {
+		if targets := l.describeBrokenLinks(voter); targets != "" {
+			symptoms[voter] = "it cannot call " + targets
+		}
+	}
 	maps.Copy(symptoms, verdict.SlowReasons)
 	// Clients may still reach a member that does not answer the leader, and wait for it. The status shows it as down.
 	avoidedAddresses := append(l.latencies.listUnresponsive(), verdict.SlowAddresses...)

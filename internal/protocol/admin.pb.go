@@ -459,7 +459,9 @@ type CoordinatorStatus struct {
 	// The symptom for which the coordinator counts as slow (R22), or empty.
 	SlowReason string `protobuf:"bytes,40,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	// A learner that only serves lookups, and is never promoted.
-	IsNonVoting   bool `protobuf:"varint,60,opt,name=is_non_voting,json=isNonVoting,proto3" json:"is_non_voting,omitempty"`
+	IsNonVoting bool `protobuf:"varint,60,opt,name=is_non_voting,json=isNonVoting,proto3" json:"is_non_voting,omitempty"`
+	// The running voters or witnesses that this voter cannot call, or empty.
+	BrokenLinks   string `protobuf:"bytes,41,opt,name=broken_links,json=brokenLinks,proto3" json:"broken_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,10 +545,19 @@ func (x *CoordinatorStatus) GetIsNonVoting() bool {
 	return false
 }
 
+func (x *CoordinatorStatus) GetBrokenLinks() string {
+	if x != nil {
+		return x.BrokenLinks
+	}
+	return ""
+}
+
 type VolumeStatus struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Volume *Volume                `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	IsLive bool                   `protobuf:"varint,2,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of consecutive registrations that each followed the previous one within 10 minutes.
+	RestartCount uint32  `protobuf:"varint,71,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
+	Volume       *Volume `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	IsLive       bool    `protobuf:"varint,2,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
 	// New replicas may be placed on the volume.
 	IsWritable bool `protobuf:"varint,3,opt,name=is_writable,json=isWritable,proto3" json:"is_writable,omitempty"`
 	IsWitness  bool `protobuf:"varint,4,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`
@@ -608,6 +619,13 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VolumeStatus) GetRestartCount() uint32 {
+	if x != nil {
+		return x.RestartCount
+	}
+	return 0
 }
 
 func (x *VolumeStatus) GetVolume() *Volume {
@@ -1599,7 +1617,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x0eheadroom_bytes\x18\x02 \x01(\x12R\rheadroomBytes\x12'\n" +
 	"\x0fheadroom_domain\x18\x03 \x01(\tR\x0eheadroomDomain\x124\n" +
 	"\x16pending_deletion_count\x18\x04 \x01(\x04R\x14pendingDeletionCount\x126\n" +
-	"\x17pending_deletion_millis\x18\x05 \x01(\x03R\x15pendingDeletionMillis\"\x89\x02\n" +
+	"\x17pending_deletion_millis\x18\x05 \x01(\x03R\x15pendingDeletionMillis\"\xac\x02\n" +
 	"\x11CoordinatorStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1d\n" +
@@ -1611,8 +1629,10 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"stateCheck\x12\x1f\n" +
 	"\vslow_reason\x18( \x01(\tR\n" +
 	"slowReason\x12\"\n" +
-	"\ris_non_voting\x18< \x01(\bR\visNonVoting\"\x9f\x05\n" +
-	"\fVolumeStatus\x12+\n" +
+	"\ris_non_voting\x18< \x01(\bR\visNonVoting\x12!\n" +
+	"\fbroken_links\x18) \x01(\tR\vbrokenLinks\"\xc4\x05\n" +
+	"\fVolumeStatus\x12#\n" +
+	"\rrestart_count\x18G \x01(\rR\frestartCount\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12\x1f\n" +
 	"\vis_writable\x18\x03 \x01(\bR\n" +

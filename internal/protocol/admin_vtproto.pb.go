@@ -160,6 +160,7 @@ func (m *CoordinatorStatus) CloneVT() *CoordinatorStatus {
 	r.StateCheck = m.StateCheck.CloneVT()
 	r.SlowReason = m.SlowReason
 	r.IsNonVoting = m.IsNonVoting
+	r.BrokenLinks = m.BrokenLinks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -176,6 +177,7 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 		return (*VolumeStatus)(nil)
 	}
 	r := new(VolumeStatus)
+	r.RestartCount = m.RestartCount
 	r.Volume = m.Volume.CloneVT()
 	r.IsLive = m.IsLive
 	r.IsWritable = m.IsWritable
@@ -708,6 +710,9 @@ func (this *CoordinatorStatus) EqualVT(that *CoordinatorStatus) bool {
 	if this.SlowReason != that.SlowReason {
 		return false
 	}
+	if this.BrokenLinks != that.BrokenLinks {
+		return false
+	}
 	if this.IsNonVoting != that.IsNonVoting {
 		return false
 	}
@@ -779,6 +784,9 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 		return false
 	}
 	if this.DowntimeMillis != that.DowntimeMillis {
+		return false
+	}
+	if this.RestartCount != that.RestartCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1595,6 +1603,15 @@ func (m *CoordinatorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.BrokenLinks) > 0 {
+		i -= len(m.BrokenLinks)
+		copy(dAtA[i:], m.BrokenLinks)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BrokenLinks)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.SlowReason) > 0 {
 		i -= len(m.SlowReason)
 		copy(dAtA[i:], m.SlowReason)
@@ -1678,6 +1695,13 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestartCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.DowntimeMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DowntimeMillis))
@@ -2752,6 +2776,10 @@ func (m *CoordinatorStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.BrokenLinks)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.IsNonVoting {
 		n += 3
 	}
@@ -2821,6 +2849,9 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	}
 	if m.DowntimeMillis != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DowntimeMillis))
+	}
+	if m.RestartCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestartCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4354,6 +4385,38 @@ func (m *CoordinatorStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SlowReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BrokenLinks", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BrokenLinks = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsNonVoting", wireType)
@@ -4816,6 +4879,25 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DowntimeMillis |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartCount", wireType)
+			}
+			m.RestartCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestartCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -349,8 +349,10 @@ type CoordinatorLatency struct {
 	RoundTripMicros int64 `protobuf:"varint,3,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	// The coordinator has recently given up leadership for being slow.
 	WasSlowLeader bool `protobuf:"varint,4,opt,name=was_slow_leader,json=wasSlowLeader,proto3" json:"was_slow_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The voters that have not answered its last probes with full packets.
+	UnreachableVoters []string `protobuf:"bytes,5,rep,name=unreachable_voters,json=unreachableVoters,proto3" json:"unreachable_voters,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CoordinatorLatency) Reset() {
@@ -409,6 +411,13 @@ func (x *CoordinatorLatency) GetWasSlowLeader() bool {
 		return x.WasSlowLeader
 	}
 	return false
+}
+
+func (x *CoordinatorLatency) GetUnreachableVoters() []string {
+	if x != nil {
+		return x.UnreachableVoters
+	}
+	return nil
 }
 
 type VolumeRoute struct {
@@ -1521,12 +1530,13 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\alatency\x18* \x01(\v2\x1f.zalstore.v1.CoordinatorLatencyR\alatency\x12\x1d\n" +
 	"\n" +
 	"is_relayed\x18+ \x01(\bR\tisRelayed\x12*\n" +
-	"\x11has_checked_marks\x182 \x01(\bR\x0fhasCheckedMarks\"\xb5\x01\n" +
+	"\x11has_checked_marks\x182 \x01(\bR\x0fhasCheckedMarks\"\xe4\x01\n" +
 	"\x12CoordinatorLatency\x12(\n" +
 	"\x10log_write_micros\x18\x01 \x01(\x03R\x0elogWriteMicros\x12!\n" +
 	"\fapply_micros\x18\x02 \x01(\x03R\vapplyMicros\x12*\n" +
 	"\x11round_trip_micros\x18\x03 \x01(\x03R\x0froundTripMicros\x12&\n" +
-	"\x0fwas_slow_leader\x18\x04 \x01(\bR\rwasSlowLeader\"\x9b\x01\n" +
+	"\x0fwas_slow_leader\x18\x04 \x01(\bR\rwasSlowLeader\x12-\n" +
+	"\x12unreachable_voters\x18\x05 \x03(\tR\x11unreachableVoters\"\x9b\x01\n" +
 	"\vVolumeRoute\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +

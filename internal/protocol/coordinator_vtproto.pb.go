@@ -122,6 +122,11 @@ func (m *CoordinatorLatency) CloneVT() *CoordinatorLatency {
 	r.ApplyMicros = m.ApplyMicros
 	r.RoundTripMicros = m.RoundTripMicros
 	r.WasSlowLeader = m.WasSlowLeader
+	if rhs := m.UnreachableVoters; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreachableVoters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -627,6 +632,15 @@ func (this *CoordinatorLatency) EqualVT(that *CoordinatorLatency) bool {
 	}
 	if this.WasSlowLeader != that.WasSlowLeader {
 		return false
+	}
+	if len(this.UnreachableVoters) != len(that.UnreachableVoters) {
+		return false
+	}
+	for i, vx := range this.UnreachableVoters {
+		vy := that.UnreachableVoters[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1451,6 +1465,15 @@ func (m *CoordinatorLatency) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnreachableVoters) > 0 {
+		for iNdEx := len(m.UnreachableVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnreachableVoters[iNdEx])
+			copy(dAtA[i:], m.UnreachableVoters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachableVoters[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.WasSlowLeader {
 		i--
@@ -2698,6 +2721,12 @@ func (m *CoordinatorLatency) SizeVT() (n int) {
 	if m.WasSlowLeader {
 		n += 2
 	}
+	if len(m.UnreachableVoters) > 0 {
+		for _, s := range m.UnreachableVoters {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3832,6 +3861,38 @@ func (m *CoordinatorLatency) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasSlowLeader = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableVoters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreachableVoters = append(m.UnreachableVoters, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

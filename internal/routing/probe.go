@@ -16,6 +16,29 @@ const volumeProbeTimeout = 3 * time.Second
 // probePayloadBytes exceeds a jumbo frame, so a probe fails on a path that drops only full packets.
 const probePayloadBytes = 16 << 10
 
+const coordinatorProbeTimeout = 2 * time.Second
+
+func newProbePayload() *buffer.Buffer {
+	payload := buffer.Get(probePayloadBytes)
+	clear(payload.Bytes())
+	return payload
+}
+
+// ProbeCoordinator returns an error unless full packets reach the coordinator at address. volumesVersion keeps its
+// reply small.
+func ProbeCoordinator(ctx context.Context, client *rpc.Client, address string, volumesVersion uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorProbeTimeout)
+	defer cancel()
+	payload := newProbePayload()
+	defer payload.Release()
+	_, _, err := protocol.MethodGetView.CallWithPayload(
+		ctx, client.GetPeer(address), &protocol.ViewRequest{VolumesVersion: volumesVersion}, payload)
+	if protocol.GetCode(err) == protocol.Code_OVERLOADED {
+		return nil
+	}
+	return err
+}
+
 // ProbeVolumes returns an error for each volume that does not answer at its address. Heartbeats cannot show that,
 // because they travel on connections that the volume opens.
 func ProbeVolumes(
@@ -23,9 +46,8 @@ func ProbeVolumes(
 ) map[protocol.VolumeID]error {
 	ctx, cancel := context.WithTimeout(ctx, volumeProbeTimeout)
 	defer cancel()
-	payload := buffer.Get(probePayloadBytes)
+	payload := newProbePayload()
 	defer payload.Release()
-	clear(payload.Bytes())
 	var group sync.WaitGroup
 	var mutex sync.Mutex
 	failures := map[protocol.VolumeID]error{}

@@ -29,6 +29,7 @@ var Checks = []Check{
 
 	{SeverityProblem, describeCoordinatorsIn(StateDown), "ZalstoreNodeDown", "A coordinator fails"},
 	{SeverityProblem, describeCoordinatorsIn(StateLagging), "ZalstoreCoordinatorLagging", "A coordinator fails"},
+	{SeverityProblem, describeBrokenLinks, "ZalstoreNodesSlow", "A node is slow or not ready"},
 	{SeverityProblem, describeDifferentMetadata, "ZalstoreMetadataDiffers", "A coordinator's metadata is damaged"},
 	{SeverityProblem, describeRebuildingCoordinators, "ZalstoreMetadataRebuilding", "A coordinator's metadata is damaged"},
 	{SeverityProblem, describeUnverifiedCoordinators, "ZalstoreMetadataUnverified", "A coordinator's metadata is damaged"},
@@ -55,6 +56,7 @@ var Checks = []Check{
 	{SeverityWarning, describeFailedGateways, "ZalstoreNodeDown", "A gateway fails"},
 	{SeverityWarning, describeExpiringCertificates, "ZalstoreCertificateExpiring", "A gateway fails"},
 	{SeverityWarning, describeSlowNodes, "ZalstoreNodesSlow", "A node is slow or not ready"},
+	{SeverityWarning, describeRestartLoops, "ZalstoreNodeDown", "A volume fails"},
 	{SeverityWarning, describeDowntime, "ZalstoreNodeDown", "A volume fails"},
 
 	{SeverityProblem, describeStoppedMaintenance, "ZalstoreNodeDown", "Maintenance"},

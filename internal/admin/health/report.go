@@ -53,6 +53,8 @@ type Report struct {
 
 // CoordinatorReport is the status of one coordinator.
 type CoordinatorReport struct {
+	// BrokenLinks names the running nodes that the coordinator cannot call.
+	BrokenLinks string `json:"broken_links,omitempty"`
 	// SlowReason is the symptom of a slow coordinator, and UnreadyReason the answer of one that is not ready.
 	SlowReason    string `json:"slow_reason,omitempty"`
 	UnreadyReason string `json:"unready_reason,omitempty"`
@@ -83,6 +85,8 @@ type VolumeReport struct {
 	IsLive bool `json:"live"`
 	// IsFlapping means that the volume is live, but has failed repeatedly at short intervals.
 	IsFlapping bool `json:"flapping"`
+	// RestartCount is the number of its latest restarts that each followed the previous start within 10 minutes.
+	RestartCount uint32 `json:"restart_count,omitempty"`
 	// SlowReason is the symptom of a slow volume, and UnreadyReason the answer of one that is not ready.
 	SlowReason    string `json:"slow_reason,omitempty"`
 	UnreadyReason string `json:"unready_reason,omitempty"`
@@ -207,6 +211,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 		report.Coordinators = append(report.Coordinators, CoordinatorReport{
 			Address:       coordinator.Address,
 			State:         getCoordinatorState(coordinator, activities[index]),
+			BrokenLinks:   coordinator.BrokenLinks,
 			SlowReason:    coordinator.SlowReason,
 			UnreadyReason: quoteLineBreaks(activities[index].GetUnreadyReason()),
 			IsNonVoting:   coordinator.IsNonVoting,
@@ -255,6 +260,7 @@ func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 		IsAhead:            status.IsAhead,
 		IsDismissed:        volume.MarkState == protocol.MarkState_MARK_DISMISSED,
 		MaintenanceSeconds: (status.MaintenanceMillis + 999) / 1000,
+		RestartCount:       status.RestartCount,
 		IsFlapping:         status.IsFlapping,
 		Disk:               newDiskReport(status.Heartbeat),
 		SlowReason:         status.SlowReason,

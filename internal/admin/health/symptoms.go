@@ -9,7 +9,8 @@ const (
 	// maxListedSymptoms bounds a line of the status. Its JSON form has the symptom of every node.
 	maxListedSymptoms = 8
 	// minReportedDowntime exceeds a restart.
-	minReportedDowntime = 30 * time.Second
+	minReportedDowntime     = 30 * time.Second
+	minReportedRestartCount = 5
 )
 
 // symptomList collects the nodes of one line of the status.
@@ -38,6 +39,25 @@ func describeSlowNodes(r *Report) string {
 		list.add(volume.Name, volume.SlowReason)
 	}
 	return list.describe("slow nodes")
+}
+
+func describeBrokenLinks(r *Report) string {
+	var list symptomList
+	for _, coordinator := range r.Coordinators {
+		list.add(coordinator.Address, coordinator.BrokenLinks)
+	}
+	return list.describe("coordinators that cannot call running nodes")
+}
+
+// describeRestartLoops covers the loops that are too slow for describeFlappingVolumes.
+func describeRestartLoops(r *Report) string {
+	var list symptomList
+	for _, volume := range r.Volumes {
+		if volume.RestartCount >= minReportedRestartCount && !volume.IsFlapping && !volume.IsRetired() {
+			list.add(volume.Name, fmt.Sprintf("%d times", volume.RestartCount))
+		}
+	}
+	return list.describe("volumes that keep restarting")
 }
 
 func describeUnreadyNodes(r *Report) string {

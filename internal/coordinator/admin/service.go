@@ -31,6 +31,8 @@ type Service struct {
 	ListUncheckedVolumes func() []string
 	// GetSlowReason returns the symptom of a slow coordinator, or "".
 	GetSlowReason func(address string) string
+	// DescribeBrokenLinks returns CoordinatorStatus.BrokenLinks.
+	DescribeBrokenLinks func(address string) string
 	// CheckCoordinatorSpace returns the error that puts get while the coordinators are full.
 	CheckCoordinatorSpace func() error
 	DeletionGrace         time.Duration

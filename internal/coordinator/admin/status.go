@@ -45,6 +45,7 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 	for _, member := range group.Members {
 		status.Coordinators = append(status.Coordinators, &protocol.CoordinatorStatus{
 			SlowReason:  s.GetSlowReason(member.Address),
+			BrokenLinks: s.DescribeBrokenLinks(member.Address),
 			Address:     member.Address,
 			IsLeader:    member.Address == group.LeaderAddress,
 			IsLearner:   member.IsLearner,
@@ -77,6 +78,7 @@ func (s *Service) getVolumeStatus(volume *liveness.Volume, witnesses []consensus
 		Heartbeat:      s.Liveness.GetCurrentHeartbeat(volume.VolumeId),
 		SlowReason:     volume.SlowReason,
 		DowntimeMillis: s.Liveness.GetDowntime(volume.VolumeId).Milliseconds(),
+		RestartCount:   s.Liveness.GetRestartCount(volume.VolumeId),
 		IsFlapping:     volume.IsFlapping,
 		IsWritable:     volume.AcceptsPut(0),
 		StoredBytes:    uint64(volume.Space.StoredBytes),

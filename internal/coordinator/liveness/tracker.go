@@ -20,6 +20,8 @@ const (
 	flapWindow       = 2 * maxRecoveryDelay
 	// uptimePerDowntime is the time that a volume must be live to cancel one unit of its downtime.
 	uptimePerDowntime = 4
+	// restartWindow is the time after a registration at which the earlier ones are forgotten.
+	restartWindow = 10 * time.Minute
 )
 
 // history is what the tracker has observed of one volume. Its durations are sums of ticks, not differences of clock
@@ -40,6 +42,10 @@ type history struct {
 	recoveryDelay time.Duration
 	// downtime adds up the outages across short returns and registrations (R22).
 	downtime time.Duration
+	// epochAge is the time since loggedEpoch changed, and restartCount the number of its changes within restartWindow
+	// of each other.
+	epochAge     time.Duration
+	restartCount uint32
 }
 
 func (h *history) advanceDowntime(volume *protocol.Volume, lostTimeout time.Duration) {
@@ -78,6 +84,11 @@ func (h *history) updateHealth(volume *protocol.Volume) {
 			h.recoveryDelay = 0
 		}
 		h.recoveryDelay = min(max(2*h.recoveryDelay, minRecoveryDelay), maxRecoveryDelay)
+	}
+	if volume.Epoch != h.loggedEpoch && h.loggedEpoch != 0 && h.epochAge > 0 {
+		h.epochAge, h.restartCount = 0, h.restartCount+1
+	} else if h.epochAge >= restartWindow {
+		h.restartCount = 0
 	}
 	if isLive != h.health.IsLive || volume.Epoch != h.loggedEpoch {
 		h.stateDuration, h.loggedEpoch = 0, volume.Epoch
@@ -216,6 +227,13 @@ func (t *Tracker) GetDowntime(id protocol.VolumeID) time.Duration {
 	return t.getHistory(id).downtime
 }
 
+// GetRestartCount returns protocol.VolumeStatus.RestartCount.
+func (t *Tracker) GetRestartCount(id protocol.VolumeID) uint32 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getHistory(id).restartCount
+}
+
 // Run updates the snapshot until ctx is done.
 func (t *Tracker) Run(ctx context.Context) {
 	async.RunPeriodically(ctx, tickInterval, t.advanceTime)
@@ -231,6 +249,7 @@ func (t *Tracker) advanceTime() {
 	for _, volume := range t.volumes {
 		history := t.getHistory(volume.VolumeId)
 		history.heartbeatAge += tickInterval
+		history.epochAge += tickInterval
 		if !isIsolated {
 			history.stateDuration += tickInterval
 			history.advanceDowntime(volume, t.lostTimeout)

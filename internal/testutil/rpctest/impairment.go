@@ -14,6 +14,8 @@ type Impairment struct {
 	LossRatio float64
 	// BytesPerSecond, if not 0, limits the sum of what the host sends and receives.
 	BytesPerSecond int
+	// MaxWriteBytes, if not 0, is an MTU black hole: a larger write from or to the host blocks its connection.
+	MaxWriteBytes int
 }
 
 type impairment struct {
@@ -34,6 +36,9 @@ func (f *Fabric) computeImpairmentDelay(from, to string, byteCount int) (delay t
 			transmissionDuration := time.Duration(byteCount) * time.Second / time.Duration(link.BytesPerSecond)
 			queueDelay := max(time.Until(link.idleTime), 0) + transmissionDuration
 			link.idleTime, delay = time.Now().Add(queueDelay), delay+queueDelay
+		}
+		if link := f.impairments[host]; link != nil && link.MaxWriteBytes > 0 && byteCount > link.MaxWriteBytes {
+			delay += time.Hour
 		}
 	}
 	if link := f.impairments[from]; link != nil && rand.Float64() < link.LossRatio {
