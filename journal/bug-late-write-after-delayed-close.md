@@ -1,6 +1,6 @@
 # An abandoned write arrived before the close of its connection
 
-Found by independent testing of dc80f07.
+Found by independent testing of dc80f07. It is partly fixed.
 
 ## Symptom
 
@@ -14,36 +14,34 @@ before the FIN.
 
 ## Fix
 
-A closed socket answers new data with a reset, so an acknowledged write proves that the sender was still connected. At
-the end of its body, a write needs such a proof from the last 200 ms plus a round trip, and after taking its position
-one from the last second. The previous response or `100 Continue` often is that proof. Otherwise the gateway sends the
-next byte of `HTTP/1.1 `, with which every response begins, and polls `TCP_INFO` for its acknowledgment.
-
-These were rejected by reasoning:
+After its body, a write acknowledges it and waits for two of the connection's lowest round trips and 5 ms. It skips that
+if the client has acknowledged data from the last 200 ms, such as the previous response, because a closed socket answers
+new data with a reset.
 
 | option | why not |
 |---|---|
-| wait two round trips for the FIN | fails if the FIN is lost again |
-| probe after every position | a delayed acknowledgment adds 40 ms to each write while it holds its key's queue, and a silent peer holds it longer |
-| a TCP keepalive as the probe | a closed socket that has yet to deliver its FIN acknowledges it |
-| order writes by their signed date | clients' clocks may be off by 15 minutes, a presigned URL is days old, and a deleted key keeps no date |
+| send the first bytes of the status line, and wait for their acknowledgment | built, and it also noticed a lost FIN, but [browsers read it as a success](bug-probe-read-as-success.md) |
+| the smoothed round-trip time | built: a retransmitted request acknowledges the previous response, so the whole partition became a sample, and 15 to 32 of 60 busy connections passed as recent |
+| an unrequested `100 Continue`, or urgent data, as the probe | not tried: every client and proxy would have to skip it |
+| a TCP keepalive as the probe | not tried: a closed socket that has yet to deliver its FIN acknowledges it |
+| order writes by their signed date | not tried: clients' clocks may be off by 15 minutes, a presigned URL is days old, and a deleted key keeps no date |
 
 ## Test
 
-`TestS3/TestWriteThatArrivesBeforeTheCloseOfItsConnectionUndoesNothing`, and `WITHOUT_PROBE` in `spec/abandon`.
+`TestCloseArrivesDuringTheWaitAfterAnOldRequest`.
+`TestS3/TestWriteThatArrivesBeforeTheCloseOfItsConnectionUndoesNothing` loses every FIN, and is expected to fail.
 
 ## Cost
 
-A write on a new or idle connection, or with a slow body, takes one more round trip to its client, and up to that
-client's delay of acknowledgments. Every write makes two more system calls.
+A write on a new or idle connection, or with a slow body, waits for 5 ms and two round trips to its client. Every write
+makes one more system call.
 
 ## What cannot be fixed
 
 A proxy that forwards a request after its client has gone, and keeps its own connection open, sends exactly the packets
 that it would send for a client that has just connected. That write must succeed, so the abandoned one does too. With a
-presigned URL no byte differs, and a signed date differs by no more than the permitted clock skew. HAProxy needs `option
-abortonclose`.
+presigned URL no byte differs, and a signed date differs by no more than the permitted clock skew. HAProxy needs `mode
+http` and `option abortonclose`.
 
-No message can prove that a sender is connected now, so a write can still take its position for about 1 s and a round
-trip after a close that the network delays. A request has 9 probes before its status, and after them notices only a
-close that has arrived. Only Linux reports acknowledgments.
+Without a probe, the same holds for a close that is lost again after the link has returned, or that a partition delays
+after the request has arrived. Only Linux has the wait.

@@ -22,7 +22,6 @@ type handler struct {
 	client          *client.Client
 	region          string
 	hostSuffix      string
-	idleTimeout     time.Duration
 	accessKeys      *accessKeyCache
 	corsCache       *otter.Cache[string, *cors.Configuration]
 	seenBuckets     *otter.Cache[string, struct{}]
@@ -42,7 +41,6 @@ func newHandler(config *Config) *handler {
 		client:          config.Client,
 		region:          config.Region,
 		hostSuffix:      "." + normalizeHost(config.Domain),
-		idleTimeout:     config.IdleTimeout,
 		accessKeys:      accessKeys,
 		anonymousKey:    &accessKey{share: newKeyShare(accessKeys.largeDocuments)},
 		requestQuota:    admission.Quota{Capacity: config.MaxConnections},

@@ -36,10 +36,6 @@ func (r *request) sendKeepalives(interval time.Duration, isDone <-chan struct{})
 }
 
 func (r *request) sendKeepalive(text string) {
-	if r.responseLock != nil {
-		r.responseLock <- struct{}{}
-		defer func() { <-r.responseLock }()
-	}
 	if !r.awaitsDocument {
 		r.awaitsDocument = true
 		r.setHeader("Content-Type", xmlContentType)

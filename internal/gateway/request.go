@@ -58,8 +58,6 @@ type request struct {
 	status    int
 	errorCode string
 	sentBytes int64
-	// responseLock is that of the request's writeGuard, or nil.
-	responseLock chan struct{}
 	// awaitsDocument means that sendKeepalives has begun the response, and the root element is still to come.
 	awaitsDocument bool
 	// object is the memory of the result of handler.openObject.

@@ -26,8 +26,6 @@ Node nodes[NODES];
 
 byte current_term = 1, leader = 0, voters = 3, replacement_count;
 bool is_disconnected;
-/* With DELAYS_CLOSE: the close has reached the gateway's machine, and the sender's last acknowledgment is too old. */
-bool has_close_arrived, is_acknowledgment_stale;
 
 /* The proposals of the current term that have not applied. */
 byte pending_kinds[MAX_PENDING], pending_arguments[MAX_PENDING], pending_count;

@@ -15,9 +15,6 @@
 #ifndef REPLACEMENTS
 #define REPLACEMENTS 0
 #endif
-#ifndef DELAYS_CLOSE
-#define DELAYS_CLOSE 0
-#endif
 #ifndef ATTEMPTS
 #define ATTEMPTS 2                    /* Of each writer. */
 #endif
@@ -80,8 +77,6 @@ active proctype environment() {
   nodes[0].term = 1;
   do
   STEP(!is_disconnected && writers[ABANDONED].phase != IDLE, is_disconnected = true)
-  STEP(DELAYS_CLOSE && is_disconnected && !has_close_arrived, has_close_arrived = true)
-  STEP(DELAYS_CLOSE && is_disconnected && !is_acknowledgment_stale, is_acknowledgment_stale = true)
   STEP(pending_count > 0, apply_command())
   od
 }

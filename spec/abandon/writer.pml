@@ -17,19 +17,8 @@ typedef Writer {
 }
 Writer writers[WRITERS];
 
-/*
- * The later write and the retry begin only after the gateway's machine has received the disconnect, or after the
- * sender's last acknowledgment has become stale. The gateway then sends a probe, which a closed socket never
- * acknowledges.
- */
-#define HAS_CLOSE_ARRIVED (is_disconnected && (!DELAYS_CLOSE || has_close_arrived))
-#define CAN_START(w) (writers[w].phase == IDLE && \
-  (w == ABANDONED -> nodes[0].term == 1 : HAS_CLOSE_ARRIVED || is_acknowledgment_stale))
-#ifdef WITHOUT_PROBE
-#define NOTICES_DISCONNECT HAS_CLOSE_ARRIVED
-#else
-#define NOTICES_DISCONNECT (HAS_CLOSE_ARRIVED || is_acknowledgment_stale)
-#endif
+/* The later write and the retry begin only after the gateway's machine has received the disconnect. */
+#define CAN_START(w) (writers[w].phase == IDLE && (w == ABANDONED -> nodes[0].term == 1 : is_disconnected))
 
 inline begin_attempt(w) {
   writers[w].attempt_count++;
@@ -89,7 +78,7 @@ inline take_position(w, n) {
 inline check_connection(w) {
   if
 #ifndef WITHOUT_CHECK
-  :: w == ABANDONED && NOTICES_DISCONNECT ->
+  :: w == ABANDONED && is_disconnected ->
     GOAL(disconnect_noticed, true);
 #ifdef WITH_STORED_DISCONNECT
     WHEN(outcomes[ABANDONED] == 0, outcomes[ABANDONED] = REFUSED);

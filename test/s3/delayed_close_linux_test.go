@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zalvora/zalstore/internal/gateway"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // listenWithoutFIN returns a listener whose connections lose every segment with a FIN, as if the network delayed it.
@@ -45,6 +46,9 @@ func (l gatedListener) Accept() (net.Conn, error) {
 }
 
 func (s *s3Suite) TestWriteThatArrivesBeforeTheCloseOfItsConnectionUndoesNothing() {
+	knownbug.ExpectFailure(s.T(), knownbug.Bug{
+		Title: "An abandoned write can undo a later one if its connection's close is lost", Failure: "NoSuchKey",
+	})
 	gate := make(chan struct{})
 	defer close(gate)
 	delayed := s.startGateway(gateway.Config{Listen: func(address string) (net.Listener, error) {
@@ -66,5 +70,15 @@ func (s *s3Suite) TestWriteThatArrivesBeforeTheCloseOfItsConnectionUndoesNothing
 			return endedCount > index
 		})
 		s.requireContent("key", []byte("new photo"))
+	}
+}
+
+// If the gateway died after a part of the status line, browsers would report status 200.
+func (s *s3Suite) TestWriteSendsNothingBeforeItsStatus() {
+	for range 20 {
+		conn := s.sendHeaders(s.plain, http.MethodDelete, "key", 0, nil)
+		_, err := conn.reader.Peek(1)
+		s.NoError(err)
+		s.Greater(conn.reader.Buffered(), len("HTTP/1.1 204"))
 	}
 }

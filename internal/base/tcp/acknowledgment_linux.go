@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// GetAcknowledgment reports whether the peer's machine has acknowledged all written bytes, and the upper estimate of
-// the round-trip time from RFC 6298.
-func (c *Conn) GetAcknowledgment() (isAcknowledged bool, roundTripTime time.Duration, err error) {
+// GetAcknowledgment reports whether the peer's machine has acknowledged all written bytes, and the lowest recent
+// round-trip time. The smoothed one would include the length of a partition.
+func (c *Conn) GetAcknowledgment() (isAcknowledged bool, minRoundTripTime time.Duration, err error) {
 	var info *unix.TCPInfo
 	controlError := c.rawConn.Control(func(descriptor uintptr) {
 		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
@@ -17,5 +17,12 @@ func (c *Conn) GetAcknowledgment() (isAcknowledged bool, roundTripTime time.Dura
 	if err = cmp.Or(controlError, err); err != nil {
 		return false, 0, err
 	}
-	return info.Unacked == 0 && info.Notsent_bytes == 0, time.Duration(info.Rtt+4*info.Rttvar) * time.Microsecond, nil
+	return info.Unacked == 0 && info.Notsent_bytes == 0, time.Duration(info.Min_rtt) * time.Microsecond, nil
+}
+
+// SendAcknowledgment sends an acknowledgment that the kernel is delaying. The next read reports any error.
+func (c *Conn) SendAcknowledgment() {
+	_ = c.rawConn.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
+	})
 }

@@ -39,8 +39,6 @@ type connection struct {
 	limiter io.LimitedReader
 	reader  *bufio.Reader
 	output  output
-	// probeCount is the number of bytes of the next response that have been sent as probes.
-	probeCount int
 	// Whoever clears isIdle decides whether the connection serves another request or is closed by a shutdown.
 	isIdle     atomic.Bool
 	isStopping atomic.Bool
@@ -206,7 +204,7 @@ func (c *connection) parseRequest(plain *plainRequest) (*http.Request, error) {
 }
 
 func (c *connection) sendContinue() error {
-	_, err := io.WriteString(c.socket, c.takeStatusPrefix()+"100 Continue\r\n\r\n")
+	_, err := io.WriteString(c.socket, "HTTP/1.1 100 Continue\r\n\r\n")
 	return err
 }
 

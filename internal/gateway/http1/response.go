@@ -34,8 +34,6 @@ type response struct {
 	remainingBytes int64
 	isReusable     bool
 	checkContent   func() error
-	// senderError is the final failure of ConfirmSender.
-	senderError error
 }
 
 func (r *response) begin(c *connection, request *http.Request) {
@@ -57,6 +55,15 @@ func SetHeader(writer http.ResponseWriter, name, value string) {
 	}
 	values = append(values, value)
 	writer.Header()[name] = values
+}
+
+// WaitForClose gives the close of writer's connection time to arrive, if the network may have delayed it (R23).
+func WaitForClose(writer http.ResponseWriter) {
+	if r, ok := writer.(*response); ok {
+		if transport, ok := getTransport(r.connection.socket).(interface{ WaitForClose() }); ok {
+			transport.WaitForClose()
+		}
+	}
 }
 
 // SetContentCheck makes each TryWrite of writer fail once check does.
@@ -137,7 +144,7 @@ func (r *response) sendHeader(mayHaveContent bool) {
 
 // appendHeader drops malformed names and replaces line breaks in values, as http.Header.Write does, but does not sort.
 func (r *response) appendHeader(lines []byte) []byte {
-	lines = strconv.AppendInt(append(lines, r.connection.takeStatusPrefix()...), int64(r.statusCode), 10)
+	lines = strconv.AppendInt(append(lines, "HTTP/1.1 "...), int64(r.statusCode), 10)
 	lines = append(append(append(lines, ' '), http.StatusText(r.statusCode)...), lineEnd+"Date: "...)
 	lines = AppendDate(lines, time.Now())
 	for name, values := range r.header {

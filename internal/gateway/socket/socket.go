@@ -182,22 +182,6 @@ func (c *Conn) sendUntilIdle(prefix, data []byte) (sentBytes int, err error) {
 	return sentBytes, err
 }
 
-// GetAcknowledgment reports whether the peer's machine has acknowledged all writes, when the last one started, and an
-// upper estimate of the round-trip time. A transport that cannot tell reports a write that has just been acknowledged.
-func (c *Conn) GetAcknowledgment() (isAcknowledged bool, writeTime time.Time, roundTripTime time.Duration) {
-	conn, isTCP := c.transport.(*tcp.Conn)
-	if !isTCP {
-		return true, time.Now(), 0
-	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	isAcknowledged, roundTripTime, err := conn.GetAcknowledgment()
-	if errors.Is(err, errors.ErrUnsupported) {
-		return true, time.Now(), 0
-	}
-	return isAcknowledged, c.writeTime, roundTripTime
-}
-
 // CloseWrite lets the server deliver an error response to a client that is still sending its body.
 func (c *Conn) CloseWrite() error {
 	if conn, ok := c.transport.(*tcp.Conn); ok {
