@@ -41,8 +41,10 @@ func (m *mirror) maintainState(ctx context.Context, file *stateFile) error {
 		}
 		hasAdvanced, err := m.advanceCheckpoint(ctx)
 		var saveErr error
-		if hasAdvanced || len(results) == 0 {
+		if len(results) == 0 {
 			saveErr = file.save(m.backlog.getState())
+		} else if hasAdvanced {
+			saveErr = file.saveCheckpoint(m.backlog.getPosition().Checkpoint)
 		}
 		err = errors.Join(err, saveErr)
 		for _, result := range results {

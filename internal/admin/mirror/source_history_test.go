@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -103,16 +104,16 @@ func TestRollbackIsRefusedIfOnlyAPendingKeyWasReadAfterIt(t *testing.T) {
 		feed, err := f.store.GetFeed(f.Context(), "source")
 		require.NoError(f, err)
 		revert := f.takeSnapshot()
-		var crashState []byte
+		crashDirectory := f.TempDir()
 		stop := f.start(func(client.ObjectInfo) {
-			crashState, err = os.ReadFile(f.config.StatePath)
-			assert.NoError(f, err)
+			assert.NoError(f, os.CopyFS(crashDirectory, os.DirFS(filepath.Dir(f.config.StatePath))))
 		})
 		time.Sleep(saveInterval / 4)
 		f.put("photo", strings.NewReader("photo"))
 		time.Sleep(time.Second)
 		stop()
-		require.NoError(f, os.WriteFile(f.config.StatePath, crashState, 0o600))
+		f.config.StatePath = filepath.Join(crashDirectory, filepath.Base(f.config.StatePath))
+		require.FileExists(f, f.config.StatePath+".checkpoint", "a visit must not rewrite the pending keys")
 		f.editState(func(fields map[string]any) {
 			fields["cursor"], fields["pending"] = feed.End, []change{{Key: "photo", Since: time.Now()}}
 		})

@@ -53,6 +53,8 @@ type listingState struct {
 type stateFile struct {
 	path string
 	lock io.Closer
+	// savedCheckpoint is that of the last save.
+	savedCheckpoint client.FeedCheckpoint
 }
 
 func lockStateFile(path string) (*stateFile, error) {
@@ -83,20 +85,28 @@ func (f *stateFile) load() (*state, error) {
 		return nil, fmt.Errorf("%s is not the state file of a mirror in version %d: its version is %d",
 			f.path, stateVersion, loaded.Version)
 	}
-	loaded.Checkpoint = cmp.Or(loaded.Checkpoint, client.FeedCheckpoint(loaded.Cursor))
-	return loaded, nil
+	loaded.Checkpoint, err = f.loadCheckpoint(cmp.Or(loaded.Checkpoint, client.FeedCheckpoint(loaded.Cursor)))
+	return loaded, err
 }
 
 func (f *stateFile) save(current *state) error {
-	content, err := json.Marshal(current)
+	if err := writeJSONFile(f.path, current); err != nil {
+		return err
+	}
+	f.savedCheckpoint = current.Checkpoint
+	return os.RemoveAll(f.getCheckpointPath())
+}
+
+func writeJSONFile(path string, value any) error {
+	content, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	if err := manifest.WritePrivateFile(f.path, append(content, '\n')); err != nil {
+	if err := manifest.WritePrivateFile(path, append(content, '\n')); err != nil {
 		return fmt.Errorf("save the state: %w", err)
 	}
 	// An earlier checkpoint would not cover the writes that follow.
-	return disk.SyncDirectory(disk.OS, filepath.Dir(f.path))
+	return disk.SyncDirectory(disk.OS, filepath.Dir(path))
 }
 
 // prepareState returns the saved state if it fits config, or the state of a new mirror. Only the former waits through
