@@ -3,6 +3,7 @@ package test
 import (
 	"bufio"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -63,4 +64,24 @@ func TestWatchSavesItsStartCursor(t *testing.T) {
 	require.Empty(t, cluster.MustRun(append(arguments, "--from", string(feed.End))...))
 	mustPutText(t, cluster, "cat", "photo")
 	require.Contains(t, cluster.MustRun(arguments...), "cat")
+}
+
+func TestInterruptedWatchRepeatsItsLastLine(t *testing.T) {
+	cluster := startCluster(t, smallCluster)
+	cluster.MustRun("bucket", "feed", "enable", "photos")
+	mustPutText(t, cluster, "cat", "photo")
+	arguments := []string{
+		"watch", "photos", "--from", "oldest", "--cursor-file", filepath.Join(t.TempDir(), "cursor"),
+		"--cluster", cluster.ManifestPath, "--once",
+	}
+	command := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), arguments[:len(arguments)-1]...)
+	pipe, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	line, err := bufio.NewReader(pipe).ReadString('\n')
+	require.NoError(t, err)
+	require.NoError(t, command.Process.Signal(os.Interrupt))
+	require.NoError(t, command.Wait())
+	require.Equal(t, line, cluster.MustRun(arguments...))
+	require.Empty(t, cluster.MustRun(arguments...))
 }

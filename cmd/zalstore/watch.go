@@ -52,7 +52,7 @@ after its reader has read the previous one.`,
 			return err
 		}
 		err = followPages(ctx, store, bucket, cursor, *isOnce, writer.deliverPage)
-		return cmp.Or(err, writer.saveFinalCursor())
+		return cmp.Or(err, writer.saveFinalCursor(*isOnce && err == nil))
 	})
 	return command
 }

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -16,9 +20,9 @@ import (
 	"github.com/zalvora/zalstore/internal/base/disk"
 )
 
-// processingTimeout is the time after which a reader that is still running is taken to have processed its last line.
-// Without it, the saved cursor of a quiet prefix would expire.
-const processingTimeout = 5 * time.Second
+// maxCursorDelay is how long the saved cursor stays before the last line, while no further read confirms that. The
+// event is then saved in a second file, because the cursor of a quiet prefix would expire.
+const maxCursorDelay = 5 * time.Second
 
 // cursorWriter prints events, and saves no cursor past a line that a crash could remove from the output's buffers.
 type cursorWriter struct {
@@ -31,6 +35,8 @@ type cursorWriter struct {
 	// because only a further read shows that the reader has finished it.
 	received, processed, saved client.Cursor
 	receiveTime                time.Time
+	// lastEvent is that of the last line, and savedEvent the one in the second file. Either may be nil.
+	lastEvent, savedEvent *client.Event
 }
 
 // newCursorWriter takes the output to which printer writes.
@@ -60,6 +66,13 @@ func (w *cursorWriter) deliverPage(ctx context.Context, page client.EventPage) e
 		if err := w.saveCursor(); err != nil {
 			return err
 		}
+		if err := w.loadEvent(); err != nil {
+			return err
+		}
+		if w.savedEvent != nil {
+			page.Events = slices.Insert(page.Events, 0, *w.savedEvent)
+			page.Events[0].Cursor = w.processed
+		}
 	}
 	if w.pipe != nil {
 		return w.deliverToPipe(ctx, page)
@@ -73,7 +86,7 @@ func (w *cursorWriter) deliverPage(ctx context.Context, page client.EventPage) e
 		}
 	}
 	w.processed = page.Cursor
-	return w.saveCursor()
+	return w.saveState(nil)
 }
 
 // deliverToPipe writes one line at a time, so that none waits in a buffer of the reader either.
@@ -86,21 +99,58 @@ func (w *cursorWriter) deliverToPipe(ctx context.Context, page client.EventPage)
 			if err := w.pipe.WaitUntilEmpty(ctx); err != nil {
 				return fmt.Errorf("wait for the reader of standard output: %w", err)
 			}
-			w.processed, w.receiveTime = w.received, time.Now()
+			w.processed, w.receiveTime, w.lastEvent = w.received, time.Now(), &event
 		}
 		w.received = event.Cursor
 	}
-	if w.received = page.Cursor; time.Since(w.receiveTime) > processingTimeout {
-		return w.saveFinalCursor()
+	if w.received = page.Cursor; time.Since(w.receiveTime) > maxCursorDelay {
+		return w.saveFinalCursor(false)
 	}
-	return w.saveCursor()
+	if w.savedEvent != nil && w.savedEvent.Sequence == w.lastEvent.Sequence {
+		return w.saveCursor()
+	}
+	return w.saveState(nil)
 }
 
-// saveFinalCursor includes the last line that was read, unless the reader has ended, perhaps because of it.
-func (w *cursorWriter) saveFinalCursor() error {
-	if w.pipe != nil && w.processed != "" && w.pipe.HasReader() {
-		w.processed = w.received
+// saveFinalCursor includes the last line that was read. The next run repeats it, unless this one isComplete and its
+// reader is still running.
+func (w *cursorWriter) saveFinalCursor(isComplete bool) error {
+	if w.pipe == nil || w.processed == "" {
+		return nil
 	}
+	if w.processed = w.received; isComplete && w.pipe.HasReader() {
+		return w.saveState(nil)
+	}
+	return w.saveState(cmp.Or(w.lastEvent, w.savedEvent))
+}
+
+func (w *cursorWriter) getEventPath() string {
+	return w.path + ".last-event"
+}
+
+func (w *cursorWriter) loadEvent() error {
+	content, err := os.ReadFile(w.getEventPath())
+	if err == nil {
+		err = json.Unmarshal(content, &w.savedEvent)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read %s: %w", w.getEventPath(), err)
+	}
+	return nil
+}
+
+// saveState saves the cursor, after the event that the next run must repeat, which may be nil.
+func (w *cursorWriter) saveState(unconfirmed *client.Event) (err error) {
+	if unconfirmed == nil && w.savedEvent != nil {
+		err = os.RemoveAll(w.getEventPath())
+	} else if unconfirmed != w.savedEvent {
+		content, _ := json.Marshal(unconfirmed) // Every field can be encoded.
+		err = writeSyncedFile(w.getEventPath(), content)
+	}
+	if err != nil {
+		return err
+	}
+	w.savedEvent = unconfirmed
 	return w.saveCursor()
 }
 
@@ -108,14 +158,16 @@ func (w *cursorWriter) saveCursor() error {
 	if w.processed == w.saved {
 		return nil
 	}
-	err := renameio.WriteFile(w.path, []byte(w.processed+"\n"), 0o666, renameio.WithTempDir(filepath.Dir(w.path)))
-	if err == nil && w.saved == "" {
-		// A lost rename otherwise only repeats events, but a run without the file would start at --from.
-		err = disk.SyncDirectory(disk.OS, filepath.Dir(w.path))
-	}
-	if err != nil {
+	if err := writeSyncedFile(w.path, []byte(w.processed+"\n")); err != nil {
 		return fmt.Errorf("write --cursor-file: %w", err)
 	}
 	w.saved = w.processed
 	return nil
+}
+
+func writeSyncedFile(path string, content []byte) error {
+	if err := renameio.WriteFile(path, content, 0o666, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(disk.OS, filepath.Dir(path))
 }
