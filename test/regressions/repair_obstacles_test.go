@@ -1,12 +1,14 @@
 package regressions
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
@@ -95,5 +97,43 @@ func TestChunksWithOneReplicaAreRepairedFirstAfterOldDisksReturn(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		require.Zero(t, f.getReport().Repair.Chunks.OneReadableCount)
+	})
+}
+
+func TestRepairAvoidsTwoRacksThatReachNoSource(t *testing.T) {
+	runWithCluster(t, configureRacks(2, 1, 1, 1, 1, 1), func(t *testing.T, f *fixture) {
+		sources, isolated := f.cluster.Volumes[:6], f.cluster.Volumes[6:]
+		for _, node := range isolated {
+			require.NoError(t, node.Stop())
+		}
+		f.putKeys("photo", 10, 100)
+		for _, node := range isolated {
+			for _, source := range sources {
+				f.cluster.Fabric.Block(node.Name, source.Name)
+			}
+			node.Start()
+		}
+		time.Sleep(5 * time.Second)
+		sources[0].Kill()
+		sources[1].Kill()
+		time.Sleep(3 * time.Minute)
+		require.Zero(t, f.getReport().Repair.UnderReplicatedCount)
+	})
+}
+
+func TestLastReachableReplicasAreCopiedWhileManyVolumesAreUnreachable(t *testing.T) {
+	runWithCluster(t, configureEarlyLoss(8), func(t *testing.T, f *fixture) {
+		keys, isUnreachable := f.putKeys("photo", 40, 100), map[protocol.VolumeID]bool{}
+		for _, node := range f.cluster.Volumes[:3] {
+			isUnreachable[f.getVolumeReport(node).ID] = true
+			f.cluster.Fabric.Redirect(node.Address, "127.0.0.1:1")
+			f.cluster.Fabric.ResetConnections(node.Name)
+		}
+		time.Sleep(3 * time.Minute)
+		for _, key := range keys {
+			reachable := slices.DeleteFunc(f.listReplicas(key),
+				func(replica *protocol.Replica) bool { return isUnreachable[replica.VolumeId] })
+			require.NotEqual(t, 1, len(reachable), key)
+		}
 	})
 }

@@ -22,6 +22,7 @@ const (
 func (c *copier) listCopyJobs() []*copyJob {
 	return []*copyJob{
 		{findWork: c.findSecondCopyWork, runPass: c.runSecondCopyPass},
+		{findWork: c.findUnreachableWork, runPass: c.runUnreachablePass},
 		c.newEvacuationJob(lostReason, c.findLostWork),
 		c.newEvacuationJob(drainReason, c.findDrainWork),
 		{findWork: c.findSeparationWork, runPass: c.runSeparationPass},
@@ -70,7 +71,7 @@ func (c *copier) findLostWork() copyWork {
 	deferredIDs := selectDeferred(store, volumes)
 	return c.newVolumeWork(selectOccupied(store, volumes, func(volume *liveness.Volume) bool {
 		return volume.IsLost() && !deferredIDs[volume.VolumeId] || volume.HasUnlinkedFiles ||
-			c.isLongUnreachable(volumes, volume)
+			c.isUnreachableAndDue(volumes, volume)
 	}))
 }
 

@@ -277,8 +277,13 @@ func (p *pipeline) continueTask(ctx context.Context, task chunkTask, destination
 		// A copy that lost to an overwrite or to another copy has not failed.
 		task.failedIDs, task.copyErr = nil, nil
 		p.startTask(ctx, p.planTask(task, current))
-	case copyErr == nil || destinationID == 0 || len(task.failedIDs)+1 == maxDestinationCount || ctx.Err() != nil ||
-		protocol.GetCode(copyErr) == protocol.Code_OVERLOADED:
+	case copyErr == nil || destinationID == 0 || ctx.Err() != nil || protocol.GetCode(copyErr) == protocol.Code_OVERLOADED:
+		p.finishTask(task, copyErr)
+	case len(task.failedIDs)+1 == maxDestinationCount:
+		// Unless the sources are known to be at fault, the next pass starts with other destinations.
+		if _, readableCount, _ := p.inspectReplicas(task.chunk); readableCount > 0 {
+			p.suspectDestinations(task.volumes, append(task.failedIDs, destinationID)...)
+		}
 		p.finishTask(task, copyErr)
 	default:
 		task.failedIDs = append(task.failedIDs, destinationID)

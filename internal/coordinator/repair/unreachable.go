@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"context"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
@@ -40,10 +42,43 @@ func (m *Manager) getSilences() map[protocol.VolumeID]silence {
 	return nil
 }
 
-// isLongUnreachable reports whether the replicas of volume are copied as those of a lost one would be (R22).
-func (m *Manager) isLongUnreachable(volumes *liveness.Snapshot, volume *liveness.Volume) bool {
-	silences := m.getSilences()
-	last, isSilent := silences[volume.VolumeId]
-	return isSilent && last.duration >= m.config.VolumeLostTimeout && !volume.IsInMaintenance() &&
-		!exceedsOutageLimit(len(silences), volumes.ServingCount)
+func (m *Manager) isLongUnreachable(id protocol.VolumeID) bool {
+	last, isSilent := m.getSilences()[id]
+	return isSilent && last.duration >= m.config.VolumeLostTimeout
+}
+
+// isUnreachableAndDue reports whether all replicas of volume are copied, as those of a lost one would be (R22).
+func (m *Manager) isUnreachableAndDue(volumes *liveness.Snapshot, volume *liveness.Volume) bool {
+	return m.isLongUnreachable(volume.VolumeId) && !volume.IsInMaintenance() &&
+		!exceedsOutageLimit(len(m.getSilences()), volumes.ServingCount)
+}
+
+// findUnreachableWork is findSecondCopyWork for the chunks that have a replica on an unreachable volume.
+func (c *copier) findUnreachableWork() copyWork {
+	store, volumes := c.config.Store, c.config.Liveness.GetSnapshot()
+	ids := selectOccupied(store, volumes, func(volume *liveness.Volume) bool {
+		return c.isLongUnreachable(volume.VolumeId)
+	})
+	missingIDs := selectOccupied(store, volumes, func(volume *liveness.Volume) bool {
+		return ids[volume.VolumeId] || isUnreadable(volume)
+	})
+	if !canShareChunk(store, volumes, missingIDs) {
+		return copyWork{volumeIDs: ids}
+	}
+	return c.newVolumeWork(ids)
+}
+
+// runUnreachablePass gives each chunk with one reachable replica a second one.
+func (c *copier) runUnreachablePass(ctx context.Context, getWork func() *copyWork) (repeatsAtOnce bool) {
+	c.runScanPass(ctx, secondCopyReason, selectVolumesOf(getWork),
+		func(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk) []move {
+			reachable := slices.DeleteFunc(listSources(volumes, chunk, nil), func(source *protocol.CopySource) bool {
+				return c.isLongUnreachable(source.Replica.VolumeId)
+			})
+			if len(reachable) != 1 {
+				return nil
+			}
+			return planEvacuation(c.isLongUnreachable)(volumes, owner, chunk)
+		})
+	return false
 }
