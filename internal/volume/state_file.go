@@ -63,11 +63,12 @@ func (f stateFile[Value]) write(fs vfs.FS, directory string, value Value) error 
 // repair gives both copies of a mirrored file the value that read returns, if there is one.
 func (f stateFile[Value]) repair(fs vfs.FS, directory string) error {
 	value, err := f.read(fs, directory)
-	if errors.Is(err, os.ErrNotExist) {
+	switch {
+	case errors.Is(err, os.ErrNotExist):
 		return nil
-	} else if errors.Is(err, disk.ErrCorrupt) && f.fallback != nil {
+	case errors.Is(err, disk.ErrCorrupt) && f.fallback != nil:
 		value = *f.fallback
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	content, err := binary.Append(nil, binary.LittleEndian, value)
