@@ -1,9 +1,11 @@
 package regressions
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/coordinator"
@@ -11,11 +13,27 @@ import (
 	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
+const truncationFailure = "keys are unreadable after the truncation"
+
 func TestTablesTruncatedUnderAllRunningCoordinatorsLoseNothing(t *testing.T) {
-	const failure = "keys are unreadable after the truncation"
 	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Truncating metadata files under all coordinators loses metadata", Failure: failure,
+		Title: "Truncating metadata files under all coordinators loses metadata", Failure: truncationFailure,
 	})
+	testTruncationUnderAllCoordinators(t, func(t *testing.T, node *clustertest.Node) {
+		truncateFiles(t, node, node.DataDirectory, ".sst")
+	})
+}
+
+func TestManifestsTruncatedUnderAllRunningCoordinatorsLoseNothing(t *testing.T) {
+	testTruncationUnderAllCoordinators(t, func(t *testing.T, node *clustertest.Node) {
+		directory := filepath.Join(node.DataDirectory, coordinator.MetadataDirectoryName, "pebble-1")
+		description, err := pebble.Peek(directory, node.FS)
+		require.NoError(t, err)
+		truncateFiles(t, node, directory, filepath.Base(description.ManifestFilename))
+	})
+}
+
+func testTruncationUnderAllCoordinators(t *testing.T, truncate func(*testing.T, *clustertest.Node)) {
 	config := clustertest.Config{ConfigureCoordinator: func(config *coordinator.Config) {
 		config.LogRetentionBytes = 4 << 10
 	}}
@@ -34,9 +52,9 @@ func TestTablesTruncatedUnderAllRunningCoordinatorsLoseNothing(t *testing.T) {
 		restartCoordinators()
 		require.Zero(t, f.countUnreadableKeys(keys))
 		for _, node := range f.cluster.Coordinators {
-			truncateFiles(t, node, node.DataDirectory, ".sst")
+			truncate(t, node)
 		}
 		restartCoordinators()
-		require.Zero(t, f.countUnreadableKeys(keys), failure)
+		require.Zero(t, f.countUnreadableKeys(keys), truncationFailure)
 	})
 }

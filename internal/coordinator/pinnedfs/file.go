@@ -19,7 +19,8 @@ type writer struct {
 	// current is File or its latest copy. Only a restoration changes it.
 	current vfs.File
 	// offset is where the next Write goes.
-	offset int64
+	offset     int64
+	isManifest bool
 }
 
 func (fs *FS) openWriter(name string, open func() (vfs.File, error)) (vfs.File, error) {
@@ -72,15 +73,22 @@ func useCurrent[Result any](w *writer, function func(vfs.File) (Result, error)) 
 }
 
 func (w *writer) Write(data []byte) (int, error) {
-	return useCurrent(w, func(file vfs.File) (count int, err error) {
-		if file == w.File {
-			count, err = file.Write(data)
-		} else {
-			count, err = file.WriteAt(data, w.offset)
+	return useCurrent(w, func(file vfs.File) (int, error) {
+		if w.isManifest {
+			return w.appendToManifest(file, data)
 		}
-		w.offset += int64(count)
-		return count, err
+		return w.appendData(file, data)
 	})
+}
+
+func (w *writer) appendData(file vfs.File, data []byte) (count int, err error) {
+	if file == w.File {
+		count, err = file.Write(data)
+	} else {
+		count, err = file.WriteAt(data, w.offset)
+	}
+	w.offset += int64(count)
+	return count, err
 }
 
 func (w *writer) WriteAt(data []byte, offset int64) (int, error) {

@@ -1,6 +1,7 @@
 // Package pinnedfs keeps a process's files from being destroyed under it. Writes and syncs of an unlinked file succeed,
 // and its content is lost when the process exits. This file system holds a descriptor of every file in a directory, and
-// writes a file back from that descriptor if anything else unlinks or replaces it.
+// writes a file back from that descriptor if anything else unlinks or replaces it. It writes a manifest of
+// Pebble back from memory, so that also survives a truncation.
 package pinnedfs
 
 import (

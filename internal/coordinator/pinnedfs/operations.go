@@ -29,7 +29,11 @@ func (fs *FS) changeEntries(change func() error, paths ...string) error {
 
 // Create implements vfs.FS.
 func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.openWriter(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	file, err := fs.openWriter(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	if w, isPinned := file.(*writer); isPinned && strings.HasPrefix(filepath.Base(name), manifestPrefix) {
+		w.beginManifest()
+	}
+	return file, err
 }
 
 // OpenReadWrite implements vfs.FS.

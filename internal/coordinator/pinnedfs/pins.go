@@ -2,6 +2,7 @@ package pinnedfs
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,10 @@ type pin struct {
 	file    vfs.File
 	info    vfs.FileInfo
 	writers map[*writer]struct{}
+	// content is what the process has written to a manifest that it created, and nil for any other file.
+	content []byte
+	// hasHole means that a write has followed a truncation of such a file.
+	hasHole bool
 }
 
 func (fs *FS) isKept(path string) bool {
@@ -159,7 +164,11 @@ func (fs *FS) getPin(path string) (held pin, ok bool) {
 	return pin{}, false
 }
 
-// statLink returns an error that wraps disk.ErrUnlinked unless the pinned file is at its path.
+// statLink returns an error that wraps disk.ErrUnlinked unless the pinned file is at its path, with all of its content.
 func (fs *FS) statLink(held pin) (vfs.FileInfo, error) {
-	return disk.NewLinkTo(fs.FS, held.path, held.info).Stat()
+	info, err := disk.NewLinkTo(fs.FS, held.path, held.info).Stat()
+	if err == nil && (held.hasHole || info.Size() < int64(len(held.content))) {
+		return nil, fmt.Errorf("%s was truncated: %w", held.path, disk.ErrUnlinked)
+	}
+	return info, err
 }

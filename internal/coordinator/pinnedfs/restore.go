@@ -1,6 +1,7 @@
 package pinnedfs
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -148,7 +149,7 @@ func (fs *FS) restorePath(path string) (err error) {
 		return err
 	}
 	fs.mutex.Lock()
-	fs.pins[path].file, fs.pins[path].info = file, info
+	fs.pins[path].file, fs.pins[path].info, fs.pins[path].hasHole = file, info, false
 	fs.mutex.Unlock()
 	return held.file.Close()
 }
@@ -159,7 +160,11 @@ func (fs *FS) copyBack(held pin) error {
 	if err != nil {
 		return err
 	}
-	if _, err = io.Copy(file, io.NewSectionReader(held.file, 0, math.MaxInt64)); err == nil {
+	var source io.ReaderAt = held.file
+	if held.content != nil {
+		source = bytes.NewReader(held.content)
+	}
+	if _, err = io.Copy(file, io.NewSectionReader(source, 0, math.MaxInt64)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
