@@ -3,7 +3,10 @@ package metadata
 import (
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,7 +14,6 @@ import (
 
 	"github.com/zalvora/zalstore/internal/metadata/pebbleguard"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestTableReplacedBeforeItsFirstReadIsDamage(t *testing.T) {
@@ -19,9 +21,6 @@ func TestTableReplacedBeforeItsFirstReadIsDamage(t *testing.T) {
 }
 
 func TestTableReplacedByOneOfEqualSizeIsDamage(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Metadata damage that passes every checksum gives wrong answers", Failure: `value is "old"`,
-	})
 	requireReplacedTableIsDamage(t, "old", "new")
 }
 
@@ -61,4 +60,21 @@ func requireReplacedTableIsDamage(t *testing.T, oldValue, newValue string) {
 		require.ErrorIs(t, failure.Get(), ErrDamaged)
 		require.ErrorIs(t, db.Close(), ErrDamaged)
 	}
+}
+
+func TestOpenTableIsDamagedByReplacementButNotByNewModificationTime(t *testing.T) {
+	options := &Options{FS: vfs.Default, CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
+	fs, path := newPebbleOptions(options, pebbleguard.NewFailureLatch()).FS, filepath.Join(t.TempDir(), "1.sst")
+	require.NoError(t, os.WriteFile(path, []byte("new"), 0o600))
+	table, err := fs.Open(path)
+	require.NoError(t, err)
+	defer table.Close()
+	overwriteAndRead := func(content string, modificationTime time.Time) error {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		require.NoError(t, os.Chtimes(path, modificationTime, modificationTime))
+		_, err := table.ReadAt(make([]byte, len(content)), 0)
+		return err
+	}
+	require.NoError(t, overwriteAndRead("new", time.Unix(1, 0)))
+	require.ErrorIs(t, overwriteAndRead("old", time.Unix(2, 0)), ErrDamaged)
 }
