@@ -157,7 +157,8 @@ func TestRestoreErasesNothingAndReportsLostKeys(t *testing.T) {
 		waitForScrubPass(t, node)
 	}
 	waitUntilHealthy(cluster)
-	requireFailure(t, cluster.Run("retained", "release"), exitFailure, "This erases")
+	requireFailure(t, cluster.Run("retained", "release", "--yes"), exitFailure, "has not succeeded")
+	requireFailure(t, cluster.Run("retained", "release", "--force"), exitFailure, "This erases")
 	actual, replicaCount := readRetained(t, cluster)
 	require.Equal(t, expected, actual)
 	require.GreaterOrEqual(t, replicaCount, 3*len(expected))
@@ -166,6 +167,7 @@ func TestRestoreErasesNothingAndReportsLostKeys(t *testing.T) {
 
 	cluster.Gateways[0].Restart()
 	load := cluster.StartLoad()
+	cluster.MustRun("retained", "recover")
 	cluster.MustRun("retained", "release", "--yes")
 	load.StopAndVerify()
 	require.Empty(t, cluster.MustRun("retained", "list"))
@@ -193,6 +195,7 @@ func TestReleaseSparesOnlyReplicasOfKeyThatMovedAfterBackup(t *testing.T) {
 	retained, _ := readRetained(t, cluster)
 	require.Equal(t, []string{"unchanged since the backup"}, retained["moved"])
 	mustPutText(t, cluster, "moved", retained["moved"][0])
+	cluster.MustRun("retained", "recover")
 	cluster.MustRun("retained", "release", "--yes")
 	require.Equal(t, "unchanged since the backup", cluster.MustRun("get", "photos/moved"))
 }

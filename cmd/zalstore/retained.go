@@ -12,6 +12,7 @@ import (
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
 	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/admin/retained"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -78,10 +79,10 @@ func newRetainedReleaseCommand(cluster *clusterFlags) *cobra.Command {
 	command := &cobra.Command{Use: "release", Short: "Erase the listed replicas for good", Args: cobra.NoArgs}
 	output := console.AddJSONFlag(command)
 	confirmation := console.AddYesFlag(command, output)
-	isForced := command.Flags().Bool("force", false, "release even if some volumes cannot be searched completely")
-	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, _ []string) error {
-		ignoreReplica := func(fsck.RetainedReplica) error { return nil }
-		summary, err := fsck.ListRetained(ctx, admin, console.Progress.ShowMessage, ignoreReplica)
+	isForced := command.Flags().Bool("force", false,
+		"release even if some volumes cannot be searched completely, or some writes are not recovered")
+	command.RunE = cluster.withRestoredCluster(func(ctx context.Context, restored retained.Cluster, _ []string) error {
+		summary, err := restored.PreviewRelease(ctx)
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ or why there is none. No other bucket changes. Volumes cannot tell a live object
 from one that was deleted, overwritten or refused, so all of them are copied.
 
 The exit code is 0 only if every volume was searched and every write recovered.
-The cluster knows a volume that was added after the backup only once it has moved.
+Until then, 'zalstore retained release' needs --force.
 A repeated command copies only what is missing, and prints all lines again.`,
 		Example: `  zalstore retained recover >recovered.json`,
 		Args:    cobra.NoArgs,

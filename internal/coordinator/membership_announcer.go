@@ -26,17 +26,34 @@ type announcement struct {
 type membershipAnnouncer struct {
 	client        *rpc.Client
 	announcements map[protocol.VolumeID]announcement
+	// latest is the last membership that differed from its predecessor.
+	latest *protocol.Membership
+}
+
+func newVolumeRecords(volumes []*protocol.Volume) []*protocol.RecordedVolume {
+	records := make([]*protocol.RecordedVolume, len(volumes))
+	for index, volume := range volumes {
+		records[index] = &protocol.RecordedVolume{
+			DiskHash: protocol.HashDiskID(volume.DiskId), Address: volume.Address,
+			IsRemoved: volume.State == protocol.VolumeState_VOLUME_REMOVED,
+		}
+	}
+	return records
 }
 
 // announceMembership waits up to quorum.QueryTimeout for those of volumes that have yet to record membership.
-func (a membershipAnnouncer) announceMembership(
+func (a *membershipAnnouncer) announceMembership(
 	ctx context.Context, volumes []*liveness.Volume, membership *protocol.Membership,
 ) {
+	if membership.EqualVT(a.latest) {
+		membership = a.latest
+	}
+	a.latest = membership
 	var outdated []*liveness.Volume
 	for _, volume := range volumes {
 		last := a.announcements[volume.VolumeId]
 		isRetryDue := !last.retryTime.IsZero() && time.Now().After(last.retryTime)
-		if volume.IsLive && (last.epoch != volume.Epoch || !membership.EqualVT(last.membership) || isRetryDue) {
+		if volume.IsLive && (last.epoch != volume.Epoch || membership != last.membership || isRetryDue) {
 			outdated = append(outdated, volume)
 		}
 	}

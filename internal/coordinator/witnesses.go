@@ -46,7 +46,9 @@ func (l *leadership) maintainWitnesses(ctx context.Context) {
 	async.RunPeriodically(ctx, witnessCheckInterval, func() {
 		current, volumes := l.node.GetStatus().Witnesses, l.liveness.GetSnapshot()
 		selected := selectWitnesses(current, volumes, l.liveness.GetDownDuration, l.node.GetWitnessFailure)
-		announcer.announceMembership(ctx, volumes.Volumes, l.node.GetMembership(l.proposer.GetTerm(), selected))
+		membership := l.node.GetMembership(l.proposer.GetTerm(), selected)
+		membership.Volumes = newVolumeRecords(l.store.ListVolumes())
+		announcer.announceMembership(ctx, volumes.Volumes, membership)
 		if selected == nil {
 			return
 		}

@@ -23,8 +23,8 @@ func (s *Store) SelectUnusedGeneration() uint32 {
 }
 
 // BeginSuccessor durably applies the first entry of a restored cluster to a store that no coordinator is running. The
-// entry aborts the in-doubt transactions, whose real outcome is lost, dismisses the volumes that are ahead and suspends
-// the lifecycle rules, which would act on outdated tags and versions.
+// entry aborts the in-doubt transactions, whose real outcome is lost, and suspends the lifecycle rules, which would act
+// on outdated tags and versions. It dismisses the volumes, so that the log shows which have yet to move.
 func (s *Store) BeginSuccessor(entry consensus.Entry, applied consensus.AppliedState) error {
 	var commands []*protocol.Command
 	for _, prepare := range s.ListInDoubt() {
@@ -32,7 +32,10 @@ func (s *Store) BeginSuccessor(entry consensus.Entry, applied consensus.AppliedS
 		commands = append(commands, &protocol.Command{Operation: abort})
 	}
 	for _, volume := range s.ListVolumes() {
-		if volume.IsAhead() {
+		if entry.ClusterVersion >= protocol.ClusterVersion1 && volume.State != protocol.VolumeState_VOLUME_REMOVED {
+			// DismissMark affects only a volume that is ahead, and no state contains the empty mark.
+			check := &protocol.CheckMark{VolumeId: volume.VolumeId, Mark: &protocol.Mark{}}
+			commands = append(commands, &protocol.Command{Operation: &protocol.Command_CheckMark{CheckMark: check}})
 			dismissal := &protocol.Command_DismissMark{DismissMark: &protocol.DismissMark{VolumeId: volume.VolumeId}}
 			commands = append(commands, &protocol.Command{Operation: dismissal})
 		}

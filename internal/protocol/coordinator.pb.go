@@ -1009,8 +1009,10 @@ type Heartbeat struct {
 	StagedBytes   uint64 `protobuf:"varint,8,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	ReplicaCount  uint64 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// The volume frees none of the replicas that it brought from another cluster.
-	IsRetaining      bool           `protobuf:"varint,10,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
-	SupportedVersion ClusterVersion `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	IsRetaining bool `protobuf:"varint,10,opt,name=is_retaining,json=isRetaining,proto3" json:"is_retaining,omitempty"`
+	// An operator has ended the volume's last retention.
+	HasEndedRetention bool           `protobuf:"varint,21,opt,name=has_ended_retention,json=hasEndedRetention,proto3" json:"has_ended_retention,omitempty"`
+	SupportedVersion  ClusterVersion `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// Unset until the volume has a mark of its cluster.
 	Mark *Mark `protobuf:"bytes,12,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Counts the heartbeats of this process.
@@ -1150,6 +1152,13 @@ func (x *Heartbeat) GetReplicaCount() uint64 {
 func (x *Heartbeat) GetIsRetaining() bool {
 	if x != nil {
 		return x.IsRetaining
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHasEndedRetention() bool {
+	if x != nil {
+		return x.HasEndedRetention
 	}
 	return false
 }
@@ -1582,7 +1591,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
-	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xac\b\n" +
+	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xdc\b\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12\x1d\n" +
 	"\n" +
@@ -1599,7 +1608,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\fstaged_bytes\x18\b \x01(\x04R\vstagedBytes\x12#\n" +
 	"\rreplica_count\x18\t \x01(\x04R\freplicaCount\x12!\n" +
 	"\fis_retaining\x18\n" +
-	" \x01(\bR\visRetaining\x12+\n" +
+	" \x01(\bR\visRetaining\x12.\n" +
+	"\x13has_ended_retention\x18\x15 \x01(\bR\x11hasEndedRetention\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\x12%\n" +
 	"\x04mark\x18\f \x01(\v2\x11.zalstore.v1.MarkR\x04mark\x12\x1a\n" +
 	"\bsequence\x18\r \x01(\x04R\bsequence\x12 \n" +

@@ -365,6 +365,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.StagedBytes = m.StagedBytes
 	r.ReplicaCount = m.ReplicaCount
 	r.IsRetaining = m.IsRetaining
+	r.HasEndedRetention = m.HasEndedRetention
 	r.SupportedVersion = m.SupportedVersion
 	r.Mark = m.Mark.CloneVT()
 	r.Sequence = m.Sequence
@@ -1009,6 +1010,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.HasUnconfirmedErasures != that.HasUnconfirmedErasures {
+		return false
+	}
+	if this.HasEndedRetention != that.HasEndedRetention {
 		return false
 	}
 	if this.StoredBytes != that.StoredBytes {
@@ -2217,6 +2221,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.HasEndedRetention {
+		i--
+		if m.HasEndedRetention {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.HasUnconfirmedErasures {
 		i--
 		if m.HasUnconfirmedErasures {
@@ -3010,6 +3026,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasUnconfirmedErasures {
+		n += 3
+	}
+	if m.HasEndedRetention {
 		n += 3
 	}
 	if m.StoredBytes != 0 {
@@ -5818,6 +5837,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnconfirmedErasures = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEndedRetention", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEndedRetention = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoredBytes", wireType)

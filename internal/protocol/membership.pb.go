@@ -84,7 +84,9 @@ type Membership struct {
 	Index   uint64     `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Applied *MemberSet `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The sets that the leader has proposed or is about to propose. Any of them may have taken effect.
-	Proposed      []*MemberSet `protobuf:"bytes,5,rep,name=proposed,proto3" json:"proposed,omitempty"`
+	Proposed []*MemberSet `protobuf:"bytes,5,rep,name=proposed,proto3" json:"proposed,omitempty"`
+	// The logged volumes, including the removed ones. A MembershipReport omits them.
+	Volumes       []*RecordedVolume `protobuf:"bytes,6,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,19 +156,99 @@ func (x *Membership) GetProposed() []*MemberSet {
 	return nil
 }
 
+func (x *Membership) GetVolumes() []*RecordedVolume {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+// RecordedVolume lets a recovery notice a disk that restored metadata lacks (R7).
+type RecordedVolume struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// HashDiskID of the volume's disk.
+	DiskHash  uint64 `protobuf:"fixed64,1,opt,name=disk_hash,json=diskHash,proto3" json:"disk_hash,omitempty"`
+	Address   string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	IsRemoved bool   `protobuf:"varint,3,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	// A later Membership lacked the volume. The holder keeps the record until its retention ends.
+	IsUnlisted    bool `protobuf:"varint,4,opt,name=is_unlisted,json=isUnlisted,proto3" json:"is_unlisted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedVolume) Reset() {
+	*x = RecordedVolume{}
+	mi := &file_internal_protocol_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedVolume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedVolume) ProtoMessage() {}
+
+func (x *RecordedVolume) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedVolume.ProtoReflect.Descriptor instead.
+func (*RecordedVolume) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecordedVolume) GetDiskHash() uint64 {
+	if x != nil {
+		return x.DiskHash
+	}
+	return 0
+}
+
+func (x *RecordedVolume) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RecordedVolume) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
+func (x *RecordedVolume) GetIsUnlisted() bool {
+	if x != nil {
+		return x.IsUnlisted
+	}
+	return false
+}
+
 type MembershipReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the volume has none.
 	Membership *Membership `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
 	// HashDiskID of the volume's disk.
-	DiskHash      uint64 `protobuf:"fixed64,2,opt,name=disk_hash,json=diskHash,proto3" json:"disk_hash,omitempty"`
+	DiskHash uint64 `protobuf:"fixed64,2,opt,name=disk_hash,json=diskHash,proto3" json:"disk_hash,omitempty"`
+	// The volume's mark (R20), if it has one.
+	Mark          *Mark `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipReport) Reset() {
 	*x = MembershipReport{}
-	mi := &file_internal_protocol_membership_proto_msgTypes[2]
+	mi := &file_internal_protocol_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +260,7 @@ func (x *MembershipReport) String() string {
 func (*MembershipReport) ProtoMessage() {}
 
 func (x *MembershipReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_membership_proto_msgTypes[2]
+	mi := &file_internal_protocol_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +273,7 @@ func (x *MembershipReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipReport.ProtoReflect.Descriptor instead.
 func (*MembershipReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MembershipReport) GetMembership() *Membership {
@@ -208,14 +290,21 @@ func (x *MembershipReport) GetDiskHash() uint64 {
 	return 0
 }
 
+func (x *MembershipReport) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 var File_internal_protocol_membership_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_membership_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/membership.proto\x12\vzalstore.v1\"a\n" +
+	"\"internal/protocol/membership.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"a\n" +
 	"\tMemberSet\x12'\n" +
 	"\x0fvoter_addresses\x18\x01 \x03(\tR\x0evoterAddresses\x12+\n" +
-	"\x11witness_addresses\x18\x02 \x03(\tR\x10witnessAddresses\"\xbb\x01\n" +
+	"\x11witness_addresses\x18\x02 \x03(\tR\x10witnessAddresses\"\xf2\x01\n" +
 	"\n" +
 	"Membership\x12\x1d\n" +
 	"\n" +
@@ -223,12 +312,22 @@ const file_internal_protocol_membership_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x120\n" +
 	"\aapplied\x18\x04 \x01(\v2\x16.zalstore.v1.MemberSetR\aapplied\x122\n" +
-	"\bproposed\x18\x05 \x03(\v2\x16.zalstore.v1.MemberSetR\bproposed\"h\n" +
+	"\bproposed\x18\x05 \x03(\v2\x16.zalstore.v1.MemberSetR\bproposed\x125\n" +
+	"\avolumes\x18\x06 \x03(\v2\x1b.zalstore.v1.RecordedVolumeR\avolumes\"\x87\x01\n" +
+	"\x0eRecordedVolume\x12\x1b\n" +
+	"\tdisk_hash\x18\x01 \x01(\x06R\bdiskHash\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x03 \x01(\bR\tisRemoved\x12\x1f\n" +
+	"\vis_unlisted\x18\x04 \x01(\bR\n" +
+	"isUnlisted\"\x8f\x01\n" +
 	"\x10MembershipReport\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.zalstore.v1.MembershipR\n" +
 	"membership\x12\x1b\n" +
-	"\tdisk_hash\x18\x02 \x01(\x06R\bdiskHashB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\tdisk_hash\x18\x02 \x01(\x06R\bdiskHash\x12%\n" +
+	"\x04mark\x18\n" +
+	" \x01(\v2\x11.zalstore.v1.MarkR\x04markB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_membership_proto_rawDescOnce sync.Once
@@ -242,21 +341,25 @@ func file_internal_protocol_membership_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_membership_proto_rawDescData
 }
 
-var file_internal_protocol_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_protocol_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_protocol_membership_proto_goTypes = []any{
 	(*MemberSet)(nil),        // 0: zalstore.v1.MemberSet
 	(*Membership)(nil),       // 1: zalstore.v1.Membership
-	(*MembershipReport)(nil), // 2: zalstore.v1.MembershipReport
+	(*RecordedVolume)(nil),   // 2: zalstore.v1.RecordedVolume
+	(*MembershipReport)(nil), // 3: zalstore.v1.MembershipReport
+	(*Mark)(nil),             // 4: zalstore.v1.Mark
 }
 var file_internal_protocol_membership_proto_depIdxs = []int32{
 	0, // 0: zalstore.v1.Membership.applied:type_name -> zalstore.v1.MemberSet
 	0, // 1: zalstore.v1.Membership.proposed:type_name -> zalstore.v1.MemberSet
-	1, // 2: zalstore.v1.MembershipReport.membership:type_name -> zalstore.v1.Membership
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 2: zalstore.v1.Membership.volumes:type_name -> zalstore.v1.RecordedVolume
+	1, // 3: zalstore.v1.MembershipReport.membership:type_name -> zalstore.v1.Membership
+	4, // 4: zalstore.v1.MembershipReport.mark:type_name -> zalstore.v1.Mark
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_membership_proto_init() }
@@ -264,13 +367,14 @@ func file_internal_protocol_membership_proto_init() {
 	if File_internal_protocol_membership_proto != nil {
 		return
 	}
+	file_internal_protocol_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_membership_proto_rawDesc), len(file_internal_protocol_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

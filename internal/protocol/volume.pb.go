@@ -712,6 +712,8 @@ type CheckReplicasRequest struct {
 	TransactionIds []TransactionID        `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
 	// Reads and verifies the payload instead of consulting only the index.
 	VerifyPayload bool `protobuf:"varint,4,opt,name=verify_payload,json=verifyPayload,proto3" json:"verify_payload,omitempty"`
+	// If it is HashDiskID of the volume's disk, the volume answers in any cluster, and even before it has registered.
+	DiskHash      uint64 `protobuf:"fixed64,5,opt,name=disk_hash,json=diskHash,proto3" json:"disk_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +774,13 @@ func (x *CheckReplicasRequest) GetVerifyPayload() bool {
 		return x.VerifyPayload
 	}
 	return false
+}
+
+func (x *CheckReplicasRequest) GetDiskHash() uint64 {
+	if x != nil {
+		return x.DiskHash
+	}
+	return 0
 }
 
 type CheckReplicasResponse struct {
@@ -917,9 +926,11 @@ type ListReplicasResponse struct {
 	// Read errors may hide replicas from the index, until a start at which the disk reads correctly.
 	HasUnscannedExtents bool `protobuf:"varint,4,opt,name=has_unscanned_extents,json=hasUnscannedExtents,proto3" json:"has_unscanned_extents,omitempty"`
 	// The volume has yet to resolve all of its replicas, and to erase the dead ones.
-	IsSweeping    bool `protobuf:"varint,5,opt,name=is_sweeping,json=isSweeping,proto3" json:"is_sweeping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSweeping bool `protobuf:"varint,5,opt,name=is_sweeping,json=isSweeping,proto3" json:"is_sweeping,omitempty"`
+	// The volumes of the sender's Membership. They are set only in the empty page of a volume that retains replicas.
+	RecordedVolumes []*RecordedVolume `protobuf:"bytes,6,rep,name=recorded_volumes,json=recordedVolumes,proto3" json:"recorded_volumes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListReplicasResponse) Reset() {
@@ -985,6 +996,13 @@ func (x *ListReplicasResponse) GetIsSweeping() bool {
 		return x.IsSweeping
 	}
 	return false
+}
+
+func (x *ListReplicasResponse) GetRecordedVolumes() []*RecordedVolume {
+	if x != nil {
+		return x.RecordedVolumes
+	}
+	return nil
 }
 
 // ReadOwnersRequest reads the footers of replicas.
@@ -1159,7 +1177,7 @@ var File_internal_protocol_volume_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/protocol/volume.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"\xed\x01\n" +
+	"\x1einternal/protocol/volume.proto\x12\vzalstore.v1\x1a\"internal/protocol/membership.proto\x1a\x1dinternal/protocol/types.proto\"\xed\x01\n" +
 	"\fStageRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1221,13 +1239,14 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x121\n" +
 	"\asources\x18\x03 \x03(\v2\x17.zalstore.v1.CopySourceR\asources\x12#\n" +
 	"\ris_ciphertext\x18( \x01(\bR\fisCiphertext\x12&\n" +
-	"\x0fmay_fill_volume\x18\x1e \x01(\bR\rmayFillVolume\"\xa2\x01\n" +
+	"\x0fmay_fill_volume\x18\x1e \x01(\bR\rmayFillVolume\"\xbf\x01\n" +
 	"\x14CheckReplicasRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12'\n" +
 	"\x0ftransaction_ids\x18\x03 \x03(\x06R\x0etransactionIds\x12%\n" +
-	"\x0everify_payload\x18\x04 \x01(\bR\rverifyPayload\"\xa3\x01\n" +
+	"\x0everify_payload\x18\x04 \x01(\bR\rverifyPayload\x12\x1b\n" +
+	"\tdisk_hash\x18\x05 \x01(\x06R\bdiskHash\"\xa3\x01\n" +
 	"\x15CheckReplicasResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\x17damaged_transaction_ids\x18\x02 \x03(\x06R\x15damagedTransactionIds\x12<\n" +
@@ -1237,14 +1256,15 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12;\n" +
 	"\x1astart_after_transaction_id\x18\x03 \x01(\x06R\x17startAfterTransactionId\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xf4\x02\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xbc\x03\n" +
 	"\x14ListReplicasResponse\x12'\n" +
 	"\x0ftransaction_ids\x18\x01 \x03(\x06R\x0etransactionIds\x12?\n" +
 	"\x1clast_retained_transaction_id\x18\x02 \x01(\x06R\x19lastRetainedTransactionId\x12[\n" +
 	"\x0eretained_sizes\x18\x03 \x03(\v24.zalstore.v1.ListReplicasResponse.RetainedSizesEntryR\rretainedSizes\x122\n" +
 	"\x15has_unscanned_extents\x18\x04 \x01(\bR\x13hasUnscannedExtents\x12\x1f\n" +
 	"\vis_sweeping\x18\x05 \x01(\bR\n" +
-	"isSweeping\x1a@\n" +
+	"isSweeping\x12F\n" +
+	"\x10recorded_volumes\x18\x06 \x03(\v2\x1b.zalstore.v1.RecordedVolumeR\x0frecordedVolumes\x1a@\n" +
 	"\x12RetainedSizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"x\n" +
@@ -1301,8 +1321,9 @@ var file_internal_protocol_volume_proto_goTypes = []any{
 	(*Owner)(nil),                 // 20: zalstore.v1.Owner
 	(*Mark)(nil),                  // 21: zalstore.v1.Mark
 	(*Replica)(nil),               // 22: zalstore.v1.Replica
-	(*OwnedReplica)(nil),          // 23: zalstore.v1.OwnedReplica
-	(*Vote)(nil),                  // 24: zalstore.v1.Vote
+	(*RecordedVolume)(nil),        // 23: zalstore.v1.RecordedVolume
+	(*OwnedReplica)(nil),          // 24: zalstore.v1.OwnedReplica
+	(*Vote)(nil),                  // 25: zalstore.v1.Vote
 }
 var file_internal_protocol_volume_proto_depIdxs = []int32{
 	20, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
@@ -1313,14 +1334,15 @@ var file_internal_protocol_volume_proto_depIdxs = []int32{
 	0,  // 5: zalstore.v1.CopyRequest.stage:type_name -> zalstore.v1.StageRequest
 	8,  // 6: zalstore.v1.CopyRequest.sources:type_name -> zalstore.v1.CopySource
 	18, // 7: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	23, // 8: zalstore.v1.ReadOwnersResponse.replicas:type_name -> zalstore.v1.OwnedReplica
-	19, // 9: zalstore.v1.ReadOwnersResponse.chunk_checksums:type_name -> zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
-	24, // 10: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	23, // 8: zalstore.v1.ListReplicasResponse.recorded_volumes:type_name -> zalstore.v1.RecordedVolume
+	24, // 9: zalstore.v1.ReadOwnersResponse.replicas:type_name -> zalstore.v1.OwnedReplica
+	19, // 10: zalstore.v1.ReadOwnersResponse.chunk_checksums:type_name -> zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
+	25, // 11: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_volume_proto_init() }
@@ -1328,6 +1350,7 @@ func file_internal_protocol_volume_proto_init() {
 	if File_internal_protocol_volume_proto != nil {
 		return
 	}
+	file_internal_protocol_membership_proto_init()
 	file_internal_protocol_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

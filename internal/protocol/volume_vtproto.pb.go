@@ -268,6 +268,7 @@ func (m *CheckReplicasRequest) CloneVT() *CheckReplicasRequest {
 	r.ClusterId = m.ClusterId
 	r.VolumeId = m.VolumeId
 	r.VerifyPayload = m.VerifyPayload
+	r.DiskHash = m.DiskHash
 	if rhs := m.TransactionIds; rhs != nil {
 		tmpContainer := make([]TransactionID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -350,6 +351,13 @@ func (m *ListReplicasResponse) CloneVT() *ListReplicasResponse {
 			tmpContainer[k] = v
 		}
 		r.RetainedSizes = tmpContainer
+	}
+	if rhs := m.RecordedVolumes; rhs != nil {
+		tmpContainer := make([]*RecordedVolume, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RecordedVolumes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -800,6 +808,9 @@ func (this *CheckReplicasRequest) EqualVT(that *CheckReplicasRequest) bool {
 	if this.VerifyPayload != that.VerifyPayload {
 		return false
 	}
+	if this.DiskHash != that.DiskHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -910,6 +921,23 @@ func (this *ListReplicasResponse) EqualVT(that *ListReplicasResponse) bool {
 	}
 	if this.IsSweeping != that.IsSweeping {
 		return false
+	}
+	if len(this.RecordedVolumes) != len(that.RecordedVolumes) {
+		return false
+	}
+	for i, vx := range this.RecordedVolumes {
+		vy := that.RecordedVolumes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RecordedVolume{}
+			}
+			if q == nil {
+				q = &RecordedVolume{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1681,6 +1709,12 @@ func (m *CheckReplicasRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskHash))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.VerifyPayload {
 		i--
 		if m.VerifyPayload {
@@ -1854,6 +1888,18 @@ func (m *ListReplicasResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RecordedVolumes) > 0 {
+		for iNdEx := len(m.RecordedVolumes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RecordedVolumes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.IsSweeping {
 		i--
@@ -2323,6 +2369,9 @@ func (m *CheckReplicasRequest) SizeVT() (n int) {
 	if m.VerifyPayload {
 		n += 2
 	}
+	if m.DiskHash != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2393,6 +2442,12 @@ func (m *ListReplicasResponse) SizeVT() (n int) {
 	}
 	if m.IsSweeping {
 		n += 2
+	}
+	if len(m.RecordedVolumes) > 0 {
+		for _, e := range m.RecordedVolumes {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4103,6 +4158,16 @@ func (m *CheckReplicasRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.VerifyPayload = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHash", wireType)
+			}
+			m.DiskHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4629,6 +4694,40 @@ func (m *ListReplicasResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSweeping = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedVolumes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordedVolumes = append(m.RecordedVolumes, &RecordedVolume{})
+			if err := m.RecordedVolumes[len(m.RecordedVolumes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

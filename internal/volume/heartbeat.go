@@ -93,14 +93,16 @@ func (v *volume) startHeartbeats(
 	if mark != history.mark {
 		v.markChanges.Notify()
 	}
+	hasRetentionFile := v.hasRetentionFile.Load() // setRetention stores it last.
+	isRetaining := v.getLastRetainedID() != 0
 	heartbeat := &protocol.Heartbeat{
 		Mark: mark, MarkSignature: signature, HasLostMark: history.isLost,
 		Sequence: v.heartbeatSequence.Add(1), Address: v.config.AdvertiseAddress,
 		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Epoch: current.epoch,
 		SupportedVersion: protocol.SupportedClusterVersion, Release: v.config.Release,
-		IsRetaining: v.getLastRetainedID() != 0,
-		IsWritable:  v.isReady() && usage.FreeBytes > 0 && !v.isDiskStalled(usage),
-		ProcessId:   v.processID, IsDiskHung: v.isDiskHung(), HasUnlinkedFiles: v.hasUnlinkedFiles(),
+		IsRetaining: isRetaining, HasEndedRetention: hasRetentionFile && !isRetaining,
+		IsWritable: v.isReady() && usage.FreeBytes > 0 && !v.isDiskStalled(usage),
+		ProcessId:  v.processID, IsDiskHung: v.isDiskHung(), HasUnlinkedFiles: v.hasUnlinkedFiles(),
 		UnreadyReason:          v.publishReadiness(),
 		IsScrubOverdue:         v.getScrubPassAge() > protocol.ScrubPeriod,
 		IsErasureOverdue:       usage.GarbageAge > protocol.ErasureDeadline,

@@ -64,6 +64,9 @@ func (v *volume) handleCheckReplicas(
 	ctx context.Context, request *protocol.CheckReplicasRequest,
 ) (*protocol.CheckReplicasResponse, error) {
 	store, err := v.admitRequest(request, accessMaintain)
+	if opened := v.store.Load(); opened != nil && request.DiskHash == protocol.HashDiskID(v.status.Load().DiskID[:]) {
+		store, err = opened, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +105,7 @@ func (v *volume) handleListReplicas(
 		HasUnscannedExtents: store.HasUnscannedExtents(), IsSweeping: v.isSweepRecorded(),
 	}
 	if request.StartAfterTransactionId == math.MaxUint64 {
-		return response, nil
+		return v.addRecordedVolumes(response), nil
 	}
 	limit := int(min(cmp.Or(request.Limit, maxListedReplicas), maxListedReplicas))
 	for entry := range store.IterateReplicas(request.StartAfterTransactionId + 1) {
@@ -114,7 +117,14 @@ func (v *volume) handleListReplicas(
 			break
 		}
 	}
-	return response, nil
+	return v.addRecordedVolumes(response), nil
+}
+
+func (v *volume) addRecordedVolumes(page *protocol.ListReplicasResponse) *protocol.ListReplicasResponse {
+	if page.LastRetainedTransactionId != 0 && len(page.TransactionIds) == 0 {
+		page.RecordedVolumes = v.membership.Load().GetVolumes()
+	}
+	return page
 }
 
 func (v *volume) handleReadOwners(

@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -28,9 +29,12 @@ func (v *volume) loadMembership() {
 }
 
 func (v *volume) handleGetMembership(context.Context, *protocol.Empty) (*protocol.MembershipReport, error) {
-	return &protocol.MembershipReport{
-		Membership: v.membership.Load(), DiskHash: protocol.HashDiskID(v.status.Load().DiskID[:]),
-	}, nil
+	report := &protocol.MembershipReport{DiskHash: protocol.HashDiskID(v.status.Load().DiskID[:])}
+	if report.Membership = v.membership.Load().CloneVT(); report.Membership != nil {
+		report.Membership.Volumes = nil
+	}
+	report.Mark, _ = v.history.Load().getLatestMark()
+	return report, nil
 }
 
 func (v *volume) handleRecordMembership(ctx context.Context, next *protocol.Membership) (*protocol.Empty, error) {
@@ -41,7 +45,8 @@ func (v *volume) handleRecordMembership(ctx context.Context, next *protocol.Memb
 	return &protocol.Empty{}, v.replaceMembership(ctx, next)
 }
 
-// replaceMembership fails if the volume has a later membership of the same cluster.
+// replaceMembership fails if the volume has a later membership of the same cluster. It adds the recorded volumes that
+// next lacks to next.
 func (v *volume) replaceMembership(ctx context.Context, next *protocol.Membership) error {
 	if err := v.membershipLock.Acquire(ctx, 1); err != nil {
 		return err
@@ -53,6 +58,35 @@ func (v *volume) replaceMembership(ctx context.Context, next *protocol.Membershi
 			"membership has term %d and index %d, expected at least term %d and index %d",
 			next.Term, next.Index, stored.Term, stored.Index)
 	}
+	isListed := make(map[uint64]bool, len(next.Volumes))
+	for _, record := range next.Volumes {
+		isListed[record.DiskHash] = true
+	}
+	for _, record := range v.membership.Load().GetVolumes() {
+		if !isListed[record.DiskHash] {
+			record = record.CloneVT()
+			record.IsUnlisted, next.Volumes = true, append(next.Volumes, record)
+		}
+	}
+	return v.writeMembership(next)
+}
+
+// forgetUnlistedVolumes keeps a volume that an operator has given up from failing the recovery after a later restore.
+func (v *volume) forgetUnlistedVolumes(ctx context.Context) error {
+	if err := v.membershipLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer v.membershipLock.Release(1)
+	next := v.membership.Load().CloneVT()
+	if next == nil {
+		return nil
+	}
+	next.Volumes = slices.DeleteFunc(next.Volumes, (*protocol.RecordedVolume).GetIsUnlisted)
+	return v.writeMembership(next)
+}
+
+// writeMembership requires membershipLock.
+func (v *volume) writeMembership(next *protocol.Membership) error {
 	content, err := next.MarshalVT()
 	if err == nil {
 		err = disk.WriteStateFile(v.config.FS, v.getMembershipPath(), membershipFormatVersion, content)

@@ -37,12 +37,12 @@ func (i identity) isMoving() bool {
 }
 
 // readRetention returns 0 if the volume retains nothing.
-func readRetention(fs vfs.FS, directory string) (protocol.TransactionID, error) {
-	lastID, err := retentionFile.read(fs, directory)
+func readRetention(fs vfs.FS, directory string) (lastID protocol.TransactionID, hasFile bool, err error) {
+	lastID, err = retentionFile.read(fs, directory)
 	if errors.Is(err, os.ErrNotExist) {
-		return 0, nil
+		return 0, false, nil
 	}
-	return lastID, err
+	return lastID, true, err
 }
 
 func (v *volume) setRetention(lastID protocol.TransactionID) error {
@@ -50,6 +50,7 @@ func (v *volume) setRetention(lastID protocol.TransactionID) error {
 		return err
 	}
 	v.lastRetainedID.Store(uint64(lastID))
+	v.hasRetentionFile.Store(true)
 	v.announceStatus()
 	v.logger.Info("retention changed", "last_retained_transaction", protocol.FormatTransactionID(lastID))
 	return nil
@@ -106,7 +107,10 @@ func (v *volume) handleEndRetention(
 	}
 	// A sweep that has begun meanwhile skips the retained replicas.
 	defer v.isSweepDue.Store(true)
-	return &protocol.Empty{}, v.setRetention(0)
+	if err := v.setRetention(0); err != nil {
+		return nil, err
+	}
+	return &protocol.Empty{}, v.forgetUnlistedVolumes(ctx)
 }
 
 // checkEnrollment keeps a restore, or a superseded leader, from taking the witness register of a working cluster.

@@ -13,13 +13,14 @@ import (
 
 // storedState is the content of a volume's state files.
 type storedState struct {
-	identity       identity
-	lastRetainedID protocol.TransactionID
-	deletions      deletionProgress
-	mark           storedMark
-	hasNoMarkFile  bool
-	rootKeyHash    chunkcipher.RootKeyHash
-	isRaised       bool
+	identity         identity
+	lastRetainedID   protocol.TransactionID
+	hasRetentionFile bool
+	deletions        deletionProgress
+	mark             storedMark
+	hasNoMarkFile    bool
+	rootKeyHash      chunkcipher.RootKeyHash
+	isRaised         bool
 }
 
 // loadStoredState is readStoredState that first gives a new directory its identity, and repairs the mirrored files.
@@ -43,7 +44,7 @@ func readStoredState(fs vfs.FS, directory string) (stored storedState, err error
 	if stored.identity, err = identityFile.read(fs, directory); err != nil {
 		return stored, err
 	}
-	if stored.lastRetainedID, err = readRetention(fs, directory); err != nil {
+	if stored.lastRetainedID, stored.hasRetentionFile, err = readRetention(fs, directory); err != nil {
 		return stored, err
 	}
 	if stored.rootKeyHash, err = readRootKeyHash(fs, directory); err != nil {

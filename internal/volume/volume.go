@@ -51,6 +51,7 @@ type volume struct {
 	isStopping     atomic.Bool
 	// lastRetainedID is the content of the retention file.
 	lastRetainedID    atomic.Uint64
+	hasRetentionFile  atomic.Bool
 	isEndingRetention atomic.Bool
 	isSweepDue        atomic.Bool
 	// formatLock guards the directory version and the changes of rootKeyHash, which is the content of rootKeyFile.
@@ -196,6 +197,7 @@ func newVolume(config Config, stored storedState, probe *disk.Probe) *volume {
 	v.loadMembership()
 	v.rootKeyHash.Store(uint64(stored.rootKeyHash))
 	v.lastRetainedID.Store(uint64(stored.lastRetainedID))
+	v.hasRetentionFile.Store(stored.hasRetentionFile)
 	v.leaderHeardTime.Store(&time.Time{})
 	v.metrics = newMetrics(config.Registerer, v.getUsage)
 	v.registerDiskMetrics()

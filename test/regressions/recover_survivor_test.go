@@ -41,6 +41,14 @@ func (f *restoreFixture) keepOnlySurvivor(survivor *clustertest.Node) (oldDirect
 }
 
 func TestRecoveryPublishesNoPutThatLaterLeaderDiscarded(t *testing.T) {
+	testRecoveryWithDiscardedPut(t, false)
+}
+
+func TestRecoveryAsksUnregisteredVolumesAboutDiscardedPut(t *testing.T) {
+	testRecoveryWithDiscardedPut(t, true)
+}
+
+func testRecoveryWithDiscardedPut(t *testing.T, restartsVolumes bool) {
 	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
 		keys := f.putKeys("photo/", 1, 100)
 		leader, followers := f.splitCoordinators(f.getReport().Leader)
@@ -57,8 +65,18 @@ func TestRecoveryPublishesNoPutThatLaterLeaderDiscarded(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.Zero(t, f.countUnreadableKeys(keys))
+		if restartsVolumes {
+			f.putKeys("later/", 30, 100) // The witnesses' position no longer shows which entries were discarded.
+		}
 
 		oldDirectory := f.keepOnlySurvivor(leader)
+		if restartsVolumes {
+			for _, node := range f.cluster.Volumes {
+				node.Kill()
+				node.Start()
+			}
+			time.Sleep(time.Second)
+		}
 		plan, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(leader), oldDirectory)
 		require.NoError(t, err)
 		assert.Regexp(t, `ends at index \d+ of term \d+, but the cluster reached`, plan.FormatPreview())

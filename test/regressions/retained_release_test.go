@@ -14,8 +14,7 @@ import (
 )
 
 func (f *restoreFixture) previewRelease() *fsck.RetainedSummary {
-	ignoreReplica := func(fsck.RetainedReplica) error { return nil }
-	preview, err := fsck.ListRetained(f.t.Context(), f.admin, ignoreProgress, ignoreReplica)
+	preview, err := f.getRestoredCluster().PreviewRelease(f.t.Context())
 	require.NoError(f.t, err)
 	return preview
 }
@@ -63,7 +62,11 @@ func TestReleaseErasesContentDeletedAfterItsPreview(t *testing.T) {
 		keys := f.putKeys("photo/", 4, 4<<20) // The scrubber needs 8 s for each replica.
 		path, _ := f.createBackup()
 		f.restoreCluster(path)
+		contentBytes := f.getReport().Usage.LiveBytes
+		f.recoverWrites()
+		time.Sleep(2 * protocol.HeartbeatInterval)
 		preview := f.previewRelease()
+		receiptBytes := f.getReport().Usage.LiveBytes - contentBytes
 		for _, key := range keys {
 			require.NoError(t, f.store.Delete(t.Context(), bucket, key, nil))
 		}
@@ -71,7 +74,7 @@ func TestReleaseErasesContentDeletedAfterItsPreview(t *testing.T) {
 
 		require.NoError(t, f.releaseRetained(preview, false))
 		time.Sleep(protocol.HeartbeatInterval)
-		require.Zero(t, f.getReport().Usage.LiveBytes)
+		require.Equal(t, receiptBytes, f.getReport().Usage.LiveBytes)
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/internal/admin/retained"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
@@ -45,9 +44,7 @@ func TestNoncurrentVersionThatMovedAfterBackupIsNoLaterWrite(t *testing.T) {
 					require.ElementsMatch(t, entries[key], repeated[key])
 				}
 
-				ignoreReplica := func(fsck.RetainedReplica) error { return nil }
-				preview, err := fsck.ListRetained(t.Context(), f.admin, ignoreProgress, ignoreReplica)
-				require.NoError(t, err)
+				preview := f.previewRelease()
 				require.Equal(t, drainedCount == 3, preview.CheckRelease(false) != nil, "the release is refused")
 			})
 		})

@@ -54,7 +54,7 @@ func (c *checker) reportLossCandidates(volumes []*volumeHandle) error {
 	hasUnsearchedVolume := slices.ContainsFunc(volumes, func(volume *volumeHandle) bool {
 		return volume.mayRetain() &&
 			(volume.checkSearched() != nil || volume.hasUnreadableFooter.Load() || !c.options.Scope.selectsVolume(volume))
-	})
+	}) || len(describeAbsentVolumes(volumes)) > 0
 	c.result.IsRetaining = c.isRetaining.Load()
 	for candidate := range maps.Values(c.lossCandidates.byName) {
 		for _, report := range candidate.reports {

@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,8 +19,8 @@ import (
 const sweepPollInterval = 500 * time.Millisecond
 
 // CheckRelease returns nil if the search has accounted for all that a release erases. isForced accepts an incomplete
-// search and the loss of completion records, but no unreadable content: if all replicas of a chunk moved after the
-// backup, the restored metadata names only their freed originals, and calls the copies dead.
+// search or recovery and the loss of completion records, but no unreadable content: if all replicas of a chunk moved
+// after the backup, the restored metadata names only their freed originals, and calls the copies dead.
 func (s *RetainedSummary) CheckRelease(isForced bool) error {
 	switch {
 	case s.UnreadableChunkCount > 0:
@@ -36,9 +37,16 @@ func (s *RetainedSummary) CheckRelease(isForced bool) error {
 		return fmt.Errorf("nothing was erased: the retained replicas may be the only copies of %s; reinstate the keys "+
 			"that 'zalstore fsck' reports or copy them onto themselves, and delete their former versions, or pass --force",
 			english.Plural(s.unreadableRecordCount, "completion record", ""))
+	case slices.ContainsFunc(s.VolumeIDs, s.needsRecovery):
+		return errors.New("nothing was erased: 'zalstore retained recover' has not succeeded for these replicas; " +
+			"run it, or pass --force to give up the writes that it cannot recover")
 	default:
 		return nil
 	}
+}
+
+func (s *RetainedSummary) needsRecovery(id protocol.VolumeID) bool {
+	return s.RecoveredBounds[id] != s.lastRetainedIDs[id]
 }
 
 // ReleaseRetained ends the retention of the volumes that preview covers, unless CheckRelease refuses. It erases the
@@ -89,7 +97,8 @@ func (s *RetainedSummary) checkRetentionUnchanged(ctx context.Context, volume *v
 }
 
 func (s *RetainedSummary) releaseVolume(ctx context.Context, volume *volumeHandle, onErased func(count int)) error {
-	if s.lastRetainedIDs[volume.ID] == 0 {
+	// If all retaining disks are dead, the other volumes record the release, without which those cannot be removed.
+	if s.lastRetainedIDs[volume.ID] == 0 && (len(s.VolumeIDs) > 0 || len(s.Unsearched) == 0) {
 		return nil
 	}
 	_, err := callVolume(ctx, volume, protocol.MethodEndRetention,

@@ -32,7 +32,8 @@ type replicaPage struct {
 	unreadableIDs []protocol.TransactionID
 }
 
-// scanReplicas calls visit with each page of the volume's replicas. It does not resolve the replicas of namedWrites.
+// scanReplicas calls visit with each page of the volume's replicas. It does not resolve the replicas of namedWrites
+// unless they are retained, because a lost history can have given their IDs to other writes.
 func (v *volumeHandle) scanReplicas(
 	ctx context.Context, admin *operator.Client, namedWrites writeSet, visit func(*replicaPage) error,
 ) error {
@@ -42,7 +43,9 @@ func (v *volumeHandle) scanReplicas(
 			return err
 		}
 		page := &replicaPage{ListReplicasResponse: listed}
-		ids := slices.DeleteFunc(slices.Clone(listed.TransactionIds), namedWrites.contains)
+		ids := slices.DeleteFunc(slices.Clone(listed.TransactionIds), func(id protocol.TransactionID) bool {
+			return id > listed.LastRetainedTransactionId && namedWrites.contains(id)
+		})
 		if err := v.classifyReplicas(ctx, admin, page, ids); err != nil {
 			return err
 		}

@@ -27,6 +27,9 @@ type RetainedReplica struct {
 	Position string `json:"position"`
 }
 
+// RetentionBounds holds the last retained transaction ID of each volume that retains replicas.
+type RetentionBounds map[protocol.VolumeID]protocol.TransactionID
+
 // RetainedSummary counts retained replicas.
 type RetainedSummary struct {
 	// VolumeIDs holds the volumes that retain replicas and were searched.
@@ -39,6 +42,8 @@ type RetainedSummary struct {
 	Unsearched []string `json:"unsearched"`
 	// UnreadableChunkCount is as in Result.
 	UnreadableChunkCount int `json:"unreadable_chunk_count"`
+	// RecoveredBounds, which the caller sets, covers the replicas whose writes have all been recovered.
+	RecoveredBounds RetentionBounds `json:"-"`
 
 	unreadableRecordCount int
 	// volumes are all of the cluster's at the time of the search.
@@ -46,7 +51,7 @@ type RetainedSummary struct {
 	// deadIDs omits the replicas that their deletion queue will erase.
 	deadIDs map[protocol.VolumeID]*idList
 	// lastRetainedIDs holds the bound of the retention of each of VolumeIDs.
-	lastRetainedIDs map[protocol.VolumeID]protocol.TransactionID
+	lastRetainedIDs RetentionBounds
 }
 
 func (s *RetainedSummary) String() string {
@@ -89,7 +94,7 @@ func ListRetained(
 		unreadableIDs: map[protocol.TransactionID]bool{},
 		summary: RetainedSummary{
 			VolumeIDs: []protocol.VolumeID{}, volumes: volumes, deadIDs: map[protocol.VolumeID]*idList{},
-			lastRetainedIDs: map[protocol.VolumeID]protocol.TransactionID{},
+			lastRetainedIDs: RetentionBounds{},
 		},
 	}
 	for _, step := range []func(context.Context, *volumeHandle) error{s.searchVolume, s.identifyUnreadable} {

@@ -31,21 +31,30 @@ type RetainedWrite struct {
 // ReplicaReader reads from the volumes without regard to the metadata. It is safe for concurrent use.
 type ReplicaReader struct {
 	volumeSet
-	keys *keyring.Keyring
+	keys   *keyring.Keyring
+	bounds RetentionBounds
 }
 
 // NewReplicaReader returns a reader that calls a volume no more once it has failed to answer.
 func NewReplicaReader(admin *operator.Client) *ReplicaReader {
-	return &ReplicaReader{volumeSet{admin: admin}, keyring.New(admin.Router, protocol.MethodGetRetainedDataKey)}
+	return &ReplicaReader{
+		volumeSet: volumeSet{admin: admin}, keys: keyring.New(admin.Router, protocol.MethodGetRetainedDataKey),
+	}
+}
+
+// GetRetentionBounds follows ScanRetainedWrites, and returns the bounds that the volumes had when that began.
+func (r *ReplicaReader) GetRetentionBounds() RetentionBounds {
+	return r.bounds
 }
 
 // writeStream delivers the retained replicas of one volume in ascending transaction ID.
 type writeStream struct {
 	volume *volumeHandle
 	pages  chan []RetainedWrite
-	// err is set before pages is closed.
-	err     error
-	pending []RetainedWrite
+	// lastRetainedID and err are set before pages is closed.
+	lastRetainedID protocol.TransactionID
+	err            error
+	pending        []RetainedWrite
 }
 
 // ScanRetainedWrites calls visit with batches of the retained writes, in ascending transaction ID. For each volume
@@ -77,8 +86,9 @@ func (r *ReplicaReader) ScanRetainedWrites(
 			return nil, err
 		}
 	}
+	r.bounds = RetentionBounds{}
 	for _, stream := range streams {
-		if stream.volume.failure.Load() == nil {
+		if r.bounds[stream.volume.ID] = stream.lastRetainedID; stream.volume.failure.Load() == nil {
 			err = cmp.Or(err, stream.err)
 		}
 	}
@@ -86,6 +96,11 @@ func (r *ReplicaReader) ScanRetainedWrites(
 }
 
 func (s *writeStream) readPages(ctx context.Context, admin *operator.Client) error {
+	state, err := s.volume.getIndexState(ctx)
+	if err != nil {
+		return err
+	}
+	s.lastRetainedID = state.LastRetainedTransactionId
 	for lastID := protocol.TransactionID(0); ; {
 		page, err := s.volume.listReplicas(ctx, lastID)
 		if err != nil || len(page.RetainedSizes) == 0 {

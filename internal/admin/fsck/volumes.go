@@ -30,6 +30,7 @@ const (
 type volumeHandle struct {
 	health.VolumeReport
 	clusterID protocol.ClusterID
+	diskHash  uint64
 	peer      rpc.Peer
 	calls     *semaphore.Weighted
 	// isReplaced means that the volume is not expected to return.
@@ -38,6 +39,8 @@ type volumeHandle struct {
 	failure atomic.Pointer[error]
 	// hasUnscannedExtents and hasUnreadableFooter are findings of the search. The latter concerns a retained replica.
 	hasUnscannedExtents, hasUnreadableFooter atomic.Bool
+	// recordedVolumes is as in the last ListReplicasResponse that had any.
+	recordedVolumes atomic.Pointer[[]*protocol.RecordedVolume]
 }
 
 // volumeSet holds the volumes that the leader has named so far.
@@ -62,6 +65,7 @@ func (s *volumeSet) listVolumes(ctx context.Context) ([]*volumeHandle, error) {
 		handle := &volumeHandle{
 			VolumeReport: health.NewVolumeReport(volume), clusterID: status.ClusterId,
 			peer: s.admin.RPC.GetPeer(volume.Volume.Address), calls: semaphore.NewWeighted(maxCallsPerVolume),
+			diskHash: protocol.HashDiskID(volume.Volume.DiskId),
 		}
 		if handle.isReplaced = health.IsReplaced(volume, status.Volumes); handle.isReplaced {
 			handle.failure.Store(new(fmt.Errorf("another disk has replaced volume %d at %s", handle.ID, handle.Address)))
@@ -99,7 +103,7 @@ func (v *volumeHandle) checkSearched() error {
 	}
 }
 
-// describeUnsearched returns the texts of the errors of checkSearched.
+// describeUnsearched returns the texts of the errors of checkSearched, and those of describeAbsentVolumes.
 func describeUnsearched(volumes []*volumeHandle) []string {
 	reasons := []string{}
 	for _, volume := range volumes {
@@ -107,7 +111,7 @@ func describeUnsearched(volumes []*volumeHandle) []string {
 			reasons = append(reasons, err.Error())
 		}
 	}
-	return reasons
+	return append(reasons, describeAbsentVolumes(volumes)...)
 }
 
 // listReplicas returns the page of the volume's index that follows startAfter.
@@ -119,6 +123,9 @@ func (v *volumeHandle) listReplicas(
 	})
 	if page.GetHasUnscannedExtents() {
 		v.hasUnscannedExtents.Store(true)
+	}
+	if records := page.GetRecordedVolumes(); len(records) > 0 {
+		v.recordedVolumes.Store(&records)
 	}
 	return page, err
 }

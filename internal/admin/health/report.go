@@ -96,6 +96,8 @@ type VolumeReport struct {
 	IsAhead bool `json:"ahead"`
 	// IsDismissed means that the volume will retain its replicas at its next registration.
 	IsDismissed bool `json:"-"`
+	// isRemovable is set only in a Report.
+	isRemovable bool
 	// MaintenanceSeconds is the time until the end of the volume's maintenance, or 0.
 	MaintenanceSeconds int64      `json:"maintenance_seconds"`
 	Disk               DiskReport `json:"disk"`
@@ -224,6 +226,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 	}
 	for _, volumeStatus := range status.Volumes {
 		volume := NewVolumeReport(volumeStatus)
+		volume.isRemovable = CheckRemoval(volumeStatus, status.Volumes) == nil
 		report.Volumes = append(report.Volumes, volume)
 		if volume.State != StateLost {
 			report.Usage.Add(volume.Usage)

@@ -17,29 +17,21 @@ func IsReplaced(status *protocol.VolumeStatus, volumes []*protocol.VolumeStatus)
 	})
 }
 
-// CheckRemoval returns nil if the volume holds no replica that a key or 'zalstore retained recover' may need. volumes
-// are all of the cluster's.
-func (v VolumeReport) CheckRemoval(volumes []VolumeReport) error {
-	awaitsRelease := func(volume VolumeReport) bool {
-		return volume.IsLive && (volume.IsRetaining || volume.IsAhead || volume.IsDismissed)
-	}
-	switch {
-	case !v.IsRetired():
+// CheckRemoval returns nil if the volume with status holds no replica that a key or 'zalstore retained recover' may
+// need. volumes are all of the cluster's.
+func CheckRemoval(status *protocol.VolumeStatus, volumes []*protocol.VolumeStatus) error {
+	if v := NewVolumeReport(status); !v.IsRetired() {
 		return fmt.Errorf("volume %s is %s and holds %d replicas; run 'zalstore volume drain %d' first",
 			v.Name, v.State, v.ReplicaCount, v.ID)
-	case awaitsRelease(v) || !v.IsLive && slices.ContainsFunc(volumes, awaitsRelease):
-		return fmt.Errorf("volume %s (ID %d) may hold the only replicas of writes that the metadata lacks; "+
-			"remove it after 'zalstore retained release'", v.Name, v.ID)
-	default:
-		return nil
 	}
+	return status.CheckRetentionEnded(volumes)
 }
 
 // writeRetiredVolumes names them by ID, because a replaced disk shares its name and address with its successor.
 func (r *Report) writeRetiredVolumes(table io.Writer) {
 	var ids []string
 	for _, volume := range r.Volumes {
-		if volume.CheckRemoval(r.Volumes) == nil {
+		if volume.isRemovable {
 			ids = append(ids, fmt.Sprint(volume.ID))
 		}
 	}

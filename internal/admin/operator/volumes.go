@@ -78,19 +78,15 @@ func (c *Client) WaitForDrain(ctx context.Context, volume health.VolumeReport, o
 	})
 }
 
-// CheckVolumeRemoval returns the error with which RemoveVolume would refuse the volume, if the cluster has it.
+// CheckVolumeRemoval says why the leader would refuse the volume, if the cluster has it.
 func (c *Client) CheckVolumeRemoval(ctx context.Context, id protocol.VolumeID) error {
 	status, err := c.GetLeaderStatus(ctx)
 	if err != nil {
 		return err
 	}
-	var volumes []health.VolumeReport
 	for _, volume := range status.Volumes {
-		volumes = append(volumes, health.NewVolumeReport(volume))
-	}
-	for _, volume := range volumes {
-		if volume.ID == id {
-			return volume.CheckRemoval(volumes)
+		if volume.Volume.VolumeId == id {
+			return health.CheckRemoval(volume, status.Volumes)
 		}
 	}
 	return nil
@@ -98,9 +94,6 @@ func (c *Client) CheckVolumeRemoval(ctx context.Context, id protocol.VolumeID) e
 
 // RemoveVolume permanently removes a retired volume from the cluster.
 func (c *Client) RemoveVolume(ctx context.Context, id protocol.VolumeID) error {
-	if err := c.CheckVolumeRemoval(ctx, id); err != nil {
-		return err
-	}
 	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodRemoveVolume, &protocol.RemoveVolumeRequest{VolumeId: id})
 	return err
 }

@@ -27,15 +27,19 @@ func (o *origin) replayLog(ctx context.Context, config Config, directory string)
 		return err
 	}
 	tailCount, predecessor := log.CountTail(), successor.ProbePredecessor(ctx)
-	hasLaterTerm := predecessor.LastTerm > log.LastTerm
+	marks := o.gatherMarks(ctx, config.Client)
+	committedIndex := o.findCommittedIndex(marks)
+	// A later term begins above every committed entry, unless it is that of coordinators that were rolled back.
+	hasLaterTerm := predecessor.LastTerm > log.LastTerm && predecessor.LastIndex > committedIndex
 	volumes := &replicaProbe{origin: o, client: config.Client, isSilent: map[protocol.VolumeID]bool{}}
 	err = log.ApplyTail(func(entry consensus.Entry) bool {
-		if predecessor.IsWitnessed && !hasLaterTerm {
+		if entry.Index <= committedIndex || predecessor.IsWitnessed && !hasLaterTerm {
 			return true
 		}
 		isDiscarded := hasLaterTerm && entry.Index >= predecessor.LastIndex
-		return !isDiscarded && !volumes.commitsFreedWrite(ctx, entry)
+		return !isDiscarded && !volumes.commitsFreedWrite(ctx, entry, hasLaterTerm)
 	})
+	o.compareMarks(marks)
 	o.appliedTailCount, o.omittedTailCount = tailCount-log.CountTail(), log.CountTail()
 	o.hasWholeLog = log.HasEntries && log.CountTail() == 0
 	return err
@@ -49,13 +53,14 @@ type replicaProbe struct {
 }
 
 // commitsFreedWrite reports whether entry commits a transaction that some of its volumes lack, and that none is known
-// to hold.
-func (p *replicaProbe) commitsFreedWrite(ctx context.Context, entry consensus.Entry) bool {
+// to hold. If needsProof, silent volumes count as lacking it.
+func (p *replicaProbe) commitsFreedWrite(ctx context.Context, entry consensus.Entry, needsProof bool) bool {
 	for _, encoded := range entry.Commands {
 		command := new(protocol.Command)
 		_ = command.UnmarshalVT(encoded) // The state machine refuses a malformed command.
 		commit, isMissing, isHeld := command.GetCommit(), false, false
 		for _, vote := range commit.GetVotes() {
+			isMissing = isMissing || needsProof
 			if hasReplica, isKnown := p.findReplica(ctx, vote.VolumeId, commit.TransactionId); isKnown {
 				isMissing, isHeld = isMissing || !hasReplica, isHeld || hasReplica
 			}
@@ -79,7 +84,7 @@ func (p *replicaProbe) findReplica(
 	response, err := protocol.MethodCheckReplicas.Call(ctx, p.client.GetPeer(volume.Address),
 		&protocol.CheckReplicasRequest{
 			ClusterId: p.origin.cluster.ClusterId, VolumeId: volumeID, TransactionIds: []protocol.TransactionID{id},
-			VerifyPayload: true,
+			VerifyPayload: true, DiskHash: protocol.HashDiskID(volume.DiskId),
 		})
 	p.isSilent[volumeID] = err != nil
 	return len(response.GetDamagedTransactionIds()) == len(response.GetUnreadableTransactionIds()), err == nil

@@ -29,6 +29,9 @@ type origin struct {
 	hasWholeLog bool
 	// appliedTailCount and omittedTailCount count the entries above that coordinator's stored commit index.
 	appliedTailCount, omittedTailCount uint64
+	// lacksMark means that a volume has seen an entry that the copy lacks. isRolledBack means that the copy has continued
+	// without such an entry, so its terms belong to another history.
+	lacksMark, isRolledBack bool
 }
 
 // openOrigin opens the store in stagingDirectory and has fill complete it.

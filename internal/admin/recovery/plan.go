@@ -28,6 +28,9 @@ type Plan struct {
 	MayLoseWrites bool `json:"may_lose_writes"`
 	InDoubtCount  int  `json:"in_doubt_count"`
 	IsFenced      bool `json:"fenced"`
+	// IsRolledBack means that the coordinator has run after a rollback, so AppliedTerm does not compare with that of
+	// another coordinator.
+	IsRolledBack bool `json:"rolled_back"`
 
 	predecessor restore.PredecessorStatus
 	// These are as in origin.
@@ -43,7 +46,8 @@ func newPlan(config Config, source *origin, clusterID protocol.ClusterID, predec
 		LastKnownTerm: predecessor.LastTerm, LastKnownIndex: predecessor.LastIndex,
 		appliedTailCount: source.appliedTailCount, omittedTailCount: source.omittedTailCount,
 		MayLoseWrites: !slices.Contains(predecessor.Voters, source.address) || predecessor.IsAhead ||
-			!predecessor.IsWitnessed || !source.hasWholeLog,
+			!predecessor.IsWitnessed || !source.hasWholeLog || source.lacksMark,
+		IsRolledBack: source.isRolledBack,
 		InDoubtCount: source.store.CountInDoubt(), IsFenced: !config.SkipsFence, predecessor: predecessor,
 	}
 }
@@ -54,6 +58,9 @@ func (p *Plan) FormatPreview() string {
 		fmt.Sprintf("This replaces cluster %s with a new cluster of the coordinators %s.",
 			p.OldClusterID, strings.Join(p.Coordinators, ", ")),
 		p.describeLoss(),
+	}
+	if p.IsRolledBack {
+		lines = append(lines, "This coordinator was rolled back. Use the survivor with the highest index, whatever its term.")
 	}
 	if p.MayLoseWrites {
 		lines = append(lines,

@@ -104,10 +104,12 @@ func (c Cluster) Recover(ctx context.Context, expected []Entry, visit func(Entry
 	if err == nil {
 		err = visitConcurrently(ctx, maps.Values(r.uploads), r.recoverUpload)
 	}
+	if r.summary.UnsearchedVolumes = unsearched; err == nil && r.summary.GetError() == nil {
+		err = r.writeReceipt(ctx)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; repeat the command to continue", err)
 	}
-	r.summary.UnsearchedVolumes = unsearched
 	return &r.summary, nil
 }
 

@@ -85,8 +85,21 @@ func (s *Service) RemoveVolume(ctx context.Context, request *protocol.RemoveVolu
 				volume.VolumeId,
 			)
 		}
-		return protocol.VolumeState_VOLUME_REMOVED, nil
+		return protocol.VolumeState_VOLUME_REMOVED, s.checkRetentionEnded(volume.VolumeId)
 	})
+}
+
+func (s *Service) checkRetentionEnded(id protocol.VolumeID) error {
+	var volumes []*protocol.VolumeStatus
+	for _, volume := range s.Liveness.GetSnapshot().Volumes {
+		volumes = append(volumes, s.getVolumeStatus(volume, nil))
+	}
+	for _, volume := range volumes {
+		if volume.Volume.VolumeId == id {
+			return volume.CheckRetentionEnded(volumes)
+		}
+	}
+	return nil
 }
 
 func (s *Service) findVolume(id protocol.VolumeID) (*protocol.Volume, error) {

@@ -1,0 +1,50 @@
+package regressions
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+)
+
+func TestRecoveryDoesNotTrustTermsOfRollback(t *testing.T) {
+	config := clustertest.Config{VolumeCount: rollbackVolumeCount}
+	runWithRestorableCluster(t, config, func(t *testing.T, f *restoreFixture) {
+		r := f.prepareRollback()
+		keys := f.putKeys("photo/", 100, 100)
+		complete, reverted := f.splitCoordinators(f.getReport().Leader)
+		time.Sleep(2 * time.Second)
+		require.NoError(t, f.store.Delete(t.Context(), bucket, keys[0], nil))
+		image := complete.FS.(*disktest.FS).Crash(nil)
+		for node := range r.disks {
+			node.Kill()
+		}
+		complete.FS = image
+		delete(r.disks, complete)
+		r.startOnCopies()
+		time.Sleep(10 * time.Second)
+		for _, node := range reverted {
+			node.Kill()
+		}
+
+		preview := f.newRecoveryConfig(reverted[0])
+		preview.DataDirectory, preview.SkipsFence = "/preview", true
+		plan, err := recovery.RecoverCoordinator(t.Context(), preview, reverted[0].DataDirectory)
+		require.NoError(t, err)
+		assert.True(t, plan.MayLoseWrites)
+		assert.Contains(t, plan.FormatPreview(), "was rolled back")
+
+		oldDirectory := f.keepOnlySurvivor(complete)
+		plan, err = recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(complete), oldDirectory)
+		require.NoError(t, err)
+		assert.NotContains(t, plan.FormatPreview(), "was rolled back")
+		f.startSuccessor(plan)
+		f.moveVolumes(f.cluster.Volumes...)
+		f.requireAbsent(keys[0])
+	})
+}
