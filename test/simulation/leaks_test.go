@@ -65,11 +65,28 @@ func (s *simulation) checkVolumesAreEmpty(ctx context.Context) error {
 		return fmt.Errorf("%d transactions are in doubt", status.InDoubtCount)
 	}
 	for _, volume := range status.Volumes {
+		if err := s.releaseRecoveredVolume(ctx, status.ClusterId, volume); err != nil {
+			return err
+		}
 		if volume.ReplicaCount > 0 || volume.IsLive && volume.LiveBytes+volume.StagedBytes > 0 {
 			return fmt.Errorf("volume is not empty: %v", volume)
 		}
 	}
 	return nil
+}
+
+// releaseRecoveredVolume takes the operator's step for a volume that retains its replicas because bit rot has destroyed
+// its identity. No other volume may retain.
+func (s *simulation) releaseRecoveredVolume(
+	ctx context.Context, clusterID protocol.ClusterID, status *protocol.VolumeStatus,
+) (err error) {
+	for _, member := range s.listVolumes() {
+		if status.IsRetaining && member.address == status.Volume.Address && member.getDisk().hasBitRot {
+			request := &protocol.EndRetentionRequest{ClusterId: clusterID, VolumeId: status.Volume.VolumeId}
+			_, err = protocol.MethodEndRetention.Call(ctx, s.admin.RPC.GetPeer(member.address), request)
+		}
+	}
+	return err
 }
 
 func (s *simulation) checkFilesAreRemoved(ctx context.Context) error {
