@@ -16,6 +16,10 @@ The first version also waited for lost volumes. Seed 30 of the simulation then f
 nothing expired. The cluster cannot tell that from a rollback whose only survivor is down, so the wait now ends once at most 2 volumes
 are missing and have been declared lost. That case stays open (`TestRulesWaitForOnlySurvivorAfterItIsDeclaredLost`).
 
+Independent testing of the fix found that a drained and stopped volume held up the erasures of a volume without a mark, with no
+warning. A drained volume now counts as a lost one, and `status` reports that wait too
+(`TestVolumeWithoutMarkDoesNotWaitForDrainedVolume`).
+
 **Tests.** `TestRulesWaitForVolumesThatAreLateAfterRollback`, `TestVolumeWithoutMarkWaitsForVolumesThatAreLateAfterRollback`,
 `TestRulesWaitForDeadVolumeOnlyAfterAllCoordinatorsHaveStopped` and `spec/dismissal`.
 

@@ -81,14 +81,15 @@ func (c *coordinator) checkMarks(
 			continue
 		}
 		uncheckedNames = append(uncheckedNames, volume.Name)
-		areAllLost = areAllLost && volume.IsLost() && !awaitsSilent
+		isDrained := !volume.IsActive() && c.store.GetReplicaCount(volume.VolumeId) == 0
+		areAllLost = areAllLost && (volume.IsLost() || isDrained) && !awaitsSilent
 		if awaitsSilent && !volume.IsLost() {
 			mayBeAhead[volume.VolumeId] = true
 		}
 	}
 	c.marks.uncheckedNames.Store(&uncheckedNames)
 	switch count := uint64(len(mayBeAhead)); {
-	// The cluster must do without as many lost volumes as its fault bound allows.
+	// The cluster must do without as many lost or drained volumes as its fault bound allows.
 	case areAllLost && len(uncheckedNames) < protocol.ReplicaCount && !hasUnloggedMark:
 		c.marks.setComplete()
 	case count == 0 || count+c.store.CountAheadVolumes() < protocol.RollbackVolumeCount:

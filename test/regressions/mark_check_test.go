@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
@@ -121,5 +122,27 @@ func TestRulesWaitForDeadVolumeOnlyAfterAllCoordinatorsHaveStopped(t *testing.T)
 
 		time.Sleep(protocol.DefaultVolumeLostTimeout)
 		f.requireObjectCount(0)
+	})
+}
+
+func TestVolumeWithoutMarkDoesNotWaitForDrainedVolume(t *testing.T) {
+	config := clustertest.Config{ConfigureCoordinator: func(config *coordinator.Config) {
+		config.DeletionGrace = shortDeletionGrace
+	}}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		keys := f.putKeys("photo/", 20, rollbackKeyBytes)
+		unmarked, stopped := f.cluster.Volumes[0], f.cluster.Volumes[1]
+		time.Sleep(5 * time.Second)
+		stopped.Kill()
+		killNodes(f.cluster.Coordinators)
+		(&rollback{fixture: f}).killAndRemoveMark(unmarked)
+		startNodes(f.cluster.Coordinators)
+		unmarked.Start()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []string{stopped.Name}, f.getReport().UncheckedVolumes)
+
+		require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(stopped).ID, true))
+		f.deleteAndCountKeptBytes(keys)
+		require.Zero(t, f.getVolumeReport(unmarked).LiveBytes)
 	})
 }

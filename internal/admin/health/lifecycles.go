@@ -19,6 +19,7 @@ func describeWaitingLifecycles(r *Report) string {
 	if len(r.UncheckedVolumes) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("lifecycle rules wait for %s, such as %s, to rule out a rollback of the restarted coordinators; "+
-		"start, replace or remove them", english.Plural(len(r.UncheckedVolumes), "volume", ""), r.UncheckedVolumes[0])
+	return fmt.Sprintf("lifecycle rules, and erasures on volumes without a mark, wait for %s, such as %s, "+
+		"to rule out a rollback of the restarted coordinators; start, replace or remove them",
+		english.Plural(len(r.UncheckedVolumes), "volume", ""), r.UncheckedVolumes[0])
 }

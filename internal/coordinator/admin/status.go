@@ -35,7 +35,8 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 	}
 	status.Encryption, status.Gateways = s.GetEncryptionStatus(), s.gateways.listGateways()
 	status.SuspendedLifecycles, _ = s.Store.ListSuspendedLifecycles() // The store reports its own failure.
-	if s.Store.GetLifecycleRevision() > 0 {
+	if s.Store.GetLifecycleRevision() > 0 ||
+		slices.ContainsFunc(s.Liveness.ListCurrentHeartbeats(), (*protocol.Heartbeat).GetHasLostMark) {
 		status.UncheckedVolumes = s.ListUncheckedVolumes()
 	}
 	status.RefusedRegistrations = s.ListRefusedRegistrations()
