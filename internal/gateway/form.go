@@ -144,16 +144,22 @@ func (f *form) skipTrailingFields() error {
 	f.source.maxReadBytes = fieldReadBytes
 	for range maxFormFieldCount {
 		part, err := f.openNextPart()
-		if errors.Is(err, io.EOF) {
-			return cmp.Or(f.checkDelivery(), io.EOF)
-		} else if err != nil {
+		if err != nil {
+			// mime/multipart also fails on a last delimiter with another line ending than the others.
+			if err = f.translateError(err); errors.Is(err, s3error.MalformedPOSTRequest) {
+				return cmp.Or(f.checkDelivery(), io.EOF)
+			}
+			return err
+		}
+		value, err := io.ReadAll(io.LimitReader(part, maxPartHeaderBytes))
+		if err == nil {
+			_, err = io.Copy(io.Discard, part)
+		}
+		if err != nil {
 			return f.translateError(err)
 		}
-		if name := part.FormName(); isWriteRestriction(http.CanonicalHeaderKey(name)) {
+		if name := part.FormName(); isWriteRestriction(http.CanonicalHeaderKey(name), string(value)) {
 			return s3error.InvalidArgument.Errorf("the form field %q must precede the file", name)
-		}
-		if _, err := io.Copy(io.Discard, part); err != nil {
-			return f.translateError(err)
 		}
 	}
 	return errFormTooLarge

@@ -19,7 +19,10 @@ type completeRequest struct {
 type completedPart struct {
 	PartNumber int
 	ETag       string
-	Checksums  []xmlElement `xml:",any"`
+	// Some clients repeat these two from ListParts.
+	Size         *int64
+	LastModified string
+	Checksums    []xmlElement `xml:",any"`
 }
 
 type completeResult struct {
@@ -106,6 +109,9 @@ func (c *completion) verifyParts(storedParts []client.Part) error {
 	var totalBytes int64
 	for index, stored := range storedParts {
 		totalBytes += stored.Size
+		if size := c.parts[index].Size; size != nil && *size != 0 && *size != stored.Size {
+			return s3error.InvalidPart.Errorf("part %d has %d bytes, expected %d", stored.Number, stored.Size, *size)
+		}
 		for _, element := range c.parts[index].Checksums {
 			algorithmName, isChecksum := strings.CutPrefix(element.XMLName.Local, checksumElementPrefix)
 			expected := strings.TrimSpace(element.Text)

@@ -36,10 +36,11 @@ func (h *handler) postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := h.confirmPublicACL(r, slices.Concat(upload.fields["Acl"], upload.fields[aclHeader])); err != nil {
+	cannedACLs := slices.Concat(upload.fields["Acl"], upload.fields[aclHeader], r.Header[aclHeader])
+	if err := h.confirmPublicACL(r, cannedACLs); err != nil {
 		return err
 	}
-	if err := h.confirmEncryption(r, upload.fields); err != nil {
+	if err := cmp.Or(h.confirmEncryption(r, upload.fields), h.confirmEncryption(r, r.Header)); err != nil {
 		return err
 	}
 	var contentDigests digests

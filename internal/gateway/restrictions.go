@@ -59,9 +59,9 @@ func (o *operation) rejectIgnoredHeaders(header http.Header) error {
 }
 
 // isWriteRestriction reports whether the header or form field with canonicalName can be the reason to refuse a write.
-func isWriteRestriction(canonicalName string) bool {
+func isWriteRestriction(canonicalName, value string) bool {
 	return enforcingOperations[canonicalName] != nil || emptyBodyDigests[canonicalName] != "" ||
-		canonicalName == "X-Amz-Trailer" || !isSupportedInWrite(canonicalName, "")
+		canonicalName == "X-Amz-Trailer" || !isSupportedInWrite(canonicalName, value)
 }
 
 // rejectFormHeaders refuses a form whose request has a restriction outside the fields, which alone take effect.
@@ -69,7 +69,7 @@ func (r *request) rejectFormHeaders() error {
 	for _, fields := range []map[string][]string{r.Header, r.query} {
 		for name, values := range fields {
 			name = http.CanonicalHeaderKey(name)
-			if isWriteRestriction(name) || name == taggingHeader ||
+			if isWriteRestriction(name, strings.Join(values, ",")) || name == taggingHeader ||
 				name == "X-Amz-Content-Sha256" && values[0] != sigv4.UnsignedPayload {
 				return s3error.NotImplemented.Errorf("%s is not supported outside the fields of a form", strings.ToLower(name))
 			}

@@ -83,3 +83,20 @@ func (s *s3Suite) TestCompletionObeysItsOwnConditionAndThatOfItsUpload() {
 	s.requireContent("key", []byte("old"))
 	s.requireStatus(200, complete(client.Condition{IfMatch: etag}, etag))
 }
+
+func (s *s3Suite) TestRestrictionsThatHoldAreAccepted() {
+	body, header := s.encodeForm(s.presignForm(s.sdk, "key"), nil, "new")
+	header["X-Amz-Acl"], header["X-Amz-Server-Side-Encryption"] = "private", "AES256"
+	body = strings.TrimSpace(body) + "\n"
+	s.requireStatus(204, s.sendUnsigned(http.MethodPost, s.getURL(s.plain, ""), body, header))
+	s.requireContent("key", []byte("new"))
+
+	upload := s.createUpload("key", "", "")
+	etag := *s.uploadPart(upload, 1, []byte("part")).ETag
+	complete := func(size string) response {
+		return s.sendSigned(http.MethodPost, getUploadTarget(upload), "<CompleteMultipartUpload><Part><LastModified/><Size>"+
+			size+"</Size><PartNumber>1</PartNumber><ETag>"+etag+"</ETag></Part></CompleteMultipartUpload>", nil)
+	}
+	s.requireFailure("400 InvalidPart", complete("5"))
+	s.requireStatus(200, complete("4"))
+}
