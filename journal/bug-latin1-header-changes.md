@@ -12,12 +12,16 @@ Stored headers must be UTF-8, so the gateway converted the value, and never conv
 
 ## Fix
 
-The stored header `x-zalstore-latin1` lists the converted ones, and a response converts those back. Go clients and the
-mirror to S3 still see UTF-8. Objects that were stored earlier have no such list.
+The stored header `x-zalstore-latin1` lists the converted ones, and a response converts those back. Go clients still see
+UTF-8. Objects that were stored earlier have no such list.
+
+At first the mirror did not convert them back. Independent testing found that it then changed such headers, and never
+copied metadata that exceeded 2 KiB only in UTF-8.
 
 ## Test
 
-`TestS3/TestLatin1HeaderIsStoredAsUTF8AndReturnedUnchanged`, which had asserted the conversion.
+`TestS3/TestLatin1HeaderIsStoredAsUTF8AndReturnedUnchanged`, which had asserted the conversion, and
+`TestS3DestinationGetsAHeaderInItsOriginalEncoding`.
 
 ## Cost
 

@@ -5,10 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
-	"golang.org/x/text/encoding/charmap"
 
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -17,8 +15,6 @@ import (
 const (
 	userMetadataPrefix   = "X-Amz-Meta-"
 	maxUserMetadataBytes = 2 << 10
-	// latin1NamesHeader is stored with an object, and lists the headers that arrived in ISO 8859-1.
-	latin1NamesHeader = "x-zalstore-latin1"
 	// defaultContentType also keeps a browser from guessing a type such as text/html from the content.
 	defaultContentType = "binary/octet-stream"
 )
@@ -72,34 +68,8 @@ func parseObjectHeaders(header http.Header) (map[string]string, error) {
 			stored[contentHeader.storedName] = value
 		}
 	}
-	decodeLatin1Headers(stored)
+	protocol.DecodeLatin1Headers(stored)
 	return stored, validateObjectHeaders(stored)
-}
-
-// decodeLatin1Headers converts the values that are not UTF-8 from ISO 8859-1, in which fetch() and Python send headers,
-// and records their names.
-func decodeLatin1Headers(stored map[string]string) {
-	var names []string
-	for name, value := range stored {
-		if !utf8.ValidString(value) {
-			stored[name], _ = charmap.ISO8859_1.NewDecoder().String(value) // Every byte is a character.
-			names = append(names, name)
-		}
-	}
-	if slices.Sort(names); names != nil {
-		stored[latin1NamesHeader] = strings.Join(names, " ")
-	}
-}
-
-// encodeStoredHeader returns a stored value in the encoding in which it arrived.
-func encodeStoredHeader(stored map[string]string, name string) string {
-	if slices.Contains(strings.Fields(stored[latin1NamesHeader]), name) {
-		// It fails if a Go client has changed the value since.
-		if encoded, err := charmap.ISO8859_1.NewEncoder().String(stored[name]); err == nil {
-			return encoded
-		}
-	}
-	return stored[name]
 }
 
 func validateObjectHeaders(stored map[string]string) error {
@@ -146,13 +116,13 @@ func (r *request) setObjectHeaders(stored map[string]string) {
 	for name := range stored {
 		// boto3 reports metadata names in the letter case of the response, so they stay in lower case.
 		if hasPrefixFold(name, userMetadataPrefix) {
-			r.setHeader(name, encodeStoredHeader(stored, name))
+			r.setHeader(name, protocol.EncodeStoredHeader(stored, name))
 		}
 	}
 }
 
 func (r *request) setContentHeader(header contentHeader, stored map[string]string) {
-	if value := cmp.Or(r.query.Get(header.parameter), encodeStoredHeader(stored, header.storedName)); value != "" {
+	if value := cmp.Or(r.query.Get(header.parameter), protocol.EncodeStoredHeader(stored, header.storedName)); value != "" {
 		r.setHeader(header.name, value)
 	}
 }

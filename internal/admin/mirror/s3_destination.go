@@ -127,9 +127,9 @@ func (s3Destination) PredictCopy(source client.ObjectInfo) client.ObjectInfo {
 // S3.
 func selectS3Headers(headers map[string]string) map[string]string {
 	selected := map[string]string{"content-type": "binary/octet-stream"}
-	for name, value := range headers {
+	for name := range headers {
 		if strings.HasPrefix(name, "x-amz-meta-") || slices.Contains(s3HeaderNames, name) {
-			selected[name] = value
+			selected[name] = protocol.EncodeStoredHeader(headers, name)
 		}
 	}
 	return selected

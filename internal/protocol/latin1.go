@@ -1,0 +1,38 @@
+package protocol
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+)
+
+// latin1NamesHeader is stored with an object, and lists the headers that arrived in ISO 8859-1.
+const latin1NamesHeader = "x-zalstore-latin1"
+
+// DecodeLatin1Headers converts the values that are not UTF-8 from ISO 8859-1, in which fetch() and Python send headers,
+// and records their names.
+func DecodeLatin1Headers(stored map[string]string) {
+	var names []string
+	for name, value := range stored {
+		if !utf8.ValidString(value) {
+			stored[name], _ = charmap.ISO8859_1.NewDecoder().String(value) // Every byte is a character.
+			names = append(names, name)
+		}
+	}
+	if slices.Sort(names); names != nil {
+		stored[latin1NamesHeader] = strings.Join(names, " ")
+	}
+}
+
+// EncodeStoredHeader returns a stored value in the encoding in which it arrived.
+func EncodeStoredHeader(stored map[string]string, name string) string {
+	if slices.Contains(strings.Fields(stored[latin1NamesHeader]), name) {
+		// It fails if a Go client has changed the value since.
+		if encoded, err := charmap.ISO8859_1.NewEncoder().String(stored[name]); err == nil {
+			return encoded
+		}
+	}
+	return stored[name]
+}
