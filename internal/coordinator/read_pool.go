@@ -14,6 +14,16 @@ import (
 // targetBatchDuration keeps reads that wait for the disk from queuing behind each other while workers are idle.
 const targetBatchDuration = time.Millisecond
 
+// maxReadQueueTime is below protocol.UnavailableTimeout, so that a caller learns of an overload before it gives up.
+const maxReadQueueTime = 2500 * time.Millisecond
+
+var errReadQueueIsSlow = protocol.Errorf(protocol.Code_OVERLOADED, "the read waited over %v", maxReadQueueTime)
+
+type queuedRead struct {
+	read      func(error)
+	queueTime time.Time
+}
+
 type readPoolLimits struct {
 	// workerCount is the number of reads that may wait for the disk at a time.
 	workerCount int
@@ -49,7 +59,7 @@ type readPool struct {
 	wakeup async.Signal
 
 	mutex sync.Mutex
-	queue []func(error)
+	queue []queuedRead
 }
 
 func newReadPool(barrier readBarrier, limits readPoolLimits) *readPool {
@@ -98,8 +108,9 @@ func (p *readPool) finish(read func(error), err error) {
 }
 
 func (p *readPool) enqueue(read func(error)) {
+	queued := queuedRead{read, time.Now()}
 	p.mutex.Lock()
-	p.queue = append(p.queue, read)
+	p.queue = append(p.queue, queued)
 	wasEmpty := len(p.queue) == 1
 	p.mutex.Unlock()
 	if wasEmpty {
@@ -108,7 +119,7 @@ func (p *readPool) enqueue(read func(error)) {
 }
 
 // takeBatch removes the oldest reads from the queue, and wakes another worker for the rest.
-func (p *readPool) takeBatch() []func(error) {
+func (p *readPool) takeBatch() []queuedRead {
 	fittingCount := 1 + int(int64(targetBatchDuration)/max(p.readDuration.Load(), 1))
 	p.mutex.Lock()
 	count := min(len(p.queue), p.limits.batchSize, fittingCount)
@@ -141,10 +152,14 @@ func (p *readPool) runWorker(ctx context.Context) {
 	}
 }
 
-func (p *readPool) runBatch(batch []func(error)) {
+func (p *readPool) runBatch(batch []queuedRead) {
 	startTime := time.Now()
-	for _, read := range batch {
-		p.finish(read, nil)
+	for _, queued := range batch {
+		var err error
+		if startTime.Sub(queued.queueTime) > maxReadQueueTime && p.activeCount.Load() > int64(p.limits.workerCount) {
+			err = errReadQueueIsSlow
+		}
+		p.finish(queued.read, err)
 	}
 	if len(batch) > 0 {
 		p.readDuration.Store(int64(time.Since(startTime)) / int64(len(batch)))
