@@ -40,8 +40,10 @@ makes one more system call.
 
 A proxy that forwards a request after its client has gone, and keeps its own connection open, sends exactly the packets
 that it would send for a client that has just connected. That write must succeed, so the abandoned one does too. With a
-presigned URL no byte differs, and a signed date differs by no more than the permitted clock skew. HAProxy needs `mode
-http` and `option abortonclose`.
+presigned URL no byte differs, and a signed date differs by no more than the permitted clock skew.
+
+In independent tests, which still had the probe, a paused HAProxy let 60 of 60 abandoned writes through with its
+defaults. With `option abortonclose`, a few of 60 passed in 6 of 12 runs. One run with nginx had none.
 
 Without a probe, the same holds for a close that is lost again after the link has returned, or that a partition delays
 after the request has arrived. Only Linux has the wait.
