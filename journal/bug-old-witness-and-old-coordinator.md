@@ -11,7 +11,10 @@ down. B and C elect a leader without the commit.
 so no start needs more answers than a commit (`restart.six_witnesses_and_old_witness`). It does so if the set takes at most half of
 the volumes: from 12 volumes, 16 with 4 or 5 failure domains, and 24 with 3.
 
-**What stays open.** Smaller clusters keep an odd set.
+The first version also used 6 witnesses for racks of 6, 5 and 1 volumes. Independent testing showed that the loss of the first rack
+then stopped the cluster, so an even set is no longer used if one of several domains would hold half of it.
+
+**What stays open.** Such clusters and smaller ones keep an odd set.
 
 - With 5 witnesses, requiring 4 answers closes the gap, but B, C and the 3 witnesses cannot tell this run from a restart of B after
   the loss of A and 2 volumes, which must resume.

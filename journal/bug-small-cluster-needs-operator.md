@@ -23,6 +23,10 @@ B, W1 and W2 resume without the entry. Those four cannot tell that run from a po
 down. Only one of the two cases can resume by itself, and the second needs fewer failures. The same argument keeps a coordinator from
 starting while another and 2 of 4 witnesses are down. With fewer than 3 volumes left, only reads are at stake.
 
+The first version used 4 witnesses for any 4 volumes. Independent testing showed that, with 2 of them in one of 3 racks, no coordinator
+could restart while that rack was down. The set now has 4 only if the volumes are in 4 failure domains or in one, so the others are
+in the same position as 3 volumes.
+
 **Tests.** `TestLossOfLeaderAndTwoOfFourVolumesNeedsNoOperator` replaces the case of 4 volumes that ran the command.
 `TestAllMembersRestartAfterLossOfTwoOfThreeWitnesses` is new, `TestPowerLossOfAllNodes` resumes with 1 witness of 3, and the
 simulation runs the command only for a sole coordinator. `restart.four_witnesses` and `spec/membership` check the quorums.

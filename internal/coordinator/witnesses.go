@@ -146,11 +146,20 @@ func getWitnessCount(ordered []*witnessCandidate, volumeCount int) int {
 			}
 		}
 	}
+	// An even set must not cost the majority that an odd one keeps after the loss of a failure domain.
+	allowsEvenCount := func(count int) bool {
+		lostCount := ordered[count-1].domainUseCount + 1
+		return count-lostCount > count/2 || lostCount == count
+	}
 	switch {
-	case maxEvenCount > fullWitnessCount:
+	case maxEvenCount > fullWitnessCount && allowsEvenCount(fullWitnessCount+1):
 		return fullWitnessCount + 1
+	case len(ordered) >= fullWitnessCount:
+		return fullWitnessCount
+	case len(ordered) > smallWitnessCount && allowsEvenCount(smallWitnessCount+1):
+		return smallWitnessCount + 1
 	case len(ordered) >= smallWitnessCount:
-		return min(len(ordered), fullWitnessCount)
+		return smallWitnessCount
 	default:
 		return 0
 	}

@@ -43,7 +43,11 @@ func TestSelectWitnesses(t *testing.T) {
 		"2 domains":               {volumes: "a a a a a b b b b b", expected: ids{1, 2, 3, 6, 7}},
 		"uneven domains":          {volumes: "a a a a a a b b c d", expected: ids{1, 2, 7, 9, 10}},
 		"12 volumes in 6 domains": {volumes: strings.Repeat("a b c d e f ", 2), expected: ids{1, 2, 3, 4, 5, 6}},
-		"12 volumes in 2 domains": {volumes: strings.Repeat("a b ", 6), expected: ids{1, 2, 3, 4, 5, 6}},
+		"12 volumes in 2 domains": {volumes: strings.Repeat("a b ", 6), expected: ids{1, 2, 3, 4, 5}},
+		"12 volumes in 1 domain":  {volumes: strings.Repeat("a ", 12), expected: ids{1, 2, 3, 4, 5, 6}},
+		"12 volumes, uneven":      {volumes: "a a a a a a b b b b b c", expected: ids{1, 2, 7, 8, 12}},
+		"4 volumes in 1 domain":   {volumes: "a a a a", expected: ids{1, 2, 3, 4}},
+		"4 volumes in 3 domains":  {volumes: "a b c a", expected: ids{1, 2, 3}},
 		"16 volumes in 4 domains": {volumes: strings.Repeat("a b c d ", 4), expected: ids{1, 2, 3, 4, 5, 6, 7, 8}},
 		"24 volumes in 3 domains": {
 			volumes: strings.Repeat("a b c ", 8), expected: ids{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12},
