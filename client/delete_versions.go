@@ -34,6 +34,11 @@ type VersionCounts struct {
 func (c *Client) DeleteAllVersions(
 	ctx context.Context, bucket, key string, options *DeleteAllVersionsOptions,
 ) (VersionCounts, error) {
+	if !getOptions(options).DryRun {
+		if err := c.WaitForPendingPuts(ctx, bucket, key); err != nil {
+			return VersionCounts{}, err
+		}
+	}
 	// A failure ends only the listing. Cancelling the deletes in progress would make their outcomes unknown.
 	group, listingContext := errgroup.WithContext(ctx)
 	group.SetLimit(bulkConcurrency)

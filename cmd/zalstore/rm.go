@@ -127,6 +127,9 @@ func deletePrefix(
 	if err != nil {
 		return err
 	}
+	if err := store.WaitForPendingPuts(ctx, bucket, prefix); err != nil {
+		return err
+	}
 	objectCount, totalBytes, err := transfer.MeasurePrefix(ctx, store, bucket, prefix)
 	if err != nil {
 		return err

@@ -132,3 +132,18 @@ func TestRecursiveRemovalWithUnknownOutcomesIsAPartialEffect(t *testing.T) {
 		}
 	})
 }
+
+func TestAbandonedPutDoesNotUndoRemovalOfAPrefix(t *testing.T) {
+	for _, deletesAllVersions := range []bool{false, true} {
+		runWithRemovalFixture(t, protocol.SupportedClusterVersion, func(t *testing.T, f *removalFixture) {
+			if f.abandonPut("album/cat"); deletesAllVersions {
+				require.NoError(t, deleteAllVersions(t.Context(), f.store, "photos", "album/", true, f.confirmation, f.output))
+			} else {
+				require.NoError(t, deletePrefix(t.Context(), f.store, "photos", "album/", f.confirmation, f.output))
+			}
+			time.Sleep(time.Minute)
+			_, err := f.store.Head(t.Context(), "photos", "album/cat")
+			require.ErrorIs(t, err, client.ErrKeyNotFound)
+		})
+	}
+}

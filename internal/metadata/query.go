@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
@@ -13,10 +14,15 @@ import (
 
 // Query answers query at one applied index. A limit of 0 or above MaxListEntries means MaxListEntries.
 func (s *Store) Query(query *protocol.Query) (*protocol.QueryResult, error) {
+	pendingID := s.findFirstPendingPut(query.GetGetBucket())
 	return readStore(s, func(d *database, r *reader) (*protocol.QueryResult, error) {
 		switch operation := query.GetOperation().(type) {
 		case *protocol.Query_GetBucket:
-			return r.queryBucket(operation.GetBucket)
+			result, err := r.queryBucket(operation.GetBucket)
+			if err == nil {
+				result.FirstPendingVersionId = pendingID
+			}
+			return result, err
 		case *protocol.Query_ListBuckets:
 			return r.queryBuckets(operation.ListBuckets), nil
 		case *protocol.Query_ListObjects:
@@ -36,6 +42,20 @@ func (s *Store) Query(query *protocol.Query) (*protocol.QueryResult, error) {
 			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "query has no known operation")
 		}
 	})
+}
+
+// findFirstPendingPut returns QueryResult.FirstPendingVersionId. query may be nil.
+func (s *Store) findFirstPendingPut(query *protocol.GetBucket) string {
+	if !query.GetIncludePending() {
+		return ""
+	}
+	for _, prepare := range s.ListInDoubt() {
+		if owner := prepare.Write.Owner; prepare.Replaces == nil && owner.UploadId == 0 && owner.Bucket == query.Bucket &&
+			strings.HasPrefix(owner.Key, query.PendingPrefix) {
+			return schema.VersionID{TransactionID: prepare.TransactionId}.String()
+		}
+	}
+	return ""
 }
 
 func getPageSize(limit uint32) int {

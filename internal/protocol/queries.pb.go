@@ -503,8 +503,10 @@ type QueryResult struct {
 	NextStartAfterVersionId string `protobuf:"bytes,11,opt,name=next_start_after_version_id,json=nextStartAfterVersionId,proto3" json:"next_start_after_version_id,omitempty"`
 	// No existing version has a higher numeric ID, and every write that begins later gets a higher one.
 	LastVersionId string `protobuf:"bytes,12,opt,name=last_version_id,json=lastVersionId,proto3" json:"last_version_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The lowest ID that an undecided put below GetBucket.pending_prefix would give its version, or empty.
+	FirstPendingVersionId string `protobuf:"bytes,20,opt,name=first_pending_version_id,json=firstPendingVersionId,proto3" json:"first_pending_version_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -621,14 +623,24 @@ func (x *QueryResult) GetLastVersionId() string {
 	return ""
 }
 
+func (x *QueryResult) GetFirstPendingVersionId() string {
+	if x != nil {
+		return x.FirstPendingVersionId
+	}
+	return ""
+}
+
 type GetBucket struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Bucket       string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	IncludeUsage bool                   `protobuf:"varint,2,opt,name=include_usage,json=includeUsage,proto3" json:"include_usage,omitempty"`
 	// Requests QueryResult.last_version_id.
 	IncludeLastVersionId bool `protobuf:"varint,3,opt,name=include_last_version_id,json=includeLastVersionId,proto3" json:"include_last_version_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Requests QueryResult.first_pending_version_id. Earlier releases ignore it.
+	IncludePending bool   `protobuf:"varint,10,opt,name=include_pending,json=includePending,proto3" json:"include_pending,omitempty"`
+	PendingPrefix  string `protobuf:"bytes,11,opt,name=pending_prefix,json=pendingPrefix,proto3" json:"pending_prefix,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetBucket) Reset() {
@@ -680,6 +692,20 @@ func (x *GetBucket) GetIncludeLastVersionId() bool {
 		return x.IncludeLastVersionId
 	}
 	return false
+}
+
+func (x *GetBucket) GetIncludePending() bool {
+	if x != nil {
+		return x.IncludePending
+	}
+	return false
+}
+
+func (x *GetBucket) GetPendingPrefix() string {
+	if x != nil {
+		return x.PendingPrefix
+	}
+	return ""
 }
 
 // Page selects the entries whose names sort after start_after, as far as they fit in one message. A query without it
@@ -1547,7 +1573,7 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x10list_access_keys\x18\x06 \x01(\v2\x1b.zalstore.v1.ListAccessKeysH\x00R\x0elistAccessKeys\x12@\n" +
 	"\rlist_versions\x18\a \x01(\v2\x19.zalstore.v1.ListVersionsH\x00R\flistVersions\x12+\n" +
 	"\x11supported_version\x18\x0f \x01(\rR\x10supportedVersionB\v\n" +
-	"\toperation\"\xdb\x04\n" +
+	"\toperation\"\x94\x05\n" +
 	"\vQueryResult\x12-\n" +
 	"\abuckets\x18\x01 \x03(\v2\x13.zalstore.v1.BucketR\abuckets\x12-\n" +
 	"\aobjects\x18\x02 \x03(\v2\x13.zalstore.v1.ObjectR\aobjects\x12'\n" +
@@ -1562,11 +1588,15 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x1anext_start_after_upload_id\x18\n" +
 	" \x01(\x04R\x16nextStartAfterUploadId\x12<\n" +
 	"\x1bnext_start_after_version_id\x18\v \x01(\tR\x17nextStartAfterVersionId\x12&\n" +
-	"\x0flast_version_id\x18\f \x01(\tR\rlastVersionId\"\x7f\n" +
+	"\x0flast_version_id\x18\f \x01(\tR\rlastVersionId\x127\n" +
+	"\x18first_pending_version_id\x18\x14 \x01(\tR\x15firstPendingVersionId\"\xcf\x01\n" +
 	"\tGetBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12#\n" +
 	"\rinclude_usage\x18\x02 \x01(\bR\fincludeUsage\x125\n" +
-	"\x17include_last_version_id\x18\x03 \x01(\bR\x14includeLastVersionId\"'\n" +
+	"\x17include_last_version_id\x18\x03 \x01(\bR\x14includeLastVersionId\x12'\n" +
+	"\x0finclude_pending\x18\n" +
+	" \x01(\bR\x0eincludePending\x12%\n" +
+	"\x0epending_prefix\x18\v \x01(\tR\rpendingPrefix\"'\n" +
 	"\x04Page\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\tR\n" +
 	"startAfter\"v\n" +

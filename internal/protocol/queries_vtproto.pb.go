@@ -184,6 +184,7 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.NextStartAfterUploadId = m.NextStartAfterUploadId
 	r.NextStartAfterVersionId = m.NextStartAfterVersionId
 	r.LastVersionId = m.LastVersionId
+	r.FirstPendingVersionId = m.FirstPendingVersionId
 	if rhs := m.Buckets; rhs != nil {
 		tmpContainer := make([]*Bucket, len(rhs))
 		for k, v := range rhs {
@@ -243,6 +244,8 @@ func (m *GetBucket) CloneVT() *GetBucket {
 	r.Bucket = m.Bucket
 	r.IncludeUsage = m.IncludeUsage
 	r.IncludeLastVersionId = m.IncludeLastVersionId
+	r.IncludePending = m.IncludePending
+	r.PendingPrefix = m.PendingPrefix
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -998,6 +1001,9 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 	if this.LastVersionId != that.LastVersionId {
 		return false
 	}
+	if this.FirstPendingVersionId != that.FirstPendingVersionId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1021,6 +1027,12 @@ func (this *GetBucket) EqualVT(that *GetBucket) bool {
 		return false
 	}
 	if this.IncludeLastVersionId != that.IncludeLastVersionId {
+		return false
+	}
+	if this.IncludePending != that.IncludePending {
+		return false
+	}
+	if this.PendingPrefix != that.PendingPrefix {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1895,6 +1907,15 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FirstPendingVersionId) > 0 {
+		i -= len(m.FirstPendingVersionId)
+		copy(dAtA[i:], m.FirstPendingVersionId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstPendingVersionId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.LastVersionId) > 0 {
 		i -= len(m.LastVersionId)
 		copy(dAtA[i:], m.LastVersionId)
@@ -2042,6 +2063,23 @@ func (m *GetBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PendingPrefix) > 0 {
+		i -= len(m.PendingPrefix)
+		copy(dAtA[i:], m.PendingPrefix)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PendingPrefix)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.IncludePending {
+		i--
+		if m.IncludePending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IncludeLastVersionId {
 		i--
@@ -3164,6 +3202,10 @@ func (m *QueryResult) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.FirstPendingVersionId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3183,6 +3225,13 @@ func (m *GetBucket) SizeVT() (n int) {
 	}
 	if m.IncludeLastVersionId {
 		n += 2
+	}
+	if m.IncludePending {
+		n += 2
+	}
+	l = len(m.PendingPrefix)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4939,6 +4988,38 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastVersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstPendingVersionId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstPendingVersionId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5062,6 +5143,58 @@ func (m *GetBucket) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeLastVersionId = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludePending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludePending = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingPrefix", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PendingPrefix = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
