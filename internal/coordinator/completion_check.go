@@ -34,7 +34,8 @@ func (l *leadership) checkCompletion(mutation *protocol.Mutation, callback propo
 	}
 	l.goroutines.Go(func() {
 		defer l.completionCheckCount.Add(-1)
-		switch err := l.store.CheckCompletion(completion, isServing); protocol.GetCode(err) {
+		isReplaced := func(id protocol.VolumeID) bool { return volumes.GetVolume(id).IsReplaced }
+		switch err := l.store.CheckCompletion(completion, isServing, isReplaced); protocol.GetCode(err) {
 		case protocol.Code_OK:
 			propose()
 		case protocol.Code_INVALID_PART:

@@ -21,9 +21,11 @@ func (s *Store) MayHaveUnreadableChunks(isServing func(protocol.VolumeID) bool) 
 }
 
 // CheckCompletion returns an error if completion would publish a chunk without a readable replica. The code is
-// Code_INVALID_PART if all replicas are marked as damaged, and otherwise Code_UNAVAILABLE. Any other fault of
-// completion is left to the state machine.
-func (s *Store) CheckCompletion(completion *protocol.CompleteUpload, isServing func(protocol.VolumeID) bool) error {
+// Code_INVALID_PART if all replicas are marked as damaged or on replaced disks, and otherwise Code_UNAVAILABLE. Any
+// other fault of completion is left to the state machine.
+func (s *Store) CheckCompletion(
+	completion *protocol.CompleteUpload, isServing, isReplaced func(protocol.VolumeID) bool,
+) error {
 	_, err := readStore(s, func(_ *database, r *reader) (_ struct{}, err error) {
 		upload, refusal := state.FindUpload(r, completion.Upload)
 		if refusal != nil || upload.Phase != metadatapb.UploadPhase_OPEN {
@@ -32,7 +34,7 @@ func (s *Store) CheckCompletion(completion *protocol.CompleteUpload, isServing f
 		for _, partID := range completion.PartIds[:min(len(completion.PartIds), protocol.MaxPartCount)] {
 			for key, value := range r.scanWithReads(schema.MakeChunkPrefix(completion.Upload.UploadId, partID), nil) {
 				chunk, _ := schema.DecodeChunk(r, key, value)
-				if err := r.checkChunkIsReadable(&chunk, schema.GetPartNumber(partID), isServing); err != nil {
+				if err := r.checkChunkIsReadable(&chunk, schema.GetPartNumber(partID), isServing, isReplaced); err != nil {
 					return struct{}{}, err
 				}
 			}
@@ -43,12 +45,12 @@ func (s *Store) CheckCompletion(completion *protocol.CompleteUpload, isServing f
 }
 
 func (r *reader) checkChunkIsReadable(
-	chunk *schema.ChunkRow, partNumber uint32, isServing func(protocol.VolumeID) bool,
+	chunk *schema.ChunkRow, partNumber uint32, isServing, isReplaced func(protocol.VolumeID) bool,
 ) error {
 	var absentVolumeIDs []protocol.VolumeID
 	for _, name := range chunk.Replicas {
 		switch {
-		case r.Get(schema.MakeReplicaKey(schema.TableDamaged, name)) != nil:
+		case r.Get(schema.MakeReplicaKey(schema.TableDamaged, name)) != nil, isReplaced(name.VolumeID):
 		case isServing(name.VolumeID):
 			return nil
 		default:

@@ -2,11 +2,13 @@ package regressions
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
@@ -135,5 +137,24 @@ func TestLastReachableReplicasAreCopiedWhileManyVolumesAreUnreachable(t *testing
 				func(replica *protocol.Replica) bool { return isUnreachable[replica.VolumeId] })
 			require.NotEqual(t, 1, len(reachable), key)
 		}
+	})
+}
+
+func TestCompletionReportsAPartWhoseDisksWereReplaced(t *testing.T) {
+	runWithCluster(t, configureEarlyLoss(3), func(t *testing.T, f *fixture) {
+		upload, err := f.store.CreateUpload(t.Context(), bucket, "video", nil)
+		require.NoError(t, err)
+		part, err := f.store.PutPart(t.Context(), upload, 1, strings.NewReader("part"), nil)
+		require.NoError(t, err)
+		for _, node := range f.cluster.Volumes {
+			node.Kill()
+		}
+		for _, node := range f.cluster.Volumes {
+			node.FS = disktest.New()
+			node.Start()
+		}
+		time.Sleep(20 * time.Second)
+		_, err = f.store.CompleteUpload(t.Context(), upload, []client.Part{part}, nil)
+		require.ErrorIs(t, err, client.ErrInvalidPart)
 	})
 }

@@ -62,8 +62,23 @@ func TestChunksWithoutASourceAreNotMarkedAndTheirScansBackOff(t *testing.T) {
 			passCount++
 			return runPass(ctx, getWork)
 		}
-		c.runCopyJobs(ctx, []*copyJob{job})
-		require.Zero(t, s.CountDamaged())
+		// This job always has work and makes progress, as a long drain does.
+		progressCount := 0
+		lessUrgent := &copyJob{
+			findWork: func() copyWork { return copyWork{backlog: 1} },
+			runPass: func(context.Context, func() *copyWork) bool {
+				progressCount++
+				return true
+			},
+		}
+		c.runCopyJobs(ctx, []*copyJob{job, lessUrgent})
 		require.Equal(t, 4, passCount, "the pauses are 1, 2, 4 and 8 s")
+		require.GreaterOrEqual(t, progressCount, int(10*time.Second/pollInterval)-1, "it must run in every round")
+
+		ctx, cancel = context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		c.superviseCopies(ctx)
+		require.Zero(t, s.CountDamaged())
+		require.Equal(t, s.GetReplicaCount(1), c.findLostWork().backlog)
 	})
 }
