@@ -28,6 +28,8 @@ type VersionInfo struct {
 	changeID VersionID
 	changed  time.Time
 	revision Version
+
+	hiddenSince, hiddenUntil time.Time
 }
 
 // VersionsPage is one linearizable page of versions, ordered by key and then newest first. A truncated page may be
@@ -76,6 +78,8 @@ func (c *Client) ListVersions(
 				NoncurrentSince: decodeOptionalDate(object.NoncurrentUnixMs),
 				isFirst:         object.IsFirstVersion, changeID: VersionID(object.ChangeId),
 				changed: decodeOptionalDate(object.ChangedUnixMs), revision: Version(object.Revision),
+				hiddenSince: decodeOptionalDate(object.HiddenSinceUnixMs),
+				hiddenUntil: decodeOptionalDate(object.HiddenUntilUnixMs),
 			}
 		}),
 		CommonPrefixes: result.CommonPrefixes, IsTruncated: result.IsTruncated, NextStartAfter: result.NextStartAfter,

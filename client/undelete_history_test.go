@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -117,6 +118,25 @@ func TestDeleteAllVersionsKeepsANullMarkerThatFollowsItsListing(t *testing.T) {
 			require.Equal(t, client.EventDelete, page.Events[0].Kind)
 			require.Equal(t, client.EventDeleteVersion, page.Events[1].Kind)
 			break
+		}
+	})
+}
+
+func TestUndeleteRestoresNoVersionThatWasPromotedOnlyLater(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.setVersioning(client.VersioningEnabled)
+		store.putContent("cat", []byte("photo"))
+		currentTime := markTime()
+		store.deleteKeys("cat")
+		deletedTime := markTime()
+		store.removeListedVersion("cat", 0)
+		promotedTime := markTime()
+		store.deleteKeys("cat")
+		for at, expected := range map[time.Time]client.UndeleteAction{
+			currentTime: "unmark", deletedTime: "skip-newer", promotedTime: "unmark",
+		} {
+			actual := store.undeleteKeys("cat", client.UndeleteOptions{At: at, DryRun: true})
+			require.Equal(t, actionsByKey{"cat": expected}, actual)
 		}
 	})
 }

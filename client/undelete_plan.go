@@ -36,8 +36,7 @@ func (h *keyHistory) addVersion(version VersionInfo, at time.Time) {
 	h.wasAbsent = version.isFirst && version.Modified.After(at)
 	switch {
 	case at.IsZero() && !version.IsDeleteMarker, !at.IsZero() && version.wasCurrentAt(at):
-		// A marker that was promoted later may have been hidden by an object at that time.
-		h.target, h.wasAbsent = &version.ObjectInfo, version.IsDeleteMarker && !version.changed.After(at)
+		h.target, h.wasAbsent = &version.ObjectInfo, version.IsDeleteMarker
 	case version.IsDeleteMarker && len(h.markers) < maxRemovedMarkers:
 		h.markers = append(h.markers, version.VersionID)
 	default:
@@ -47,7 +46,8 @@ func (h *keyHistory) addVersion(version VersionInfo, at time.Time) {
 
 // wasCurrentAt needs both dates, because the version that followed v may have been removed.
 func (v *VersionInfo) wasCurrentAt(instant time.Time) bool {
-	return !v.Modified.After(instant) && (v.IsLatest || v.NoncurrentSince.After(instant))
+	mayHaveBeenHidden := !v.hiddenSince.After(instant) && v.hiddenUntil.After(instant)
+	return !mayHaveBeenHidden && !v.Modified.After(instant) && (v.IsLatest || v.NoncurrentSince.After(instant))
 }
 
 func (h *keyHistory) hasChanged() bool {

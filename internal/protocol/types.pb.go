@@ -1037,9 +1037,12 @@ type Object struct {
 	ChangeId      string `protobuf:"bytes,21,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	ChangedUnixMs int64  `protobuf:"varint,22,opt,name=changed_unix_ms,json=changedUnixMs,proto3" json:"changed_unix_ms,omitempty"`
 	// For a key's newest version, a Condition.if_latest_version that also fails after a further such change.
-	Revision      uint64 `protobuf:"fixed64,23,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64 `protobuf:"fixed64,23,opt,name=revision,proto3" json:"revision,omitempty"`
+	// For a version that was promoted: when it first became noncurrent, and its last promotion.
+	HiddenSinceUnixMs int64 `protobuf:"varint,24,opt,name=hidden_since_unix_ms,json=hiddenSinceUnixMs,proto3" json:"hidden_since_unix_ms,omitempty"`
+	HiddenUntilUnixMs int64 `protobuf:"varint,25,opt,name=hidden_until_unix_ms,json=hiddenUntilUnixMs,proto3" json:"hidden_until_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -1187,6 +1190,20 @@ func (x *Object) GetChangedUnixMs() int64 {
 func (x *Object) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Object) GetHiddenSinceUnixMs() int64 {
+	if x != nil {
+		return x.HiddenSinceUnixMs
+	}
+	return 0
+}
+
+func (x *Object) GetHiddenUntilUnixMs() int64 {
+	if x != nil {
+		return x.HiddenUntilUnixMs
 	}
 	return 0
 }
@@ -2270,7 +2287,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x03md5\x18\x01 \x01(\fR\x03md5\x12-\n" +
 	"\x12checksum_algorithm\x18\x02 \x01(\tR\x11checksumAlgorithm\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x122\n" +
-	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\xe4\x04\n" +
+	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\xc6\x05\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x12\n" +
@@ -2291,7 +2308,9 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x10is_first_version\x18\x14 \x01(\bR\x0eisFirstVersion\x12\x1b\n" +
 	"\tchange_id\x18\x15 \x01(\tR\bchangeId\x12&\n" +
 	"\x0fchanged_unix_ms\x18\x16 \x01(\x03R\rchangedUnixMs\x12\x1a\n" +
-	"\brevision\x18\x17 \x01(\x06R\brevision\"\x8f\x02\n" +
+	"\brevision\x18\x17 \x01(\x06R\brevision\x12/\n" +
+	"\x14hidden_since_unix_ms\x18\x18 \x01(\x03R\x11hiddenSinceUnixMs\x12/\n" +
+	"\x14hidden_until_unix_ms\x18\x19 \x01(\x03R\x11hiddenUntilUnixMs\"\x8f\x02\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12-\n" +

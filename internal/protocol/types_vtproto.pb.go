@@ -245,6 +245,8 @@ func (m *Object) CloneVT() *Object {
 	r.ChangeId = m.ChangeId
 	r.ChangedUnixMs = m.ChangedUnixMs
 	r.Revision = m.Revision
+	r.HiddenSinceUnixMs = m.HiddenSinceUnixMs
+	r.HiddenUntilUnixMs = m.HiddenUntilUnixMs
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([]*Header, len(rhs))
 		for k, v := range rhs {
@@ -899,6 +901,12 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if this.Revision != that.Revision {
+		return false
+	}
+	if this.HiddenSinceUnixMs != that.HiddenSinceUnixMs {
+		return false
+	}
+	if this.HiddenUntilUnixMs != that.HiddenUntilUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1920,6 +1928,20 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HiddenUntilUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenUntilUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.HiddenSinceUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenSinceUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Revision != 0 {
 		i -= 8
@@ -3296,6 +3318,12 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 10
+	}
+	if m.HiddenSinceUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HiddenSinceUnixMs))
+	}
+	if m.HiddenUntilUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HiddenUntilUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5363,6 +5391,44 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Revision = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenSinceUnixMs", wireType)
+			}
+			m.HiddenSinceUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HiddenSinceUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenUntilUnixMs", wireType)
+			}
+			m.HiddenUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HiddenUntilUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,6 +12,7 @@ import (
 //	uvarint     1 if IsFirstVersion
 //	version ID  ChangeID, if it is set
 //	uvarint     ChangedUnixMillis, if ChangeID is set
+//	2 uvarints  HiddenSinceUnixMillis and HiddenUntilUnixMillis, if they are not 0
 type historyFields struct {
 	// IsFirstVersion is protocol.Object.IsFirstVersion.
 	IsFirstVersion bool
@@ -19,6 +20,8 @@ type historyFields struct {
 	ChangeID VersionID
 	// ChangedUnixMillis is the date of that change.
 	ChangedUnixMillis int64
+	// HiddenSinceUnixMillis and HiddenUntilUnixMillis are those of protocol.Object.
+	HiddenSinceUnixMillis, HiddenUntilUnixMillis int64
 }
 
 // HasChanged reports whether ChangeID is set.
@@ -31,12 +34,16 @@ func (h *historyFields) appendHistoryField(buffer []byte) []byte {
 	if *h == (historyFields{}) {
 		return buffer
 	}
-	value := make([]byte, 1, 4*binary.MaxVarintLen64)
+	value := make([]byte, 1, 6*binary.MaxVarintLen64)
 	if h.IsFirstVersion {
 		value[0] = 1
 	}
 	if h.HasChanged() {
 		value = binary.AppendUvarint(appendVersionID(value, h.ChangeID), uint64(h.ChangedUnixMillis))
+	}
+	if h.HiddenSinceUnixMillis != 0 {
+		value = binary.AppendUvarint(value, uint64(h.HiddenSinceUnixMillis))
+		value = binary.AppendUvarint(value, uint64(h.HiddenUntilUnixMillis))
 	}
 	return appendOptionalField(buffer, tagHistory, value)
 }
@@ -47,6 +54,9 @@ func (h *historyFields) decodeHistoryField(value []byte) (isValid bool) {
 	h.IsFirstVersion = flag == 1
 	if len(d.remaining) > 0 {
 		h.ChangeID, h.ChangedUnixMillis = d.readVersionID(), int64(d.readUvarint())
+	}
+	if len(d.remaining) > 0 {
+		h.HiddenSinceUnixMillis, h.HiddenUntilUnixMillis = int64(d.readUvarint()), int64(d.readUvarint())
 	}
 	return d.err == nil && len(d.remaining) == 0 && flag <= 1
 }

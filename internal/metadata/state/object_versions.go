@@ -119,6 +119,10 @@ func (m *Machine) removeVersion(b *bucket, versions *schema.KeyVersions, version
 		if m.state.ClusterVersion >= protocol.ClusterVersion2 && promoted.HasSecondOf(promoted.NoncurrentUnixMillis) {
 			promoted.SharesSecond = true
 		}
+		if m.state.ClusterVersion >= protocol.ClusterVersion2 {
+			promoted.HiddenSinceUnixMillis = cmp.Or(promoted.HiddenSinceUnixMillis, promoted.NoncurrentUnixMillis)
+			promoted.HiddenUntilUnixMillis = max(promoted.HiddenUntilUnixMillis, m.unixMillis)
+		}
 		promoted.Newer, promoted.NoncurrentUnixMillis = schema.VersionLink{}, 0
 		promoted.PromotedUnixMillis = max(m.unixMillis, version.GetModifiedUnixMillis(), version.PromotedUnixMillis)
 		m.stampChange(b, &promoted)
