@@ -121,10 +121,7 @@ func (c *accessKeyCache) runRefresher(ctx context.Context, logger *slog.Logger, 
 func (c *accessKeyCache) refreshKeys(ctx context.Context) error {
 	refresh := c.next.Swap(&keyRefresh{done: make(chan struct{})})
 	defer close(refresh.done)
-	refresh.startTime = time.Now()
-	ctx, cancel := context.WithTimeout(ctx, protocol.AccessKeyRefreshTimeout)
-	defer cancel()
-	storedKeys, err := c.listKeys(ctx)
+	storedKeys, err := c.downloadKeys(ctx, refresh)
 	previous := c.latest.Load()
 	if err != nil {
 		if refresh.err = fmt.Errorf("list access keys: %w", err); len(storedKeys) == 0 || previous.keys == nil {
@@ -140,6 +137,19 @@ func (c *accessKeyCache) refreshKeys(ctx context.Context) error {
 	}
 	c.latest.Store(refresh)
 	return refresh.err
+}
+
+// downloadKeys begins again if its timeout has passed while this process was paused.
+func (c *accessKeyCache) downloadKeys(ctx context.Context, refresh *keyRefresh) ([]client.AccessKey, error) {
+	for {
+		refresh.startTime = time.Now()
+		attemptContext, cancel := context.WithTimeout(ctx, protocol.AccessKeyRefreshTimeout)
+		keys, err := c.listKeys(attemptContext)
+		cancel()
+		if err == nil || time.Since(refresh.startTime) < protocol.AccessKeyRefreshTimeout+async.MinPauseDuration {
+			return keys, err
+		}
+	}
 }
 
 func (c *accessKeyCache) indexKeys(
