@@ -15,7 +15,11 @@ at every start. If it had an object's last replica, that object was lost.
   rejected, because a disk of another cluster has other content under the same transaction IDs.
 - **`retention`** retains everything, and **`root-key-hash`** is recorded again at the next vote.
 
-**Tests.** `regressions.TestLastVolumeServesWithoutEitherCopyOfAMirroredFile`, `TestVolumeWithoutIdentityAndListedReplicaIsRefused`,
+Independent testing of 3273222 found that a cold start never ended if most witnesses had lost their identities, because each side waited
+for the other. The volume now serves its witness register while it waits.
+
+**Tests.** `regressions.TestColdStartEndsAlthoughEveryWitnessHasLostItsIdentity`,
+`TestLastVolumeServesWithoutEitherCopyOfAMirroredFile`, `TestVolumeWithoutIdentityAndListedReplicaIsRefused`,
 `chunkstore.TestStoreOpensWithoutEitherCopyOfItsMarker` and `TestFooterInAPayloadIsNeverTakenForTheMarker`.
 
 **Cost.** A lost marker costs one read of the whole disk. A lost identity needs a running leader and the former address, and the

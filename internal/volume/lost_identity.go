@@ -4,14 +4,48 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/chunkstore"
+	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 var errLostIdentity = errors.New("has a chunk store but no identity")
+
+// recoverIdentityAsWitness serves the witness register during recoverIdentity, because the election of a leader may
+// need it (R16). It closes listener.
+func recoverIdentityAsWitness(ctx context.Context, config Config, listener net.Listener) error {
+	defer listener.Close()
+	isRaised, roleErr := disk.IsDirectoryRaised(config.FS, config.DataDirectory)
+	if roleErr != nil {
+		return roleErr
+	}
+	register, err := witness.Open(config.FS, config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	unready := protocol.Errorf(protocol.Code_UNAVAILABLE, "the volume has lost its identity, and is asking the leader")
+	config.SetReadiness(unready)
+	register.CheckEnrollment = func(protocol.ClusterID) error { return unready }
+	server := rpc.NewServer(config.Logger)
+	server.SetIdentity(config.AdvertiseAddress, nil)
+	server.RetireSharedSecretWhen(func() bool { return isRaised })
+	register.Serve(server)
+	ctx, stopServices := context.WithCancel(ctx)
+	services, ctx := errgroup.WithContext(ctx)
+	services.Go(func() error { return register.Run(ctx) })
+	startService(ctx, services, func(ctx context.Context) { server.Serve(ctx, listener) })
+	err = recoverIdentity(ctx, config)
+	stopServices()
+	return errors.Join(err, services.Wait())
+}
 
 // recoverIdentity stores the identity of the volume that had this address and one of these replicas. Another of that
 // replica's disks would match too if it had taken the address, so the volume retains all replicas and is audited (R7).
@@ -43,7 +77,14 @@ func requestIdentity(ctx context.Context, config Config, store *chunkstore.Store
 		}
 		callContext, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
 		response, err := routing.CallLeader(callContext, router, protocol.MethodIdentifyDisk, request)
-		if cancel(); err != nil {
+		cancel()
+		if code := protocol.GetCode(err); code == protocol.Code_UNAVAILABLE || code == protocol.Code_OUTCOME_UNKNOWN {
+			config.Logger.Warn("waiting for the leader to identify this disk", "error", err)
+			if async.Sleep(ctx, protocol.HeartbeatInterval) {
+				continue
+			}
+		}
+		if err != nil {
 			return identity{}, err
 		}
 		if volume := response.Volume; volume != nil {

@@ -122,9 +122,13 @@ func Run(ctx context.Context, config Config) error {
 	config.FS = config.reserve.WrapFS(config.FS)
 	stored, err := loadStoredState(config.FS, config.DataDirectory)
 	if errors.Is(err, errLostIdentity) {
-		if recoveryErr := recoverIdentity(ctx, config); recoveryErr != nil {
+		if recoveryErr := recoverIdentityAsWitness(ctx, config, listener); recoveryErr != nil {
 			return fmt.Errorf("%w; it was not recovered: %w", err, recoveryErr)
 		}
+		if listener, err = config.Network.Listen(config.ListenAddress); err != nil {
+			return err
+		}
+		defer listener.Close()
 		stored, err = loadStoredState(config.FS, config.DataDirectory)
 	}
 	if err != nil {

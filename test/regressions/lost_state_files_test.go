@@ -2,6 +2,7 @@ package regressions
 
 import (
 	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,5 +70,23 @@ func TestVolumeWithoutIdentityAndListedReplicaIsRefused(t *testing.T) {
 		node.Start()
 		time.Sleep(10 * time.Second)
 		require.ErrorContains(t, node.Stop(), "the metadata lists none of its replicas")
+	})
+}
+
+func TestColdStartEndsAlthoughEveryWitnessHasLostItsIdentity(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		keys, nodes := f.putKeys("photo/", 10, 10_000), slices.Concat(f.cluster.Coordinators, f.cluster.Volumes)
+		time.Sleep(5 * time.Second)
+		for _, node := range nodes {
+			node.Kill()
+		}
+		for _, node := range f.cluster.Volumes {
+			corruptBothCopies(t, node, "identity")
+		}
+		for _, node := range nodes {
+			node.Start()
+		}
+		time.Sleep(30 * time.Second)
+		require.Zero(t, f.countUnreadableKeys(keys))
 	})
 }
