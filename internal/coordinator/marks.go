@@ -38,6 +38,7 @@ func (l *leadership) exchangeMarks(heartbeat *protocol.Heartbeat, response *prot
 			return
 		}
 		response.Mark, response.MarkSignature = l.getMark()
+		response.RootKeyHash = uint64(l.store.GetCurrentKeyID().RootKeyHash)
 		response.VoterAddresses = listVoters(l.node.GetStatus().Members)
 		return
 	}

@@ -1299,6 +1299,8 @@ type HeartbeatResponse struct {
 	RequiredLogPosition uint64 `protobuf:"varint,7,opt,name=required_log_position,json=requiredLogPosition,proto3" json:"required_log_position,omitempty"`
 	// Proves that a leader gave mark. It is 0 while the cluster has no root key.
 	MarkSignature uint64 `protobuf:"fixed64,50,opt,name=mark_signature,json=markSignature,proto3" json:"mark_signature,omitempty"`
+	// Set with voter_addresses. It is 0 while the cluster has no root key.
+	RootKeyHash   uint64 `protobuf:"fixed64,51,opt,name=root_key_hash,json=rootKeyHash,proto3" json:"root_key_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1385,6 +1387,13 @@ func (x *HeartbeatResponse) GetRequiredLogPosition() uint64 {
 func (x *HeartbeatResponse) GetMarkSignature() uint64 {
 	if x != nil {
 		return x.MarkSignature
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetRootKeyHash() uint64 {
+	if x != nil {
+		return x.RootKeyHash
 	}
 	return 0
 }
@@ -1629,7 +1638,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x0eunready_reason\x18( \x01(\tR\runreadyReason\x12%\n" +
 	"\x0emark_signature\x182 \x01(\x06R\rmarkSignature\x12\"\n" +
 	"\rhas_lost_mark\x183 \x01(\bR\vhasLostMark\x12\x18\n" +
-	"\aaddress\x184 \x01(\tR\aaddress\"\xe4\x02\n" +
+	"\aaddress\x184 \x01(\tR\aaddress\"\x88\x03\n" +
 	"\x11HeartbeatResponse\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.zalstore.v1.ViewR\x04view\x12+\n" +
 	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12%\n" +
@@ -1638,7 +1647,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\x12%\n" +
 	"\x0erequired_epoch\x18\x06 \x01(\x04R\rrequiredEpoch\x122\n" +
 	"\x15required_log_position\x18\a \x01(\x04R\x13requiredLogPosition\x12%\n" +
-	"\x0emark_signature\x182 \x01(\x06R\rmarkSignature\"\xaa\x01\n" +
+	"\x0emark_signature\x182 \x01(\x06R\rmarkSignature\x12\"\n" +
+	"\rroot_key_hash\x183 \x01(\x06R\vrootKeyHash\"\xaa\x01\n" +
 	"\x0eResolveRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +

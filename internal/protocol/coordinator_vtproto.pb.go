@@ -406,6 +406,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.RequiredEpoch = m.RequiredEpoch
 	r.RequiredLogPosition = m.RequiredLogPosition
 	r.MarkSignature = m.MarkSignature
+	r.RootKeyHash = m.RootKeyHash
 	if rhs := m.VoterAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1083,6 +1084,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if this.MarkSignature != that.MarkSignature {
+		return false
+	}
+	if this.RootKeyHash != that.RootKeyHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2423,6 +2427,14 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RootKeyHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RootKeyHash))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.MarkSignature != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MarkSignature))
@@ -3097,6 +3109,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequiredLogPosition))
 	}
 	if m.MarkSignature != 0 {
+		n += 10
+	}
+	if m.RootKeyHash != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -6306,6 +6321,16 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MarkSignature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootKeyHash", wireType)
+			}
+			m.RootKeyHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RootKeyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -27,6 +27,8 @@ type knownHistory struct {
 	mark      *protocol.Mark
 	signature uint64
 	voters    []string
+	// rootKeyHash is the cluster's, or 0 if the leader has named none.
+	rootKeyHash uint64
 	// isLost means that the volume may have had a mark before its start.
 	isLost bool
 	// published, the only field that changes, is the latest batch of commits whose mark is later in the same term.
@@ -74,6 +76,7 @@ func (v *volume) advanceHistory(sent *knownHistory, response *protocol.Heartbeat
 		return
 	}
 	next := &knownHistory{mark: sent.mark, signature: sent.signature, voters: response.VoterAddresses}
+	next.rootKeyHash = response.RootKeyHash
 	if response.Mark != nil {
 		next.mark, next.signature = response.Mark, response.MarkSignature
 	}

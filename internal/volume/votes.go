@@ -40,6 +40,12 @@ func (v *volume) stageReplica(
 		return
 	}
 	if hash := v.findUnrecordedRootKey(request.Seal); hash != 0 {
+		// With a foreign hash, the volume's own cluster would refuse it at its next start.
+		if expected := v.history.Load().rootKeyHash; expected != 0 && uint64(hash) != expected {
+			done(nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "seal has root key %016x, expected %016x",
+				uint64(hash), expected))
+			return
+		}
 		payload.Retain()
 		resume := func(err error) {
 			defer payload.Release()
