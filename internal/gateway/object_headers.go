@@ -122,7 +122,8 @@ func (r *request) setObjectHeaders(stored map[string]string) {
 }
 
 func (r *request) setContentHeader(header contentHeader, stored map[string]string) {
-	if value := cmp.Or(r.query.Get(header.parameter), protocol.EncodeStoredHeader(stored, header.storedName)); value != "" {
+	value := cmp.Or(r.query.Get(header.parameter), protocol.EncodeStoredHeader(stored, header.storedName))
+	if value != "" {
 		r.setHeader(header.name, value)
 	}
 }

@@ -129,12 +129,13 @@ func (s *staging) checkProgress() error {
 	writer, areAllPaused := s.write.writer, true
 	writer.router.RequestViews()
 	for _, volumeID := range s.pendingVolumeIDs {
-		if !writer.volumes.getHealth(volumeID).IsUnresponsive() {
+		switch {
+		case !writer.volumes.getHealth(volumeID).IsUnresponsive():
 			areAllPaused = false
-		} else if !writer.router.GetVolumes().Routes[volumeID].GetIsLive() {
+		case !writer.router.GetVolumes().Routes[volumeID].GetIsLive():
 			return s.avoidVolumes(fmt.Errorf("volume %d is down", volumeID), false, volumeID)
-		} else if slices.Contains(s.write.unreachableVolumeIDs, volumeID) &&
-			time.Since(s.write.startTime) >= protocol.UnavailableTimeout && time.Since(s.startTime) >= reconnectionTime {
+		case slices.Contains(s.write.unreachableVolumeIDs, volumeID) &&
+			time.Since(s.write.startTime) >= protocol.UnavailableTimeout && time.Since(s.startTime) >= reconnectionTime:
 			return fmt.Errorf("volume %d is unreachable, and the leader has found no other", volumeID)
 		}
 	}
