@@ -12,7 +12,10 @@ they counted as proof that no restore had fenced the cluster.
 that record from its witnesses, and waits for any voter that was added after its log. If it has the only log, most witnesses must
 answer, and one of them must know the cluster unless all answer.
 
-**Tests.** `TestCopyFromTheTimeOfOneVoterDoesNotLeadAlone` and `spec/membership`.
+The first version accepted a later voter that the old log had as a learner, which independent testing showed to be wrong. A copy from
+before the first witnesses, which has no objects, still elects itself. The volumes' marks then stop its requests.
+
+**Tests.** `TestCopyFromTheTimeOfOneVoterDoesNotLeadAlone`, `TestCopyThatListsTheLaterVotersAsNonVotingDoesNotLeadAlone` and `spec/membership`.
 
 **Cost.** Each volume syncs one small file per election and change of members. The record follows a change of voters by up to 0.25 s,
 and volumes of the previous release keep none.

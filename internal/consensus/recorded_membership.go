@@ -41,8 +41,7 @@ func (n *Node) GetMembership(term uint64, nextWitnesses []Witness) *protocol.Mem
 func (j *joiner) checkRecordedVoters(
 	ctx context.Context, active configurations, addresses []string,
 ) (hasRecord bool, err error) {
-	members := active.listMembers()
-	isUnknown := func(address string) bool { return !slices.Contains(members, address) }
+	isUnknown := func(address string) bool { return !slices.Contains(active.getLatest().Voters, address) }
 	for address, report := range quorum.GatherMemberships(ctx, j.config.Client, quorum.QueryTimeout, addresses) {
 		recorded := report.Membership
 		if recorded.GetClusterId() != j.getClusterID() {

@@ -15,12 +15,28 @@ import (
 )
 
 func TestCopyFromTheTimeOfOneVoterDoesNotLeadAlone(t *testing.T) {
+	requireOldSoleVoterWaits(t, false)
+}
+
+func TestCopyThatListsTheLaterVotersAsNonVotingDoesNotLeadAlone(t *testing.T) {
+	requireOldSoleVoterWaits(t, true)
+}
+
+func requireOldSoleVoterWaits(t *testing.T, wereNonVoting bool) {
 	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}, func(t *testing.T, f *fixture) {
 		time.Sleep(5 * time.Second)
 		first := f.cluster.Coordinators[0]
-		oldDisk := first.FS.(*disktest.FS).Crash(nil)
 		for range 2 {
-			require.NoError(t, f.addCoordinator(f.cluster.AddCoordinator().Address))
+			if node := f.cluster.AddCoordinator(); wereNonVoting {
+				require.NoError(t, f.admin.AddNonVotingCoordinator(t.Context(), node.Address, ignoreProgress))
+			}
+		}
+		oldDisk := first.FS.(*disktest.FS).Crash(nil)
+		for _, node := range f.cluster.Coordinators[1:] {
+			if wereNonVoting {
+				require.NoError(t, f.admin.RemoveCoordinator(t.Context(), node.Address))
+			}
+			require.NoError(t, f.addCoordinator(node.Address))
 		}
 		for _, node := range f.cluster.Volumes {
 			node.Kill()
