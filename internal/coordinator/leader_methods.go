@@ -160,21 +160,18 @@ func (l *leadership) serveRegistration(request *protocol.RegisterVolume, reply r
 		reply.Fail(err)
 		return
 	}
-	if err := l.admitRegistration(request); err != nil {
-		reply.Fail(err)
-		return
-	}
-	if !l.takesOverAddress(request) {
-		l.acceptRegistration(request, reply)
-		return
-	}
-	l.goroutines.Go(func() {
-		if err := l.checkAddressOwner(request); err != nil {
+	finish := func(err error) {
+		if err != nil {
 			reply.Fail(err)
 			return
 		}
 		l.acceptRegistration(request, reply)
-	})
+	}
+	if l.takesOverAddress(request) || l.refusals.hasAddress(request.Address) {
+		l.goroutines.Go(func() { finish(l.admitContestedRegistration(request)) })
+	} else {
+		finish(l.admitRegistration(request, false))
+	}
 }
 
 func (l *leadership) acceptRegistration(request *protocol.RegisterVolume, reply rpc.Reply[*protocol.RegisterResponse]) {

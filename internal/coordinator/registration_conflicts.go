@@ -23,8 +23,9 @@ const (
 )
 
 // admitRegistration returns an error if request would displace a running volume, or comes from a mount point whose disk
-// is missing (R12). Otherwise it removes from request what may not be logged.
-func (l *leadership) admitRegistration(request *protocol.RegisterVolume) error {
+// is missing (R12). Otherwise it removes from request what may not be logged. If ownsAddress, the sender has answered
+// at its address, so another process that has registered its disk there is the clone.
+func (l *leadership) admitRegistration(request *protocol.RegisterVolume, ownsAddress bool) error {
 	var volumes []*protocol.Volume
 	for _, volume := range l.liveness.GetSnapshot().Volumes {
 		volumes = append(volumes, volume.Volume)
@@ -33,6 +34,9 @@ func (l *leadership) admitRegistration(request *protocol.RegisterVolume) error {
 		l.refusals.add(request.Address, err, 0)
 		return err
 	}
+	volumes = slices.DeleteFunc(volumes, func(volume *protocol.Volume) bool {
+		return ownsAddress && volume.Address == request.Address && bytes.Equal(volume.DiskId, request.DiskId)
+	})
 	if err := findRunningDuplicate(volumes, l.liveness.GetCurrentHeartbeat, request); err != nil {
 		l.refusals.add(request.Address, err, minReportedConflictDuration)
 		return err
@@ -105,13 +109,15 @@ func (l *leadership) takesOverAddress(request *protocol.RegisterVolume) (isTakeo
 	return isTakeover
 }
 
-// checkAddressOwner returns an error unless the address of request leads to its sender. The previous owner may lack
-// heartbeats only because it is paused or cut off (R12).
-func (l *leadership) checkAddressOwner(request *protocol.RegisterVolume) error {
+// admitContestedRegistration is admitRegistration that also requires the address of request to lead to its sender. The
+// other claimant may lack heartbeats only because it is paused or cut off (R12).
+func (l *leadership) admitContestedRegistration(request *protocol.RegisterVolume) error {
 	report := quorum.GatherMemberships(
 		context.Background(), l.client, quorum.SyncTimeout, []string{request.Address})[request.Address]
-	if report != nil && (report.DiskHash == 0 || report.DiskHash == protocol.HashDiskID(request.DiskId)) {
-		return nil
+	ownsAddress := report.GetProcessHash() == protocol.HashProcessID(request.ProcessId)
+	isEarlierRelease := report != nil && report.ProcessHash == 0
+	if err := l.admitRegistration(request, ownsAddress); err != nil || ownsAddress || isEarlierRelease {
+		return err
 	}
 	err := protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 		"%q advertises %q, the address of another volume, and does not answer there", request.Name, request.Address)
@@ -146,6 +152,14 @@ func (r *refusalLog) add(address string, cause error, reportDelay time.Duration)
 		r.refusals = map[string]refusal{}
 	}
 	r.refusals[address] = refusal{message: cause.Error(), reportTime: entry.reportTime, lastTime: time.Now()}
+}
+
+func (r *refusalLog) hasAddress(address string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.removeExpired()
+	_, isKnown := r.refusals[address]
+	return isKnown
 }
 
 func (r *refusalLog) remove(address string) {

@@ -240,6 +240,8 @@ type MembershipReport struct {
 	Membership *Membership `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
 	// HashDiskID of the volume's disk.
 	DiskHash uint64 `protobuf:"fixed64,2,opt,name=disk_hash,json=diskHash,proto3" json:"disk_hash,omitempty"`
+	// HashProcessID of the process ID in the volume's heartbeats.
+	ProcessHash uint64 `protobuf:"fixed64,3,opt,name=process_hash,json=processHash,proto3" json:"process_hash,omitempty"`
 	// The volume's mark (R20), if it has one.
 	Mark          *Mark `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -290,6 +292,13 @@ func (x *MembershipReport) GetDiskHash() uint64 {
 	return 0
 }
 
+func (x *MembershipReport) GetProcessHash() uint64 {
+	if x != nil {
+		return x.ProcessHash
+	}
+	return 0
+}
+
 func (x *MembershipReport) GetMark() *Mark {
 	if x != nil {
 		return x.Mark
@@ -320,12 +329,13 @@ const file_internal_protocol_membership_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\x03 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vis_unlisted\x18\x04 \x01(\bR\n" +
-	"isUnlisted\"\x8f\x01\n" +
+	"isUnlisted\"\xb2\x01\n" +
 	"\x10MembershipReport\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.zalstore.v1.MembershipR\n" +
 	"membership\x12\x1b\n" +
-	"\tdisk_hash\x18\x02 \x01(\x06R\bdiskHash\x12%\n" +
+	"\tdisk_hash\x18\x02 \x01(\x06R\bdiskHash\x12!\n" +
+	"\fprocess_hash\x18\x03 \x01(\x06R\vprocessHash\x12%\n" +
 	"\x04mark\x18\n" +
 	" \x01(\v2\x11.zalstore.v1.MarkR\x04markB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 

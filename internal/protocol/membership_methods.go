@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"encoding/binary"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -17,4 +19,9 @@ var (
 // result is never 0.
 func HashDiskID(diskID []byte) uint64 {
 	return xxh3.Hash(diskID) | 1
+}
+
+// HashProcessID is HashDiskID for the ID with which a caller could send heartbeats in a volume's name.
+func HashProcessID(processID uint64) uint64 {
+	return HashDiskID(binary.LittleEndian.AppendUint64(nil, processID))
 }

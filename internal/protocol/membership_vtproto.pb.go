@@ -107,6 +107,7 @@ func (m *MembershipReport) CloneVT() *MembershipReport {
 	r := new(MembershipReport)
 	r.Membership = m.Membership.CloneVT()
 	r.DiskHash = m.DiskHash
+	r.ProcessHash = m.ProcessHash
 	r.Mark = m.Mark.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -253,6 +254,9 @@ func (this *MembershipReport) EqualVT(that *MembershipReport) bool {
 		return false
 	}
 	if this.DiskHash != that.DiskHash {
+		return false
+	}
+	if this.ProcessHash != that.ProcessHash {
 		return false
 	}
 	if !this.Mark.EqualVT(that.Mark) {
@@ -508,6 +512,12 @@ func (m *MembershipReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
+	if m.ProcessHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProcessHash))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.DiskHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskHash))
@@ -618,6 +628,9 @@ func (m *MembershipReport) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DiskHash != 0 {
+		n += 9
+	}
+	if m.ProcessHash != 0 {
 		n += 9
 	}
 	if m.Mark != nil {
@@ -1153,6 +1166,16 @@ func (m *MembershipReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DiskHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessHash", wireType)
+			}
+			m.ProcessHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 10:
 			if wireType != 2 {

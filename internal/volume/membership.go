@@ -29,7 +29,9 @@ func (v *volume) loadMembership() {
 }
 
 func (v *volume) handleGetMembership(context.Context, *protocol.Empty) (*protocol.MembershipReport, error) {
-	report := &protocol.MembershipReport{DiskHash: protocol.HashDiskID(v.status.Load().DiskID[:])}
+	report := &protocol.MembershipReport{
+		DiskHash: protocol.HashDiskID(v.status.Load().DiskID[:]), ProcessHash: protocol.HashProcessID(v.processID),
+	}
 	if report.Membership = v.membership.Load().CloneVT(); report.Membership != nil {
 		report.Membership.Volumes = nil
 	}

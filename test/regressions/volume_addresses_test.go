@@ -10,6 +10,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/health"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/volume"
 )
 
@@ -49,7 +50,8 @@ func TestClientFollowsRestoreOfVolumesWithNewAddresses(t *testing.T) {
 	})
 }
 
-func TestDuplicateAddressDoesNotDisplaceSilentVolume(t *testing.T) {
+// runWithDuplicate runs test with a stopped, empty volume that advertises the address of original.
+func runWithDuplicate(t *testing.T, test func(f *fixture, original, duplicate *clustertest.Node)) {
 	var originalAddress string
 	config := clustertest.Config{VolumeCount: 3, ConfigureVolume: func(config *volume.Config) {
 		if config.Name == "volume-4" {
@@ -59,14 +61,45 @@ func TestDuplicateAddressDoesNotDisplaceSilentVolume(t *testing.T) {
 	runWithCluster(t, config, func(t *testing.T, f *fixture) {
 		original := f.cluster.Volumes[0]
 		originalAddress = original.Address
-		f.cluster.AddVolume()
-		time.Sleep(5 * time.Second)
-		f.cluster.Fabric.Isolate(original.Name)
-		time.Sleep(10 * time.Second)
-		f.cluster.Fabric.Heal()
-		time.Sleep(10 * time.Second)
+		duplicate := f.cluster.AddVolume()
+		time.Sleep(time.Second)
+		duplicate.Kill()
+		test(f, original, duplicate)
+		time.Sleep(20 * time.Second)
 
-		require.Equal(t, health.StateWritable, f.getVolumeReport(original).State)
-		require.Len(t, f.getReport().Volumes, 3)
+		for _, report := range f.getReport().Volumes {
+			require.NotEqual(t, duplicate.Name, report.Name)
+			require.Equal(t, health.StateWritable, report.State, report.Name)
+		}
+	})
+}
+
+func (f *fixture) isolateBesideDuplicate(original, duplicate *clustertest.Node) {
+	duplicate.Start()
+	time.Sleep(5 * time.Second)
+	f.cluster.Fabric.Isolate(original.Name)
+	time.Sleep(10 * time.Second)
+	f.cluster.Fabric.Heal()
+}
+
+func TestDuplicateAddressDoesNotDisplaceSilentVolume(t *testing.T) {
+	runWithDuplicate(t, (*fixture).isolateBesideDuplicate)
+}
+
+func TestCloneWithTheSameAddressDoesNotDisplaceSilentVolume(t *testing.T) {
+	runWithDuplicate(t, func(f *fixture, original, clone *clustertest.Node) {
+		clone.FS, clone.DataDirectory = original.FS.(*disktest.FS).Crash(nil), original.DataDirectory
+		f.isolateBesideDuplicate(original, clone)
+	})
+}
+
+func TestVolumeDisplacesCloneThatHasRegisteredWithItsAddress(t *testing.T) {
+	runWithDuplicate(t, func(_ *fixture, original, clone *clustertest.Node) {
+		original.Kill()
+		clone.FS, clone.DataDirectory = original.FS.(*disktest.FS).Crash(nil), original.DataDirectory
+		time.Sleep(20 * time.Second)
+		clone.Start()
+		time.Sleep(5 * time.Second)
+		original.Start()
 	})
 }
