@@ -1,0 +1,102 @@
+"""A backup, further writes, the loss of all coordinators, and "Disaster recovery" of docs/operations.md."""
+
+import hashlib
+import io
+import json
+import random
+import time
+from pathlib import Path
+
+from machines.disk_faults import delete_directory
+
+from .cluster import Cluster
+from .objects import Content, Endpoint, Snapshot, check_equality, get_client, read_snapshot, select_current_objects
+
+BUCKETS = ["restore-plain", "restore-versioned"]
+LARGE_OBJECT_BYTES = 9 << 20
+RECLAMATION_SECONDS = 10
+
+
+def put_objects(endpoint: Endpoint, indexes: range) -> dict[tuple[str, str], Content]:
+    """Write a key for each index to each of BUCKETS. Some are multi-chunk puts or multipart uploads."""
+    client, generator, contents = get_client(endpoint), random.Random(indexes.start), {}
+    for bucket in BUCKETS:
+        for index in indexes:
+            key = f"photo-{index}"
+            body = generator.randbytes(LARGE_OBJECT_BYTES if index % 25 < 2 else generator.randint(1, 2 << index % 19))
+            if index % 25 == 0:
+                client.upload_fileobj(io.BytesIO(body), bucket, key)
+                response = client.head_object(Bucket=bucket, Key=key)
+            else:
+                response = client.put_object(Bucket=bucket, Key=key, Body=body)
+            contents[bucket, key] = Content(response["ETag"].strip('"'), hashlib.sha256(body).hexdigest())
+    return contents
+
+
+def create_buckets(endpoint: Endpoint) -> dict[tuple[str, str], Content]:
+    """Create and fill BUCKETS, and return their objects."""
+    for bucket in BUCKETS:
+        get_client(endpoint).create_bucket(Bucket=bucket)
+    get_client(endpoint).put_bucket_versioning(Bucket=BUCKETS[1], VersioningConfiguration={"Status": "Enabled"})
+    return put_objects(endpoint, range(50))
+
+
+def restore_metadata(cluster: Cluster, backup_file: str) -> str:
+    """Follow "Most or all coordinators are lost", and return the new cluster ID."""
+    for node in cluster.coordinators + cluster.gateways:
+        node.stop_process()
+        delete_directory(node.data_directory)
+    first = cluster.coordinators[0]
+    flags = [f"--data-dir={first.data_directory}", f"--advertise={first.address}", "--yes", "--json"]
+    cluster_id: str = json.loads(cluster.run_command("restore", backup_file, *flags))["cluster_id"]
+    for node in cluster.coordinators:
+        node.start_process()
+    for node in cluster.volumes:
+        node.arguments.append(f"--move-to-cluster={cluster_id}")
+        node.restart_process()
+    cluster.wait_until_volumes_are_writable()
+    cluster.start_gateways()
+    return cluster_id
+
+
+def recover_writes(cluster: Cluster, acknowledged: dict[tuple[str, str], Content]) -> None:
+    """Follow steps 1 and 2 of "Recover writes after a restore", with acknowledged as the application's records."""
+    result = cluster.try_command("retained", "recover")
+    cluster.record_check(result.returncode == 0, f"'retained recover' exits with {result.returncode}")
+    confirmed_lines = {}
+    for line in result.stdout.splitlines():
+        write = json.loads(line)
+        name = write["bucket"], write["key"]
+        if write["state"] == "recovered" and name in acknowledged and write["etag"] == acknowledged[name].etag:
+            confirmed_lines[name] = line + "\n"
+    Path("confirmed.json").write_text("".join(confirmed_lines.values()))
+    cluster.run_command("retained", "reinstate", "confirmed.json", "--yes")
+
+
+def check_restore(cluster: Cluster, endpoint: Endpoint, buckets: list[str], before: Snapshot) -> None:
+    """Check that a restore loses no acknowledged object. before is the present state of buckets."""
+    # The manual says to repeat a backup that follows a volume's removal.
+    cluster.repeat_command("backup", "data/final.zbak")
+    later_writes = put_objects(endpoint, range(25, 100))
+    deleted_names = [(bucket, f"photo-{index}") for bucket in BUCKETS for index in range(10)]
+    expected = select_current_objects(before, buckets) | later_writes
+    for bucket, key in deleted_names:
+        get_client(endpoint).delete_object(Bucket=bucket, Key=key)
+        del expected[bucket, key]
+    time.sleep(RECLAMATION_SECONDS)
+
+    cluster_id = restore_metadata(cluster, "data/final.zbak")
+    for bucket, key in deleted_names:
+        get_client(endpoint).delete_object(Bucket=bucket, Key=key)
+    recover_writes(cluster, later_writes)
+    cluster.run_command("retained", "release", "--yes")
+    cluster.run_command("rm", "--recursive", "--yes", f"recovered-{cluster_id}")
+    cluster.run_command("bucket", "remove", f"recovered-{cluster_id}")
+
+    after = read_snapshot(endpoint, buckets)
+    check_equality(cluster, "current objects after the restore", expected, select_current_objects(after, buckets))
+    old_versions = {version[:3]: content for version, content in before.items() if version.bucket != BUCKETS[0]}
+    kept_versions = {version[:3]: content for version, content in after.items() if version[:3] in old_versions}
+    check_equality(cluster, "versions and delete markers of the backup", old_versions, kept_versions)
+    cluster.wait_until_healthy()
+    cluster.record_check(cluster.try_command("fsck", "--deep").returncode == 0, "deep fsck after the restore")
