@@ -101,7 +101,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Node: c.node, StateChecker: c.stateChecker, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer,
 		Repair:  leader.repair,
 		Counter: c.repairCounter, ListRefusedRegistrations: leader.refusals.listMessages,
-		DescribeBrokenLinks: leader.describeBrokenLinks,
+		DescribeBrokenLinks: leader.describeBrokenLinks, CollectVoterViews: leader.collectVoterViews,
 		GetSlowReason:       leader.getSlowReason, ListUncheckedVolumes: c.marks.listUncheckedVolumes,
 		DeletionGrace: c.config.DeletionGrace, CheckCoordinatorSpace: leader.checkCoordinatorSpace,
 	}

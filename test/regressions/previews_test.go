@@ -39,6 +39,18 @@ func TestDrainIsRefusedIfTheThirdRemainingVolumeIsFull(t *testing.T) {
 	})
 }
 
+func TestDrainIsRefusedIfTheThirdRemainingVolumeIsNotWritable(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 4}, func(t *testing.T, f *fixture) {
+		f.putKeys("photo", 10, 100)
+		unlinked := f.cluster.Volumes[3]
+		require.NoError(t, unlinked.FS.RemoveAll(unlinked.DataDirectory))
+		time.Sleep(time.Minute)
+		require.True(t, f.getVolumeReport(unlinked).IsLive)
+		err := f.admin.SetDraining(t.Context(), f.getVolumeReport(f.cluster.Volumes[0]).ID, true)
+		require.ErrorContains(t, err, "would stop puts")
+	})
+}
+
 func TestMaintenancePreviewCountsTheWitnessesWhileAVoterIsDown(t *testing.T) {
 	runWithCluster(t, clustertest.Config{VolumeCount: 9}, func(t *testing.T, f *fixture) {
 		time.Sleep(20 * time.Second)
@@ -52,8 +64,8 @@ func TestMaintenancePreviewCountsTheWitnessesWhileAVoterIsDown(t *testing.T) {
 			preview, err := f.admin.PreviewMaintenance(t.Context(), witnessIDs[:len(witnessIDs)/2+1])
 			require.NoError(t, err)
 			require.Equal(t, expected, preview.AcceptsPuts)
-			require.NoError(t, f.cluster.Coordinators[0].Stop())
-			time.Sleep(5 * time.Second)
+			_, followers := f.splitCoordinators()
+			require.NoError(t, followers[0].Stop())
 		}
 	})
 }

@@ -39,16 +39,21 @@ func (s *Service) PreviewMaintenance(
 		return volumes.GetVolume(witness.VolumeID).IsLive && !stoppedIDs[witness.VolumeID]
 	}
 	acceptsPuts := cmp.Or(s.CheckCoordinatorSpace(), volumes.CheckPuts("", isUsable)) == nil &&
-		canCommit(s.Node.GetStatus(), isRunning)
+		s.canCommit(ctx, isRunning)
 	return &protocol.MaintenancePreview{Chunks: chunks, AcceptsPuts: acceptsPuts}, nil
 }
 
 // canCommit reports whether entries become final with only the witnesses that isRunning accepts (R17).
-func canCommit(group consensus.Status, isRunning func(consensus.Witness) bool) bool {
-	lacksVoter := slices.ContainsFunc(group.Members, func(member consensus.Member) bool {
+func (s *Service) canCommit(ctx context.Context, isRunning func(consensus.Witness) bool) bool {
+	group := s.Node.GetStatus()
+	if len(group.Witnesses) == 0 || quorum.HoldsForMajority(group.Witnesses, isRunning) {
+		return true
+	}
+	// IsResponsive outlasts a voter's stop by seconds, and a voter answers before it takes part in Raft.
+	views, voterCount := s.CollectVoterViews(ctx)
+	return len(views)+1 == voterCount && !slices.ContainsFunc(group.Members, func(member consensus.Member) bool {
 		return !member.IsLearner && !member.IsResponsive && member.Address != group.LeaderAddress
 	})
-	return !lacksVoter || len(group.Witnesses) == 0 || quorum.HoldsForMajority(group.Witnesses, isRunning)
 }
 
 // SetMaintenance serves protocol.MethodSetMaintenance.

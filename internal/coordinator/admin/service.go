@@ -33,6 +33,8 @@ type Service struct {
 	GetSlowReason func(address string) string
 	// DescribeBrokenLinks returns CoordinatorStatus.BrokenLinks.
 	DescribeBrokenLinks func(address string) string
+	// CollectVoterViews is that of repair.Config.
+	CollectVoterViews func(context.Context) (views []*liveness.VoterView, voterCount int)
 	// CheckCoordinatorSpace returns the error that puts get while the coordinators are full.
 	CheckCoordinatorSpace func() error
 	DeletionGrace         time.Duration

@@ -64,9 +64,9 @@ func (s *Service) checkDrainSpace(request *protocol.DrainVolumeRequest) error {
 	}
 	// The space may suffice in total, but be on too few volumes.
 	err := liveness.NewSnapshot(s.listOtherVolumes(cluster.Snapshot, request.VolumeId)).CheckPuts(
-		"active, live and not full",
+		"writable and not full",
 		func(volume *liveness.Volume) bool {
-			return volume.IsActive() && volume.IsLive && !volume.IsFullFor(typicalPutBytes)
+			return volume.IsActive() && volume.AcceptsPut(typicalPutBytes)
 		})
 	if err != nil {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
