@@ -18,6 +18,8 @@ const (
 	minWasteBytes = 32 << 10
 	// A segment is also compacted if under 1/sparseDivisor of its length is live, which bounds the number of files.
 	sparseDivisor = 8
+	// Where holes return no space, a segment is compacted once they are 1/holeDivisor of it.
+	holeDivisor = 8
 	// The active segment must reach either minimum, which keeps a trickle of removals from sealing one in every pass.
 	minActiveAge   = time.Minute
 	minActiveBytes = 32 << 20
@@ -31,6 +33,20 @@ const (
 type compactionCandidate struct {
 	segment      *segment
 	movableBytes int64
+}
+
+func (s *Store) shouldCompact(u *segmentUsage) bool {
+	if s.space.retainsHoles && u.movableBytes > 0 && u.pinnedBytes == 0 {
+		// The end of an active segment is preallocated.
+		usedBytes := u.livePages.getEndOffset()
+		if !u.wasActive {
+			usedBytes = u.segment.size.Load()
+		}
+		if usedBytes-u.livePages.countBytes() >= max(usedBytes/holeDivisor, minWasteBytes) {
+			return true
+		}
+	}
+	return u.needsCompaction(s.space.mayRetainHoles.Load())
 }
 
 // needsCompaction counts the holes of a sealed segment as waste if mayRetainHoles.

@@ -67,3 +67,13 @@ func (s pageSet) subtract(excluded pageSet) []extent {
 	}
 	return extents
 }
+
+// getEndOffset returns the end of the last page in s, or 0.
+func (s pageSet) getEndOffset() int64 {
+	for index := len(s) - 1; index >= 0; index-- {
+		if s[index] != 0 {
+			return int64(index*pagesPerWord+bits.Len64(s[index])) * disk.PageBytes
+		}
+	}
+	return 0
+}

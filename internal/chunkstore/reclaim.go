@@ -103,7 +103,7 @@ func (s *Store) freeGarbage(ctx context.Context, deadline time.Time) (candidates
 				return nil, err
 			}
 			s.inspectIfHolesAreLost(usage)
-			if usage.needsCompaction(s.space.mayRetainHoles.Load()) {
+			if s.shouldCompact(usage) {
 				candidates = append(candidates,
 					compactionCandidate{segment: usage.segment, movableBytes: usage.movableBytes})
 			}
@@ -164,7 +164,7 @@ func (s *Store) freeDeadPages(ctx context.Context, usage *segmentUsage) error {
 	if usage.smallRecordCount > 0 {
 		sharedPages = garbagePages.subtract(newPageSet(holes))
 	}
-	isSparse := usage.needsCompaction(s.space.mayRetainHoles.Load())
+	isSparse := s.shouldCompact(usage)
 	s.mutex.Lock()
 	laterGarbage := slices.Clone(target.garbage.extents[len(usage.garbage.extents):])
 	target.garbage = backlog{extents: laterGarbage, startTime: usage.scanTime}

@@ -31,6 +31,8 @@ type space struct {
 	// limitBytes is 0 if only the file system limits the store.
 	limitBytes int64
 	reserve    *disk.Reserve
+	// retainsHoles is the result of disk.FS.RetainsHoles. mayRetainHoles covers the file systems that it does not know.
+	retainsHoles bool
 
 	// segmentBytes is the space that the segments occupy.
 	segmentBytes atomic.Int64

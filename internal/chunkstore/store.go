@@ -96,8 +96,11 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 		directory: options.Directory,
 		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		metrics:   newMetrics(options.Registerer),
-		space:     space{fs: options.FS, directory: options.Directory, limitBytes: options.CapacityBytes},
-		queue:     writeQueue{wakeSignal: async.NewSignal()},
+		space: space{
+			fs: options.FS, directory: options.Directory, limitBytes: options.CapacityBytes,
+			retainsHoles: options.FS.RetainsHoles(options.FS.PathDir(options.Directory)),
+		},
+		queue: writeQueue{wakeSignal: async.NewSignal()},
 		writeCache: writeCache{
 			capacityBytes: int(options.WriteCacheBytes), records: map[protocol.TransactionID]cachedRecord{},
 		},

@@ -20,6 +20,8 @@ type FS interface {
 	OpenSparseFile(name string) (SparseFile, error)
 	// CountInodes returns zeros if the file system that holds path has no fixed number of inodes.
 	CountInodes(path string) (totalCount, freeCount uint64, err error)
+	// RetainsHoles reports whether the file system that holds path is known to free an extent only as a whole.
+	RetainsHoles(path string) bool
 }
 
 // SparseFile is a file with positional I/O and explicit allocation. It is safe for concurrent use.

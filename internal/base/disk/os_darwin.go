@@ -31,3 +31,5 @@ var damageErrors = []error{unix.EIO}
 func (osFile) tryReadAsync(int64, [][]byte) int {
 	return 0
 }
+
+func (osFS) RetainsHoles(string) bool { return false }

@@ -38,3 +38,8 @@ func (f osFile) PunchHole(offset, length int64) error {
 
 // ext4 and XFS report damaged metadata as EUCLEAN or EBADMSG, and the block layer a medium error as ENODATA.
 var damageErrors = []error{unix.EIO, unix.EUCLEAN, unix.EBADMSG, unix.ENODATA}
+
+func (osFS) RetainsHoles(path string) bool {
+	var status unix.Statfs_t
+	return unix.Statfs(path, &status) == nil && uint32(status.Type) == unix.BTRFS_SUPER_MAGIC
+}

@@ -287,3 +287,6 @@ func (*FS) PathDir(name string) string { return path.Dir(name) }
 
 // Unwrap implements vfs.FS.
 func (*FS) Unwrap() vfs.FS { return nil }
+
+// RetainsHoles implements disk.FS.
+func (*FS) RetainsHoles(string) bool { return false }

@@ -76,6 +76,10 @@ func (f faultyFS) OpenSparseFile(name string) (disk.SparseFile, error) {
 	return &volatileFile{SparseFile: file, host: f.host, dirtyPages: make(map[int64][]byte)}, nil
 }
 
+func (f faultyFS) RetainsHoles(path string) bool {
+	return f.base.RetainsHoles(path)
+}
+
 func (f faultyFS) CountInodes(path string) (totalCount, freeCount uint64, err error) {
 	return f.base.CountInodes(path)
 }
