@@ -33,6 +33,18 @@ func TestAllMembersRestartAfterLossOfTwoOfThreeWitnesses(t *testing.T) {
 	})
 }
 
+// A restore may have fenced the other 3.
+func TestRestartedMembersWaitWhileOnlyTwoOfFiveWitnessesAnswer(t *testing.T) {
+	runWithCluster(t, 3, 5, func(_ *testing.T, c *cluster) {
+		c.kill(c.members...)
+		c.killProcesses(c.witnesses[:3]...)
+		c.start(c.members...)
+		c.requireUnavailable(c.members...)
+		c.startWitness(c.witnesses[0])
+		c.waitForConvergence()
+	})
+}
+
 // requireWitnessedCommitSurvives commits on 2 members and the first recordCount witnesses. One of those members and
 // the first oldCount witnesses then return on old disks, while the other holders of the commit are down.
 func requireWitnessedCommitSurvives(t *testing.T, witnessCount, recordCount, oldCount int) {

@@ -61,6 +61,23 @@ func requireOldSoleVoterWaits(t *testing.T, wereNonVoting bool) {
 	})
 }
 
+func (f *fixture) restoreAtOtherAddress(path string) error {
+	_, err := recovery.RestoreBackup(f.t.Context(), recovery.Config{
+		FS: disktest.New(), DataDirectory: "/successor", Coordinators: []string{"127.0.0.1:8001"}, Address: "127.0.0.1:8001",
+		Client: f.admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil }, OnProgress: ignoreProgress,
+	}, path)
+	return err
+}
+
+// One of 3 witnesses suffices for the old coordinators to start.
+func TestRestoreMustFenceAllOfThreeWitnesses(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		path, _ := (&restoreFixture{fixture: f}).createBackup()
+		killNodes(slices.Concat(f.cluster.Coordinators, f.cluster.Volumes[:1]))
+		require.ErrorContains(t, f.restoreAtOtherAddress(path), "cannot be fenced")
+	})
+}
+
 func TestRestoreFencesWitnessesThatWereAddedAfterTheBackup(t *testing.T) {
 	config := clustertest.Config{VolumeCount: 3, ConfigureVolume: func(config *volume.Config) {
 		config.FailureDomain = max(config.Name, "volume-3")
@@ -73,18 +90,10 @@ func TestRestoreFencesWitnessesThatWereAddedAfterTheBackup(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		addedVolumes := f.cluster.Volumes[3:]
 		killNodes(slices.Concat(f.cluster.Coordinators, addedVolumes))
-		restore := func() error {
-			_, err := recovery.RestoreBackup(t.Context(), recovery.Config{
-				FS: disktest.New(), DataDirectory: "/successor",
-				Coordinators: []string{"127.0.0.1:8001"}, Address: "127.0.0.1:8001",
-				Client: f.admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil }, OnProgress: ignoreProgress,
-			}, path)
-			return err
-		}
-		require.ErrorContains(t, restore(), "cannot be fenced")
+		require.ErrorContains(t, f.restoreAtOtherAddress(path), "cannot be fenced")
 		startNodes(addedVolumes)
 		time.Sleep(time.Second)
-		require.NoError(t, restore())
+		require.NoError(t, f.restoreAtOtherAddress(path))
 
 		startNodes(f.cluster.Coordinators)
 		time.Sleep(20 * time.Second)

@@ -3,12 +3,15 @@ package regressions
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
@@ -155,18 +158,20 @@ func TestRollbackToBeforeTheRaiseErasesNothing(t *testing.T) {
 }
 
 func TestOneVolumeThatIsAheadStopsOnlyItself(t *testing.T) {
-	// Version 1 accepts a mark without a signature.
-	config := clustertest.Config{VolumeCount: 4, InitialVersion: new(protocol.ClusterVersion1)}
+	var signer atomic.Pointer[metadata.Store]
+	config := clustertest.Config{
+		VolumeCount: 4, ConfigureCoordinator: func(config *coordinator.Config) { config.InspectStore = signer.Store },
+	}
 	runWithCluster(t, config, func(t *testing.T, f *fixture) {
 		keys := f.putKeys("photo/", 10, rollbackKeyBytes)
 		status, err := f.admin.GetLeaderStatus(t.Context())
 		require.NoError(t, err)
 		ahead := status.Volumes[0].Volume
 		leader := f.admin.RPC.GetPeer(status.LeaderAddress)
+		mark := &protocol.Mark{ClusterId: status.ClusterId, TermId: 2, Index: 1}
 		_, err = protocol.MethodHeartbeat.Call(t.Context(), leader, &protocol.Heartbeat{
 			ClusterId: status.ClusterId, VolumeId: ahead.VolumeId, SupportedVersion: protocol.SupportedClusterVersion,
-			Mark:      &protocol.Mark{ClusterId: status.ClusterId, TermId: 2, Index: 1},
-			ProcessId: status.Volumes[0].Heartbeat.ProcessId,
+			Mark: mark, MarkSignature: signer.Load().SignMark(mark),
 		})
 		require.NoError(t, err)
 		time.Sleep(5 * time.Second)

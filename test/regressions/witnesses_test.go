@@ -178,6 +178,8 @@ func TestAllCoordinatorsRestartAfterLossOfWitnessMajority(t *testing.T) {
 // The failures are within the brief's bounds: a minority of the coordinators, and at most 2 volumes of any key. With
 // 12 volumes, a coordinator majority and 9 volumes in 3 failure domains remain.
 func TestServiceResumesAfterLossOfLeaderAndWitnessMajority(t *testing.T) {
+	smallConfig := newWitnessedRackConfig()
+	smallConfig.VolumeCount = 4
 	for _, testCase := range []struct {
 		name   string
 		config clustertest.Config
@@ -186,6 +188,7 @@ func TestServiceResumesAfterLossOfLeaderAndWitnessMajority(t *testing.T) {
 	}{
 		{"12 volumes at once", newWitnessedRackConfig(), 0},
 		{"12 volumes within 25 s", newWitnessedRackConfig(), 25 * time.Second},
+		{"4 volumes at once", smallConfig, 0},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			runWithCluster(t, testCase.config, func(t *testing.T, f *fixture) {
