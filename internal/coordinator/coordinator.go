@@ -135,6 +135,7 @@ func (c *coordinator) openStore() (err error) {
 		Registerer:   c.config.Registerer,
 		OnEffects:    c.applyEffects,
 		EvidencePath: c.getPath(EvidenceDirectoryName, MetadataDirectoryName),
+		IsRepairable: func(err error) bool { return c.findRepairableFile(err) != "" },
 	})
 	if err != nil {
 		return err

@@ -102,7 +102,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Repair:  leader.repair,
 		Counter: c.repairCounter, ListRefusedRegistrations: leader.refusals.listMessages,
 		DescribeBrokenLinks: leader.describeBrokenLinks, CollectVoterViews: leader.collectVoterViews,
-		GetSlowReason:       leader.getSlowReason, ListUncheckedVolumes: c.marks.listUncheckedVolumes,
+		GetSlowReason: leader.getSlowReason, ListUncheckedVolumes: c.marks.listUncheckedVolumes,
 		DeletionGrace: c.config.DeletionGrace, CheckCoordinatorSpace: leader.checkCoordinatorSpace,
 	}
 	return leader

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -37,8 +38,10 @@ func (c *coordinator) getPath(names ...string) string {
 // prepareRebuild takes the error that has stopped the coordinator. If that is damage which a copy from another member
 // repairs, it records so on disk and returns errRebuildPrepared. Otherwise it returns cause.
 func (c *coordinator) prepareRebuild(cause error) error {
-	if failure := c.store.GetFailure(); errors.Is(failure, metadata.ErrDamaged) {
+	if failure := c.store.GetFailure(); errors.Is(failure, metadata.ErrDamaged) || c.findRepairableFile(failure) != "" {
 		cause = failure
+	} else if strings.HasPrefix(c.findRepairableFile(cause), c.getPath(ConsensusDirectoryName)) {
+		cause = fmt.Errorf("%w: %w", consensus.ErrDamagedDirectory, cause)
 	} else if !errors.Is(cause, consensus.ErrStateBehindLog) && !errors.Is(cause, consensus.ErrDamagedDirectory) {
 		return cause
 	}

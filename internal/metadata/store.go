@@ -41,6 +41,8 @@ type Options struct {
 	// EvidencePath, unless it is empty, makes Open return an empty placeholder for a damaged store instead of an error
 	// that wraps ErrDamaged. RestoreCheckpoint then moves the damaged files there.
 	EvidencePath string
+	// IsRepairable, if not nil, selects the errors of the operating system that Open treats as damage too.
+	IsRepairable func(error) bool
 
 	limits state.Limits
 }
@@ -97,6 +99,10 @@ func Open(options Options) (*Store, error) {
 	if errors.Is(err, ErrDamaged) && options.EvidencePath != "" {
 		s.failure = pebbleguard.NewFailureLatch()
 		d, err = openSubstitute(&options, options.getDatabasePath(number), err, s.failure)
+	}
+	if err != nil && options.IsRepairable != nil && options.IsRepairable(err) {
+		s.failure = pebbleguard.NewFailureLatch()
+		d, err = openPlaceholder(errors.Join(ErrDamaged, err), s.failure)
 	}
 	if err != nil {
 		return nil, err

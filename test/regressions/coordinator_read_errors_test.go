@@ -1,0 +1,50 @@
+package regressions
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+)
+
+func TestCoordinatorWithAnUnreadableFileRebuilds(t *testing.T) {
+	for name, pathPart := range map[string]string{"table": ".sst", "log": "/raft/log"} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+				keys := f.putKeys("photo", 10, 100)
+				_, followers := f.splitCoordinators()
+				node := followers[0]
+				f.putKeys(strings.Repeat("k", 1000), 3000, 0) // The store flushes.
+				time.Sleep(time.Second)
+				require.NoError(t, node.Stop())
+				// The bad sectors move with their files.
+				var hasFailed, isSetAside atomic.Bool
+				fs := node.FS.(*disktest.FS)
+				original := fs.Clone()
+				fs.SetInjector(func(operation disktest.Operation) error {
+					if strings.Contains(operation.Path, coordinator.EvidenceDirectoryName) && operation.IsMutation() {
+						isSetAside.Store(true)
+					}
+					_, err := original.Stat(operation.Path)
+					if err != nil || isSetAside.Load() || operation.Kind != disktest.Read ||
+						!strings.Contains(operation.Path, pathPart) {
+						return nil
+					}
+					hasFailed.Store(true)
+					return syscall.EIO
+				})
+				node.Start()
+				f.waitUntilHealthy()
+				require.True(t, hasFailed.Load())
+				require.Zero(t, f.countUnreadableKeys(keys))
+			})
+		})
+	}
+}
