@@ -29,24 +29,22 @@ func (r *raftLoop) readOwnClocks() {
 // a heartbeat's context in the response, so members of earlier releases answer probes too.
 func (r *raftLoop) attachClocks(request *consensuspb.RaftMessage, message *raftpb.Message) {
 	r.readOwnClocks()
-	reading := r.clocks.GetReading()
-	request.UnixMs, request.ReferenceOffsetsMs = reading.UnixMillis, reading.ReferenceOffsets
-	request.ReceiverOffsetMs = r.clocks.GetPeerOffset(message.GetTo())
-	if r.leader == nil {
-		return
+	reading, correction := r.clocks.GetReading(), r.clocks.GetCorrection(message.GetTo())
+	if r.leader != nil {
+		correction = r.leader.voterClocks.GetCorrection(message.GetTo())
+		if message.GetType() == raftpb.MsgHeartbeat {
+			message.Context = r.leader.voterClocks.NewProbe()
+		}
 	}
-	request.IsTimeAgreed = r.leader.time.verdict.IsAgreed
-	if message.GetType() == raftpb.MsgHeartbeat {
-		message.Context = r.leader.voterClocks.NewProbe()
-	}
+	request.UnixMs, request.ReferenceOffsetMs = reading.UnixMillis, reading.ReferenceOffset
+	request.ReceiverOffsetMs, request.IsTimeAgreed = correction.OffsetMillis, correction.IsAgreed
 }
 
 // observeClocks takes the reading of incoming, and removes the probe, which etcd/raft would take for a read request.
 func (r *raftLoop) observeClocks(incoming incomingMessage) {
 	message := incoming.message
 	r.readOwnClocks()
-	r.clocks.Observe(message.GetFrom(), incoming.reading,
-		incoming.isTimeAgreed && message.GetTerm() >= r.state.term, incoming.ownOffsetMillis)
+	r.clocks.Observe(message.GetFrom(), incoming.reading, incoming.correction)
 	if message.GetType() != raftpb.MsgHeartbeatResp {
 		return
 	}

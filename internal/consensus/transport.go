@@ -20,8 +20,7 @@ type incomingMessage struct {
 	sender           string
 	supportedVersion protocol.ClusterVersion
 	reading          clocks.Reading
-	isTimeAgreed     bool
-	ownOffsetMillis  int64
+	correction       clocks.Correction
 	message          *raftpb.Message
 }
 
@@ -45,8 +44,8 @@ func (n *Node) handleRaftMessage(
 	}
 	async.TrySend(n.inbox, incomingMessage{
 		sender: request.Sender, supportedVersion: request.SupportedVersion, message: message,
-		reading:      clocks.Reading{UnixMillis: request.UnixMs, ReferenceOffsets: request.ReferenceOffsetsMs},
-		isTimeAgreed: request.IsTimeAgreed, ownOffsetMillis: request.ReceiverOffsetMs,
+		reading:    clocks.Reading{UnixMillis: request.UnixMs, ReferenceOffset: request.ReferenceOffsetMs},
+		correction: clocks.Correction{OffsetMillis: request.ReceiverOffsetMs, IsAgreed: request.IsTimeAgreed},
 	})
 }
 

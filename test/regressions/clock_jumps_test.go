@@ -136,7 +136,9 @@ func TestOneOfTwoReachableClocksDatesNoObject(t *testing.T) {
 					remaining := []*clustertest.Node{leader, followers[0]}
 					time.Sleep(5 * time.Second)
 					followers[1].Kill()
-					errors.stepBothClocks(remaining[wrongIndex], step)
+					// TestStepOfOneOfTwoClockSourcesRefusesWrites covers a step forward of the monotonic clock.
+					errors.stepWallClock(remaining[wrongIndex], max(step, 0))
+					errors.stepBothClocks(remaining[wrongIndex], min(step, 0))
 					time.Sleep(15 * time.Second)
 					f.requireCorrectDate("before the restarts")
 					for _, node := range remaining {

@@ -2,6 +2,7 @@ package clocks
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -51,6 +52,8 @@ type Leader struct {
 	samples    map[uint64]*sample
 	elapsed    Elapsed
 	wasCertain bool
+	// agreementEndMillis is the monotonic time from which the last verdict no longer counts as agreed.
+	agreementEndMillis int64
 	// matchMillis is the elapsed time at which the date last did not contradict the member's reference.
 	matchMillis int64
 }
@@ -58,7 +61,7 @@ type Leader struct {
 // NewLeader begins a term at the member's current instant.
 func NewLeader(member *Member) *Leader {
 	return &Leader{
-		member: member, samples: map[uint64]*sample{},
+		member: member, samples: map[uint64]*sample{}, agreementEndMillis: math.MinInt64,
 		elapsed: Elapsed{monotonicMillis: member.now.MonotonicMillis, limitMillis: maxUnconfirmedMillis},
 	}
 }
@@ -90,6 +93,7 @@ func (l *Leader) AddReading(memberID uint64, probe []byte, reading Reading) {
 // has recent readings.
 func (l *Leader) Evaluate(followerIDs []uint64) (verdict Verdict, ok bool) {
 	member, majorityCount := l.member, (len(followerIDs)+1)/2+1
+	l.agreementEndMillis = math.MinInt64
 	estimates, reportedMillis := l.listEstimates(followerIDs, majorityCount)
 	if len(estimates) < majorityCount {
 		l.matchMillis = l.elapsed.Millis
@@ -122,17 +126,30 @@ func (l *Leader) Evaluate(followerIDs []uint64) (verdict Verdict, ok bool) {
 		member.setReference(verdict.DateUnixMillis)
 	}
 	l.matchMillis, verdict.IsAgreed = l.elapsed.Millis, areWallsClose
+	if verdict.IsAgreed {
+		l.agreementEndMillis = member.now.MonotonicMillis + maxStepMillis
+	}
 	if slices.Sort(reportedMillis); len(reportedMillis) >= majorityCount {
 		verdict.ConfirmedUnixMillis = reportedMillis[len(reportedMillis)-majorityCount]
 	}
 	return verdict, true
 }
 
+// GetCorrection returns the Correction for memberID. It is not agreed after a step of the monotonic clock, which has
+// moved the reference.
+func (l *Leader) GetCorrection(memberID uint64) Correction {
+	now, s := l.member.now, l.samples[memberID]
+	if now.MonotonicMillis >= l.agreementEndMillis || !s.isRecent(now) {
+		return l.member.GetCorrection(memberID)
+	}
+	return Correction{OffsetMillis: l.member.referenceMillis - now.MonotonicMillis - s.offset.earliest, IsAgreed: true}
+}
+
 // listEstimates returns the clocks of the leader and of the followers with recent readings, and their wall clocks as
 // reported. The leader's clocks stand in for members of the first release, as far as majorityCount needs them.
 func (l *Leader) listEstimates(followerIDs []uint64, majorityCount int) (estimates []estimate, reportedMillis []int64) {
 	now, unreportedCount := l.member.now, 0
-	own := estimate{newPoint(now.UnixMillis), l.member.GetReading().ReferenceOffsets}
+	own := estimate{newPoint(now.UnixMillis), l.member.GetReading().ReferenceOffset}
 	estimates, reportedMillis = []estimate{own}, []int64{now.UnixMillis}
 	for _, id := range followerIDs {
 		switch s := l.samples[id]; {
@@ -140,7 +157,7 @@ func (l *Leader) listEstimates(followerIDs []uint64, majorityCount int) (estimat
 		case s.UnixMillis == 0:
 			unreportedCount++
 		default:
-			estimates = append(estimates, estimate{s.offset.add(now.MonotonicMillis), s.ReferenceOffsets})
+			estimates = append(estimates, estimate{s.offset.add(now.MonotonicMillis), s.ReferenceOffset})
 			reportedMillis = append(reportedMillis, s.UnixMillis)
 		}
 	}

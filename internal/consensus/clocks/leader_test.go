@@ -88,9 +88,9 @@ func TestDelayedReadingIsNeitherBehindNorRecent(t *testing.T) {
 func TestContradictoryReferencesSupportNoTime(t *testing.T) {
 	early, late := newPoint(startUnixMillis), newPoint(startUnixMillis+hourMillis)
 	for name, estimates := range map[string][]estimate{
-		"each supports itself":    {{early, []int64{0}}, {late, []int64{0}}},
-		"each supports the other": {{early, []int64{hourMillis}}, {late, []int64{-hourMillis}}},
-		"one has no reference":    {{early, []int64{0}}, {late, nil}},
+		"each supports itself":    {{early, new(int64(0))}, {late, new(int64(0))}},
+		"each supports the other": {{early, new(int64(hourMillis))}, {late, new(int64(-hourMillis))}},
+		"one has no reference":    {{early, new(int64(0))}, {late, nil}},
 	} {
 		_, ok := findSupportedTime(estimates, 2, toleranceMillis)
 		require.False(t, ok, name)

@@ -32,14 +32,13 @@ func compareIntervals(a, b interval) int {
 
 // estimate holds the current values of one voter's clocks.
 type estimate struct {
-	wall             interval
-	referenceOffsets []int64
+	wall            interval
+	referenceOffset *int64
 }
 
 func (e estimate) supportsTime(candidate interval, maxGapMillis int64) bool {
-	return e.wall.isNear(candidate, maxGapMillis) || slices.ContainsFunc(e.referenceOffsets, func(offset int64) bool {
-		return e.wall.add(offset).isNear(candidate, maxGapMillis)
-	})
+	return e.wall.isNear(candidate, maxGapMillis) ||
+		e.referenceOffset != nil && e.wall.add(*e.referenceOffset).isNear(candidate, maxGapMillis)
 }
 
 // computeBounds returns the latest time that majorityCount wall clocks have reached, and the earliest that as many have
@@ -72,8 +71,8 @@ func findSupportedTime(estimates []estimate, majorityCount int, maxGapMillis int
 		if isSupported(e.wall) {
 			walls = append(walls, e.wall)
 		}
-		for _, offset := range e.referenceOffsets {
-			if reference := e.wall.add(offset); isSupported(reference) {
+		if e.referenceOffset != nil {
+			if reference := e.wall.add(*e.referenceOffset); isSupported(reference) {
 				references = append(references, reference)
 			}
 		}

@@ -1,9 +1,5 @@
 package clocks
 
-import (
-	"slices"
-)
-
 // maxStepMillis is the longest step of a running member's monotonic clock. A longer one is a pause or a jump.
 const maxStepMillis = 500
 
@@ -16,66 +12,74 @@ type Instant struct {
 type Reading struct {
 	// UnixMillis is 0 from a member of the first release.
 	UnixMillis int64
-	// ReferenceOffsets holds the reference minus UnixMillis, and is empty without a reference. After a step that was
-	// either a jump or a pause, it holds one value for each case.
-	ReferenceOffsets []int64
+	// ReferenceOffset is the reference minus UnixMillis, or nil without a reference.
+	ReferenceOffset *int64
+}
+
+// Correction is what the sender of a message knows of the receiver's wall clock.
+type Correction struct {
+	// OffsetMillis is the time minus that clock. It is the receiver's last ReferenceOffset, or 0, unless IsAgreed is set.
+	OffsetMillis int64
+	// IsAgreed means that the sender leads a majority that agrees with its reference, and has measured OffsetMillis.
+	IsAgreed bool
 }
 
 // Member is the state that a member keeps across terms. The zero value has no reference.
+//
+// The reference of a member with right clocks must be right after any pause or delay, because each majority relies on
+// one such member.
 type Member struct {
-	now          Instant
-	hasReference bool
-	// referenceMillis excludes the steps above maxStepMillis, whose sum is skippedMillis.
-	referenceMillis, skippedMillis int64
-	// peerOffsets holds the first of each other member's last ReferenceOffsets.
+	now             Instant
+	hasReference    bool
+	referenceMillis int64
+	// peerOffsets holds each other member's last ReferenceOffset.
 	peerOffsets map[uint64]int64
 }
 
 // Advance sets the current instant for the methods of m and of its Leader. It must be called at every tick.
 func (m *Member) Advance(now Instant) {
-	if step := now.MonotonicMillis - m.now.MonotonicMillis; 0 <= step && step <= maxStepMillis {
-		m.referenceMillis += step
-	} else {
-		m.skippedMillis += step
-	}
+	m.referenceMillis += max(now.MonotonicMillis-m.now.MonotonicMillis, 0)
 	m.now = now
 }
 
 // GetReading returns the member's report.
 func (m *Member) GetReading() Reading {
-	reading, offset := Reading{UnixMillis: m.now.UnixMillis}, m.referenceMillis-m.now.UnixMillis
+	reading := Reading{UnixMillis: m.now.UnixMillis}
 	if m.hasReference {
-		reading.ReferenceOffsets = slices.Compact([]int64{offset, offset + m.skippedMillis})
+		reading.ReferenceOffset = new(m.referenceMillis - m.now.UnixMillis)
 	}
 	return reading
 }
 
-// GetPeerOffset returns the last known reference offset of memberID, or 0.
-func (m *Member) GetPeerOffset(memberID uint64) int64 {
-	return m.peerOffsets[memberID]
+// GetCorrection returns the Correction that restores the reference of memberID after its restart.
+func (m *Member) GetCorrection(memberID uint64) Correction {
+	return Correction{OffsetMillis: m.peerOffsets[memberID]}
 }
 
-// Observe takes the reading of any message. isAgreed is the sender's Verdict.IsAgreed if it leads. ownOffset is the
-// sender's GetPeerOffset for this member, which restores the reference after a restart.
-func (m *Member) Observe(senderID uint64, reading Reading, isAgreed bool, ownOffset int64) {
-	if len(reading.ReferenceOffsets) > 0 {
-		if m.peerOffsets == nil {
-			m.peerOffsets = map[uint64]int64{}
-		}
-		if m.peerOffsets[senderID] = reading.ReferenceOffsets[0]; isAgreed {
-			m.setReference(reading.UnixMillis + reading.ReferenceOffsets[0])
-		}
+// Observe takes the reading and the correction of any message.
+func (m *Member) Observe(senderID uint64, reading Reading, correction Correction) {
+	correctedMillis := m.now.UnixMillis + correction.OffsetMillis
+	if !m.hasReference && !correction.IsAgreed && correction.OffsetMillis != 0 {
+		m.setReference(correctedMillis)
 	}
-	if !m.hasReference && ownOffset != 0 {
-		m.setReference(m.now.UnixMillis + ownOffset)
+	if reading.ReferenceOffset == nil {
+		return
+	}
+	if m.peerOffsets == nil {
+		m.peerOffsets = map[uint64]int64{}
+	}
+	m.peerOffsets[senderID] = *reading.ReferenceOffset
+	// The two times differ if the message was delayed, or if the wall clock has stepped since the measurement.
+	agreedMillis := reading.UnixMillis + *reading.ReferenceOffset
+	if correction.IsAgreed && newPoint(agreedMillis).isNear(newPoint(correctedMillis), maxStepMillis) {
+		m.setReference(agreedMillis)
 	}
 }
 
 func (m *Member) setReference(unixMillis int64) {
-	m.hasReference, m.referenceMillis, m.skippedMillis = true, unixMillis, 0
+	m.hasReference, m.referenceMillis = true, unixMillis
 }
 
 func (m *Member) matchesReference(unixMillis int64) bool {
-	return newPoint(unixMillis).isNear(newPoint(m.referenceMillis), toleranceMillis) ||
-		newPoint(unixMillis).isNear(newPoint(m.referenceMillis+m.skippedMillis), toleranceMillis)
+	return newPoint(unixMillis).isNear(newPoint(m.referenceMillis), toleranceMillis)
 }

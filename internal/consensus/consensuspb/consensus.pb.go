@@ -455,10 +455,10 @@ type RaftMessage struct {
 	SupportedVersion protocol.ClusterVersion `protobuf:"varint,4,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// The sender's wall clock, or 0 from the first release.
 	UnixMs int64 `protobuf:"fixed64,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// The sender's clocks.Reading.ReferenceOffsets, and whether it leads a majority that agrees with them (R27).
-	ReferenceOffsetsMs []int64 `protobuf:"zigzag64,6,rep,packed,name=reference_offsets_ms,json=referenceOffsetsMs,proto3" json:"reference_offsets_ms,omitempty"`
-	IsTimeAgreed       bool    `protobuf:"varint,7,opt,name=is_time_agreed,json=isTimeAgreed,proto3" json:"is_time_agreed,omitempty"`
-	// The receiver's last reference offset that the sender knows, or 0.
+	// The sender's clocks.Reading.ReferenceOffset (R27).
+	ReferenceOffsetMs *int64 `protobuf:"zigzag64,9,opt,name=reference_offset_ms,json=referenceOffsetMs,proto3,oneof" json:"reference_offset_ms,omitempty"`
+	// The clocks.Correction for the receiver.
+	IsTimeAgreed     bool  `protobuf:"varint,7,opt,name=is_time_agreed,json=isTimeAgreed,proto3" json:"is_time_agreed,omitempty"`
 	ReceiverOffsetMs int64 `protobuf:"zigzag64,8,opt,name=receiver_offset_ms,json=receiverOffsetMs,proto3" json:"receiver_offset_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -529,11 +529,11 @@ func (x *RaftMessage) GetUnixMs() int64 {
 	return 0
 }
 
-func (x *RaftMessage) GetReferenceOffsetsMs() []int64 {
-	if x != nil {
-		return x.ReferenceOffsetsMs
+func (x *RaftMessage) GetReferenceOffsetMs() int64 {
+	if x != nil && x.ReferenceOffsetMs != nil {
+		return *x.ReferenceOffsetMs
 	}
-	return nil
+	return 0
 }
 
 func (x *RaftMessage) GetIsTimeAgreed() bool {
@@ -1686,17 +1686,18 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\rconfiguration\x18\x02 \x01(\v2$.zalstore.consensus.v1.ConfigurationR\rconfiguration\x12\x19\n" +
 	"\blog_time\x18\x03 \x01(\x03R\alogTime\x12'\n" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\a\n" +
-	"\x05Empty\"\xaa\x02\n" +
+	"\x05Empty\"\xcb\x02\n" +
 	"\vRaftMessage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12+\n" +
 	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x10R\x06unixMs\x120\n" +
-	"\x14reference_offsets_ms\x18\x06 \x03(\x12R\x12referenceOffsetsMs\x12$\n" +
+	"\aunix_ms\x18\x05 \x01(\x10R\x06unixMs\x123\n" +
+	"\x13reference_offset_ms\x18\t \x01(\x12H\x00R\x11referenceOffsetMs\x88\x01\x01\x12$\n" +
 	"\x0eis_time_agreed\x18\a \x01(\bR\fisTimeAgreed\x12,\n" +
-	"\x12receiver_offset_ms\x18\b \x01(\x12R\x10receiverOffsetMs\"a\n" +
+	"\x12receiver_offset_ms\x18\b \x01(\x12R\x10receiverOffsetMsB\x16\n" +
+	"\x14_reference_offset_msJ\x04\b\x06\x10\a\"a\n" +
 	"\rReportRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -1854,6 +1855,7 @@ func file_internal_consensus_consensuspb_consensus_proto_init() {
 	if File_internal_consensus_consensuspb_consensus_proto != nil {
 		return
 	}
+	file_internal_consensus_consensuspb_consensus_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -191,10 +191,9 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 		copy(tmpBytes, rhs)
 		r.Message = tmpBytes
 	}
-	if rhs := m.ReferenceOffsetsMs; rhs != nil {
-		tmpContainer := make([]int64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.ReferenceOffsetsMs = tmpContainer
+	if rhs := m.ReferenceOffsetMs; rhs != nil {
+		tmpVal := *rhs
+		r.ReferenceOffsetMs = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -785,19 +784,13 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 	if this.UnixMs != that.UnixMs {
 		return false
 	}
-	if len(this.ReferenceOffsetsMs) != len(that.ReferenceOffsetsMs) {
-		return false
-	}
-	for i, vx := range this.ReferenceOffsetsMs {
-		vy := that.ReferenceOffsetsMs[i]
-		if vx != vy {
-			return false
-		}
-	}
 	if this.IsTimeAgreed != that.IsTimeAgreed {
 		return false
 	}
 	if this.ReceiverOffsetMs != that.ReceiverOffsetMs {
+		return false
+	}
+	if p, q := this.ReferenceOffsetMs, that.ReferenceOffsetMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1709,6 +1702,11 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReferenceOffsetMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.ReferenceOffsetMs)<<1)^uint64((*m.ReferenceOffsetMs>>63))))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ReceiverOffsetMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ReceiverOffsetMs)<<1)^uint64((m.ReceiverOffsetMs>>63))))
 		i--
@@ -1723,27 +1721,6 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x38
-	}
-	if len(m.ReferenceOffsetsMs) > 0 {
-		var pksize2 int
-		for _, num := range m.ReferenceOffsetsMs {
-			pksize2 += protohelpers.SizeOfZigzag(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.ReferenceOffsetsMs {
-			x3 := (uint64(num) << 1) ^ uint64((num >> 63))
-			for x3 >= 1<<7 {
-				dAtA[j1] = uint8(uint64(x3)&0x7f | 0x80)
-				j1++
-				x3 >>= 7
-			}
-			dAtA[j1] = uint8(x3)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x32
 	}
 	if m.UnixMs != 0 {
 		i -= 8
@@ -2939,18 +2916,14 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.UnixMs != 0 {
 		n += 9
 	}
-	if len(m.ReferenceOffsetsMs) > 0 {
-		l = 0
-		for _, e := range m.ReferenceOffsetsMs {
-			l += protohelpers.SizeOfZigzag(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
 	if m.IsTimeAgreed {
 		n += 2
 	}
 	if m.ReceiverOffsetMs != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ReceiverOffsetMs))
+	}
+	if m.ReferenceOffsetMs != nil {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.ReferenceOffsetMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4307,84 +4280,6 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnixMs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 6:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-				m.ReferenceOffsetsMs = append(m.ReferenceOffsetsMs, int64(v))
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.ReferenceOffsetsMs) == 0 {
-					m.ReferenceOffsetsMs = make([]int64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-					m.ReferenceOffsetsMs = append(m.ReferenceOffsetsMs, int64(v))
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReferenceOffsetsMs", wireType)
-			}
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsTimeAgreed", wireType)
@@ -4426,6 +4321,28 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.ReceiverOffsetMs = int64(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReferenceOffsetMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.ReferenceOffsetMs = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
