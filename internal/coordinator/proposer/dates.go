@@ -10,6 +10,12 @@ var ErrDateUncertain = protocol.Errorf(protocol.Code_UNAVAILABLE,
 	"the write cannot be dated, because the clocks of the reachable coordinators disagree; "+
 		"correct the wrong clock, or start the coordinator that is down")
 
+// IsUndatable reports whether Start would refuse command with ErrDateUncertain.
+func (p *Proposer) IsUndatable(command *protocol.Command) bool {
+	status := p.node.GetStatus()
+	return status.IsDateUncertain && storesDate(command, status.LogTime)
+}
+
 // storesDate reports whether command, proposed at logTime, leads to a date from which a lifecycle rule or undelete
 // would count. A commit past its deadline only frees its replicas, and a copy has no request.
 func storesDate(command *protocol.Command, logTime int64) bool {

@@ -32,16 +32,20 @@ func (m *Manager) startPoll(ctx context.Context, transactions []*transaction) {
 // decideByVotes commits txn if it has all of its votes, and otherwise aborts it if its keepalives have stopped. It
 // proposes nothing if a decision or a late keepalive has arrived during the poll, because a leader that is late with
 // keepalives is overloaded, and a second decision would add to the load.
+//
+// It also aborts txn if its commit cannot be dated (R27). Nothing else is logged then, so each election would restart
+// the deadline of txn while reads find its key unchanged.
 func (m *Manager) decideByVotes(txn *transaction, votes []*protocol.Vote) (isCommit, isProposed bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	id := txn.prepare.TransactionId
+	commit := &protocol.Commit{TransactionId: id, Votes: votes, Request: txn.prepare.Write.Request}
+	isUndatable := m.config.Proposer.IsUndatable(&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
 	switch needsDecision, hasExpired := m.timers.getPollState(txn); {
-	case needsDecision && len(votes) == len(txn.prepare.VolumeIds):
-		commit := &protocol.Commit{TransactionId: id, Votes: votes, Request: txn.prepare.Write.Request}
+	case needsDecision && !isUndatable && len(votes) == len(txn.prepare.VolumeIds):
 		m.commitInOrder(txn, commit, ignoreOutcome)
 		return true, true
-	case needsDecision && hasExpired:
+	case needsDecision && (hasExpired || isUndatable):
 		abort := &protocol.Command_Abort{Abort: &protocol.Abort{TransactionId: id}}
 		m.proposeDecision(txn, &protocol.Command{Operation: abort}, ignoreOutcome)
 		return false, true
