@@ -44,7 +44,10 @@ func (n *Node) handleRaftMessage(
 	}
 	async.TrySend(n.inbox, incomingMessage{
 		sender: request.Sender, supportedVersion: request.SupportedVersion, message: message,
-		reading:    clocks.Reading{UnixMillis: request.UnixMs, ReferenceOffset: request.ReferenceOffsetMs},
+		reading: clocks.Reading{
+			UnixMillis: request.UnixMs, ReferenceOffset: request.ReferenceOffsetMs,
+			IsOldRelease: request.SupportedVersion < protocol.ClusterVersion2,
+		},
 		correction: clocks.Correction{OffsetMillis: request.ReceiverOffsetMs, IsAgreed: request.IsTimeAgreed},
 	})
 }

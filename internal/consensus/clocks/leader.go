@@ -107,6 +107,7 @@ func (l *Leader) Evaluate(followerIDs []uint64) (verdict Verdict, ok bool) {
 	areWallsClose := lower.isNear(upper, maxGapMillis)
 	verdict = Verdict{DateUnixMillis: upper.clamp(member.now.UnixMillis), IsCertain: areWallsClose}
 	if !areWallsClose {
+		estimates = append(estimates, l.listAbsentEstimates(followerIDs, estimates)...)
 		supported, isSupported := findSupportedTime(estimates, majorityCount, maxGapMillis)
 		if isSupported && supported.isNear(interval{lower.earliest, upper.latest}, maxGapMillis) {
 			verdict = Verdict{DateUnixMillis: supported.clamp(member.now.UnixMillis), IsCertain: true}
