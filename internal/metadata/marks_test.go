@@ -73,9 +73,12 @@ func TestAheadVolumeCannotVoteUntilItIsDismissedAndMoves(t *testing.T) {
 	require.NoError(t, f.BeginSuccessor(entry, applied))
 	f.log, f.term, f.sequence = append(f.log, entry), entry.Term, 0
 	require.Equal(t, protocol.MarkState_MARK_DISMISSED, f.mustSucceed(f.apply(registration)).Volume.MarkState)
-	epoch := f.mustSucceed(f.apply(move)).Volume.Epoch
-	audit := &protocol.Command_AuditDone{AuditDone: &protocol.AuditDone{VolumeId: 1, Epoch: epoch}}
-	f.mustSucceed(f.apply(&protocol.Command{Operation: audit}))
+	for _, volume := range f.ListVolumes() {
+		move := newRegistration(int(volume.VolumeId))
+		move.GetRegisterVolume().IsMoving = true
+		audit := &protocol.AuditDone{VolumeId: volume.VolumeId, Epoch: f.mustSucceed(f.apply(move)).Volume.Epoch}
+		f.mustSucceed(f.apply(&protocol.Command{Operation: &protocol.Command_AuditDone{AuditDone: audit}}))
+	}
 	require.True(t, canVote())
 }
 
