@@ -68,6 +68,7 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 				v.logger.Info("audit finished", "epoch", next.epoch)
 			}
 		}
+		v.restoreRetention() // Without an identity, the volume would retain everything.
 		v.restoreIdentity(next.identity)
 		v.adoptClusterVersion(&next, exchange.response.GetView())
 		// Sync can fail only temporarily, on a full disk. Any other failure stops the store.

@@ -28,7 +28,7 @@ func loadStoredState(fs vfs.FS, directory string) (storedState, error) {
 	if err := ensureIdentity(fs, directory); err != nil {
 		return storedState{}, err
 	}
-	err := errors.Join(identityFile.repair(fs, directory), retentionFile.repair(fs, directory),
+	err := errors.Join(identityFile.repair(fs, directory), repairRetention(fs, directory),
 		rootKeyFile.repair(fs, directory))
 	if err != nil {
 		return storedState{}, err

@@ -1,6 +1,7 @@
 package regressions
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
@@ -117,4 +119,32 @@ func TestRetainedReplicaWithIDOfLiveWriteIsListed(t *testing.T) {
 		f.restoreCluster(path)
 		require.Equal(t, 1, f.previewRelease().ReplicaCount)
 	})
+}
+
+func TestDeletedRetentionFilesEraseNothing(t *testing.T) {
+	for name, isRunning := range map[string]bool{"running": true, "stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+				path, _ := f.createBackup()
+				keys := f.putKeys("photo/", 5, 100)
+				f.restoreCluster(path)
+				for _, node := range f.cluster.Volumes {
+					names := []string{"retention", "retention" + disk.MirrorSuffix}
+					if isRunning {
+						names = append(names, "has-retained")
+					} else {
+						node.Kill()
+					}
+					for _, name := range names {
+						require.NoError(t, node.FS.RemoveAll(filepath.Join(node.DataDirectory, name)))
+					}
+				}
+				time.Sleep(5 * time.Second)
+				f.moveVolumes(f.cluster.Volumes...)
+				time.Sleep(time.Minute)
+				entries, _ := f.recoverWrites()
+				require.Len(t, entries, len(keys))
+			})
+		})
+	}
 }
