@@ -5,7 +5,11 @@ removed. The download failed seconds into a grace of 10 minutes.
 
 **Cause.** A drain does not move queued replicas, and a removal drops the volume's deletion queues.
 
-**Open.** No fix was attempted. The removal would have to wait until the queues are empty. A drain queues every replica
-that it moves, so each removal would take the whole grace, and the tests of removals expect it at once.
+**Fix.** The leader refuses to remove a running volume until the grace of its last queued replica has ended, and the command
+waits. A chunk has 3 volumes, so the first 2 removals in a cluster's life are exempt. Counting only recent removals was
+rejected: their times are not logged, so an election would forget them.
 
-**Tests.** `TestRemovalOfVolumesKeepsDeletionGrace` is expected to fail.
+**Tests.** `TestRemovalOfVolumesKeepsDeletionGrace`. `TestVersionsSurviveTheDrainOfAllTheirVolumes` now has a short grace.
+
+**Cost.** A drain queues every replica that it moves, so a removal right after it takes the whole grace. The command of an
+earlier release fails instead of waiting.

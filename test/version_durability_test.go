@@ -86,7 +86,9 @@ func TestVersionsSurviveTheLossOfEveryDiskInTurn(t *testing.T) {
 }
 
 func TestVersionsSurviveTheDrainOfAllTheirVolumes(t *testing.T) {
-	cluster := startCluster(t, smallCluster)
+	options := smallCluster
+	options.Environment = []string{shortDeletionGrace} // The third removal waits for it.
+	cluster := startCluster(t, options)
 	versions := putVersionHistories(t, cluster)
 	for _, volume := range cluster.Volumes[:protocol.ReplicaCount] {
 		cluster.AddNode(manifest.RoleVolume).WaitUntilReady()
@@ -147,14 +149,15 @@ func TestVersionsSurviveBackupAndRestore(t *testing.T) {
 	cluster := startCluster(t, smallCluster)
 	versions := putVersionHistories(t, cluster)
 	replaceDisks(cluster, cluster.Volumes[0])
-	cluster.MustRun("volume", "remove", cluster.Volumes[0].Name, "--yes") // The name selects the replaced disk.
 	path, _ := createBackup(t, cluster)
 	require.Contains(t, cluster.MustRun("backup", "verify", path), "3 objects and 9 noncurrent versions")
 	require.Contains(t, cluster.MustRun("dump", "backup", path), versions[3].id)
 
 	moveVolumes(t, cluster, restoreOnEmptyDisks(cluster, path).ClusterID)
-	require.Empty(t, cluster.MustRun("retained", "recover"))
-	cluster.MustRun("retained", "release", "--yes")
+	recovery := cluster.Run("retained", "recover")
+	requireFailure(t, recovery, exitFailure, "another disk has replaced")
+	require.Empty(t, recovery.Stdout)
+	cluster.MustRun("retained", "release", "--force", "--yes")
 	requireVersions(t, cluster, versions)
 	bucket, err := cluster.NewClient().GetBucket(t.Context(), "photos")
 	require.NoError(t, err)

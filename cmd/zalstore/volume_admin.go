@@ -113,6 +113,7 @@ func newVolumeRemoveCommand(cluster *clusterFlags) *cobra.Command {
 			return err
 		}
 		err = changeVolumes(volumes, func(id protocol.VolumeID) error {
+			console.Progress.ShowMessage(fmt.Sprintf("removing volume %d, which may wait for the deletion grace", id))
 			return admin.RemoveVolume(ctx, id)
 		})
 		if err != nil {

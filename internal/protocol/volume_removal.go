@@ -2,6 +2,9 @@ package protocol
 
 import "slices"
 
+// RemovalAwaitsGraceText is part of the only refusal of MethodRemoveVolume that ends without an operator.
+const RemovalAwaitsGraceText = "holds moved or deleted replicas whose deletion grace has not ended"
+
 // CheckRetentionEnded returns an error if v may hold writes that the metadata lacks, which a removal would hide from
 // their recovery (R7). volumes are all of the cluster's.
 func (v *VolumeStatus) CheckRetentionEnded(volumes []*VolumeStatus) error {

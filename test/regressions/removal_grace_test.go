@@ -10,13 +10,9 @@ import (
 
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestRemovalOfVolumesKeepsDeletionGrace(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Removing volumes ends the deletion grace", Failure: "the replaced version is unreadable within the grace",
-	})
 	runWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *restoreFixture) {
 		f.runWithoutVolumes(f.cluster.Volumes[3:], func() {
 			f.putContent("video", generateContent(1, 9*protocol.MaxChunkBytes)) // It exceeds the read-ahead.

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/admin/health"
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 )
@@ -92,10 +94,14 @@ func (c *Client) CheckVolumeRemoval(ctx context.Context, id protocol.VolumeID) e
 	return nil
 }
 
-// RemoveVolume permanently removes a retired volume from the cluster.
+// RemoveVolume permanently removes a retired volume from the cluster. It may wait for up to the deletion grace.
 func (c *Client) RemoveVolume(ctx context.Context, id protocol.VolumeID) error {
-	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodRemoveVolume, &protocol.RemoveVolumeRequest{VolumeId: id})
-	return err
+	for {
+		_, err := routing.CallLeader(ctx, c.Router, protocol.MethodRemoveVolume, &protocol.RemoveVolumeRequest{VolumeId: id})
+		if err == nil || !strings.Contains(err.Error(), protocol.RemovalAwaitsGraceText) || !async.Sleep(ctx, time.Second) {
+			return err
+		}
+	}
 }
 
 // SetRepairRate bounds the copy traffic of each volume. 0 selects the default.

@@ -85,7 +85,8 @@ func (s *Service) RemoveVolume(ctx context.Context, request *protocol.RemoveVolu
 				volume.VolumeId,
 			)
 		}
-		return protocol.VolumeState_VOLUME_REMOVED, s.checkRetentionEnded(volume.VolumeId)
+		return protocol.VolumeState_VOLUME_REMOVED,
+			cmp.Or(s.checkRetentionEnded(volume.VolumeId), s.checkGraceEnded(volume.VolumeId))
 	})
 }
 
