@@ -95,6 +95,9 @@ func newRetainedReleaseCommand(cluster *clusterFlags) *cobra.Command {
 			for _, reason := range summary.Unsearched {
 				preview += "\nNot searched: " + reason
 			}
+			if count := summary.UnreadableRecordCount; count > 0 {
+				preview += fmt.Sprintf("\nCompletion records that may lose their only replicas: %d; see 'zalstore fsck'.", count)
+			}
 			if err := confirmation.ConfirmPreview(ctx, summary, preview); err != nil {
 				return err
 			}

@@ -33,10 +33,10 @@ func (s *RetainedSummary) CheckRelease(isForced bool) error {
 	case len(s.Unsearched) > 0:
 		return fmt.Errorf("nothing was erased, because the search is incomplete: %s; correct that and repeat "+
 			"'zalstore retained recover', or pass --force if the disks are dead", strings.Join(s.Unsearched, "; "))
-	case s.unreadableRecordCount > 0:
+	case s.UnreadableRecordCount > 0:
 		return fmt.Errorf("nothing was erased: the retained replicas may be the only copies of %s; reinstate the keys "+
 			"that 'zalstore fsck' reports or copy them onto themselves, and delete their former versions, or pass --force",
-			english.Plural(s.unreadableRecordCount, "completion record", ""))
+			english.Plural(s.UnreadableRecordCount, "completion record", ""))
 	case slices.ContainsFunc(s.VolumeIDs, s.needsRecovery):
 		return errors.New("nothing was erased: 'zalstore retained recover' has not succeeded for these replicas; " +
 			"run it, or pass --force to give up the writes that it cannot recover")

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -44,8 +43,9 @@ type RetainedSummary struct {
 	UnreadableChunkCount int `json:"unreadable_chunk_count"`
 	// RecoveredBounds, which the caller sets, covers the replicas whose writes have all been recovered.
 	RecoveredBounds RetentionBounds `json:"-"`
+	// UnreadableRecordCount is the number of completion records without a readable replica.
+	UnreadableRecordCount int `json:"unreadable_record_count"`
 
-	unreadableRecordCount int
 	// volumes are all of the cluster's at the time of the search.
 	volumes []*volumeHandle
 	// deadIDs omits the replicas that their deletion queue will erase.
@@ -66,16 +66,14 @@ func (s *RetainedSummary) String() string {
 // retentionScan searches volumes for retained replicas.
 type retentionScan struct {
 	*checker
-	checkKeys func() error
-	visit     func(RetainedReplica) error
+	visit func(RetainedReplica) error
 
 	// The checker's mutex guards these fields, and serializes the caller's callbacks.
 	summary       RetainedSummary
 	unreadableIDs map[protocol.TransactionID]bool
 }
 
-// ListRetained calls visit, never concurrently, for each retained replica on a live volume. It reads the keys once,
-// and resolves only the replicas that they do not account for.
+// ListRetained calls visit, never concurrently, for each retained replica on a live volume.
 func ListRetained(
 	ctx context.Context, admin *operator.Client, onProgress operator.ProgressFunc, visit func(RetainedReplica) error,
 ) (*RetainedSummary, error) {
@@ -90,28 +88,28 @@ func ListRetained(
 		return nil, err
 	}
 	s := &retentionScan{
-		checker: c, checkKeys: sync.OnceValue(func() error { return c.checkPrefixes(ctx, prefixes) }), visit: visit,
+		checker: c, visit: visit,
 		unreadableIDs: map[protocol.TransactionID]bool{},
 		summary: RetainedSummary{
 			VolumeIDs: []protocol.VolumeID{}, volumes: volumes, deadIDs: map[protocol.VolumeID]*idList{},
 			lastRetainedIDs: RetentionBounds{},
 		},
 	}
+	summary := &s.summary
+	if err = visitVolumes(ctx, volumes, ignoreVolumeFailure(s.readRetention)); err == nil && len(summary.VolumeIDs) > 0 {
+		err = c.checkPrefixes(ctx, prefixes)
+	}
+	if err != nil {
+		return nil, err
+	}
 	for _, step := range []func(context.Context, *volumeHandle) error{s.searchVolume, s.identifyUnreadable} {
 		if err := visitVolumes(ctx, volumes, ignoreVolumeFailure(step)); err != nil {
 			return nil, err
 		}
 	}
-	summary := &s.summary
-	if len(summary.VolumeIDs) > 0 {
-		// The failure of a volume must not hide that the check of the keys is incomplete.
-		if err := s.checkKeys(); err != nil {
-			return nil, err
-		}
-	}
 	slices.Sort(summary.VolumeIDs)
 	summary.UnreadableChunkCount = c.result.UnreadableChunkCount
-	summary.unreadableRecordCount, summary.Unsearched = c.result.unreadableRecordCount, describeUnsearched(volumes)
+	summary.UnreadableRecordCount, summary.Unsearched = c.result.unreadableRecordCount, describeUnsearched(volumes)
 	if summary.DownVolumeCount = len(summary.Unsearched); len(s.unreadableIDs) > 0 {
 		summary.Unsearched = append(summary.Unsearched,
 			"read errors hide the keys of "+english.Plural(len(s.unreadableIDs), "write", ""))
@@ -129,8 +127,8 @@ func ignoreVolumeFailure(visit func(context.Context, *volumeHandle) error) func(
 	}
 }
 
-// searchVolume asks the volume whether it retains replicas, because its last heartbeat may precede that.
-func (s *retentionScan) searchVolume(ctx context.Context, volume *volumeHandle) error {
+// readRetention asks the volume whether it retains replicas, because its last heartbeat may precede that.
+func (s *retentionScan) readRetention(ctx context.Context, volume *volumeHandle) error {
 	state, err := volume.getIndexState(ctx)
 	if err != nil || state.LastRetainedTransactionId == 0 || volume.IsAhead || volume.IsDismissed {
 		return err
@@ -139,8 +137,12 @@ func (s *retentionScan) searchVolume(ctx context.Context, volume *volumeHandle) 
 	s.summary.VolumeIDs = append(s.summary.VolumeIDs, volume.ID)
 	s.summary.lastRetainedIDs[volume.ID], s.summary.deadIDs[volume.ID] = state.LastRetainedTransactionId, &idList{}
 	s.mutex.Unlock()
-	if err := s.checkKeys(); err != nil {
-		return err
+	return nil
+}
+
+func (s *retentionScan) searchVolume(ctx context.Context, volume *volumeHandle) error {
+	if s.summary.lastRetainedIDs[volume.ID] == 0 {
+		return nil
 	}
 	return volume.scanReplicas(ctx, s.admin, s.namedWrites,
 		func(page *replicaPage) error { return s.visitPage(volume, page) })
