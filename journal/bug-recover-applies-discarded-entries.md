@@ -16,7 +16,12 @@ takes effect, the preview says so, and the object has a line.
 `TestRecoverFromLaggingSurvivorPreviewsLoss` then lost an acknowledged put, because a leader that crashes has not stored
 its last commit index.
 
-**Tests.** `TestRecoveryPublishesNoPutThatLaterLeaderDiscarded` and `TestReplicasInDeletionQueueAreRecovered`.
+**Incomplete fix.** Independent testing of it restarted the volumes before `recover`. They answered nothing without a leader,
+and the discarded put was published. A volume now answers by its disk's hash, registered or not and in any cluster. If a later term is
+known, a commit about which no volume answers is omitted.
+
+**Tests.** `TestRecoveryAsksUnregisteredVolumesAboutDiscardedPut`,
+`TestRecoveryPublishesNoPutThatLaterLeaderDiscarded` and `TestReplicasInDeletionQueueAreRecovered`.
 
 **Cost.** `retained recover` also copies the objects that were deleted within the deletion grace before the backup.
 `recover` probes the old cluster twice.

@@ -11,11 +11,12 @@ is down, replaced, ahead, dismissed or has unscanned extents. `retained recover`
 needs `--force`, as it does while read errors hide the key of a write. Replicas that share a transaction ID but differ
 in key, size or checksum count as separate writes.
 
-A volume that was added after the backup is unknown to the cluster until it has moved, so no command can miss it.
+`retained list` and `fsck` resolve every retained replica, even if a live write has its ID, which costs one read of a footer
+each (`TestRetainedReplicaWithIDOfLiveWriteIsListed`).
 
 **Tests.** `TestRecoveryFailsWithoutVolumeThatMissedDismissal`, `TestRecoveryFailsWithoutReplacedDisk`,
 `TestReleaseWithoutVolumeNeedsForce`, `TestReleaseIsRefusedWhileReadErrorsHideKeys` and
 `TestWritesThatShareTransactionIDAreNotMerged`. `TestVersionsSurviveBackupAndRestore` expected success without a
-replaced disk, and now removes that volume before the backup.
+replaced disk, and now expects the failure.
 
 **Cost.** With a dead disk, `retained recover` never exits with 0, although it copies all that it finds.

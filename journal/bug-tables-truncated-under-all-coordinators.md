@@ -1,10 +1,16 @@
 # Truncating metadata files under all coordinators loses metadata
 
-Found by earlier reviews and checks ([review-of-the-coordinators.md](review-of-the-coordinators.md)). **Open,** and beyond the fault
+Found by earlier reviews and checks ([review-of-the-coordinators.md](review-of-the-coordinators.md)). **Open for tables,** and beyond the fault
 bound.
 
 **Cause.** Once the log is compacted, a table is the only copy of its rows on a coordinator. A truncation in place also empties every
-open descriptor, so when it hits all coordinators, nothing but a backup has those rows. A truncated `MANIFEST` could be written again
-from memory, but that was not attempted.
+open descriptor, so when it hits all coordinators, nothing but a backup has those rows.
 
-**Test.** `regressions.TestTablesTruncatedUnderAllRunningCoordinatorsLoseNothing`, expected to fail.
+**Fix for the `MANIFEST`.** `pinnedfs` keeps its content in memory, and writes it back if the file is too short, at each sync, every
+second and at the exit. A write after a truncation restores the size and leaves a hole, so each write also reads the preceding
+512 bytes back. A coordinator that is killed before its next check still loses its store.
+
+**Tests.** `TestManifestsTruncatedUnderAllRunningCoordinatorsLoseNothing` and `TestTruncatedManifestIsRestored`.
+`TestTablesTruncatedUnderAllRunningCoordinatorsLoseNothing` is expected to fail.
+
+**Cost.** Memory for the manifests that the process has written and still has, each of up to about 128 MiB.
