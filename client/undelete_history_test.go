@@ -11,6 +11,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func (f *fixture) removeListedVersion(key string, index int) {
@@ -138,5 +139,19 @@ func TestUndeleteRestoresNoVersionThatWasPromotedOnlyLater(t *testing.T) {
 			actual := store.undeleteKeys("cat", client.UndeleteOptions{At: at, DryRun: true})
 			require.Equal(t, actionsByKey{"cat": expected}, actual)
 		}
+	})
+}
+
+func TestUndeleteKeepsAKeyThatWasErasedAndPutAgain(t *testing.T) {
+	const failure = "the key existed at that time"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "`undelete --delete-newer` takes an erased key for new", Failure: failure})
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.setVersioning(client.VersioningEnabled)
+		store.putContent("cat", []byte("original"))
+		options := client.UndeleteOptions{At: markTime(), DeleteNewer: true}
+		store.removeListedVersion("cat", 0)
+		store.putContent("cat", []byte("edited"))
+		require.NotEqual(t, client.UndeleteDelete, store.undeleteKeys("cat", options)["cat"], failure)
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
@@ -84,4 +85,17 @@ func TestInterruptedWatchRepeatsItsLastLine(t *testing.T) {
 	require.NoError(t, command.Wait())
 	require.Equal(t, line, cluster.MustRun(arguments...))
 	require.Empty(t, cluster.MustRun(arguments...))
+}
+
+func TestWatchOnceRepeatsTheLastLineOfAFailedReader(t *testing.T) {
+	const failure = "the unprocessed line was omitted"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "`watch --once` trusts its reader with the last line", Failure: failure})
+	cluster := startCluster(t, smallCluster)
+	cluster.MustRun("bucket", "feed", "enable", "photos")
+	mustPutText(t, cluster, "cat", "photo")
+	arguments := []string{
+		"watch", "photos", "--once", "--from", "oldest", "--cursor-file", filepath.Join(t.TempDir(), "cursor"),
+	}
+	cluster.MustRun(arguments...) // This reader fails after it has read the line.
+	require.Contains(t, cluster.MustRun(arguments...), "cat", failure)
 }
