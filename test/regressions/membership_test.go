@@ -10,6 +10,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/volume"
 )
@@ -78,11 +79,39 @@ func TestRestoreMustFenceAllOfThreeWitnesses(t *testing.T) {
 	})
 }
 
+// oneDomainConfig gives each added volume a domain of its own, so that it displaces a witness.
+var oneDomainConfig = clustertest.Config{VolumeCount: 3, ConfigureVolume: func(config *volume.Config) {
+	config.FailureDomain = max(config.Name, "volume-3")
+}}
+
+func TestRestoreFencesWitnessesThatNoReachedVolumeHasRecorded(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "A restore can fail to lock out the old coordinators", Failure: "the fenced cluster accepts writes",
+	})
+	runWithCluster(t, oneDomainConfig, func(t *testing.T, f *fixture) {
+		path, _ := (&restoreFixture{fixture: f}).createBackup()
+		formerVolumes := slices.Clone(f.cluster.Volumes)
+		killNodes(formerVolumes)
+		for range 6 {
+			f.cluster.AddVolume()
+		}
+		time.Sleep(2 * time.Minute)
+		killNodes(f.cluster.Coordinators)
+		startNodes(formerVolumes)
+		time.Sleep(time.Second)
+		if err := f.restoreAtOtherAddress(path); err != nil {
+			require.ErrorContains(t, err, "cannot be fenced")
+			return
+		}
+		killNodes(formerVolumes)
+		startNodes(f.cluster.Coordinators)
+		time.Sleep(20 * time.Second)
+		require.Error(t, f.store.CreateBucket(t.Context(), "videos"), "the fenced cluster accepts writes")
+	})
+}
+
 func TestRestoreFencesWitnessesThatWereAddedAfterTheBackup(t *testing.T) {
-	config := clustertest.Config{VolumeCount: 3, ConfigureVolume: func(config *volume.Config) {
-		config.FailureDomain = max(config.Name, "volume-3")
-	}}
-	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+	runWithCluster(t, oneDomainConfig, func(t *testing.T, f *fixture) {
 		path, _ := (&restoreFixture{fixture: f}).createBackup()
 		for range 4 {
 			f.cluster.AddVolume()
