@@ -1,12 +1,15 @@
 package coordinator
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/metadata/state"
@@ -19,6 +22,9 @@ const (
 	liveRoundTimeout    = time.Second
 	liveRoundHedgeDelay = 20 * time.Millisecond
 	maxLiveRoundWaiters = 1 << 15
+	// After liveRoundRelayDelay, the other voters call the volumes too. The leader may receive heartbeats from volumes
+	// that it cannot dial.
+	liveRoundRelayDelay = 100 * time.Millisecond
 )
 
 // liveRounds lets concurrent mutations share a round of calls to volumes.
@@ -68,25 +74,63 @@ func (r *liveRounds) takeWaiters() (waiters []func(error)) {
 
 func (l *leadership) runLiveRounds() {
 	for waiters := l.liveRounds.takeWaiters(); len(waiters) > 0; waiters = l.liveRounds.takeWaiters() {
-		var err error
-		l.liveRounds.responderIDs = l.callUntilEnoughAnswer(l.listLiveCandidates())
-		if count := len(l.liveRounds.responderIDs); count < protocol.ReplicaCount {
-			err = protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
-				"%d volumes are live, but a write needs %d", count, protocol.ReplicaCount)
-		}
+		err := l.runLiveRound()
 		for _, waiter := range waiters {
 			waiter(err)
 		}
 	}
 }
 
-// listLiveCandidates returns the serving volumes: the last responders, and then the others in random order.
-func (l *leadership) listLiveCandidates() []*liveness.Volume {
+func (l *leadership) runLiveRound() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	hasRelaySucceeded := make(chan bool, 1)
+	l.goroutines.Go(func() {
+		hasSucceeded := async.Sleep(ctx, liveRoundRelayDelay) && l.relayLiveRound(ctx)
+		if hasRelaySucceeded <- hasSucceeded; hasSucceeded {
+			cancel()
+		}
+	})
+	l.liveRounds.responderIDs = l.callUntilEnoughAnswer(ctx, l.listLiveCandidates(l.liveRounds.responderIDs))
+	if err := checkResponderCount(len(l.liveRounds.responderIDs)); err != nil && !<-hasRelaySucceeded {
+		return err
+	}
+	return nil
+}
+
+func checkResponderCount(count int) error {
+	if count < protocol.ReplicaCount {
+		return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
+			"%d volumes are live, but a write needs %d", count, protocol.ReplicaCount)
+	}
+	return nil
+}
+
+// relayLiveRound reports whether the round of another voter has succeeded.
+func (l *leadership) relayLiveRound(ctx context.Context) bool {
+	addresses := slices.DeleteFunc(listVoters(l.node.GetStatus().Members),
+		func(address string) bool { return address == l.config.AdvertiseAddress })
+	start := func(address string, callback func(*protocol.Empty, *buffer.Buffer, error)) rpc.Call {
+		peer := l.client.GetPeer(address).WithCluster(uint64(l.clusterID))
+		return protocol.MethodCheckLiveVolumes.Start(peer, &protocol.Empty{}, nil, callback)
+	}
+	hasResponse := func(responses map[string]*protocol.Empty) bool { return len(responses) > 0 }
+	responses, _ := quorum.Gather(ctx, liveRoundTimeout-liveRoundRelayDelay, addresses, start, hasResponse)
+	return hasResponse(responses)
+}
+
+// serveLiveRound serves protocol.MethodCheckLiveVolumes.
+func (c *coordinator) serveLiveRound(ctx context.Context, _ *protocol.Empty) (*protocol.Empty, error) {
+	return &protocol.Empty{}, checkResponderCount(len(c.callUntilEnoughAnswer(ctx, c.listLiveCandidates(nil))))
+}
+
+// listLiveCandidates returns the serving volumes: those of responderIDs, and then the others in random order.
+func (c *coordinator) listLiveCandidates(responderIDs []protocol.VolumeID) []*liveness.Volume {
 	var responders, others []*liveness.Volume
-	for _, volume := range l.liveness.GetSnapshot().Volumes {
+	for _, volume := range c.liveness.GetSnapshot().Volumes {
 		switch {
 		case !volume.IsServing:
-		case slices.Contains(l.liveRounds.responderIDs, volume.VolumeId):
+		case slices.Contains(responderIDs, volume.VolumeId):
 			responders = append(responders, volume)
 		default:
 			others = append(others, volume)
@@ -97,7 +141,10 @@ func (l *leadership) listLiveCandidates() []*liveness.Volume {
 }
 
 // callUntilEnoughAnswer returns up to protocol.ReplicaCount of candidates that have answered an empty poll.
-func (l *leadership) callUntilEnoughAnswer(candidates []*liveness.Volume) (responderIDs []protocol.VolumeID) {
+func (c *coordinator) callUntilEnoughAnswer(
+	ctx context.Context, candidates []*liveness.Volume,
+) (responderIDs []protocol.VolumeID) {
+	clusterID := c.node.GetStatus().ClusterID
 	timeout, hedge := time.After(liveRoundTimeout), time.Tick(liveRoundHedgeDelay)
 	var calls []rpc.Call
 	defer func() {
@@ -109,8 +156,8 @@ func (l *leadership) callUntilEnoughAnswer(candidates []*liveness.Volume) (respo
 	replies, remainingCount := make(chan protocol.VolumeID, len(candidates)), len(candidates)
 	startCalls := func(count int) {
 		for ; count > 0 && len(candidates) > 0; count, candidates = count-1, candidates[1:] {
-			request := &protocol.PollVotesRequest{ClusterId: l.clusterID, VolumeId: candidates[0].VolumeId}
-			call := protocol.MethodPollVotes.Start(l.client.GetPeer(candidates[0].Address), request, nil,
+			request := &protocol.PollVotesRequest{ClusterId: clusterID, VolumeId: candidates[0].VolumeId}
+			call := protocol.MethodPollVotes.Start(c.client.GetPeer(candidates[0].Address), request, nil,
 				func(_ *protocol.PollVotesResponse, _ *buffer.Buffer, err error) {
 					if err == nil || protocol.GetCode(err) == protocol.Code_OVERLOADED {
 						replies <- request.VolumeId
@@ -131,6 +178,8 @@ func (l *leadership) callUntilEnoughAnswer(candidates []*liveness.Volume) (respo
 			}
 		case <-hedge:
 			startCalls(protocol.ReplicaCount)
+		case <-ctx.Done():
+			return responderIDs
 		case <-timeout:
 			return responderIDs
 		}

@@ -12,6 +12,7 @@ import (
 // registerMemberMethods registers the methods that every coordinator serves.
 func (c *coordinator) registerMemberMethods() {
 	protocol.MethodGetView.HandleInline(c.server, c.serveView)
+	protocol.MethodCheckLiveVolumes.Handle(c.server, c.serveLiveRound)
 	handleFromMemory(c.server, protocol.MethodHeartbeat, c.recordHeartbeat)
 	handleFromMemory(c.server, protocol.MethodGetActivity, c.getActivity)
 	handleFromMemory(c.server, protocol.MethodGetVersionReport, c.getVersionReport)

@@ -18,6 +18,8 @@ var (
 		8, "ListInventory", rpc.Bulk, rpc.TrustedToCoordinator)
 	MethodGetInventory = rpc.NewMethod[GetInventoryRequest, Inventory](
 		9, "GetInventory", rpc.Bulk, rpc.TrustedToCoordinator)
+	// MethodCheckLiveVolumes fails unless ReplicaCount volumes answer a new call of the coordinator.
+	MethodCheckLiveVolumes = rpc.NewMethod[Empty, Empty](145, "CheckLiveVolumes", rpc.Control, rpc.TrustedToCoordinator)
 )
 
 // Methods that only the leader serves. An applied command is reported as an Outcome, whatever its code; an error
