@@ -3,17 +3,23 @@ package regressions
 import (
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
 
 func TestRemovalOfVolumesKeepsDeletionGrace(t *testing.T) {
-	runWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *restoreFixture) {
+	config := clustertest.Config{
+		ConfigureCoordinator: func(config *coordinator.Config) { config.DeletionGrace = time.Minute },
+	}
+	runWithRestorableCluster(t, config, func(t *testing.T, f *restoreFixture) {
 		f.runWithoutVolumes(f.cluster.Volumes[3:], func() {
 			f.putContent("video", generateContent(1, 9*protocol.MaxChunkBytes)) // It exceeds the read-ahead.
 		})
@@ -22,11 +28,15 @@ func TestRemovalOfVolumesKeepsDeletionGrace(t *testing.T) {
 		defer object.Close()
 		_, err = f.store.Put(t.Context(), bucket, "video", strings.NewReader("overwrite"), nil)
 		require.NoError(t, err)
+		graceIsEnding := time.After(55 * time.Second)
 		f.emptyVolumes(f.cluster.Volumes[:3])
+		var removals sync.WaitGroup
+		defer removals.Wait()
 		for _, node := range f.cluster.Volumes[:3] {
-			require.NoError(t, f.admin.RemoveVolume(t.Context(), f.getVolumeReport(node).ID))
+			id := f.getVolumeReport(node).ID
+			removals.Go(func() { assert.NoError(t, f.admin.RemoveVolume(t.Context(), id)) })
 		}
-		time.Sleep(5 * time.Second)
+		<-graceIsEnding
 
 		_, err = io.ReadAll(object)
 		require.NoError(t, err, "the replaced version is unreadable within the grace")
