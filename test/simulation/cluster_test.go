@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 	"github.com/zalvora/zalstore/internal/volume"
@@ -30,6 +32,9 @@ type cluster struct {
 	domains   domainChecker
 	// processes includes the killed processes whose goroutines have not ended yet.
 	processes sync.WaitGroup
+
+	// successorID is the ID of the cluster to which a starting volume moves, or 0.
+	successorID atomic.Uint64
 
 	// mutex guards the following fields.
 	mutex                 sync.Mutex
@@ -128,7 +133,8 @@ func (c *cluster) addVolumeInDomain(domain string) *node {
 		return volume.Run(ctx, volume.Config{
 			FS: p.fs, DataDirectory: dataDirectory, Network: p.host, ListenAddress: added.address,
 			Coordinators: c.listCoordinatorAddresses(), Name: added.name, FailureDomain: added.failureDomain,
-			SegmentBytes: c.SegmentBytes, Logger: p.logger, Registerer: p.registry, SetReadiness: func(cause error) {
+			MoveToClusterID: protocol.ClusterID(c.successorID.Load()),
+			SegmentBytes:    c.SegmentBytes, Logger: p.logger, Registerer: p.registry, SetReadiness: func(cause error) {
 				p.isReady.Store(cause == nil)
 			},
 		})
