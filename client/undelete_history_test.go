@@ -1,8 +1,6 @@
 package client_test
 
 import (
-	"encoding/hex"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/knownbug"
+	"github.com/zalvora/zalstore/internal/testutil/md5test"
 )
 
 func (f *fixture) removeListedVersion(key string, index int) {
@@ -82,16 +81,7 @@ func TestUndeleteYieldsToPromotionsAndChangesOfTags(t *testing.T) {
 }
 
 func TestUndeleteRestoresContentWithTheSameMD5(t *testing.T) {
-	// The collision that Wang and Yu published in 2005.
-	original, err := hex.DecodeString(
-		"d131dd02c5e6eec4693d9a0698aff95c2fcab58712467eab4004583eb8fb7f8955ad340609f4b30283e488832571415a" +
-			"085125e8f7cdc99fd91dbdf280373c5bd8823e3156348f5bae6dacd436c919c6dd53e2b487da03fd02396306d248cda0" +
-			"e99f33420f577ee8ce54b67080a80d1ec69821bcb6a8839396f9652b6ff72a70")
-	require.NoError(t, err)
-	colliding := slices.Clone(original)
-	for _, index := range []int{19, 45, 59, 83, 109, 123} {
-		colliding[index] ^= 0x80
-	}
+	original, colliding := md5test.GetCollision(t)
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		store.setVersioning(client.VersioningEnabled)
 		etag := store.putContent("cat", original).ETag
