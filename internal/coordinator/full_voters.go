@@ -59,7 +59,9 @@ func (l *leadership) checkSpaceFor(message rpc.Message) error {
 			*protocol.Mutation_BeginPart:
 			return l.checkCoordinatorSpace()
 		case *protocol.Mutation_DeleteObject:
-			if l.store.HasVersioning(message.GetDeleteObject().GetBucket()) { // It adds a delete marker.
+			condition := message.GetDeleteObject().GetCondition()
+			canSucceed := !condition.GetIfAbsent() || condition.GetIfMatch() == ""
+			if canSucceed && l.store.HasVersioning(message.GetDeleteObject().GetBucket()) { // It adds a delete marker.
 				return l.checkCoordinatorSpace()
 			}
 		}

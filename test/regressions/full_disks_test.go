@@ -171,3 +171,14 @@ func TestFullCoordinatorsExpireVersionsAndAddNoMarker(t *testing.T) {
 		require.Zero(t, f.countUnreadableKeys(keys))
 	})
 }
+
+func TestFullCoordinatorsDeleteAllVersions(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.SetVersioning(t.Context(), bucket, client.VersioningEnabled))
+		key := f.putKeys("photo/", 1, 1000)[0]
+		exhaustDisks(t, "bytes", f.cluster.Coordinators...)
+		counts, err := f.store.DeleteAllVersions(t.Context(), bucket, key, nil)
+		require.NoError(t, err)
+		require.Equal(t, 1, counts.ObjectCount)
+	})
+}
