@@ -63,10 +63,10 @@ func (w *cursorWriter) deliverPage(ctx context.Context, page client.EventPage) e
 		if w.processed = w.received; len(page.Events) == 0 {
 			w.processed = page.Cursor
 		}
-		if err := w.saveCursor(); err != nil {
+		if err := w.loadEvent(); err != nil {
 			return err
 		}
-		if err := w.loadEvent(); err != nil {
+		if err := w.saveState(w.savedEvent); err != nil {
 			return err
 		}
 		if w.savedEvent != nil {
@@ -107,7 +107,7 @@ func (w *cursorWriter) deliverToPipe(ctx context.Context, page client.EventPage)
 		return w.saveFinalCursor(false)
 	}
 	if w.savedEvent != nil && w.savedEvent.Sequence == w.lastEvent.Sequence {
-		return w.saveCursor()
+		return w.saveState(w.savedEvent)
 	}
 	return w.saveState(nil)
 }
@@ -128,14 +128,27 @@ func (w *cursorWriter) getEventPath() string {
 	return w.path + ".last-event"
 }
 
+// eventRecord is the content of the second file.
+type eventRecord struct {
+	Event *client.Event
+	// Cursors holds the content of the cursor file before and after its next write.
+	Cursors []client.Cursor
+}
+
+// loadEvent removes a record that has outlived its cursor file, because it may belong to another feed.
 func (w *cursorWriter) loadEvent() error {
+	var record eventRecord
 	content, err := os.ReadFile(w.getEventPath())
 	if err == nil {
-		err = json.Unmarshal(content, &w.savedEvent)
+		err = json.Unmarshal(content, &record)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read %s: %w", w.getEventPath(), err)
 	}
+	if _, err := os.Stat(w.path); errors.Is(err, fs.ErrNotExist) || !slices.Contains(record.Cursors, w.received) {
+		return os.RemoveAll(w.getEventPath())
+	}
+	w.savedEvent, w.saved = record.Event, w.received
 	return nil
 }
 
@@ -143,8 +156,9 @@ func (w *cursorWriter) loadEvent() error {
 func (w *cursorWriter) saveState(unconfirmed *client.Event) (err error) {
 	if unconfirmed == nil && w.savedEvent != nil {
 		err = os.RemoveAll(w.getEventPath())
-	} else if unconfirmed != w.savedEvent {
-		content, _ := json.Marshal(unconfirmed) // Every field can be encoded.
+	} else if unconfirmed != w.savedEvent || unconfirmed != nil && w.processed != w.saved {
+		record := eventRecord{Event: unconfirmed, Cursors: []client.Cursor{w.saved, w.processed}}
+		content, _ := json.Marshal(record) // Every field can be encoded.
 		err = writeSyncedFile(w.getEventPath(), content)
 	}
 	if err != nil {
