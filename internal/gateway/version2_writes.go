@@ -33,7 +33,7 @@ func (h *handler) restrictVersion2Write(r *request) error {
 		return r.operation.serve(h, r)
 	}
 	r.Header.Set("If-None-Match", "*")
-	r.acceptsEqualObject = true
+	r.acceptsEqualObject = r.getInvocationID() == ""
 	err := r.operation.serve(h, r)
 	if errors.Is(err, client.ErrPreconditionFailed) {
 		return errVersion2Write

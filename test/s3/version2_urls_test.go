@@ -58,3 +58,13 @@ func (s *s3Suite) TestRepeatedVersion2PutIsAWrite() {
 	}
 	s.NotEqual(versions[0], versions[1])
 }
+
+func (s *s3Suite) TestRetriedVersion2PutReturnsItsFirstResult() {
+	target := s.presignV2(http.MethodPut, "key", 3600)
+	header := headers{"Amz-Sdk-Invocation-Id": "first-call"}
+	for range 2 {
+		s.requireStatus(200, s.sendUnsigned(http.MethodPut, target, "photo", header))
+		_, err := s.store.Put(s.ctx, s.bucket, "key", nil, nil)
+		s.NoError(err)
+	}
+}
