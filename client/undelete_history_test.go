@@ -145,3 +145,35 @@ func TestUndeleteKeepsAKeyThatWasErasedAndPutAgain(t *testing.T) {
 		require.NotEqual(t, client.UndeleteDelete, store.undeleteKeys("cat", options)["cat"], failure)
 	})
 }
+
+// hideAndPromoteTwice leaves "cat" deleted, and returns a time within and a time after its first deletion.
+func (f *fixture) hideAndPromoteTwice() (hiddenTime, currentTime time.Time) {
+	f.setVersioning(client.VersioningEnabled)
+	f.putContent("cat", []byte("photo"))
+	f.deleteKeys("cat")
+	hiddenTime = markTime()
+	f.removeListedVersion("cat", 0)
+	currentTime = markTime()
+	f.deleteKeys("cat")
+	f.removeListedVersion("cat", 0)
+	f.deleteKeys("cat")
+	return hiddenTime, currentTime
+}
+
+func TestUndeleteRestoresAVersionThatWasCurrentBetweenTwoPromotions(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		_, currentTime := store.hideAndPromoteTwice()
+		require.Equal(t, actionsByKey{"cat": "unmark"}, store.undeleteKeys("cat", client.UndeleteOptions{At: currentTime}))
+	})
+}
+
+func TestUndeleteRestoresNoVersionThatWasHiddenTwoPromotionsAgo(t *testing.T) {
+	const failure = "a key that was deleted then is restored"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "`undelete --at` remembers only a key's last undelete", Failure: failure})
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		hiddenTime, _ := store.hideAndPromoteTwice()
+		actual := store.undeleteKeys("cat", client.UndeleteOptions{At: hiddenTime})
+		require.NotEqual(t, client.UndeleteUnmark, actual["cat"], failure)
+	})
+}

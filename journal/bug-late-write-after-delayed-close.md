@@ -47,3 +47,6 @@ defaults. With `option abortonclose`, a few of 60 passed in 6 of 12 runs. One ru
 
 Without a probe, the same holds for a close that is lost again after the link has returned, or that a partition delays
 after the request has arrived. Only Linux has the wait.
+
+Independent testing of 7d63908 found a further open case. If the round trip rises from 20 to 80 ms after the partition, the wait ends
+before the close arrives, and abandoned deletes destroyed 38 and 22 of 60 photos. Untried: a longer wait if the request's signed date is old.

@@ -9,7 +9,7 @@ A promotion clears the date at which a version became noncurrent, so it seemed c
 
 ## Fix
 
-From cluster version 2, a promoted version keeps the first such date and that of its last promotion. It is no target for
+From cluster version 2, a promoted version keeps the last such date and that of its last promotion. It is no target for
 a time between them.
 
 `--delete-newer` still adds a marker to a key whose every version was removed after `--at` and that was then put again.
@@ -21,4 +21,10 @@ Only a record that outlives a key's erasure could tell it from a new key.
 
 ## Cost
 
-12 bytes in a promoted version. One that was promoted twice is skipped for the time between.
+12 bytes in a promoted version.
+
+## A failed attempt
+
+The first version kept the first such date. Independent testing of 7d63908 found that a photo which was undeleted twice was then
+skipped for the time between, and stayed deleted (`TestUndeleteRestoresAVersionThatWasCurrentBetweenTwoPromotions`). Earlier
+intervals are now forgotten instead, as in dc80f07, which restores too much rather than too little. That case is open.

@@ -1038,7 +1038,7 @@ type Object struct {
 	ChangedUnixMs int64  `protobuf:"varint,22,opt,name=changed_unix_ms,json=changedUnixMs,proto3" json:"changed_unix_ms,omitempty"`
 	// For a key's newest version, a Condition.if_latest_version that also fails after a further such change.
 	Revision uint64 `protobuf:"fixed64,23,opt,name=revision,proto3" json:"revision,omitempty"`
-	// For a version that was promoted: when it first became noncurrent, and its last promotion.
+	// For a version that was promoted: when it last became noncurrent, and its last promotion.
 	HiddenSinceUnixMs int64 `protobuf:"varint,24,opt,name=hidden_since_unix_ms,json=hiddenSinceUnixMs,proto3" json:"hidden_since_unix_ms,omitempty"`
 	HiddenUntilUnixMs int64 `protobuf:"varint,25,opt,name=hidden_until_unix_ms,json=hiddenUntilUnixMs,proto3" json:"hidden_until_unix_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields

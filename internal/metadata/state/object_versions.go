@@ -120,7 +120,7 @@ func (m *Machine) removeVersion(b *bucket, versions *schema.KeyVersions, version
 			promoted.SharesSecond = true
 		}
 		if m.state.ClusterVersion >= protocol.ClusterVersion2 {
-			promoted.HiddenSinceUnixMillis = cmp.Or(promoted.HiddenSinceUnixMillis, promoted.NoncurrentUnixMillis)
+			promoted.HiddenSinceUnixMillis = promoted.NoncurrentUnixMillis
 			promoted.HiddenUntilUnixMillis = max(promoted.HiddenUntilUnixMillis, m.unixMillis)
 		}
 		promoted.Newer, promoted.NoncurrentUnixMillis = schema.VersionLink{}, 0
