@@ -10,7 +10,7 @@ Placement ignored maintenance.
 ## Fix
 
 A put or a repair keeps one replica outside maintenance unless no such volume can take it. Separation and rebalancing
-wait instead. Puts between the preview and its confirmation are not covered.
+wait instead.
 
 ## Test
 
@@ -19,3 +19,8 @@ wait instead. Puts between the preview and its confirmation are not covered.
 ## Cost
 
 Such a chunk may span 2 failure domains instead of 3 for a while.
+
+## What is open
+
+A put between the preview and its confirmation can still get all replicas on those volumes.
+`regressions.TestPutsBeforeTheConfirmationOfMaintenanceStayReadable` is expected to fail.

@@ -19,3 +19,8 @@ offers no other digest for every object, and the alternative is to read both buc
 ## Cost
 
 A large object may be copied twice if its events are repeated after a crash.
+
+## What is open
+
+`--resync` keeps other content with the same MD5. `mirror.TestResyncOverwritesOtherContentWithTheSameMD5` is expected to
+fail.

@@ -27,6 +27,8 @@ One reading of the clock per read.
 
 ## What is open
 
-Such a refusal takes 2.5 to 3.5 s. The failover at the peak is a matter of throughput, and was not attempted. The
+Such a refusal takes 2.5 to 3.5 s, so `TestExcessReadsAreRefusedWithinMaxWaitTime` is expected to fail.
+
+The failover at the peak is a matter of throughput, and was not attempted. The
 limiter also refuses a closed loop of 2,048 connections at 1,000 requests per second, which
 `TestSlowClusterServesAClosedLoopOf2048Connections` is expected to show.

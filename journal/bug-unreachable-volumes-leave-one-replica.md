@@ -19,3 +19,8 @@ follow the heartbeats.
 ## Cost
 
 Repeated scans while several such volumes can share a chunk.
+
+## What is open
+
+`status` does not count a chunk as unreadable if its 3 volumes send heartbeats but cannot be dialled.
+`regressions.TestStatusCountsChunksOnUnreachableVolumesAsUnreadable` is expected to fail.
