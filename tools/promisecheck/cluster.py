@@ -69,7 +69,8 @@ class Cluster:
         """Return the standard output of a zalstore command, or raise if it fails."""
         result = self.try_command(*arguments)
         if result.returncode:
-            raise RuntimeError(f"'{' '.join(arguments)}' exited with {result.returncode}: {result.stderr.strip()}")
+            last_line = result.stderr.strip().rpartition("\n")[2]
+            raise RuntimeError(f"'{' '.join(arguments)}' exited with {result.returncode}: {last_line}")
         return result.stdout
 
     def repeat_command(self, *arguments: str) -> None:
