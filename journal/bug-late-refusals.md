@@ -27,3 +27,6 @@ read followed by a lookup.
 ## Cost
 
 Requests that would have outlasted a short outage fail.
+
+The first fix for puts also ended one whose client had been cut off for 4 s, so `regressions.TestKeyChangesBetweenTheTransactionsOfAWrite`
+failed. A put without any vote now waits for 5 s, and goes on once votes return.

@@ -18,6 +18,8 @@ const (
 	stageCheckInterval = 40 * time.Millisecond
 	// reconnectionTime is the least that a transaction waits for a volume whose previous connection has failed.
 	reconnectionTime = 500 * time.Millisecond
+	// isolationTimeout is how long a write outlasts a failure of this client's own link.
+	isolationTimeout = 5 * time.Second
 	// A volume is slow once it has taken slowVoteFactor times as long as the last vote, plus protocol.SlowVoteMargin.
 	slowVoteFactor = 2
 	// stageTimeSmoothing is the reciprocal of a sample's weight in Writer.meanStageTime.
@@ -110,6 +112,7 @@ func (s *staging) recordReply(reply retry.Reply[*protocol.Vote]) error {
 	}
 	if _, isReply := errors.AsType[*rpc.Error](reply.Err); !isReply && code != protocol.Code_OVERLOADED {
 		s.write.unreachableVolumeIDs = mergeVolumeIDs(s.write.unreachableVolumeIDs, volumeID)
+		s.write.wasIsolated = s.write.wasIsolated || len(s.votes) == 0
 	}
 	return s.avoidVolumes(reply.Err, false, volumeID)
 }
@@ -134,8 +137,7 @@ func (s *staging) checkProgress() error {
 			areAllPaused = false
 		case !writer.router.GetVolumes().Routes[volumeID].GetIsLive():
 			return s.avoidVolumes(fmt.Errorf("volume %d is down", volumeID), false, volumeID)
-		case slices.Contains(s.write.unreachableVolumeIDs, volumeID) &&
-			time.Since(s.write.startTime) >= protocol.UnavailableTimeout && time.Since(s.startTime) >= reconnectionTime:
+		case slices.Contains(s.write.unreachableVolumeIDs, volumeID) && s.hasWaitedForReconnection():
 			return fmt.Errorf("volume %d is unreachable, and the leader has found no other", volumeID)
 		}
 	}
@@ -159,6 +161,16 @@ func (s *staging) checkProgress() error {
 		return s.avoidVolumes(s.newTimeoutError(), true, s.pendingVolumeIDs...)
 	}
 	return nil
+}
+
+func (s *staging) hasWaitedForReconnection() bool {
+	timeout := protocol.UnavailableTimeout
+	if len(s.votes) == 0 {
+		timeout = isolationTimeout
+	} else if s.write.wasIsolated {
+		return false // The link has returned, so the earlier failures say nothing about the volumes.
+	}
+	return time.Since(s.write.startTime) >= timeout && time.Since(s.startTime) >= reconnectionTime
 }
 
 // isIrreplaceable reports whether the write would lose a failure domain without the volume (R21).
