@@ -30,14 +30,14 @@ func (v *volume) runScrubber(ctx context.Context, recoveredUsage chunkstore.Usag
 		v.saveScrubPass(schedule.pass)
 	}
 	savedPass, saveTime := schedule.pass, time.Now()
-	v.publishScrubStart(schedule.pass)
+	v.publishScrubStart(schedule.pass, v.config.GetWallTime())
 	for delay := scrubRetryInterval; async.Sleep(ctx, delay); {
 		if delay = scrubRetryInterval; !v.canCallCoordinators() {
 			continue
 		}
-		startTime := time.Now()
-		ids, interval := schedule.takeBatch(v.config.GetWallTime())
-		v.publishScrubStart(schedule.pass)
+		startTime, wallTime := time.Now(), v.config.GetWallTime()
+		ids, interval := schedule.takeBatch(wallTime)
+		v.publishScrubStart(schedule.pass, wallTime)
 		replicas, _ := v.verifyReplicas(ids)
 		v.metrics.scrubbedReplicas.Add(float64(len(ids)))
 		if schedule.pass.IsResolving {
@@ -74,12 +74,13 @@ type scrubStart struct {
 	wallTime, monotonicTime time.Time
 }
 
-func (v *volume) publishScrubStart(pass scrubPass) {
+// publishScrubStart takes the reading that may have begun pass, because the wall clock can step before another.
+func (v *volume) publishScrubStart(pass scrubPass, now time.Time) {
 	switch start, wallTime := v.scrubStart.Load(), time.Unix(pass.StartUnixSeconds, 0); {
 	case pass.StartUnixSeconds == 0:
 		v.scrubStart.Store(nil)
 	case start == nil || !start.wallTime.Equal(wallTime):
-		v.scrubStart.Store(&scrubStart{wallTime, time.Now().Add(min(wallTime.Sub(v.config.GetWallTime()), 0))})
+		v.scrubStart.Store(&scrubStart{wallTime, time.Now().Add(min(wallTime.Sub(now), 0))})
 	}
 }
 
