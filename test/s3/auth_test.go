@@ -129,6 +129,7 @@ func (s *s3Suite) TestPresignedURLGrantsOnlyWhatWasSigned() {
 		s.requireFailure("403 AccessDenied", s.sendUnsigned(http.MethodGet, presign(http.MethodGet, "private", 0), "", nil))
 
 		s.Equal(version, s.sendUnsigned(http.MethodGet, getURL, "", nil).body)
+		s.NoError(s.store.Delete(s.ctx, s.bucket, "a b", nil)) // A Version 2 URL cannot overwrite.
 	}
 }
 
