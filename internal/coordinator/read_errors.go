@@ -6,17 +6,24 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// readRetryDelay lets a transient error end, and a leader step down if it has no majority without this coordinator.
+const readRetryDelay = 3 * time.Second
+
 // findRepairableFile returns the path of the file whose read has caused err, or "" unless a rebuild is the remedy. The
 // error may be transient and affect several coordinators, so it must repeat, and the others must have a leader.
 func (c *coordinator) findRepairableFile(err error) string {
 	pathErr, hasPath := errors.AsType[*fs.PathError](err)
-	if !hasPath || pathErr.Op != "read" || !disk.IsDamaged(pathErr) || !c.isUnreadable(pathErr.Path) ||
-		!slices.ContainsFunc(c.config.Peers, c.knowsOtherLeader) {
+	if !hasPath || pathErr.Op != "read" || !disk.IsDamaged(pathErr) {
+		return ""
+	}
+	time.Sleep(readRetryDelay)
+	if !c.isUnreadable(pathErr.Path) || !slices.ContainsFunc(c.config.Peers, c.knowsOtherLeader) {
 		return ""
 	}
 	return pathErr.Path

@@ -48,3 +48,26 @@ func TestCoordinatorWithAnUnreadableFileRebuilds(t *testing.T) {
 		})
 	}
 }
+
+func TestShortReadErrorDiscardsNoStore(t *testing.T) {
+	runWithStores(t, func(t *testing.T, f storeFixture) {
+		f.putKeys("photo", 10, 100)
+		_, followers := f.splitCoordinators()
+		node := followers[0]
+		f.stopAfterFlush(node)
+		endTime := time.Now().Add(300 * time.Millisecond)
+		node.FS.(*disktest.FS).SetInjector(func(operation disktest.Operation) error {
+			if operation.Kind == disktest.Read && strings.HasSuffix(operation.Path, ".sst") && time.Now().Before(endTime) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		node.Start()
+		time.Sleep(rebuildDuration)
+		require.False(t, f.hasEvidence(node))
+		require.ErrorIs(t, node.Stop(), syscall.EIO)
+		node.Start()
+		f.waitUntilHealthy()
+		require.False(t, f.hasEvidence(node))
+	})
+}
