@@ -20,6 +20,9 @@ its last commit index.
 and the discarded put was published. A volume now answers by its disk's hash, registered or not and in any cluster. If a later term is
 known, a commit about which no volume answers is omitted.
 
+**Open.** The discarded delete has an expected-failure test. In 2 of 7 independent runs at 1dd2f74, a discarded put also took effect
+and was readable, and `retained recover` found the version that it had replaced. The cause was not established.
+
 **Tests.** `TestRecoveryAsksUnregisteredVolumesAboutDiscardedPut`,
 `TestRecoveryPublishesNoPutThatLaterLeaderDiscarded` and `TestReplicasInDeletionQueueAreRecovered`.
 
