@@ -112,7 +112,7 @@ func (s *staging) recordReply(reply retry.Reply[*protocol.Vote]) error {
 	}
 	if _, isReply := errors.AsType[*rpc.Error](reply.Err); !isReply && code != protocol.Code_OVERLOADED {
 		s.write.unreachableVolumeIDs = mergeVolumeIDs(s.write.unreachableVolumeIDs, volumeID)
-		s.write.wasIsolated = s.write.wasIsolated || len(s.votes) == 0
+		s.write.wasIsolated = s.write.wasIsolated || len(s.votes) == 0 && time.Since(s.startTime) >= reconnectionTime
 	}
 	return s.avoidVolumes(reply.Err, false, volumeID)
 }

@@ -146,7 +146,7 @@ type chunkWrite struct {
 	failedVolumeIDs []protocol.VolumeID
 	// unreachableVolumeIDs are those of failedVolumeIDs whose connection failed.
 	unreachableVolumeIDs []protocol.VolumeID
-	// wasIsolated means that such a failure has ended a transaction without any vote.
+	// wasIsolated means that such a failure has ended a transaction that had no vote after reconnectionTime.
 	wasIsolated bool
 	// mayCommit is set once a transaction may have all of its votes, because a leader can then commit it by itself.
 	mayCommit bool
