@@ -6,6 +6,8 @@ import (
 	"path"
 	"strings"
 	"time"
+
+	"github.com/zalvora/zalstore/client"
 )
 
 const (
@@ -54,7 +56,31 @@ func (r *Recorder) CheckExpiry(ctx context.Context, store Store, prefix string) 
 	if err != nil {
 		return err
 	}
-	return findUnexpiredVersion(r.GetOperations(), versions, longExpiryAge)
+	if err := findUnexpiredVersion(r.GetOperations(), versions, longExpiryAge); err != nil {
+		return err
+	}
+	if clientStore, canReadTags := store.(ClientStore); canReadTags {
+		return r.checkStoredTags(ctx, clientStore, versions)
+	}
+	return nil
+}
+
+// checkStoredTags returns ErrNotExpired for a version whose stored tag makes it due. The history does not always prove
+// a tag, and such a version could otherwise expire between the last read of the feed and the last listing.
+func (r *Recorder) checkStoredTags(ctx context.Context, store ClientStore, versions []Version) error {
+	all := collectConfigurations(r.GetOperations())
+	for _, version := range versions {
+		if rule := all.selectKey(version.Key).rule; rule == nil || !rule.NeedsTag || version.ETag == "" {
+			continue
+		}
+		info, err := store.client.HeadVersion(ctx, store.bucket, version.Key, client.VersionID(version.ID))
+		if err != nil {
+			return fmt.Errorf("%w: read the tags of %+v: %w", ErrNotExpired, version, err)
+		} else if len(info.GetTags()) > 0 {
+			return fmt.Errorf("%w: %+v has the tag of its rule", ErrNotExpired, version)
+		}
+	}
+	return nil
 }
 
 func (w worker) sendExpiryRequest(ctx context.Context) Operation {
