@@ -84,6 +84,10 @@ func checkKey(key string, configuration keyConfiguration, operations []*Operatio
 		}
 	}
 	model := selectModel(configuration, operations)
+	if reduced := omitUnobservedPuts(intervals); len(reduced) < len(intervals) &&
+		porcupine.CheckOperationsTimeout(model, reduced, keyCheckTimeout) == porcupine.Ok {
+		return nil
+	}
 	switch porcupine.CheckOperationsTimeout(model, intervals, keyCheckTimeout) {
 	case porcupine.Ok:
 		return nil
@@ -93,6 +97,24 @@ func checkKey(key string, configuration keyConfiguration, operations []*Operatio
 		return fmt.Errorf("%w: key %q, near the end of the longest linearization:%s",
 			ErrNotLinearizable, key, describeViolation(model, intervals))
 	}
+}
+
+// omitUnobservedPuts assumes that a put with an unknown outcome had no effect if no answer names its ETag. That is one
+// of its legal outcomes, so a linearization of the rest proves the history, and each such put multiplies the search.
+func omitUnobservedPuts(intervals []porcupine.Operation) []porcupine.Operation {
+	isObserved := map[string]bool{}
+	for _, interval := range intervals {
+		if operation := interval.Input.(*Operation); operation.Outcome.IsAnswer() {
+			isObserved[operation.ETag] = true
+			for _, version := range operation.Versions {
+				isObserved[version.ETag] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(intervals), func(interval porcupine.Operation) bool {
+		operation := interval.Input.(*Operation)
+		return operation.Kind == KindPut && operation.Outcome == OutcomeUnknown && !isObserved[operation.ETag]
+	})
 }
 
 // selectModel prefers the model of a single version, which is much faster with many concurrent operations.
