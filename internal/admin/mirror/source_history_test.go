@@ -30,6 +30,10 @@ func (f *fixture) takeSnapshot() (revert func()) {
 		}
 		require.NoError(f, f.cluster.WaitUntilWritable(len(f.cluster.Volumes)))
 		f.store, f.config.Source = connectClient(f.T, f.cluster, "test"), connectClient(f.T, f.cluster, "source")
+		// A new leader delays its first requests, and would then serve those of the test and the mirror in any order.
+		require.NoError(f, f.store.EnableFeed(f.Context(), "source", nil))
+		_, err := f.config.Source.GetFeed(f.Context(), "source")
+		require.NoError(f, err)
 	}
 	restart(func(index int) { disks[index] = nodes[index].FS.(*disktest.FS).Clone() })
 	return func() { restart(func(index int) { nodes[index].FS = disks[index] }) }
@@ -109,6 +113,7 @@ func TestRollbackIsRefusedIfOnlyAPendingKeyWasReadAfterIt(t *testing.T) {
 			assert.NoError(f, os.CopyFS(crashDirectory, os.DirFS(filepath.Dir(f.config.StatePath))))
 		})
 		time.Sleep(saveInterval / 4)
+		require.FileExists(f, f.config.StatePath, "the first checkpoint must precede the put")
 		f.put("photo", strings.NewReader("photo"))
 		time.Sleep(time.Second)
 		stop()
