@@ -9,6 +9,7 @@ import (
 	"mime"
 	"mime/multipart"
 	"net/http"
+	"net/textproto"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
@@ -62,6 +63,9 @@ func (s *formSource) Read(destination []byte) (int, error) {
 var errFormTooLarge = s3error.MaxPostPreDataLengthExceeded.Errorf(
 	"the form exceeds %d bytes of fields, %d fields and request headers, or %d bytes or %d lines in the header of a field",
 	maxFormFieldBytes, maxFormFieldCount, maxPartHeaderBytes, maxPartHeaderCount)
+
+var errAmbiguousFile = s3error.MalformedPOSTRequest.Errorf(
+	"the file contains the form's boundary, or is followed by a second file or a malformed field")
 
 func (r *request) openForm() (*form, error) {
 	contentType := r.Header.Get("Content-Type")
@@ -145,11 +149,7 @@ func (f *form) skipTrailingFields() error {
 	for range maxFormFieldCount {
 		part, err := f.openNextPart()
 		if err != nil {
-			// mime/multipart also fails on a last delimiter with another line ending than the others.
-			if err = f.translateError(err); errors.Is(err, s3error.MalformedPOSTRequest) {
-				return cmp.Or(f.checkDelivery(), io.EOF)
-			}
-			return err
+			return f.skipEpilogue(err)
 		}
 		value, err := io.ReadAll(io.LimitReader(part, maxPartHeaderBytes))
 		if err == nil {
@@ -160,9 +160,31 @@ func (f *form) skipTrailingFields() error {
 		}
 		if name := part.FormName(); isWriteRestriction(http.CanonicalHeaderKey(name), string(value)) {
 			return s3error.InvalidArgument.Errorf("the form field %q must precede the file", name)
+		} else if name == "" || strings.EqualFold(name, "file") && len(value) > 0 {
+			return errAmbiguousFile
 		}
 	}
 	return errFormTooLarge
+}
+
+// skipEpilogue follows the first error of openNextPart after the file, and returns io.EOF if the rest of the body has
+// no delimiter. mime/multipart returns io.EOF itself for a last delimiter, wraps it at the end of the body, and fails
+// once for any other line, such as a last delimiter with another line ending than the others.
+func (f *form) skipEpilogue(err error) error {
+	for index := range maxFormFieldCount {
+		_, isMalformedHeader := errors.AsType[textproto.ProtocolError](err)
+		isEndOfBody := errors.Is(errors.Unwrap(err), io.EOF)
+		if err == nil || isMalformedHeader || index > 0 && errors.Is(err, io.EOF) && !isEndOfBody {
+			return errAmbiguousFile
+		}
+		if err = f.translateError(err); !errors.Is(err, s3error.MalformedPOSTRequest) {
+			return err
+		} else if isEndOfBody {
+			return cmp.Or(f.checkDelivery(), io.EOF)
+		}
+		_, err = f.openNextPart()
+	}
+	return errAmbiguousFile
 }
 
 // expandFileName replaces ${filename} in every field by the name of the file.

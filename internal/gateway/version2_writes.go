@@ -1,13 +1,12 @@
 package gateway
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
@@ -41,51 +40,57 @@ func (h *handler) restrictVersion2Write(r *request) error {
 	return err
 }
 
-// putRepeatably is a Put with IfAbsent that may also replace an object by exactly the same one. That lets a sender
-// without an idempotency token repeat an upload whose response was lost. Only a real write aborts earlier ones (R4).
+// putRepeatably is a Put with IfAbsent that also succeeds if the key has exactly the same object. That lets a sender
+// without an idempotency token repeat an upload whose response was lost.
 func (h *handler) putRepeatably(r *request, content *payload, options *client.PutOptions) (client.ObjectInfo, error) {
-	stored, err := h.client.Head(r.ctx, r.bucket, r.key)
-	if err == nil {
-		contentHash := sha256.New()
-		options.Condition = client.Condition{IfMatch: stored.ETag}
-		options.Tee = io.MultiWriter(&content.digests, contentHash)
-		options.Verify = func() (client.Checksum, error) {
-			checksum, err := content.verify()
-			if err != nil {
-				return checksum, err
-			}
-			return checksum, h.checkEqualObject(r, options, contentHash.Sum(nil))
-		}
-	} else if !errors.Is(err, client.ErrNotFound) {
+	contentHash := sha256.New()
+	options.Tee = io.MultiWriter(&content.digests, contentHash)
+	stored, err := h.client.Put(r.ctx, r.bucket, r.key, content.reader, options)
+	if !errors.Is(err, client.ErrPreconditionFailed) {
 		return stored, err
 	}
-	stored, err = h.client.Put(r.ctx, r.bucket, r.key, content.reader, options)
-	if errors.Is(err, client.ErrPreconditionFailed) || errors.Is(err, client.ErrKeyNotFound) {
-		// An earlier attempt may have taken effect meanwhile, which only a repetition can find out.
-		err = s3error.ServiceUnavailable.Errorf("the key changed during the upload")
+	content.sha256, content.expectedSHA256 = sha256.New(), contentHash.Sum(nil)
+	switch stored, err = h.rewriteEqualObject(r, &content.digests, options); {
+	case errors.Is(err, s3error.XAmzContentSHA256Mismatch):
+		err = errVersion2Write
+	case errors.Is(err, client.ErrKeyNotFound):
+		err = s3error.ServiceUnavailable.Errorf("the key was deleted during the upload")
 	}
 	return stored, err
 }
 
-// checkEqualObject returns nil if the key of r has the ETag, headers and tags of options, and content with
-// expectedSHA256.
-func (h *handler) checkEqualObject(r *request, options *client.PutOptions, expectedSHA256 []byte) error {
-	object, err := h.client.Get(r.ctx, r.bucket, r.key, &client.GetOptions{Check: func(stored client.ObjectInfo) error {
+// rewriteEqualObject copies the key of r onto itself if its content matches expected, and it has the headers and tags
+// of options. Only a real write aborts earlier ones (R4), and such a copy undoes no concurrent change.
+func (h *handler) rewriteEqualObject(
+	r *request, expected *digests, options *client.PutOptions,
+) (client.ObjectInfo, error) {
+	var storedChecksum client.Checksum
+	var attemptCount int
+	source := client.CopySource{Bucket: r.bucket, Key: r.key}
+	source.Check = func(stored client.ObjectInfo) error {
+		storedChecksum, attemptCount = stored.Checksum, attemptCount+1
 		headers := maps.Clone(stored.Headers)
 		delete(headers, protocol.TagsHeader)
-		if stored.ETag != options.Condition.IfMatch || stored.Size > r.body.readBytes ||
-			!maps.Equal(headers, options.Headers) || !maps.Equal(stored.GetTags(), options.Tags) {
+		if stored.Size > r.body.readBytes || stored.PartCount > 0 || !maps.Equal(headers, options.Headers) ||
+			!maps.Equal(stored.GetTags(), options.Tags) {
 			return errVersion2Write
 		}
 		return nil
-	}})
-	if err != nil {
-		return err
 	}
-	defer object.Close()
-	actualHash := sha256.New()
-	if _, err := object.WriteTo(actualHash); err != nil || !bytes.Equal(actualHash.Sum(nil), expectedSHA256) {
-		return cmp.Or(err, errVersion2Write)
+	copyOptions := &client.PutOptions{Headers: options.Headers, Tee: expected, Verify: func() (client.Checksum, error) {
+		checksum, err := expected.verify()
+		if storedChecksum.Algorithm != "" {
+			checksum = storedChecksum
+		}
+		return checksum, err
+	}}
+	// Copy limits its attempts, and each concurrent repetition of the upload can fail one of them.
+	for startTime := time.Now(); ; attemptCount = 0 {
+		expected.Reset()
+		stored, err := h.client.Copy(r.ctx, r.bucket, r.key, source, copyOptions)
+		if attemptCount <= 1 || !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown) ||
+			time.Since(startTime) >= protocol.UnavailableTimeout {
+			return stored, err
+		}
 	}
-	return nil
 }

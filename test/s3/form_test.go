@@ -122,3 +122,25 @@ func (s *s3Suite) TestRetriedFormTakesEffectOnce() {
 	s.requireStatus(204, s.sendUnsigned(http.MethodPost, s.getURL(s.plain, ""), body, header))
 	s.requireAbsent("key")
 }
+
+func (s *s3Suite) TestFormNeverTruncatesAFileAtItsBoundary() {
+	body, header := s.encodeForm(s.presignForm(s.sdk, "key"), nil, "<content>")
+	delimiter := "\r\n" + body[:strings.Index(body, "\r\n")]
+	beforeFile, _, _ := strings.Cut(body, "<content>")
+	sendRemainder := func(remainder string) response {
+		return s.sendUnsigned(http.MethodPost, s.getURL(s.plain, ""), beforeFile+remainder, header)
+	}
+	for _, suffix := range []string{
+		"", "--", "--rest", "--\r\nrest", " rest", "\nrest", "\r\nrest", "\r\n\r\nrest", "\r\nName: value",
+		"--\r\n" + strings.Repeat("rest", 100_000), "--\r\n" + strings.Repeat("r\n", 1000),
+		"\r\nContent-Disposition: form-data; name=\"file\"\r\n\r\nrest",
+	} {
+		s.requireStatus(400, sendRemainder("start"+delimiter+suffix+delimiter+"--\r\n"))
+		s.requireAbsent("key")
+	}
+	for _, ending := range []string{"--", "--\n", "--\r\n", "--\r\n\r\n", "--\r\nepilogue\r\n", "\r\n"} {
+		content := "start" + delimiter + "x" + ending
+		s.requireStatus(204, sendRemainder(content+delimiter+ending))
+		s.requireContent("key", []byte(content))
+	}
+}

@@ -3,6 +3,9 @@ package s3_test
 import (
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
+	"sync"
 
 	"github.com/zalvora/zalstore/client"
 )
@@ -66,5 +69,49 @@ func (s *s3Suite) TestRetriedVersion2PutReturnsItsFirstResult() {
 		s.requireStatus(200, s.sendUnsigned(http.MethodPut, target, "photo", header))
 		_, err := s.store.Put(s.ctx, s.bucket, "key", nil, nil)
 		s.NoError(err)
+	}
+}
+
+func (s *s3Suite) TestRepeatedVersion2PutKeepsTheChecksum() {
+	expected := client.Checksum{Algorithm: "CRC32", Value: []byte{0x14, 0xb7, 0x84, 0x18}}
+	_, err := s.store.Put(s.ctx, s.bucket, "key", strings.NewReader("photo"),
+		&client.PutOptions{Verify: func() (client.Checksum, error) { return expected, nil }})
+	s.NoError(err)
+	s.requireStatus(200, s.sendUnsigned(http.MethodPut, s.presignV2(http.MethodPut, "key", 3600), "photo", nil))
+	stored, err := s.store.Head(s.ctx, s.bucket, "key")
+	s.NoError(err)
+	s.Equal(expected, stored.Checksum)
+}
+
+func (s *s3Suite) TestConcurrentEqualVersion2PutsSucceed() {
+	target := s.presignV2(http.MethodPut, "key", 3600)
+	responses := make([]response, 4)
+	var puts sync.WaitGroup
+	for index := range responses {
+		puts.Go(func() { responses[index] = s.sendUnsigned(http.MethodPut, target, "photo", nil) })
+	}
+	puts.Wait()
+	for _, actual := range responses {
+		s.requireStatus(200, actual)
+	}
+}
+
+func (s *s3Suite) TestRepeatedVersion2PutRevertsNoConcurrentTags() {
+	for index := range 20 {
+		key, expected := strconv.Itoa(index), map[string]string{"keep": "true"}
+		target := s.presignV2(http.MethodPut, key, 3600)
+		s.requireStatus(200, s.sendUnsigned(http.MethodPut, target, "photo", nil))
+		var puts sync.WaitGroup
+		for range 3 {
+			puts.Go(func() { s.sendUnsigned(http.MethodPut, target, "photo", nil) })
+		}
+		for range index { // Varies the offset between the puts and SetTags.
+			s.requireContent(key, []byte("photo"))
+		}
+		s.NoError(s.store.SetTags(s.ctx, s.bucket, key, expected))
+		puts.Wait()
+		stored, err := s.store.Head(s.ctx, s.bucket, key)
+		s.NoError(err)
+		s.Equal(expected, stored.GetTags())
 	}
 }
