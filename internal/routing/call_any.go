@@ -65,9 +65,10 @@ func callReader[Request, Response rpc.Message](
 		}
 		commitIndex := router.rounds.commitIndex.Load()
 		firstIndex := members.selectReader(affinity, memberCount, router.leader.Load().address)
+		var pausedTime time.Duration
 		call := retry.HedgedCall[Response]{
 			Targets: members.healths[:memberCount], Affinity: uint64(firstIndex),
-			Timeout: protocol.UnavailableTimeout, SpentTime: spentTime,
+			Timeout: protocol.UnavailableTimeout, SpentTime: spentTime, PausedTime: &pausedTime,
 			Start: func(index int, callback func(Response, *buffer.Buffer, error)) rpc.Call {
 				return method.Start(members.peers[index], request, nil, callback)
 			},
@@ -91,7 +92,7 @@ func callReader[Request, Response rpc.Message](
 		members.pendingReadCounts[firstIndex].Add(1)
 		reply, err := call.Run(ctx, hedger)
 		members.pendingReadCounts[firstIndex].Add(-1)
-		startTime = startTime.Add(call.PausedTime)
+		startTime = startTime.Add(pausedTime)
 		switch {
 		case err == nil:
 			return reply.Response, reply.Err

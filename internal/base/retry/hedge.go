@@ -70,8 +70,9 @@ type HedgedCall[Response any] struct {
 	Timeout      time.Duration
 	// SpentTime is the part of Timeout that earlier calls of the same request have used.
 	SpentTime time.Duration
-	// PausedTime is set by a failed Run to the time for which this process was paused, which no timeout counts.
-	PausedTime time.Duration
+	// PausedTime, if not nil, receives from a failed Run the time for which this process was paused, which no timeout
+	// counts.
+	PausedTime *time.Duration
 	// ExtendsTimeout, if not nil, reports whether the call goes on although elapsed exceeds Timeout.
 	ExtendsTimeout func(elapsed time.Duration) bool
 	// SilenceTimeout, if not 0, replaces Timeout while no target answers probes, which tells an outage from a slow
@@ -92,7 +93,9 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 	firstDelay, stopwatch := hedger.getFirstDelay(delay), async.StartStopwatch()
 	getElapsed := func() time.Duration {
 		elapsed := stopwatch.GetElapsed(delay)
-		c.PausedTime = time.Since(startTime) - elapsed
+		if c.PausedTime != nil {
+			*c.PausedTime = time.Since(startTime) - elapsed
+		}
 		return elapsed
 	}
 	isEarly := firstDelay < delay
