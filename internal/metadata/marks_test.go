@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,7 +74,12 @@ func TestAheadVolumeCannotVoteUntilItIsDismissedAndMoves(t *testing.T) {
 	require.NoError(t, f.BeginSuccessor(entry, applied))
 	f.log, f.term, f.sequence = append(f.log, entry), entry.Term, 0
 	require.Equal(t, protocol.MarkState_MARK_DISMISSED, f.mustSucceed(f.apply(registration)).Volume.MarkState)
-	for _, volume := range f.ListVolumes() {
+	volumes := f.ListVolumes()
+	require.EqualValues(t, 1, volumes[0].VolumeId)
+	for _, volume := range slices.Backward(volumes) {
+		if volume.VolumeId == 1 {
+			require.False(t, canVote(), "the dismissed volume is the only one that has not moved")
+		}
 		move := newRegistration(int(volume.VolumeId))
 		move.GetRegisterVolume().IsMoving = true
 		audit := &protocol.AuditDone{VolumeId: volume.VolumeId, Epoch: f.mustSucceed(f.apply(move)).Volume.Epoch}
