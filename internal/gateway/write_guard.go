@@ -15,7 +15,7 @@ func (h *handler) guardWrite(r *request) (checkDelivery func() error) {
 	confirmKey := func() error { return h.accessKeys.confirmKey(ctx, key) }
 	r.ctx = disconnect.WithGuard(ctx, confirmKey)
 	checkDelivery = sync.OnceValue(func() error {
-		http1.WaitForClose(r.writer)
+		http1.WaitForClose(r.writer, r.authorization.SigningTime)
 		return confirmKey()
 	})
 	r.body.checkRead = func(isAtEnd bool) error {

@@ -18,6 +18,9 @@
 #ifndef ATTEMPTS
 #define ATTEMPTS 2                    /* Of each writer. */
 #endif
+#ifndef DELAYS_CLOSE
+#define DELAYS_CLOSE 0                /* The request can arrive after its sender has disconnected. */
+#endif
 
 #define ABANDONED 0
 #define LATER 1
@@ -27,10 +30,12 @@
 /* Goals. */
 mtype = {
   abandoned_write_applied, disconnect_noticed, void_position_refused, commit_by_poll,
-  position_from_deposed_leader, position_from_replaced_member, retry_applied, retry_deduplicated
+  position_from_deposed_leader, position_from_replaced_member, retry_applied, retry_deduplicated,
+  close_arrived_during_wait
 }
 
 #include "leader.pml"
+#include "close.pml"
 #include "writer.pml"
 
 #define STEP(guard, step) :: d_step { guard -> step }
@@ -77,6 +82,9 @@ active proctype environment() {
   nodes[0].term = 1;
   do
   STEP(!is_disconnected && writers[ABANDONED].phase != IDLE, is_disconnected = true)
+  STEP(is_in_transit && HAS_STARTED, deliver_request(FORMER_ROUND_TRIP))
+  STEP(is_in_transit && HAS_STARTED, deliver_request(MAX_CLOSE_DELAY))
+  STEP(wait_ticks + close_ticks > 0, advance_time())
   STEP(pending_count > 0, apply_command())
   od
 }

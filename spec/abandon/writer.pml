@@ -17,7 +17,7 @@ typedef Writer {
 }
 Writer writers[WRITERS];
 
-/* The later write and the retry begin only after the gateway's machine has received the disconnect. */
+/* The later write and the retry begin only after the sender has disconnected. */
 #define CAN_START(w) (writers[w].phase == IDLE && (w == ABANDONED -> nodes[0].term == 1 : is_disconnected))
 
 inline begin_attempt(w) {
@@ -43,7 +43,7 @@ inline start_write(w, has_payload) {
 #else
 #define CAN_BEGIN(n) (last_transaction < TRANSACTIONS && nodes[n].positions == 0)
 #endif
-#define CAN_TAKE_POSITION(w, n) (writers[w].phase == QUEUEING && nodes[n].term != 0 && \
+#define CAN_TAKE_POSITION(w, n) (writers[w].phase == QUEUEING && HAS_WAITED(w) && nodes[n].term != 0 && \
   (!writers[w].is_put || CAN_BEGIN(n) && pending_count < MAX_PENDING))
 
 #define NEXT_AFTER_CHECK(w) (writers[w].is_put -> STAGING : SENDING)
@@ -78,7 +78,7 @@ inline take_position(w, n) {
 inline check_connection(w) {
   if
 #ifndef WITHOUT_CHECK
-  :: w == ABANDONED && is_disconnected ->
+  :: w == ABANDONED && HAS_RECEIVED_CLOSE ->
     GOAL(disconnect_noticed, true);
 #ifdef WITH_STORED_DISCONNECT
     WHEN(outcomes[ABANDONED] == 0, outcomes[ABANDONED] = REFUSED);

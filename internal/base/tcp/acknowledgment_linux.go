@@ -7,17 +7,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// GetAcknowledgment reports whether the peer's machine has acknowledged all written bytes, and the lowest recent
-// round-trip time. The smoothed one would include the length of a partition.
-func (c *Conn) GetAcknowledgment() (isAcknowledged bool, minRoundTripTime time.Duration, err error) {
+// GetAcknowledgment reports whether the peer's machine has acknowledged all written bytes, the lowest recent
+// round-trip time, which leaves out the samples that a partition has delayed, and the time since data last arrived.
+func (c *Conn) GetAcknowledgment() (isAcknowledged bool, minRoundTripTime, idleTime time.Duration, err error) {
 	var info *unix.TCPInfo
 	controlError := c.rawConn.Control(func(descriptor uintptr) {
 		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 	})
 	if err = cmp.Or(controlError, err); err != nil {
-		return false, 0, err
+		return false, 0, 0, err
 	}
-	return info.Unacked == 0 && info.Notsent_bytes == 0, time.Duration(info.Min_rtt) * time.Microsecond, nil
+	return info.Unacked == 0 && info.Notsent_bytes == 0, time.Duration(info.Min_rtt) * time.Microsecond,
+		time.Duration(info.Last_data_recv) * time.Millisecond, nil
 }
 
 // SendAcknowledgment sends an acknowledgment that the kernel is delaying. The next read reports any error.

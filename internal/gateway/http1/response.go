@@ -58,10 +58,11 @@ func SetHeader(writer http.ResponseWriter, name, value string) {
 }
 
 // WaitForClose gives the close of writer's connection time to arrive, if the network may have delayed it (R23).
-func WaitForClose(writer http.ResponseWriter) {
+// signingTime is the date of the request's signature, or zero if it has none.
+func WaitForClose(writer http.ResponseWriter, signingTime time.Time) {
 	if r, ok := writer.(*response); ok {
-		if transport, ok := getTransport(r.connection.socket).(interface{ WaitForClose() }); ok {
-			transport.WaitForClose()
+		if transport, ok := getTransport(r.connection.socket).(interface{ WaitForClose(time.Time) }); ok {
+			transport.WaitForClose(signingTime)
 		}
 	}
 }

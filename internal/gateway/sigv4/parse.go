@@ -30,6 +30,8 @@ type Authorization struct {
 	// PayloadHash is what the signature states about the body: a hexadecimal SHA-256, UnsignedPayload or the name of a
 	// streaming encoding. The caller checks the body against it.
 	PayloadHash string
+	// SigningTime is by the signer's clock, and truncated to seconds.
+	SigningTime time.Time
 
 	scope         string
 	timestamp     string
@@ -148,5 +150,6 @@ func (a *Authorization) setCredential(credential string, code s3error.Code) (tim
 		return time.Time{}, code.Errorf("the credential is %q, expected ACCESS_KEY_ID/%s/REGION%s",
 			credential, expectedDate, scopeSuffix)
 	}
+	a.SigningTime = signingTime
 	return signingTime, nil
 }

@@ -49,7 +49,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 	tcpConn := tcp.NewConn(conn)
 	limitUnsentBytes(tcpConn.TCPConn)
-	return &Conn{transport: tcpConn, idleTimeout: l.IdleTimeout}, nil
+	return &Conn{transport: tcpConn, idleTimeout: l.IdleTimeout, reads: readHistory{lastTime: time.Now()}}, nil
 }
 
 // limitUnsentBytes ignores errors: they mean that the peer has reset the connection, which the first read reports.
@@ -102,8 +102,9 @@ type Conn struct {
 	records []byte
 	// writeDeadline is nil unless the caller has set one.
 	writeDeadline atomic.Pointer[time.Time]
-	// readIdleTimeout belongs to the goroutine that reads.
+	// readIdleTimeout and reads belong to the goroutine that reads.
 	readIdleTimeout time.Duration
+	reads           readHistory
 }
 
 // SetReadIdleTimeout makes each following read set its own deadline, unless timeout is 0. It must not be called during
@@ -116,7 +117,11 @@ func (c *Conn) Read(destination []byte) (int, error) {
 	if c.readIdleTimeout > 0 {
 		_ = c.SetReadDeadline(time.Now().Add(c.readIdleTimeout)) // The read reports a closed socket too.
 	}
-	return c.transport.Read(destination)
+	count, err := c.transport.Read(destination)
+	if count > 0 {
+		c.reads.recordRead(time.Now())
+	}
+	return count, err
 }
 
 // SetWriteDeadline bounds the following writes in addition to the idle timeout. TLS sets it for its closing alert.
