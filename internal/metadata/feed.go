@@ -18,7 +18,7 @@ func (s *Store) ReadFeed(request *protocol.ReadFeedRequest) (*protocol.ReadFeedR
 		case feed == nil:
 			return nil, protocol.Errorf(protocol.Code_FEED_NOT_FOUND, "bucket %q has no change feed", request.Bucket)
 		case request.ChecksHistory:
-			return r.checkFeedHistory(feed, request)
+			return r.checkFeedHistory(feed, request, &s.feedReaders)
 		case request.Position == nil:
 			return &protocol.ReadFeedResponse{Feed: feed}, nil
 		}
@@ -30,9 +30,10 @@ func (s *Store) ReadFeed(request *protocol.ReadFeedRequest) (*protocol.ReadFeedR
 }
 
 // checkFeedHistory fails unless feed has had the position of request, if any. An expired position has no digest
-// left, and may belong to a history that a rollback has undone, so the mark decides.
+// left, and may belong to a history that a rollback has undone. Its mark can only refute it, because a leader whose
+// memory is reverted too keeps its term's ID. It stays expired unless readers has it.
 func (r *reader) checkFeedHistory(
-	feed *protocol.Feed, request *protocol.ReadFeedRequest,
+	feed *protocol.Feed, request *protocol.ReadFeedRequest, readers *feedReaders,
 ) (*protocol.ReadFeedResponse, error) {
 	var err error
 	if request.Position != nil {
@@ -44,13 +45,19 @@ func (r *reader) checkFeedHistory(
 				"the cluster was rolled back to before log index %d, at which the feed of bucket %q was read",
 				request.Mark.Index, request.Bucket)
 		}
-	} else if err != nil {
+		if readers.hasCheckpoint(request.ReaderId, feed.Id, request.Position) {
+			err = nil
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	row := schema.GetState(r)
 	if row.TermId == 0 {
 		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "the leader has not logged the ID of its term yet")
 	}
+	readers.recordCheckpoint(request.ReaderId, feed.Id, request.Position)
+	readers.recordCheckpoint(request.ReaderId, feed.Id, feed.End)
 	return &protocol.ReadFeedResponse{Feed: feed, Mark: &protocol.Mark{TermId: row.TermId, Index: row.AppliedIndex}}, nil
 }
 

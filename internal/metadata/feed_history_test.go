@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // checkExpiredCheckpoint verifies a checkpoint in a store that has diverged before it, and has discarded its events.
@@ -41,8 +40,19 @@ func TestExpiredCheckpointShowsARollback(t *testing.T) {
 	require.Equal(t, protocol.Code_FEED_REPLACED, protocol.GetCode(checkExpiredCheckpoint(t, true)))
 }
 
-func TestExpiredCheckpointShowsARollbackWithinATerm(t *testing.T) {
-	const failure = "the lost checkpoint was accepted"
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A stopped mirror can miss a rollback with memory", Failure: failure})
-	require.Equal(t, protocol.Code_FEED_REPLACED, protocol.GetCode(checkExpiredCheckpoint(t, false)), failure)
+func TestExpiredCheckpointIsRefusedAfterARollbackWithinATerm(t *testing.T) {
+	require.Equal(t, protocol.Code_CURSOR_EXPIRED, protocol.GetCode(checkExpiredCheckpoint(t, false)))
+}
+
+func TestBusyFeedReaderEvictsOnlyItsOwnCheckpoints(t *testing.T) {
+	const stoppedID, busyID, feedID = 1, 2, 3
+	var readers feedReaders
+	first := &protocol.FeedPosition{}
+	readers.recordCheckpoint(stoppedID, feedID, first)
+	for sequence := range uint64(maxFeedReaders + 1) {
+		readers.recordCheckpoint(busyID, feedID, &protocol.FeedPosition{Sequence: sequence})
+	}
+	require.True(t, readers.hasCheckpoint(stoppedID, feedID, first))
+	require.False(t, readers.hasCheckpoint(stoppedID, feedID, &protocol.FeedPosition{Digest: 1}))
+	require.False(t, readers.hasCheckpoint(busyID, feedID, first))
 }

@@ -69,6 +69,7 @@ type Store struct {
 	metrics           *metrics
 	transactionScopes transactionScopes
 	pacer             *pacer.Pacer
+	feedReaders       feedReaders
 	// directoryNumber identifies the subdirectory that holds current.
 	directoryNumber uint64
 

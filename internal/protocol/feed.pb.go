@@ -433,8 +433,11 @@ type ReadFeedRequest struct {
 	SupportedVersion ClusterVersion         `protobuf:"varint,5,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// Asks for no events, only whether the feed's history contains position. Earlier releases ignore it.
 	ChecksHistory bool `protobuf:"varint,6,opt,name=checks_history,json=checksHistory,proto3" json:"checks_history,omitempty"`
-	// With checks_history, the mark of a response whose feed ended at position. It decides if position has expired.
-	Mark          *Mark `protobuf:"bytes,7,opt,name=mark,proto3" json:"mark,omitempty"`
+	// With checks_history, the mark of a response whose feed ended at position. It can refute an expired position.
+	Mark *Mark `protobuf:"bytes,7,opt,name=mark,proto3" json:"mark,omitempty"`
+	// With checks_history, a random ID under which the coordinator remembers the positions that it has verified or
+	// returned. It accepts no other expired position.
+	ReaderId      uint64 `protobuf:"fixed64,8,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +519,13 @@ func (x *ReadFeedRequest) GetMark() *Mark {
 		return x.Mark
 	}
 	return nil
+}
+
+func (x *ReadFeedRequest) GetReaderId() uint64 {
+	if x != nil {
+		return x.ReaderId
+	}
+	return 0
 }
 
 type ReadFeedResponse struct {
@@ -618,7 +628,7 @@ const file_internal_protocol_feed_proto_rawDesc = "" +
 	"\x06object\x18\x02 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x19\n" +
 	"\blog_time\x18\x04 \x01(\x03R\alogTime\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\aR\x06digest\"\x93\x02\n" +
+	"\x06digest\x18\x05 \x01(\aR\x06digest\"\xb0\x02\n" +
 	"\x0fReadFeedRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
@@ -627,7 +637,8 @@ const file_internal_protocol_feed_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\v2\x19.zalstore.v1.FeedPositionR\bposition\x12+\n" +
 	"\x11supported_version\x18\x05 \x01(\rR\x10supportedVersion\x12%\n" +
 	"\x0echecks_history\x18\x06 \x01(\bR\rchecksHistory\x12%\n" +
-	"\x04mark\x18\a \x01(\v2\x11.zalstore.v1.MarkR\x04mark\"\xaf\x01\n" +
+	"\x04mark\x18\a \x01(\v2\x11.zalstore.v1.MarkR\x04mark\x12\x1b\n" +
+	"\treader_id\x18\b \x01(\x06R\breaderId\"\xaf\x01\n" +
 	"\x10ReadFeedResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +

@@ -131,6 +131,7 @@ func (m *ReadFeedRequest) CloneVT() *ReadFeedRequest {
 	r.SupportedVersion = m.SupportedVersion
 	r.ChecksHistory = m.ChecksHistory
 	r.Mark = m.Mark.CloneVT()
+	r.ReaderId = m.ReaderId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -330,6 +331,9 @@ func (this *ReadFeedRequest) EqualVT(that *ReadFeedRequest) bool {
 		return false
 	}
 	if !this.Mark.EqualVT(that.Mark) {
+		return false
+	}
+	if this.ReaderId != that.ReaderId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -695,6 +699,12 @@ func (m *ReadFeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReaderId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReaderId))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.Mark != nil {
 		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -963,6 +973,9 @@ func (m *ReadFeedRequest) SizeVT() (n int) {
 	if m.Mark != nil {
 		l = m.Mark.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReaderId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1871,6 +1884,16 @@ func (m *ReadFeedRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderId", wireType)
+			}
+			m.ReaderId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,9 +9,9 @@ import (
 	"github.com/zalvora/zalstore/client"
 )
 
-// errHistoryUnknown needs a state file or a source of a release without checkpoints.
+// errHistoryUnknown follows a restart of the source's coordinators, or a release without checkpoints on either side.
 var errHistoryUnknown = fmt.Errorf(
-	"%w: it is too old, and the state file has no checkpoint that rules out a rollback", client.ErrCursorLost)
+	"%w: it is too old, and no coordinator remembers a checkpoint that rules out a rollback", client.ErrCursorLost)
 
 // verifySource must separate each read of the source from the write that it causes. After a success, the source's
 // history contains every state that the destination may have, and the saved checkpoint covers that read too. Concurrent

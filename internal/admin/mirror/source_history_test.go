@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -157,5 +158,36 @@ func TestKeyThatIsDeletedDuringItsCopyIsVisitedAgainAfterLostEvents(t *testing.T
 		f.cluster.Fabric.Heal()
 		time.Sleep(time.Minute)
 		require.Empty(f, f.listETags("copy"))
+	})
+}
+
+// A restart leaves the same evidence as a rollback within a term: the mark, but no memory of the checkpoint.
+func TestExpiredCheckpointThatNoCoordinatorRemembersIsRefused(t *testing.T) {
+	runWithBuckets(t, func(f *fixture) {
+		f.useSecondCluster()
+		f.put("photo", strings.NewReader("photo"))
+		require.NoError(f, Run(f.Context(), f.config))
+		f.takeSnapshot()
+		require.NoError(f, f.store.Delete(f.Context(), "source", "photo", nil))
+		f.expireCursors()
+		f.requireRefusal()
+	})
+}
+
+func TestOneOfThreeCoordinatorsVerifiesAnExpiredCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := clustertest.StartForTest(t, clustertest.Config{CoordinatorCount: 3, VolumeCount: 3})
+		f := &fixture{T: t, store: connectClient(t, cluster, "test")}
+		require.NoError(t, f.store.CreateBucket(t.Context(), "source"))
+		f.setRetention(time.Hour)
+		var checkpoints [20]client.FeedCheckpoint
+		for range 2 {
+			for index, previous := range checkpoints {
+				next, err := f.store.AdvanceFeedCheckpoint(t.Context(), "source", previous)
+				require.NoError(t, err)
+				checkpoints[index] = next
+			}
+			f.expireCursors()
+		}
 	})
 }

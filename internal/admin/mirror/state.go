@@ -136,6 +136,12 @@ func selectState(ctx context.Context, config Config, file *stateFile, saved *sta
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	fresh, err := newState(ctx, config)
+	// Coordinators remember a limited number of readers, so a run that resumes must not add one.
+	if err == nil && (saved == nil || config.Resyncs) {
+		if fresh.Checkpoint, err = config.Source.AdvanceFeedCheckpoint(ctx, config.SourceBucket, ""); err != nil {
+			return nil, fmt.Errorf("source: %w", err)
+		}
+	}
 	switch {
 	case err != nil || config.Resyncs:
 		return fresh, err
@@ -157,13 +163,10 @@ func selectState(ctx context.Context, config Config, file *stateFile, saved *sta
 	return saved, nil
 }
 
+// newState leaves Checkpoint empty.
 func newState(ctx context.Context, config Config) (*state, error) {
 	now := time.Now()
 	feed, err := config.Source.GetFeed(ctx, config.SourceBucket)
-	if err != nil {
-		return nil, fmt.Errorf("source: %w", err)
-	}
-	checkpoint, err := config.Source.AdvanceFeedCheckpoint(ctx, config.SourceBucket, "")
 	if err != nil {
 		return nil, fmt.Errorf("source: %w", err)
 	}
@@ -178,7 +181,7 @@ func newState(ctx context.Context, config Config) (*state, error) {
 	}
 	return &state{
 		Version: stateVersion, FeedID: feed.ID, DestinationID: destination.ID, SkipsDeletes: config.SkipsDeletes,
-		Cursor: feed.End, CursorTime: now, Checkpoint: checkpoint, Listing: listingState{Since: now},
+		Cursor: feed.End, CursorTime: now, Listing: listingState{Since: now},
 	}, nil
 }
 
