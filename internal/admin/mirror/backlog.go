@@ -28,9 +28,16 @@ type change struct {
 	Size int64  `json:"size"`
 	// Compares is set if the destination may have the content already.
 	Compares bool `json:"compares,omitempty"`
+	// IsAlsoListed is set if a listing has found the key while it was pending.
+	IsAlsoListed bool `json:"also_listed,omitempty"`
 	// IsListed selects the queue.
 	IsListed bool      `json:"listed,omitempty"`
 	Since    time.Time `json:"since"`
+}
+
+// needsContent is false if only the tags have changed since the destination was known to have the content.
+func (c change) needsContent() bool {
+	return !c.Compares || c.IsListed || c.IsAlsoListed
 }
 
 // task holds the changes of one key. Its fields are guarded by backlog.mutex.
@@ -114,7 +121,7 @@ func (b *backlog) insert(c change) {
 		return
 	}
 	<-b.getQueue(c).slots
-	t.Size, t.Compares = c.Size, t.Compares && c.Compares
+	t.Size, t.Compares, t.IsAlsoListed = c.Size, t.Compares && c.Compares, t.IsAlsoListed || c.IsListed
 	if t.laterSince.IsZero() {
 		t.laterSince, t.laterCompares = c.Since, true
 	}

@@ -33,6 +33,10 @@ func (d clusterDestination) Head(ctx context.Context, key string) (client.Object
 	return d.store.Head(ctx, d.bucket, key)
 }
 
+func (d clusterDestination) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	return d.store.Get(ctx, d.bucket, key, nil)
+}
+
 func (clusterDestination) PredictCopy(source client.ObjectInfo) client.ObjectInfo {
 	return source
 }

@@ -18,6 +18,8 @@ type Destination interface {
 	List(ctx context.Context, after string) (client.ListPage, error)
 	// Head returns the size, the ETag and the headers, which include the tags.
 	Head(ctx context.Context, key string) (client.ObjectInfo, error)
+	// Get returns the content as it is stored.
+	Get(ctx context.Context, key string) (io.ReadCloser, error)
 	// PredictCopy returns the headers and the checksum that Head returns for a copy of source.
 	PredictCopy(source client.ObjectInfo) client.ObjectInfo
 	Put(ctx context.Context, source client.ObjectInfo, content io.Reader) error

@@ -7,15 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/internal/testutil/md5test"
 )
 
 func TestResyncOverwritesOtherContentWithTheSameMD5(t *testing.T) {
-	const failure = "the destination differs from the source"
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "`mirror --resync` keeps other content with the same MD5", Failure: failure,
-	})
 	runWithBuckets(t, func(f *fixture) {
 		expected, colliding := md5test.GetCollision(f)
 		f.put("photo", bytes.NewReader(expected))
@@ -29,6 +24,6 @@ func TestResyncOverwritesOtherContentWithTheSameMD5(t *testing.T) {
 		defer object.Close()
 		actual, err := io.ReadAll(object)
 		require.NoError(f, err)
-		require.Equal(f, expected, actual, failure)
+		require.Equal(f, expected, actual)
 	})
 }

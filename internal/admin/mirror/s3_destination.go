@@ -174,6 +174,14 @@ func (d s3Destination) Head(ctx context.Context, key string) (client.ObjectInfo,
 	}, nil
 }
 
+func (d s3Destination) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	output, err := d.api.GetObject(ctx, &s3.GetObjectInput{Bucket: d.bucket, Key: &key})
+	if err != nil {
+		return nil, classifyS3Error(err)
+	}
+	return output.Body, nil
+}
+
 func (d s3Destination) Put(ctx context.Context, source client.ObjectInfo, content io.Reader) error {
 	body := newRequestBody(content)
 	defer body.detach()

@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -68,13 +69,13 @@ func (m *mirror) runWorker(ctx context.Context) error {
 }
 
 // visitKey gives the destination a state that the key has had in the source since the call began.
-func (m *mirror) visitKey(ctx context.Context, c change) error {
-	ctx, cancel := context.WithCancel(ctx)
+func (m *mirror) visitKey(runContext context.Context, c change) error {
+	ctx, cancel := context.WithCancel(runContext)
 	defer cancel()
 	watchdog := time.AfterFunc(stallTimeout, cancel)
 	defer watchdog.Stop()
 
-	object, err := m.openSource(ctx, c.Key, &client.GetOptions{OmitContent: c.Compares, IncludeParts: true})
+	object, err := m.openSource(ctx, c.Key, &client.GetOptions{OmitContent: !c.needsContent(), IncludeParts: true})
 	switch {
 	case err != nil:
 		return err
@@ -89,12 +90,14 @@ func (m *mirror) visitKey(ctx context.Context, c change) error {
 	}
 	defer object.Close()
 	if c.Compares {
-		if isEqual, err := m.reuseCopy(ctx, object.ObjectInfo); isEqual || err != nil {
+		hasContent := func() bool { return !c.needsContent() || m.hasEqualContent(ctx, object, watchdog) }
+		if isEqual, err := m.reuseCopy(ctx, object.ObjectInfo, hasContent); isEqual || err != nil {
 			return err
 		}
 		c.Compares = false
 		watchdog.Stop()
-		return m.visitKey(ctx, c)
+		_ = object.Close() // The next read may need its buffers.
+		return m.visitKey(runContext, c)
 	}
 	if err := m.copyObject(ctx, object, watchedReader{object, watchdog}); err != nil {
 		return wrapWriteError(err)
@@ -117,7 +120,7 @@ func (m *mirror) openSource(ctx context.Context, key string, options *client.Get
 }
 
 // reuseCopy reports whether the destination has the content and the headers of source, and then updates its tags.
-func (m *mirror) reuseCopy(ctx context.Context, source client.ObjectInfo) (bool, error) {
+func (m *mirror) reuseCopy(ctx context.Context, source client.ObjectInfo, hasContent func() bool) (bool, error) {
 	if !canRoundTripXML(source.GetTags()) {
 		return false, nil // A put has the tags in a header.
 	}
@@ -133,13 +136,29 @@ func (m *mirror) reuseCopy(ctx context.Context, source client.ObjectInfo) (bool,
 	delete(headers, protocol.TagsHeader)
 	delete(existing.Headers, protocol.TagsHeader)
 	if existing.ETag != source.ETag || existing.Size != source.Size || !maps.Equal(existing.Headers, headers) ||
-		!bytes.Equal(existing.Checksum.Value, expected.Checksum.Value) {
+		!bytes.Equal(existing.Checksum.Value, expected.Checksum.Value) || !hasContent() {
 		return false, nil
 	}
 	if maps.Equal(tags, existingTags) {
 		return true, nil
 	}
 	return true, wrapWriteError(m.Destination.SetTags(ctx, source.Key, tags))
+}
+
+// hasEqualContent reads both copies, because MD5 has known collisions. It returns false if either read fails, so an
+// unreadable object in the destination is replaced.
+func (m *mirror) hasEqualContent(ctx context.Context, source *client.Object, watchdog *time.Timer) bool {
+	sourceHash, existingHash := sha256.New(), sha256.New()
+	if _, err := io.Copy(sourceHash, watchedReader{source, watchdog}); err != nil {
+		return false
+	}
+	existing, err := m.Destination.Get(ctx, source.Key)
+	if err != nil {
+		return false
+	}
+	defer existing.Close()
+	_, err = io.Copy(existingHash, watchedReader{existing, watchdog})
+	return err == nil && bytes.Equal(sourceHash.Sum(nil), existingHash.Sum(nil))
 }
 
 // copyObject keeps the boundaries of the parts, and so the ETag.
