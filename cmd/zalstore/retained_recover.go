@@ -62,12 +62,16 @@ be given other "headers".
 
 A key changes only if it still has the version of the line's current_etag, or is
 absent if the line has none. An interrupted command can be repeated, and no line
-takes effect twice.`,
+takes effect twice.
+
+Unless its bucket has versioning enabled, a key whose present content still exists
+is refused, because versioning may have been enabled after the backup.`,
 		Example: `  zalstore retained reinstate confirmed.json`,
 		Args:    expectArguments(1, 1),
 	}
 	output := console.AddJSONFlag(command)
 	confirmation := console.AddYesFlag(command, output)
+	isForced := command.Flags().Bool("force", false, "destroy the present content of keys in buckets without versioning")
 	command.RunE = cluster.withRestoredCluster(func(
 		ctx context.Context, restored retained.Cluster, arguments []string,
 	) error {
@@ -79,6 +83,7 @@ takes effect twice.`,
 		if err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
+		plan.IsForced = *isForced
 		if err := confirmation.ConfirmPreview(ctx, plan, plan.FormatPreview()); err != nil {
 			return err
 		}

@@ -62,7 +62,7 @@ func recoverIdentity(ctx context.Context, config Config) error {
 		return err
 	}
 	config.Logger.Error("the lost identity was recovered; all replicas are retained")
-	return identityFile.write(config.FS, config.DataDirectory, recovered)
+	return identityFile.write(config.FS, config.DataDirectory, storedIdentity{identity: recovered})
 }
 
 func requestIdentity(ctx context.Context, config Config, store *chunkstore.Store) (identity, error) {

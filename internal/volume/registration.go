@@ -23,6 +23,7 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 	v.boundRetention()
 	var lastAuditTime time.Time
 	var location locationUpdate
+	var hasRetained bool
 	for mustRegister := true; ; {
 		var exchange heartbeatExchange
 		select {
@@ -69,7 +70,7 @@ func (v *volume) maintainRegistration(ctx context.Context) error {
 			}
 		}
 		v.restoreRetention() // Without an identity, the volume would retain everything.
-		v.restoreIdentity(next.identity)
+		v.restoreIdentity(next.identity, &hasRetained)
 		v.adoptClusterVersion(&next, exchange.response.GetView())
 		// Sync can fail only temporarily, on a full disk. Any other failure stops the store.
 		next.isEpochDurable = next.isEpochDurable || store.Sync(ctx) == nil
@@ -171,7 +172,7 @@ func (v *volume) register(ctx context.Context, logged *protocol.Volume) (isRegis
 func (v *volume) adoptIdentity(stored, assigned identity) error {
 	switch {
 	case stored.VolumeID == 0:
-		return identityFile.write(v.config.FS, v.config.DataDirectory, assigned)
+		return identityFile.write(v.config.FS, v.config.DataDirectory, v.newStoredIdentity(assigned))
 	case stored != assigned:
 		return fmt.Errorf("data directory %s belongs to volume %d of cluster %016x, "+
 			"but was registered as volume %d of cluster %016x",

@@ -24,13 +24,13 @@ var retentionFile = stateFile[protocol.TransactionID]{
 	merge: func(first, second protocol.TransactionID) protocol.TransactionID { return max(first, second) },
 }
 
-// retentionMarkerFile exists once retentionFile has, so that a deleted retention differs from none.
-var retentionMarkerFile = stateFile[struct{}]{name: "has-retained", formatVersion: 1}
-
 // repairRetention makes the volume retain everything if no copy of its retention is left.
 func repairRetention(fs vfs.FS, directory string) error {
-	_, markerErr := fs.Stat(fs.PathJoin(directory, retentionMarkerFile.name))
-	if _, err := retentionFile.read(fs, directory); errors.Is(err, os.ErrNotExist) && markerErr == nil {
+	stored, err := identityFile.read(fs, directory)
+	if err != nil {
+		return err
+	}
+	if _, err := retentionFile.read(fs, directory); errors.Is(err, os.ErrNotExist) && stored.HasRetained {
 		return retentionFile.write(fs, directory, unboundedRetention)
 	}
 	return retentionFile.repair(fs, directory)
@@ -42,23 +42,15 @@ func (v *volume) restoreRetention() {
 	if !v.hasRetentionFile.Load() || v.hasUnlinkedFiles() {
 		return
 	}
-	_, markerErr := fs.Stat(fs.PathJoin(directory, retentionMarkerFile.name))
-	isMissing := markerErr != nil || disk.IsCopyMissing(fs, fs.PathJoin(directory, retentionFile.name))
+	isMissing := disk.IsCopyMissing(fs, fs.PathJoin(directory, retentionFile.name))
 	// The flag excludes handleEndRetention, the only concurrent writer.
 	if !isMissing || v.isEndingRetention.Swap(true) {
 		return
 	}
 	defer v.isEndingRetention.Store(false)
-	if err := writeRetention(fs, directory, v.getLastRetainedID()); err != nil && !disk.IsFull(err) {
+	if err := retentionFile.write(fs, directory, v.getLastRetainedID()); err != nil && !disk.IsFull(err) {
 		v.logger.Warn("deleted retention was not restored", "error", err)
 	}
-}
-
-func writeRetention(fs vfs.FS, directory string, lastID protocol.TransactionID) error {
-	if err := retentionFile.write(fs, directory, lastID); err != nil {
-		return err
-	}
-	return retentionMarkerFile.write(fs, directory, struct{}{})
 }
 
 // withMove returns the identity under which the volume asks to join clusterID. It is never stored, so the disk stays
@@ -84,7 +76,7 @@ func readRetention(fs vfs.FS, directory string) (lastID protocol.TransactionID, 
 }
 
 func (v *volume) setRetention(lastID protocol.TransactionID) error {
-	if err := writeRetention(v.config.FS, v.config.DataDirectory, lastID); err != nil {
+	if err := retentionFile.write(v.config.FS, v.config.DataDirectory, lastID); err != nil {
 		return err
 	}
 	v.lastRetainedID.Store(uint64(lastID))

@@ -13,7 +13,7 @@ import (
 
 // storedState is the content of a volume's state files.
 type storedState struct {
-	identity         identity
+	identity         storedIdentity
 	lastRetainedID   protocol.TransactionID
 	hasRetentionFile bool
 	deletions        deletionProgress

@@ -3,6 +3,7 @@ package regressions
 import (
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,9 @@ func TestLastVolumeServesWithoutEitherCopyOfAMirroredFile(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, expected.VolumeID, actual.VolumeID)
 				require.Equal(t, isRetaining, actual.LastRetainedTransaction != "0.0")
+				warnings := strings.Join(f.getReport().Warnings, "\n")
+				require.Equal(t, isRetaining, strings.Contains(warnings, "the loss of a state file"), warnings)
+				require.NotContains(t, warnings, "the restore")
 			})
 		})
 	}

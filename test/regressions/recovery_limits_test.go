@@ -2,56 +2,17 @@ package regressions
 
 import (
 	"context"
-	"path"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
-	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
-func TestReinstatementKeepsOriginalIfVersioningBeganAfterBackup(t *testing.T) {
-	const failure = "the original was replaced"
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "`retained reinstate` can replace an original", Failure: failure})
-	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
-		original := f.putContent("photo", []byte("original"))
-		backupPath, _ := f.createBackup()
-		require.NoError(t, f.store.SetVersioning(t.Context(), bucket, client.VersioningEnabled))
-		f.putContent("photo", []byte("edit"))
-		f.restoreCluster(backupPath)
-		entries, _ := f.recoverWrites()
-		f.reinstate(entries["photo"]...)
-		null, err := f.store.HeadVersion(t.Context(), bucket, "photo", client.NullVersionID)
-		require.NoError(t, err)
-		require.Equal(t, original.ETag, null.ETag, failure)
-	})
-}
-
 var missedWriteBug = knownbug.Bug{Title: "`retained recover` can miss writes", Failure: "a write was omitted"}
-
-func TestDeletingEveryRetentionFileOfStoppedVolumesErasesNothing(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: missedWriteBug.Title, Failure: "retains replicas from before a restore"})
-	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
-		backupPath, _ := f.createBackup()
-		keys := f.putKeys("photo/", 5, 100)
-		f.restoreCluster(backupPath)
-		for _, node := range f.cluster.Volumes {
-			node.Kill()
-			for _, name := range []string{"retention", "retention" + disk.MirrorSuffix, "has-retained"} {
-				require.NoError(t, node.FS.RemoveAll(path.Join(node.DataDirectory, name)))
-			}
-		}
-		f.moveVolumes(f.cluster.Volumes...)
-		time.Sleep(time.Minute)
-		entries, _ := f.recoverWrites()
-		require.Len(t, entries, len(keys), missedWriteBug.Failure)
-	})
-}
 
 func TestRecoveryFailsWithoutAddedVolumesThatNoOtherHasRecorded(t *testing.T) {
 	knownbug.ExpectFailure(t, missedWriteBug)

@@ -1,7 +1,9 @@
 package regressions
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,5 +45,51 @@ func TestRepeatedReinstatementUndoesNoDelete(t *testing.T) {
 		}
 		require.Empty(t, f.reinstate(list...))
 		f.requireObject(bucket, "small", []byte("small"))
+	})
+}
+
+func TestReinstatementKeepsOriginalIfVersioningBeganAfterBackup(t *testing.T) {
+	for _, variant := range []string{"unversioned", "suspended", "moved replicas"} {
+		t.Run(variant, func(t *testing.T) {
+			runWithRestorableCluster(t, shortGraceConfig, func(t *testing.T, f *restoreFixture) {
+				if variant == "suspended" {
+					require.NoError(t, f.store.SetVersioning(t.Context(), bucket, client.VersioningSuspended))
+				}
+				var original client.ObjectInfo
+				f.runWithoutVolumes(f.cluster.Volumes[3:], func() { original = f.putContent("photo", []byte("original")) })
+				path, _ := f.createBackup()
+				if variant == "moved replicas" {
+					f.emptyVolumes(f.cluster.Volumes[:3])
+				}
+				require.NoError(t, f.store.SetVersioning(t.Context(), bucket, client.VersioningEnabled))
+				edit := f.putContent("photo", []byte("edit"))
+				f.restoreCluster(path)
+				entries, _ := f.recoverWrites()
+				list := slices.DeleteFunc(entries["photo"], func(entry retained.Entry) bool { return entry.ETag != edit.ETag })
+
+				refusals := f.reinstate(list...)
+				require.Len(t, refusals, 1)
+				require.ErrorContains(t, refusals[0], "would destroy its present content")
+				require.NoError(t, f.store.SetVersioning(t.Context(), bucket, client.VersioningEnabled))
+				require.Empty(t, f.reinstate(list...))
+				f.requireObject(bucket, "photo", []byte("edit"))
+				null, err := f.store.HeadVersion(t.Context(), bucket, "photo", client.NullVersionID)
+				require.NoError(t, err)
+				require.Equal(t, original.ETag, null.ETag)
+			})
+		})
+	}
+}
+
+func TestReinstatementReplacesFreedContentWithoutForce(t *testing.T) {
+	runWithRestorableCluster(t, shortGraceConfig, func(t *testing.T, f *restoreFixture) {
+		f.putContent("photo", []byte("original"))
+		path, _ := f.createBackup()
+		f.putContent("photo", []byte("edit"))
+		time.Sleep(2 * time.Minute)
+		f.restoreCluster(path)
+		entries, _ := f.recoverWrites()
+		require.Empty(t, f.reinstate(entries["photo"]...))
+		f.requireObject(bucket, "photo", []byte("edit"))
 	})
 }

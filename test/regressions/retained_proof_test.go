@@ -2,6 +2,7 @@ package regressions
 
 import (
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -122,6 +123,7 @@ func TestRetainedReplicaWithIDOfLiveWriteIsListed(t *testing.T) {
 }
 
 func TestDeletedRetentionFilesEraseNothing(t *testing.T) {
+	retentionNamePattern := regexp.MustCompile("retention|retain")
 	for name, isRunning := range map[string]bool{"running": true, "stopped": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
@@ -129,12 +131,13 @@ func TestDeletedRetentionFilesEraseNothing(t *testing.T) {
 				keys := f.putKeys("photo/", 5, 100)
 				f.restoreCluster(path)
 				for _, node := range f.cluster.Volumes {
-					names := []string{"retention", "retention" + disk.MirrorSuffix}
-					if isRunning {
-						names = append(names, "has-retained")
-					} else {
+					if !isRunning {
 						node.Kill()
 					}
+					names, err := node.FS.List(node.DataDirectory)
+					require.NoError(t, err)
+					names = slices.DeleteFunc(names, func(name string) bool { return !retentionNamePattern.MatchString(name) })
+					require.Contains(t, names, "retention"+disk.MirrorSuffix)
 					for _, name := range names {
 						require.NoError(t, node.FS.RemoveAll(filepath.Join(node.DataDirectory, name)))
 					}

@@ -39,8 +39,13 @@ func (f *restoreFixture) recoverWrites(expected ...retained.Entry) (map[string][
 }
 
 func (f *restoreFixture) reinstate(entries ...retained.Entry) (refusals []error) {
+	return f.runReinstatement(entries, false)
+}
+
+func (f *restoreFixture) runReinstatement(entries []retained.Entry, isForced bool) (refusals []error) {
 	plan, err := retained.NewReinstatement(entries)
 	require.NoError(f.t, err)
+	plan.IsForced = isForced
 	movedCount, err := f.getRestoredCluster().Reinstate(f.t.Context(), plan,
 		func(err error) { refusals = append(refusals, err) })
 	require.NoError(f.t, err)
@@ -230,13 +235,13 @@ func TestReinstatementUndoesNoLaterWrite(t *testing.T) {
 
 		f.putContent("rewritten", []byte("after the recovery"))
 		list := []retained.Entry{entries["overwritten"][1], entries["rewritten"][0], entries["deleted-again"][0]}
-		refusals := f.reinstate(list...)
+		refusals := f.runReinstatement(list, true)
 		require.Len(t, refusals, 1)
 		require.ErrorIs(t, refusals[0], client.ErrPreconditionFailed)
 		f.requireObject(bucket, "deleted-again", []byte("deleted-again"))
 
 		require.NoError(t, f.store.Delete(t.Context(), bucket, "deleted-again", nil))
-		require.Len(t, f.reinstate(list...), 2)
+		require.Len(t, f.runReinstatement(list, true), 2)
 		f.requireObject(bucket, "overwritten", []byte("third"))
 		f.requireObject(bucket, "rewritten", []byte("after the recovery"))
 		f.requireAbsent("deleted")

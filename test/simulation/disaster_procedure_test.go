@@ -190,6 +190,7 @@ func (d *disaster) reinstateWrites() error {
 	if err != nil {
 		return err
 	}
+	plan.IsForced = !d.UsesVersions
 	return d.repeatCommand(func(ctx context.Context, c retained.Cluster) (refusals error) {
 		for _, key := range lostKeys {
 			if _, err := c.Store.Put(ctx, bucket, key, strings.NewReader(d.getLastWrite(key).content), nil); err != nil {

@@ -70,7 +70,7 @@ def recover_writes(cluster: Cluster, acknowledged: dict[tuple[str, str], Content
         if write["state"] == "recovered" and name in acknowledged and write["etag"] == acknowledged[name].etag:
             confirmed_lines[name] = line + "\n"
     Path("confirmed.json").write_text("".join(confirmed_lines.values()))
-    cluster.run_command("retained", "reinstate", "confirmed.json", "--yes")
+    cluster.run_command("retained", "reinstate", "confirmed.json", "--yes", "--force")
 
 
 def check_restore(cluster: Cluster, endpoint: Endpoint, buckets: list[str], before: Snapshot) -> None:

@@ -27,6 +27,7 @@ func describeRetention(r *Report) string {
 	if !r.IsRetaining() {
 		return ""
 	}
-	return "the writes that the restore undid are not repaired until 'zalstore retained recover', " +
-		"and nothing from before it is freed until 'zalstore retained release'"
+	return "volumes retain their replicas after a restore, a dismissal or the loss of a state file; writes that the " +
+		"metadata lacks are not repaired until 'zalstore retained recover', and no retained replica is freed until " +
+		"'zalstore retained release'"
 }

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/fsck"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -21,6 +23,8 @@ type Reinstatement struct {
 	ObjectCount int `json:"object_count"`
 	// ReplacedCount is the number of them whose key has a version, which they replace.
 	ReplacedCount int `json:"replaced_count"`
+	// IsForced, which the caller sets, permits replacing a current null version whose content still exists.
+	IsForced bool `json:"-"`
 
 	entries []Entry
 }
@@ -80,7 +84,7 @@ func (c Cluster) Reinstate(
 			break
 		}
 		group.Go(func() error {
-			refusal, err := c.moveObject(groupContext, objectName{bucket, entry.RecoveredKey}, entry)
+			refusal, err := c.moveObject(groupContext, objectName{bucket, entry.RecoveredKey}, entry, plan.IsForced)
 			if err != nil {
 				return fmt.Errorf("reinstate %v: %w; repeat the command to continue", entry.getName(), err)
 			}
@@ -100,10 +104,10 @@ func (c Cluster) Reinstate(
 }
 
 // moveObject returns a refusal for a failure that concerns only entry.
-func (c Cluster) moveObject(ctx context.Context, source objectName, entry Entry) (refusal, err error) {
+func (c Cluster) moveObject(ctx context.Context, source objectName, entry Entry, isForced bool) (refusal, err error) {
 	marker := getMarkerName(source.bucket, entry)
-	switch err := c.copyObject(ctx, source, marker, entry); {
-	case errors.Is(err, errHeadersChanged), errors.Is(err, errReplacesNullVersion):
+	switch err := c.copyObject(ctx, source, marker, entry, isForced); {
+	case errors.Is(err, errHeadersChanged), errors.Is(err, errReplacesNullVersion), errors.Is(err, errDestroysContent):
 		return err, nil
 	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrPreconditionFailed), errors.Is(err, errMarked),
 		errors.Is(err, client.ErrUnreadable), errors.Is(err, client.ErrInvalidArgument), errors.Is(err, errWrongETag):
@@ -153,15 +157,28 @@ func (c Cluster) selectHeaders(
 	}, err
 }
 
-// checkNullVersion refuses a put that would destroy a version other than the current one.
-func (c Cluster) checkNullVersion(ctx context.Context, entry Entry) error {
+// checkNullVersion refuses a put that would destroy a version that the recovered write may have kept. Replicas do not
+// record whether their bucket had versioning, and the restored setting may be outdated.
+func (c Cluster) checkNullVersion(ctx context.Context, recoveryBucket string, entry Entry, isForced bool) error {
 	bucket, err := c.Store.GetBucket(ctx, entry.Bucket)
-	if err != nil || bucket.Versioning != client.VersioningSuspended {
+	if err != nil || bucket.Versioning == client.VersioningEnabled {
 		return err
 	}
-	null, err := c.inspectVersion(ctx, entry.getName(), protocol.NullVersionID)
-	if null != nil && null.IsNoncurrent {
+	switch null, err := c.inspectVersion(ctx, entry.getName(), protocol.NullVersionID); {
+	case null == nil:
+		return err
+	case null.IsNoncurrent:
 		return errReplacesNullVersion
+	case isForced, null.ETag == entry.ETag, null.ETag != entry.CurrentETag: // The last case fails the put's condition.
+		return nil
+	case null.Availability == fsck.AvailabilityReadable, null.Availability == fsck.AvailabilityUnreachable:
+		return errDestroysContent
+	}
+	// The content has a recovered copy if its replicas were moved after the backup.
+	page, err := c.Store.List(ctx, recoveryBucket, &client.ListOptions{Prefix: formatRecoveredKey(entry.getName(), "")})
+	isCopy := func(object client.ObjectInfo) bool { return object.ETag == entry.CurrentETag }
+	if page.IsTruncated || slices.ContainsFunc(page.Objects, isCopy) {
+		return errDestroysContent
 	}
 	return err
 }
@@ -169,6 +186,8 @@ func (c Cluster) checkNullVersion(ctx context.Context, entry Entry) error {
 var (
 	errReplacesNullVersion = errors.New("versioning is suspended, so a put would destroy the noncurrent null version; " +
 		"enable versioning, repeat the command, and suspend it again")
+	errDestroysContent = errors.New("a put would destroy its present content, and the bucket may have had versioning " +
+		"after the backup; enable versioning and repeat the command, or pass --force if the key was overwritten")
 	errHeadersChanged = errors.New("its headers or tags changed during the copy; repeat the command")
 	errWrongETag      = errors.New("etag is not that of the recovered object")
 	errMarked         = errors.New("an earlier run has tried this line, and the key may have been deleted since")
@@ -192,7 +211,7 @@ func (c Cluster) createMarker(ctx context.Context, marker objectName) error {
 }
 
 // copyObject creates marker just before the write commits, so that an interrupted transfer can be repeated.
-func (c Cluster) copyObject(ctx context.Context, source, marker objectName, entry Entry) error {
+func (c Cluster) copyObject(ctx context.Context, source, marker objectName, entry Entry, isForced bool) error {
 	object, err := c.Store.Get(ctx, source.bucket, source.key, &client.GetOptions{IncludeParts: true})
 	if err != nil {
 		return fmt.Errorf("read %v: %w", source, err)
@@ -209,7 +228,7 @@ func (c Cluster) copyObject(ctx context.Context, source, marker objectName, entr
 	condition := client.Condition{IfMatch: entry.CurrentETag, IfAbsent: entry.CurrentETag == ""}
 	isMarked := false
 	err = c.writeObject(ctx, entry.getName(), l, object, condition, func() error {
-		if err := cmp.Or(c.checkNullVersion(ctx, entry), checkHeaders()); err != nil {
+		if err := cmp.Or(c.checkNullVersion(ctx, source.bucket, entry, isForced), checkHeaders()); err != nil {
 			return err
 		}
 		err := c.createMarker(ctx, marker)
