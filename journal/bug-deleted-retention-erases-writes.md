@@ -5,9 +5,11 @@ start, and `retained recover` exited with 0 and 71 of 100 writes.
 
 **Cause.** An absent file meant that nothing was retained.
 
-**Fix.** A running volume writes the files again. A third file, `has-retained`, makes a starting volume without them retain
-everything. Deleting all three from a stopped volume still ends its retention.
+**Fix.** A running volume writes the files again. A flag in `identity` makes a starting volume without them retain everything, as a
+volume without `identity` does anyway. Earlier releases ignore the added byte.
+
+**Incomplete fix.** The flag was first a third file, `has-retained`. Deleting all three from a stopped volume still ended its retention.
 
 **Test.** `TestDeletedRetentionFilesEraseNothing`.
 
-**Cost.** Three `stat` calls per heartbeat reply on a volume that has ever retained.
+**Cost.** Two `stat` calls per heartbeat reply, and one write of `identity` per start, on a volume that has ever retained.
