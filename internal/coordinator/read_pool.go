@@ -14,10 +14,16 @@ import (
 // targetBatchDuration keeps reads that wait for the disk from queuing behind each other while workers are idle.
 const targetBatchDuration = time.Millisecond
 
-// maxReadQueueTime is below protocol.UnavailableTimeout, so that a caller learns of an overload before it gives up.
-const maxReadQueueTime = 2500 * time.Millisecond
+const (
+	// A read is refused as soon as its wait is predicted to exceed maxPredictedQueueTime.
+	maxPredictedQueueTime = 2500 * time.Millisecond
+	// maxReadQueueTime applies if the throughput falls after that prediction. It is below protocol.UnavailableTimeout, so
+	// that a caller learns of an overload before it gives up.
+	maxReadQueueTime = 2900 * time.Millisecond
+)
 
-var errReadQueueIsSlow = protocol.Errorf(protocol.Code_OVERLOADED, "the read waited over %v", maxReadQueueTime)
+var errReadQueueIsSlow = protocol.Errorf(protocol.Code_OVERLOADED,
+	"the queue of reads takes over %v", maxPredictedQueueTime)
 
 type queuedRead struct {
 	read      func(error)
@@ -58,8 +64,9 @@ type readPool struct {
 	// wakeup is pending while reads are queued that no awake worker is about to take.
 	wakeup async.Signal
 
-	mutex sync.Mutex
-	queue []queuedRead
+	mutex     sync.Mutex
+	queue     []queuedRead
+	drainRate drainRate
 }
 
 func newReadPool(barrier readBarrier, limits readPoolLimits) *readPool {
@@ -110,12 +117,38 @@ func (p *readPool) finish(read func(error), err error) {
 func (p *readPool) enqueue(read func(error)) {
 	queued := queuedRead{read, time.Now()}
 	p.mutex.Lock()
+	if p.isExcess(len(p.queue), 0) {
+		p.mutex.Unlock()
+		p.finish(read, errReadQueueIsSlow)
+		return
+	}
 	p.queue = append(p.queue, queued)
 	wasEmpty := len(p.queue) == 1
 	p.mutex.Unlock()
 	if wasEmpty {
 		p.wakeup.Notify()
 	}
+}
+
+// isExcess reports whether a read would wait over maxPredictedQueueTime at queueIndex. It requires the mutex.
+func (p *readPool) isExcess(queueIndex int, elapsed time.Duration) bool {
+	rate, isKnown := p.drainRate.getRate()
+	return isKnown && queueIndex >= p.limits.workerCount+int(rate*max(maxPredictedQueueTime-elapsed, 0).Seconds())
+}
+
+// removeExcess removes the reads that arrived before the rate was known, and would wait too long. It requires the
+// mutex.
+func (p *readPool) removeExcess(now time.Time) (excess []queuedRead) {
+	kept := p.queue[:0]
+	for _, queued := range p.queue {
+		if !p.isExcess(len(kept), now.Sub(queued.queueTime)) {
+			kept = append(kept, queued)
+		} else {
+			excess = append(excess, queued)
+		}
+	}
+	p.queue = kept
+	return excess
 }
 
 // takeBatch removes the oldest reads from the queue, and wakes another worker for the rest.
@@ -125,9 +158,18 @@ func (p *readPool) takeBatch() []queuedRead {
 	count := min(len(p.queue), p.limits.batchSize, fittingCount)
 	batch, rest := p.queue[:count], p.queue[count:]
 	p.queue = rest
+	var excess []queuedRead
+	if len(rest) == 0 {
+		p.drainRate = drainRate{}
+	} else if now := time.Now(); p.drainRate.recordBatch(now, count) {
+		excess = p.removeExcess(now)
+	}
 	p.mutex.Unlock()
 	if len(rest) > 0 {
 		p.wakeup.Notify()
+	}
+	for _, queued := range excess {
+		p.finish(queued.read, errReadQueueIsSlow)
 	}
 	return batch
 }

@@ -80,3 +80,8 @@ func TestCopyOfAPhotoThatTimesOutHasAnErrorStatus(t *testing.T) {
 	timeout := protocol.BaseRequestTimeout + 400_000*time.Second/protocol.MinTransferBytesPerSecond
 	require.Equal(t, http.StatusServiceUnavailable, recordCopy(t, timeout, client.ErrUnavailable).Code)
 }
+
+// docs/s3.md asks proxies for a read timeout of 30 s. Those of botocore and nginx are 60 s.
+func TestSlowCopySendsAByteWithinEveryReadTimeout(t *testing.T) {
+	require.Less(t, keepaliveInterval, 30*time.Second)
+}

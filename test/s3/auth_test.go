@@ -117,7 +117,9 @@ func (s *s3Suite) presignV2(method, target string, expirySeconds int64) string {
 
 func (s *s3Suite) TestPresignedURLGrantsOnlyWhatWasSigned() {
 	s.putObject("private", []byte("private"))
-	for version, presign := range map[string]func(string, string, int64) string{"v2": s.presignV2, "v4": s.presignV4} {
+	// The Version 4 URL overwrites the key that the Version 2 URL has created.
+	for index, presign := range []func(string, string, int64) string{s.presignV2, s.presignV4} {
+		version := []string{"v2", "v4"}[index]
 		putURL, getURL := presign(http.MethodPut, "a%20b", 3600), presign(http.MethodGet, "a%20b", 3600)
 		s.requireStatus(200, s.sendUnsigned(http.MethodPut, putURL, version, nil))
 
@@ -129,7 +131,6 @@ func (s *s3Suite) TestPresignedURLGrantsOnlyWhatWasSigned() {
 		s.requireFailure("403 AccessDenied", s.sendUnsigned(http.MethodGet, presign(http.MethodGet, "private", 0), "", nil))
 
 		s.Equal(version, s.sendUnsigned(http.MethodGet, getURL, "", nil).body)
-		s.NoError(s.store.Delete(s.ctx, s.bucket, "a b", nil)) // A Version 2 URL cannot overwrite.
 	}
 }
 

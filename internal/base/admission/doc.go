@@ -24,7 +24,8 @@
 //   - a standing queue has not drained for 2 s, and either has over 2,048 waiters or delays other keys
 //
 // For 15 s under a new leader, a request that has waited 0.8 s is admitted up to 2.5 s of throughput. Below that, only
-// a refusal by the cluster begins an overload.
+// a refusal by the cluster begins an overload. The same bound applies to a single access key whose backlog of up to
+// 2,048 requests does not grow.
 //
 // An access key that sends less than an equal share of the throughput, or holds less than an equal share of the limit,
 // is admitted regardless. While other keys are active, a key gets one core for XML, and about 32 writes of one object

@@ -103,6 +103,15 @@ func (l *limiter) isRecovering() bool {
 	return l.recoveryRate > 0 && l.countFreeSlots(computeLimit(l.recoveryRate, recoveryHorizon)) > 0
 }
 
+// hasSteadyBacklog reports whether the backlog is the closed loop of one caller: it has not grown for half a second,
+// and the cluster serves an admitted request within recoveryHorizon.
+func (l *limiter) hasSteadyBacklog() bool {
+	const halfCount = samplesPerSecond / 2
+	return len(l.shares.loads) <= 1 && l.backlog[0] <= maxStandingWaiterCount &&
+		minStandingFraction*float64(l.backlog[0]) <= float64(l.backlog[halfCount]) &&
+		l.countFreeSlots(int(2*l.history.countServed(0, halfCount)*recoveryHorizon.Seconds())) > 0
+}
+
 func (l *limiter) getWriteRate() float64 {
 	if l.scope == onlyWrites {
 		return l.history.getRate(0)
@@ -169,7 +178,7 @@ func (l *limiter) waitForSlot(ctx context.Context, now time.Time, timeout time.D
 	}
 	switch l.waiters.remove(queued); {
 	case ctx.Err() != nil:
-	case l.isRecovering():
+	case l.isRecovering(), l.hasSteadyBacklog():
 		return true
 	case l.cpu.isActive() && (len(l.shares.loads) > 1 || l.waiters.Len() > maxStandingWaiterCount):
 		// No overload begins: refusing at once would let the senders return sooner, and take the CPU from the others.

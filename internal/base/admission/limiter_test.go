@@ -85,11 +85,11 @@ func TestRefusalsEndAlthoughLatencyExceedsTheWindow(t *testing.T) {
 	})
 }
 
-// The closed loop starts at once on a new limiter, and is within 3% of the 1.2 s + 0.8 s of throughput that R24 admits.
+// The closed loop starts at once on a new limiter, and exceeds the normal 1.2 s + 0.8 s of throughput.
 func TestSlowClusterRefusesASustainedBacklogButNoClosedLoop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		model := newQueueModel(t, 1)
-		model.connectionCount = 1950
+		model.connectionCount = 2048
 		require.Zero(t, model.offerLoad(5*time.Second, 0).refusedCounts)
 
 		model.connectionCount = 0
