@@ -72,9 +72,9 @@ leadership first. The status page is at / on --metrics-listen.`,
 			environment.monitor.HandleProtected("GET /{$}", statuspage.NewHandler(admin.ProbeCluster))
 			environment.monitor.HandleProtected("GET /targets", statuspage.NewTargetsHandler(admin.GetReport))
 			config.Release = getVersion()
-			requestLogger, stopRequestLogger := node.log.startRequestLogger(environment)
-			defer stopRequestLogger()
-			config.RequestLogger = requestLogger
+			requestLogger, logWriter := node.log.startRequestLogger(environment)
+			defer logWriter.Close()
+			config.RequestLogger, config.WriteThroughLog = requestLogger, logWriter.WriteThrough
 			return coordinator.Run(ctx, config)
 		})
 	}

@@ -86,9 +86,9 @@ that 'zalstore bucket policy' allows.`,
 			config.ListenAddress, config.Logger = node.listenAddress, environment.logger
 			config.Registerer, config.SetReadiness = environment.monitor.Registry, environment.monitor.SetReadiness
 			config.IsDraining = environment.monitor.IsStopping
-			requestLogger, stopRequestLogger := node.log.startRequestLogger(environment)
-			defer stopRequestLogger()
-			config.RequestLogger = requestLogger
+			requestLogger, logWriter := node.log.startRequestLogger(environment)
+			defer logWriter.Close()
+			config.RequestLogger, config.WriteThroughLog = requestLogger, logWriter.WriteThrough
 			defer startGatewayReports(ctx, &config, environment)()
 			return gateway.Run(environment.monitor.DelayShutdown(ctx, shutdownDelay), config)
 		})

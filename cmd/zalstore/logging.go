@@ -42,8 +42,8 @@ func (f *logFlags) newHandler(output io.Writer) slog.Handler {
 	return slog.NewTextHandler(output, options)
 }
 
-// startRequestLogger returns a logger with the same output that never blocks. stop writes its last records.
-func (f *logFlags) startRequestLogger(environment nodeEnvironment) (logger *slog.Logger, stop func()) {
+// startRequestLogger returns a logger with the same output that never blocks. The caller must close its writer.
+func (f *logFlags) startRequestLogger(environment nodeEnvironment) (*slog.Logger, *logging.Writer) {
 	output := logging.NewWriter(os.Stderr, func(recordCount uint64) {
 		environment.logger.Warn("records of requests were dropped, because the log was read too slowly", "count", recordCount)
 	})
@@ -51,5 +51,5 @@ func (f *logFlags) startRequestLogger(environment nodeEnvironment) (logger *slog
 		Name: "zalstore_log_dropped_records_total",
 		Help: "Records of requests that the log's reader or disk did not accept in time.",
 	}, func() float64 { return float64(output.CountDropped()) }))
-	return slog.New(f.newHandler(output)), output.Close
+	return slog.New(f.newHandler(output)), output
 }

@@ -20,11 +20,16 @@ func newLoggedString(name, value string) slog.Attr {
 	return slog.String(name, value[:min(len(value), maxLoggedValueBytes)])
 }
 
-// logChange records who has asked for a change, and its result. ctx is that of the caller's connection.
-func (c *coordinator) logChange(ctx context.Context, operation string, err error, details ...slog.Attr) {
+// describeChange returns the attributes of a change and its caller. ctx is that of the caller's connection.
+func describeChange(ctx context.Context, operation string, details []slog.Attr) []slog.Attr {
 	attributes := append([]slog.Attr{slog.String("operation", operation)}, details...)
-	attributes = append(attributes, slog.String("role", string(rpc.GetPeerRole(ctx))),
+	return append(attributes, slog.String("role", string(rpc.GetPeerRole(ctx))),
 		slog.String("remote_address", rpc.GetPeerAddress(ctx)))
+}
+
+// logChange records who has asked for a change, and its result.
+func (c *coordinator) logChange(ctx context.Context, operation string, err error, details ...slog.Attr) {
+	attributes := describeChange(ctx, operation, details)
 	if err != nil {
 		attributes = append(attributes, slog.String("error", protocol.GetCode(err).String()))
 	}
@@ -49,7 +54,7 @@ func (c *coordinator) logAdminCall(ctx context.Context, methodName string, reque
 func (c *coordinator) logMutationOutcome(
 	ctx context.Context, mutation *protocol.Mutation, isLogged bool, callback proposer.Callback,
 ) proposer.Callback {
-	if isLogged && (mutation.GetDeleteObject() != nil || mutation.GetDeleteVersion() != nil) {
+	if isLogged && isDeleteMutation(mutation) {
 		return callback
 	}
 	operation, details := describeMutation(mutation)
@@ -60,6 +65,31 @@ func (c *coordinator) logMutationOutcome(
 		callback(outcome, err)
 		c.logChange(ctx, operation, proposer.RequireSuccess(outcome, err), details...)
 	}
+}
+
+func isDeleteMutation(mutation *protocol.Mutation) bool {
+	return mutation.GetDeleteObject() != nil || mutation.GetDeleteVersion() != nil
+}
+
+// logDeleteAhead calls propose, but for a delete that no gateway logs only once the log's output has a record of it.
+// It does not block.
+func (l *leadership) logDeleteAhead(
+	ctx context.Context, mutation *protocol.Mutation, isLogged bool, callback proposer.Callback, propose func(),
+) {
+	logger, writeThrough := l.config.RequestLogger, l.config.WriteThroughLog
+	if isLogged || !isDeleteMutation(mutation) || writeThrough == nil || !logger.Enabled(ctx, slog.LevelInfo) {
+		propose()
+		return
+	}
+	l.goroutines.Go(func() {
+		operation, details := describeMutation(mutation)
+		attributes := describeChange(ctx, operation, details)
+		if err := writeThrough(func() { logger.LogAttrs(ctx, slog.LevelInfo, "delete begins", attributes...) }); err != nil {
+			callback(nil, protocol.Errorf(protocol.Code_OVERLOADED, "the leader cannot log the delete: %v", err))
+		} else {
+			propose()
+		}
+	})
 }
 
 // describeMutation returns "" for a step of a put. The details hold no secret.

@@ -41,6 +41,8 @@ type Config struct {
 	Registerer        prometheus.Registerer
 	// RequestLogger receives administrative changes and the deletes that no gateway logs. It must not block.
 	RequestLogger *slog.Logger
+	// WriteThroughLog, if not nil, calls writeRecords and waits until the output of RequestLogger has those records.
+	WriteThroughLog func(writeRecords func()) error
 	// SetReadiness is told why the coordinator cannot serve linearizable reads, or nil if it can.
 	SetReadiness func(cause error)
 	// Versions, GetWallTime and GetMonotonicTime are for tests.

@@ -121,8 +121,10 @@ func (l *leadership) serveMutation(
 	ctx context.Context, mutation *protocol.Mutation, reply rpc.Reply[*protocol.Outcome],
 ) {
 	callback := l.logMutationOutcome(ctx, mutation, false, l.newMutationCallback(reply))
-	l.checkLiveVolumes(mutation, callback, func() {
-		l.checkCompletion(mutation, callback, func() { l.transactions.Mutate(mutation, callback) })
+	l.logDeleteAhead(ctx, mutation, false, callback, func() {
+		l.checkLiveVolumes(mutation, callback, func() {
+			l.checkCompletion(mutation, callback, func() { l.transactions.Mutate(mutation, callback) })
+		})
 	})
 }
 
@@ -136,8 +138,10 @@ func (l *leadership) servePositionedMutation(
 	ctx context.Context, request *protocol.PositionedMutation, reply rpc.Reply[*protocol.Outcome],
 ) {
 	callback := l.logMutationOutcome(ctx, request.Mutation, request.IsLogged, l.newMutationCallback(reply))
-	l.checkLiveVolumes(request.Mutation, callback, func() {
-		l.checkCompletion(request.Mutation, callback, func() { l.transactions.MutateAtPosition(request, callback) })
+	l.logDeleteAhead(ctx, request.Mutation, request.IsLogged, callback, func() {
+		l.checkLiveVolumes(request.Mutation, callback, func() {
+			l.checkCompletion(request.Mutation, callback, func() { l.transactions.MutateAtPosition(request, callback) })
+		})
 	})
 }
 

@@ -114,7 +114,7 @@ func (h *handler) reportError(r *request, err error) {
 	r.errorCode = s3Err.Code.Name
 	if errors.Is(err, socket.ErrWriteFailed) || errors.Is(err, disconnect.ErrDisconnected) {
 		r.errorCode = "ClientDisconnected"
-	} else if isServerError && h.errorLogLimiter.Allow() {
+	} else if isServerError && !errors.Is(err, errLogIsBlocked) && h.errorLogLimiter.Allow() {
 		h.logger.Warn("S3 request failed", "operation", r.operation.name, "bucket", r.bucket, "key", r.key,
 			"request_id", r.id, "error", err)
 	}

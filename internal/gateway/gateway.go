@@ -66,6 +66,8 @@ type Config struct {
 	RequestLogger        *slog.Logger
 	LogsAllRequests      bool
 	SlowRequestThreshold time.Duration
+	// WriteThroughLog, if not nil, calls writeRecords and waits until the output of RequestLogger has those records.
+	WriteThroughLog func(writeRecords func()) error
 	// IsDraining reports whether the context of Run is about to end. Connections are then not kept alive.
 	IsDraining func() bool
 }

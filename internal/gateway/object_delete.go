@@ -43,6 +43,9 @@ func (h *handler) deleteIfGranted(
 	if err := r.accessKey.checkAccess(r.bucket, required); err != nil {
 		return client.DeleteResult{}, err
 	}
+	if err := h.requestLog.logDeleteAhead(r, loggedObject{key: key, requestedVersionID: options.VersionID}); err != nil {
+		return client.DeleteResult{}, err
+	}
 	result, err := h.client.DeleteObject(ctx, r.bucket, key, &options)
 	if errors.Is(err, client.ErrBucketVersioned) {
 		err = r.accessKey.checkAccess(r.bucket, accessDeleteVersion)

@@ -27,6 +27,7 @@ const (
 // requestLog records writes, denials and slow requests, or all requests.
 type requestLog struct {
 	handler       slog.Handler
+	writeThrough  func(writeRecords func()) error
 	logsAll       bool
 	slowThreshold time.Duration
 
@@ -38,6 +39,7 @@ func newRequestLog(config *Config) *requestLog {
 	return &requestLog{
 		handler: config.RequestLogger.Handler(), logsAll: config.LogsAllRequests, slowThreshold: config.SlowRequestThreshold,
 		unauthenticatedLimiter: rate.NewLimiter(maxUnauthenticatedRecordsPerSecond, maxUnauthenticatedRecordBurst),
+		writeThrough:           config.WriteThroughLog,
 	}
 }
 
@@ -81,6 +83,20 @@ func (l *requestLog) logRequest(r *request, duration time.Duration) {
 		record.attributes = append(record.attributes, slog.GroupAttrs("stage_us", record.stages...))
 	}
 	record.write(r.ctx, l.handler, r.startTime.Add(duration), "request")
+}
+
+var errLogIsBlocked = s3error.SlowDown.Errorf("the gateway's log has not accepted the record of the delete")
+
+// logDeleteAhead precedes the delete of one key, which must not run after an error. Neither a slow reader of the log
+// nor a kill can then hide a delete that took effect. It may be called concurrently.
+func (l *requestLog) logDeleteAhead(r *request, object loggedObject) error {
+	if l.writeThrough == nil || !l.handler.Enabled(r.ctx, slog.LevelInfo) {
+		return nil
+	}
+	if l.writeThrough(func() { newRequestRecord(r, object).write(r.ctx, l.handler, time.Now(), "delete begins") }) != nil {
+		return errLogIsBlocked
+	}
+	return nil
 }
 
 // logBulkDelete records one key of DeleteObjects. It may be called concurrently.

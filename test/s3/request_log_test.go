@@ -3,7 +3,9 @@ package s3_test
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/gateway"
 	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
@@ -156,4 +159,36 @@ func TestLeaderLogsAdministrativeChangesAndDirectDeletes(t *testing.T) {
 	for _, node := range cluster.Coordinators {
 		require.NotContains(t, node.ReadLog(), key.Secret)
 	}
+}
+
+func TestEveryDeleteIsLoggedBeforeItReturns(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{VolumeCount: 3, Environment: []string{"ZALSTORE_LOG_FORMAT=json"}})
+	cluster.MustRun("bucket", "create", "photos")
+	store, sdk := cluster.NewClient(), testcluster.NewS3Client(cluster.Manifest.S3)
+	requireRecord := func(key string, nodes []*testcluster.Node) {
+		records := readLogRecords(t, []string{"delete begins"}, nodes...)
+		require.True(t, slices.ContainsFunc(records, func(record logRecord) bool { return record.Key == key }), key)
+	}
+	_, err := sdk.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new("photos"), Key: new("single")})
+	require.NoError(t, err)
+	requireRecord("single", cluster.Gateways)
+	_, err = sdk.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: new("photos"), Delete: &types.Delete{
+		Objects: []types.ObjectIdentifier{{Key: new("bulk")}},
+	}})
+	require.NoError(t, err)
+	requireRecord("bulk", cluster.Gateways)
+	require.NoError(t, store.Delete(t.Context(), "photos", "direct", nil))
+	requireRecord("direct", cluster.Coordinators)
+}
+
+func (s *s3Suite) TestDeleteThatCannotBeLoggedHasNoEffect() {
+	s.putObject("key", []byte("photo"))
+	plain := s.plain
+	defer func() { s.plain = plain }()
+	s.plain = s.startGateway(gateway.Config{
+		RequestLogger:   slog.New(slog.NewTextHandler(new(strings.Builder), nil)),
+		WriteThroughLog: func(func()) error { return os.ErrDeadlineExceeded },
+	})
+	s.requireFailure("503 SlowDown", s.sendSigned(http.MethodDelete, "key", "", nil))
+	s.requireContent("key", []byte("photo"))
 }

@@ -1,15 +1,17 @@
-// Package logging keeps a log from harming its process: a slow reader delays no request, and a fault that affects
+// Package logging keeps a log from harming its process: a slow reader delays only deletes, and a fault that affects
 // millions of replicas neither fills the disk nor hides other messages.
 package logging
 
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/async"
 )
 
@@ -21,12 +23,19 @@ const (
 	closeTimeout     = 2 * time.Second
 )
 
+var errSlowOutput = errors.New("the log's reader has not accepted the record in time")
+
 // Writer passes whole records to its output in the background, and drops those for which it has no room.
 type Writer struct {
 	mutex        sync.Mutex
 	pending      []byte
 	hasPending   async.Signal
 	droppedCount atomic.Uint64
+	// overflowCount is the part of droppedCount that found no room.
+	overflowCount atomic.Uint64
+	// flushed, if not nil, is closed once pending has been written. needsFlush ends the pause between two writes.
+	flushed    chan struct{}
+	needsFlush async.Signal
 
 	cancel context.CancelFunc
 	done   chan struct{}
@@ -36,7 +45,7 @@ type Writer struct {
 // accepts data again.
 func NewWriter(output io.Writer, reportDrops func(recordCount uint64)) *Writer {
 	ctx, cancel := context.WithCancel(context.Background())
-	w := &Writer{hasPending: async.NewSignal(), cancel: cancel, done: make(chan struct{})}
+	w := &Writer{hasPending: async.NewSignal(), needsFlush: async.NewSignal(), cancel: cancel, done: make(chan struct{})}
 	go w.runWrites(ctx, output, reportDrops)
 	return w
 }
@@ -50,10 +59,37 @@ func (w *Writer) Write(record []byte) (int, error) {
 	}
 	if len(w.pending)+len(record) > maxPendingBytes {
 		w.droppedCount.Add(1)
+		w.overflowCount.Add(1)
 	} else {
 		w.pending = append(w.pending, record...)
 	}
 	return len(record), nil
+}
+
+// WriteThrough calls writeRecords, which writes to w, and waits until the output has returned from their write. An
+// error of the output is only counted, because a full disk must not prevent the deletes that free it.
+func (w *Writer) WriteThrough(writeRecords func()) error {
+	overflowCount := w.overflowCount.Load()
+	if writeRecords(); w.overflowCount.Load() != overflowCount {
+		return errSlowOutput
+	}
+	w.mutex.Lock()
+	if w.flushed == nil {
+		w.flushed = make(chan struct{})
+	}
+	flushed := w.flushed
+	w.mutex.Unlock()
+	w.hasPending.Notify()
+	w.needsFlush.Notify()
+	// The second half is a timer of its own, so that a pause of the process does not fail the wait.
+	for range 2 {
+		select {
+		case <-flushed:
+			return nil
+		case <-time.After(admission.MaxWaitTime / 2):
+		}
+	}
+	return errSlowOutput
 }
 
 // CountDropped returns the number of records that found no room, or that the output refused.
@@ -74,7 +110,7 @@ func (w *Writer) runWrites(ctx context.Context, output io.Writer, reportDrops fu
 	defer close(w.done)
 	var records []byte
 	var reportedCount uint64
-	for isClosed := false; !isClosed; async.Sleep(ctx, minWriteInterval) {
+	for isClosed := false; !isClosed; w.waitForNextWrite(ctx) {
 		select {
 		case <-w.hasPending:
 		case <-ctx.Done():
@@ -82,12 +118,26 @@ func (w *Writer) runWrites(ctx context.Context, output io.Writer, reportDrops fu
 		}
 		w.mutex.Lock()
 		records, w.pending = w.pending, records[:0]
+		flushed := w.flushed
+		w.flushed = nil
 		w.mutex.Unlock()
-		if writtenBytes, err := output.Write(records); err != nil {
+		writtenBytes, err := output.Write(records)
+		if flushed != nil {
+			close(flushed)
+		}
+		if err != nil {
 			w.droppedCount.Add(uint64(bytes.Count(records[writtenBytes:], []byte("\n"))))
 		} else if count := w.CountDropped(); count > reportedCount {
 			reportDrops(count - reportedCount)
 			reportedCount = count
 		}
+	}
+}
+
+func (w *Writer) waitForNextWrite(ctx context.Context) {
+	select {
+	case <-time.After(minWriteInterval):
+	case <-w.needsFlush:
+	case <-ctx.Done():
 	}
 }

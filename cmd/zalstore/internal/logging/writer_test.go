@@ -34,3 +34,25 @@ func TestBlockedOutputDropsWholeRecordsAndReportsThem(t *testing.T) {
 		require.Equal(t, w.CountDropped(), reportedCount)
 	})
 }
+
+func TestWriteThroughSucceedsOnlyOnceTheOutputHasTheRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var written bytes.Buffer
+		w := NewWriter(&written, func(uint64) {})
+		writeThrough := func(record string) error { return w.WriteThrough(func() { _, _ = w.Write([]byte(record)) }) }
+		require.NoError(t, writeThrough("a\n"))
+		require.NoError(t, writeThrough("b\n"))
+		synctest.Wait()
+		require.Equal(t, "a\nb\n", written.String())
+		require.ErrorIs(t, writeThrough(strings.Repeat("c", maxPendingBytes+1)), errSlowOutput)
+		w.Close()
+
+		_, blockedOutput := io.Pipe()
+		w = NewWriter(blockedOutput, func(uint64) {})
+		require.ErrorIs(t, writeThrough("a\n"), errSlowOutput)
+		blockedOutput.Close()
+		require.NoError(t, writeThrough("b\n"))
+		w.Close()
+		require.EqualValues(t, 2, w.CountDropped())
+	})
+}
