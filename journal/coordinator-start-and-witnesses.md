@@ -53,4 +53,5 @@ sync in series and about doubles it. The 10 ms that a late voter gets was chosen
 Nine rules were removed one at a time. The first suite caught five. Tests were added for three more: the spent vote,
 R15, and log retention during a transfer. No test fails when the commit gate ignores the voters of an unapplied
 configuration; that rule is kept as the conservative choice. The 12 default random schedules caught only the stale
-read, so the directed scenarios carry R16 and R17.
+read, so the directed scenarios carry R16 and R17. `TestUnanimousIndexCountsTheVotersOfEveryActiveConfiguration` was added
+later, and fails if the gate reads only the applied configuration.

@@ -37,7 +37,8 @@ change. The second read needs neither, and costs nothing while tags match.
 
 Seven deliberate changes to the index and to the lookups were run against the tests nearest to them, and five were caught.
 An off-by-one in the index's bound now has a test. Omitting the unapplied log at a start has none: the attempt at one
-showed that a starting member applies its committed entries before it joins.
+showed that a starting member applies its committed entries before it joins. A later attempt used an entry whose commit
+the member had not seen: `TestRestartedMemberHasNoValidPositionUntilItsLogIsApplied` failed in 5 of 5 runs without the rule.
 
 New tests also cover altered, swapped and truncated blocks in a stage, in a read reply and on the disk, a raise or rotation
 between the transactions of one write, `Apply`'s check of the root key, a backup from after the raise with an upload that

@@ -55,3 +55,21 @@ func TestFollowerOfLeaderInMinorityServesNoRead(t *testing.T) {
 		require.ErrorIs(t, c.readWithin(followers[0], time.Minute), consensus.ErrUnavailable)
 	})
 }
+
+func TestRestartedMemberHasNoValidPositionUntilItsLogIsApplied(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.waitForRoles()
+		restarted := followers[0]
+		for _, follower := range followers {
+			c.fabric.Block(follower.name, leader.name)
+		}
+		require.ErrorIs(t, c.startWrite(leader)(10*networkDelay), errNoOutcome)
+		scope := consensus.Scope(fmt.Sprint(c.commandCount.Load())[0])
+		c.kill(leader, restarted)
+		c.start(restarted)
+		c.waitUntil("the scope has a valid position", func() bool {
+			return restarted.getNode().GetValidPosition(scope) != nil
+		})
+		require.Contains(t, restarted.getNode().machine.getState().Commands, fmt.Sprint(c.commandCount.Load()))
+	})
+}
