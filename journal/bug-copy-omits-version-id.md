@@ -18,6 +18,18 @@ SDKs read the ID neither from trailers nor from the body. Sending the header slo
 that limit its total time. An ID cannot be assigned in advance, because a key's IDs must ascend in the order of the
 commits.
 
+A mock server tried the other keepalives, with a copy that outlasted the clients' timeouts. Go had a `ResponseHeaderTimeout`, which
+minio-go sets to 1 minute. Each option omits the ID, or fails a copy that succeeds today.
+
+| response | boto3 | Go |
+|---|---|---|
+| the ID in a trailer and the body | no ID | no ID in the header |
+| one header line at a time | ID | timeout |
+| repeated `100 Continue` | ID | timeout |
+| repeated `102 Processing` | success without an ID | timeout |
+
+Not tried: reserving an ID through the log at 25 s. Any write of the key before the commit would then fail the copy.
+
 ## Test
 
 `TestS3/TestCopyIntoASuspendedBucketNamesTheNullVersion`. `TestSlowCopyNamesItsVersion` is expected to fail.

@@ -29,7 +29,7 @@ signed parameter. Refusing every URL with two `response-*` parameters would have
 
 ## Cost
 
-Programs that overwrite or delete through a URL must presign it with Version 4. A Version 2 put looks its key up.
+Programs that overwrite or delete through a URL must presign it with Version 4.
 
 ## What cannot be fixed
 

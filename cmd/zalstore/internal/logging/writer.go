@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/async"
 )
 
@@ -21,6 +20,8 @@ const (
 	// minWriteInterval makes a busy log share one system call among many records.
 	minWriteInterval = 20 * time.Millisecond
 	closeTimeout     = 2 * time.Second
+	// flushTimeout outlasts the stalls of a busy disk, and is below the time after which a caller gives up.
+	flushTimeout = 2 * time.Second
 )
 
 var errSlowOutput = errors.New("the log's reader has not accepted the record in time")
@@ -86,7 +87,7 @@ func (w *Writer) WriteThrough(writeRecords func()) error {
 		select {
 		case <-flushed:
 			return nil
-		case <-time.After(admission.MaxWaitTime / 2):
+		case <-time.After(flushTimeout / 2):
 		}
 	}
 	return errSlowOutput

@@ -1,0 +1,19 @@
+# The log omitted deletes
+
+**Found by** earlier reviews and checks. Expiries are open.
+
+**Symptom.** Behind a slow reader or after a kill, a delete had taken effect without any record.
+
+**Cause.** Records were written after the request, from a bounded buffer.
+
+**Fix.** A gateway, or the leader for the Go client, writes a `delete begins` record and waits for its output before the delete runs.
+After 2 s it refuses the delete. Waiting for the record of the result would have left the time between the commit and that record.
+
+**Test.** `TestEveryDeleteIsLoggedBeforeItReturns`, `TestS3/TestDeleteThatCannotBeLoggedHasNoEffect` and
+`TestWriteThroughSucceedsOnlyOnceTheOutputHasTheRecord`.
+
+**Cost.** One more record and up to one system call per delete. A blocked log stops its node's deletes.
+
+**What is open.** An error of the output does not stop a delete, because a full disk would prevent the deletes that free it. An expiry
+is still logged after it has applied, so `TestSlowReaderReceivesTheRecordOfEveryExpiry` is expected to fail. Logging its candidates
+beforehand was not tried.
