@@ -35,7 +35,7 @@ Every byte is verified, and FILE is replaced only by the complete object.`,
 		if err != nil {
 			return err
 		}
-		if len(arguments) == 2 && arguments[1] != standardStream {
+		if len(arguments) == 2 && arguments[1] != standardStream && !transfer.IsStandardOutputPath(arguments[1]) {
 			return downloadToFile(ctx, store, bucket, key, versionID, arguments[1], output)
 		}
 		console.Progress.IsHidden = console.IsTerminal(os.Stdout)
