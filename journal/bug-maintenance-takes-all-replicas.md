@@ -20,7 +20,10 @@ wait instead.
 
 Such a chunk may span 2 failure domains instead of 3 for a while.
 
-## What is open
+## Puts before the confirmation
 
-A put between the preview and its confirmation can still get all replicas on those volumes.
-`regressions.TestPutsBeforeTheConfirmationOfMaintenanceStayReadable` is expected to fail.
+A put between the preview and its confirmation could still get all replicas on those volumes. The command now counts again
+once the maintenance is in force, and cancels it if a chunk would be unreadable. A preview first waits up to 2 s for the
+writes that are in doubt on those volumes, and counts the remaining puts as unreadable. The cost is a second scan.
+
+Tests: `regressions.TestMaintenanceCountsThePutsBeforeItsConfirmation` and `regressions.TestMaintenanceCountsAPutThatIsInDoubt`.

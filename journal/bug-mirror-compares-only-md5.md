@@ -9,18 +9,15 @@ For a put of 8 MiB or more, the mirror first compared ETags, to save a repeated 
 
 ## Fix
 
-A put event always causes a copy. A comparison of all keys still trusts equal ETags, as its documentation says: S3
-offers no other digest for every object, and the alternative is to read both buckets in full.
+A put event always causes a copy. A comparison of all keys at first still trusted equal ETags, so `--resync` kept a
+collision. It now compares the SHA-256 of both contents, because S3 offers no other digest for every object. A change of
+tags alone reads no content.
 
-## Test
+## Tests
 
-`mirror.TestEachPutOfALargeObjectIsCopied`.
+`mirror.TestEachPutOfALargeObjectIsCopied` and `mirror.TestResyncOverwritesOtherContentWithTheSameMD5`.
 
 ## Cost
 
-A large object may be copied twice if its events are repeated after a crash.
-
-## What is open
-
-`--resync` keeps other content with the same MD5. `mirror.TestResyncOverwritesOtherContentWithTheSameMD5` is expected to
-fail.
+A large object may be copied twice if its events are repeated after a crash. A comparison of all keys reads both buckets
+in full, and copies again what the destination cannot serve, such as archived objects.

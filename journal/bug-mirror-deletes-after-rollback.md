@@ -30,7 +30,16 @@ key's current state, which can be far ahead of it.
 Each visit waits for one read of the feed and, if the bucket has changed, one synced write of the state file. Concurrent
 visits share both. A state file of an earlier release whose cursor has expired proves nothing, and needs `--resync`.
 
-A rollback that also reverts the leader's memory keeps the term's ID. Only the digest shows it, so the mirror must run
-once before the feed discards the events up to its checkpoint.
-That case is open, and `metadata.TestExpiredCheckpointShowsARollbackWithinATerm` shows it. Keeping every digest, or refusing
-every expired checkpoint, would close it, at the cost of the feed's size limit or of the automatic comparison.
+## A rollback with memory
+
+The first fix was incomplete. A rollback that also reverts the leader's memory keeps the term's ID, so the mark accepted a
+checkpoint that the source had lost. A mark now only refutes. The proof is that a running coordinator has itself verified
+or returned the checkpoint, because such a rollback reverts that memory too. Each keeps the last 8 checkpoints of 4,096
+readers, and the client asks every voter. Without a proof the mirror exits with 8. It waits while a voter is silent.
+
+Keeping the digests of discarded events would survive restarts, but needs a new disk format and has no bound.
+
+Tests: `metadata.TestExpiredCheckpointIsRefusedAfterARollbackWithinATerm`,
+`mirror.TestExpiredCheckpointThatNoCoordinatorRemembersIsRefused` and `mirror.TestOneOfThreeCoordinatorsVerifiesAnExpiredCheckpoint`.
+
+Cost: a mirror can need `--resync` if a coordinator restarts while the mirror is stopped and falls behind its feed.

@@ -14,6 +14,12 @@ Before the cursor passes an unconfirmed line, its event is saved in a second fil
 The end of a successful `--once` stays open. `watch` cannot see its reader's exit status, so it could only repeat the
 last line in every run, which would break "continues where this one has ended".
 
+No other fix exists. A reader that succeeds and one that fails on the last line both read every byte and then close the
+pipe, possibly after `watch` has exited. The next run therefore has the same input in both cases, but must print nothing in
+one and that line in the other. A further byte after the last line would show that the reader wants more, but
+`for line in sys.stdin` returns it as a line that is not JSON. Repeating the line only before a new event would duplicate
+one event in every run without a fault.
+
 ## Test
 
 `test.TestInterruptedWatchRepeatsItsLastLine`.

@@ -69,7 +69,13 @@ and those already in maintenance, and refuses if not. It stops no volume.`,
 				return err
 			}
 		}
-		if err := admin.SetMaintenance(ctx, ids, *duration); err != nil {
+		if *isEnd || *isForced {
+			err = admin.SetMaintenance(ctx, ids, *duration)
+		} else {
+			console.Progress.ShowMessage("counting the chunks on these volumes again")
+			result.MaintenancePreview, err = admin.BeginMaintenance(ctx, volumes, *duration)
+		}
+		if err != nil {
 			return err
 		}
 		if *isEnd {
@@ -93,7 +99,7 @@ func previewMaintenance(
 	if len(ids) == 1 {
 		preview = fmt.Sprintf("While %s is stopped:\n%s", result.Volumes[0], result.Describe())
 	}
-	if isReadable := result.Chunks.UnreadableCount == 0 && result.Chunks.IsComplete; !isReadable && !isForced {
+	if !result.IsReadable() && !isForced {
 		return errors.New(preview + "\nNothing was changed; select fewer volumes, or repeat the command with --force")
 	}
 	return confirmation.ConfirmPreview(ctx, result, preview)

@@ -11,10 +11,16 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 )
 
-const volumeProbeInterval = 30 * time.Second
+const (
+	volumeProbeInterval = 30 * time.Second
+	// A volume that has failed a probe gets further ones, which end in time for the next probe of all volumes.
+	repeatedProbeInterval = time.Second
+	repeatedProbeDuration = volumeProbeInterval - 8*time.Second
+)
 
 // probeVolumes finds the volumes that send heartbeats but do not answer the leader.
 func (l *leadership) probeVolumes(ctx context.Context) {
+	defer l.repairCounter.SetUnreachableVolumes(nil)
 	async.RunPeriodically(ctx, volumeProbeInterval, func() {
 		volumes, addresses := l.liveness.GetSnapshot(), map[protocol.VolumeID]string{}
 		for _, volume := range volumes.Volumes {
@@ -33,7 +39,29 @@ func (l *leadership) probeVolumes(ctx context.Context) {
 			l.config.Logger.Warn("volume sends heartbeats but does not answer", "volume_id", id, "address", addresses[id],
 				"error", err)
 		}
+		maps.DeleteFunc(addresses, func(id protocol.VolumeID, _ string) bool { return failures[id] == nil })
+		l.trackUnreachableVolumes(ctx, addresses)
 	})
+}
+
+// trackUnreachableVolumes has the replicas of the volumes in addresses counted as unreadable, until a volume answers or
+// stores a put, which shows that clients reach it. It modifies addresses.
+func (l *leadership) trackUnreachableVolumes(ctx context.Context, addresses map[protocol.VolumeID]string) {
+	if len(addresses) == 0 {
+		l.repairCounter.SetUnreachableVolumes(nil)
+	}
+	initialPositions, deadline := map[protocol.VolumeID]uint64{}, time.Now().Add(repeatedProbeDuration)
+	for id := range addresses {
+		_, initialPositions[id] = l.store.GetRequiredPosition(id)
+	}
+	for len(addresses) > 0 && time.Now().Before(deadline) && async.Sleep(ctx, repeatedProbeInterval) {
+		failures := routing.ProbeVolumes(ctx, l.client, l.clusterID, addresses)
+		maps.DeleteFunc(addresses, func(id protocol.VolumeID, _ string) bool {
+			_, position := l.store.GetRequiredPosition(id)
+			return failures[id] == nil || position != initialPositions[id]
+		})
+		l.repairCounter.SetUnreachableVolumes(slices.Collect(maps.Keys(addresses)))
+	}
 }
 
 func (c *coordinator) countUnreachableVolumes() uint64 {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,6 +17,11 @@ import (
 type MaintenancePreview struct {
 	Chunks      health.ChunkCounts `json:"chunks"`
 	AcceptsPuts bool               `json:"accepts_puts"`
+}
+
+// IsReadable reports whether every chunk is known to keep a readable replica.
+func (p *MaintenancePreview) IsReadable() bool {
+	return p.Chunks.UnreadableCount == 0 && p.Chunks.IsComplete
 }
 
 // Describe returns the consequences for an operator, one per line.
@@ -51,4 +57,44 @@ func (c *Client) SetMaintenance(ctx context.Context, ids []protocol.VolumeID, du
 	request := &protocol.SetMaintenance{VolumeIds: ids, DurationSeconds: uint32(duration / time.Second)}
 	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodSetMaintenance, request)
 	return err
+}
+
+// BeginMaintenance is SetMaintenance followed by a preview, which is final because placement then avoids the volumes.
+// Unless that preview IsReadable, it fails and restores the maintenance that volumes describes.
+func (c *Client) BeginMaintenance(
+	ctx context.Context, volumes []health.VolumeReport, duration time.Duration,
+) (*MaintenancePreview, error) {
+	var ids []protocol.VolumeID
+	idsByPreviousDuration := map[time.Duration][]protocol.VolumeID{}
+	for _, volume := range volumes {
+		previous := time.Duration(volume.MaintenanceSeconds) * time.Second
+		ids, idsByPreviousDuration[previous] = append(ids, volume.ID), append(idsByPreviousDuration[previous], volume.ID)
+	}
+	if err := c.SetMaintenance(ctx, ids, duration); err != nil {
+		return nil, err
+	}
+	preview, err := c.verifyMaintenance(ctx, ids)
+	if err == nil {
+		return preview, nil
+	}
+	for previous, group := range idsByPreviousDuration {
+		if undoErr := c.SetMaintenance(context.WithoutCancel(ctx), group, previous); undoErr != nil {
+			// The class of either error, such as "had no effect", does not describe the call.
+			return nil, fmt.Errorf("the volumes may be in maintenance, but must not be stopped: %s",
+				errors.Join(err, undoErr).Error())
+		}
+	}
+	return nil, fmt.Errorf("the maintenance was cancelled, so do not stop the volumes: %w", err)
+}
+
+func (c *Client) verifyMaintenance(ctx context.Context, ids []protocol.VolumeID) (*MaintenancePreview, error) {
+	// This command changes nothing, but applies after the Prepare of each put that was placed before the maintenance.
+	if err := c.SetMaintenance(ctx, nil, 0); err != nil {
+		return nil, err
+	}
+	preview, err := c.PreviewMaintenance(ctx, ids)
+	if err == nil && !preview.IsReadable() {
+		err = errors.New("the cluster has changed since the preview:\n" + preview.Describe())
+	}
+	return preview, err
 }

@@ -88,6 +88,7 @@ func (c *Client) ProbeCluster(ctx context.Context) (*health.Report, error) {
 			volume.State, volume.ProbeError = health.StateUnreachable, err.Error()
 		}
 	}
+	includeUnreachableReplicas(report)
 	var query sync.WaitGroup
 	query.Go(func() { report.Buckets = c.probeBuckets(ctx) })
 	if err := c.probeLookup(ctx); err != nil {
@@ -96,6 +97,25 @@ func (c *Client) ProbeCluster(ctx context.Context) (*health.Report, error) {
 	query.Wait()
 	report.AssessHealth()
 	return report, ctx.Err()
+}
+
+// includeUnreachableReplicas marks the counts of chunks as incomplete if they lack the replicas of a volume that does not
+// answer this client. The leader probes rarely, and may have another route.
+func includeUnreachableReplicas(report *health.Report) {
+	var missingCount, maxUnreachableCount uint64
+	for _, volume := range report.Volumes {
+		if volume.State == health.StateUnreachable {
+			maxUnreachableCount = max(maxUnreachableCount, volume.ReplicaCount)
+		}
+		if volume.State == health.StateUnreachable || !volume.IsLive {
+			missingCount += volume.ReplicaCount
+		}
+	}
+	chunks := &report.Repair.Chunks
+	if maxUnreachableCount > 0 && missingCount > chunks.TwoReadableCount+2*chunks.OneReadableCount+3*chunks.UnreadableCount {
+		chunks.IsComplete = false
+		report.Repair.UnderReplicatedCount = max(report.Repair.UnderReplicatedCount, maxUnreachableCount)
+	}
 }
 
 // probeLookup returns nil if the cluster answers a get now. The leader's status comes from its memory, so it can look

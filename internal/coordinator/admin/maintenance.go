@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
@@ -28,10 +30,14 @@ func (s *Service) PreviewMaintenance(
 			stoppedIDs[volume.VolumeId] = true
 		}
 	}
+	undecidedCount := s.waitForWritesOn(ctx, func(id protocol.VolumeID) bool {
+		return stoppedIDs[id] || !volumes.GetVolume(id).IsServing
+	})
 	chunks, err := s.Counter.PreviewOutage(ctx, stoppedIDs)
 	if err != nil {
 		return nil, err
 	}
+	chunks.UnreadableCount += undecidedCount
 	isUsable := func(volume *liveness.Volume) bool {
 		return volume.AcceptsPut(typicalPutBytes) && !stoppedIDs[volume.VolumeId]
 	}
@@ -41,6 +47,30 @@ func (s *Service) PreviewMaintenance(
 	acceptsPuts := cmp.Or(s.CheckCoordinatorSpace(), volumes.CheckPuts("", isUsable)) == nil &&
 		s.canCommit(ctx, isRunning)
 	return &protocol.MaintenancePreview{Chunks: chunks, AcceptsPuts: acceptsPuts}, nil
+}
+
+// waitForWritesOn waits for the decisions of the transactions that are now in doubt and write only to volumes that
+// isStopped accepts, because a scan would miss their replicas. It returns the number of puts that outlast its timeout.
+func (s *Service) waitForWritesOn(ctx context.Context, isStopped func(protocol.VolumeID) bool) (putCount uint64) {
+	const timeout, pollInterval = 2 * time.Second, 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	writes := slices.DeleteFunc(slices.Clone(s.Store.ListInDoubt()), func(write *protocol.Prepare) bool {
+		return slices.ContainsFunc(write.VolumeIds, func(id protocol.VolumeID) bool { return !isStopped(id) })
+	})
+	for len(writes) > 0 && async.Sleep(ctx, pollInterval) {
+		isInDoubt := map[protocol.TransactionID]bool{}
+		for _, write := range s.Store.ListInDoubt() {
+			isInDoubt[write.TransactionId] = true
+		}
+		writes = slices.DeleteFunc(writes, func(write *protocol.Prepare) bool { return !isInDoubt[write.TransactionId] })
+	}
+	for _, write := range writes {
+		if write.Replaces == nil {
+			putCount++
+		}
+	}
+	return putCount
 }
 
 // canCommit reports whether entries become final with only the witnesses that isRunning accepts (R17).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,17 +29,30 @@ type Counter struct {
 
 	runningScan, lastScan atomic.Pointer[overlapScan]
 	lastDamagePass        atomic.Pointer[damagePass]
+	unreachableIDs        atomic.Pointer[[]protocol.VolumeID]
 }
 
 type damagePass struct {
 	startTime time.Time
 	initial   missingReplicas
 	overlap   overlap
+	// urgentCount is overlap.twoOrMoreCount without the unreachable volumes, which a damage pass takes for readable.
+	urgentCount uint64
 }
 
 // NewCounter returns a counter that measures no overlap until Run is called.
 func NewCounter(store *metadata.Store, tracker *liveness.Tracker, logger *slog.Logger) *Counter {
 	return &Counter{Store: store, Liveness: tracker, logger: logger, scanner: store.NewScanner()}
+}
+
+// SetUnreachableVolumes takes the volumes that send heartbeats, but whose replicas cannot be read.
+func (c *Counter) SetUnreachableVolumes(ids []protocol.VolumeID) {
+	c.unreachableIDs.Store(&ids)
+}
+
+func (c *Counter) isMissing(volume *liveness.Volume) bool {
+	ids := c.unreachableIDs.Load()
+	return isUnreadable(volume) || ids != nil && slices.Contains(*ids, volume.VolumeId)
 }
 
 // missingReplicas is what the state machine's counters say about the replicas that cannot be read.
@@ -92,7 +106,7 @@ func (m missingReplicas) countChunks(scanned, damage overlap) *protocol.ChunkCou
 
 // countChunks scans nothing. Its counts are all 0 exactly if no replica is missing.
 func (c *Counter) countChunks() *protocol.ChunkCounts {
-	current := c.countMissingReplicas(isUnreadable)
+	current := c.countMissingReplicas(c.isMissing)
 	var scanned, damage overlap
 	isComplete := true
 	if current.needsScan {
@@ -122,7 +136,7 @@ func (c *Counter) countChunks() *protocol.ChunkCounts {
 // unless the failure domains decide it.
 func (c *Counter) PreviewOutage(ctx context.Context, ids volumeSet) (*protocol.ChunkCounts, error) {
 	missing := c.countMissingReplicas(func(volume *liveness.Volume) bool {
-		return isUnreadable(volume) || ids[volume.VolumeId]
+		return c.isMissing(volume) || ids[volume.VolumeId]
 	})
 	scan := newOverlapScan(missing)
 	if missing.needsScan {
@@ -149,7 +163,7 @@ func (c *Counter) repeatScan(ctx context.Context) {
 	var neededScan bool
 	var nextScanTime time.Time
 	async.RunPeriodically(ctx, recountInterval, func() {
-		current, last, startTime := c.countMissingReplicas(isUnreadable), c.lastScan.Load(), time.Now()
+		current, last, startTime := c.countMissingReplicas(c.isMissing), c.lastScan.Load(), time.Now()
 		isStable := neededScan
 		if neededScan = current.needsScan; !neededScan {
 			c.lastScan.Store(nil) // Puts will outdate it.
@@ -171,7 +185,7 @@ func (c *Counter) runScan(ctx context.Context, initial missingReplicas) {
 	var current atomic.Pointer[missingReplicas]
 	current.Store(&initial)
 	stopWatching := async.StartPeriodic(ctx, recountInterval, func(context.Context) {
-		if current.Store(new(c.countMissingReplicas(isUnreadable))); !current.Load().needsScan {
+		if current.Store(new(c.countMissingReplicas(c.isMissing))); !current.Load().needsScan {
 			cancel()
 		}
 	})
@@ -192,9 +206,16 @@ func (c *Counter) repeatDamagePass(ctx context.Context) {
 			c.lastDamagePass.Store(nil)
 			return
 		}
-		current, startTime := c.countMissingReplicas(isUnreadable), time.Now()
-		if damage, err := measureDamageOverlap(ctx, c.Store, current.unreadableIDs); err == nil {
-			c.lastDamagePass.Store(&damagePass{startTime: startTime, initial: current, overlap: damage})
+		current, startTime := c.countMissingReplicas(c.isMissing), time.Now()
+		damage, err := measureDamageOverlap(ctx, c.Store, current.unreadableIDs)
+		urgent := damage
+		if ids := c.countMissingReplicas(isUnreadable).unreadableIDs; err == nil && !maps.Equal(ids, current.unreadableIDs) {
+			urgent, err = measureDamageOverlap(ctx, c.Store, ids)
+		}
+		if err == nil {
+			c.lastDamagePass.Store(&damagePass{
+				startTime: startTime, initial: current, overlap: damage, urgentCount: urgent.twoOrMoreCount,
+			})
 		} else if ctx.Err() == nil {
 			c.logger.Warn("chunks with damaged replicas were not counted", "error", err)
 		}

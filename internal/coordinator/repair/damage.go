@@ -30,7 +30,7 @@ func (c *copier) runDamagePass(ctx context.Context) (hasProgressed bool) {
 	// The rest can take hours, so the pass ends when the counter finds further such chunks.
 	stopWatching := async.StartPeriodic(ctx, minPassDuration, func(context.Context) {
 		last := c.config.Counter.lastDamagePass.Load()
-		if last != nil && last.startTime.After(startTime) && last.overlap.twoOrMoreCount > urgent.failedCount {
+		if last != nil && last.startTime.After(startTime) && last.urgentCount > urgent.failedCount {
 			cancel()
 		}
 	})
