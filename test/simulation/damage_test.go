@@ -62,14 +62,16 @@ func TestFileDamage(t *testing.T) {
 		c := generateDamageCase(seed)
 		return runSimulation(t, c, c.settings, c.random, func(s *simulation) error { return s.runDamageCase(c) })
 	}, func(finishedCount int, eventCounts map[string]int) {
-		if finishedCount < minDamageCoverageCount {
-			return
-		}
 		for _, fileKind := range requiredFileKinds {
 			for _, damage := range damageKinds {
 				for _, isRunning := range []bool{false, true} {
 					name := formatDamageEvent(damage, fileKind, isRunning)
-					assert.Positive(t, eventCounts[name], "no seed caused the event %q", name)
+					if finishedCount < minDamageCoverageCount {
+						// scripts/simulate checks this against the sum of its batches.
+						t.Logf("event required from seed count: %d %s", minDamageCoverageCount, name)
+					} else {
+						assert.Positive(t, eventCounts[name], "no seed caused the event %q", name)
+					}
 				}
 			}
 		}
