@@ -13,7 +13,8 @@ func newPasswordCommand() *cobra.Command {
 		Short: "Print the password of the status page and of profiles",
 		Long: `Print the password of the user "zalstore" on every node's --metrics-listen address.
 It opens a coordinator's status page and any node's /debug/pprof/. It is derived
-from the cluster secret, but gives no access to objects and can change nothing.`,
+from cluster.secret or coordinator.secret, but gives no access to objects and can
+change nothing.`,
 		Example: `  go tool pprof "http://zalstore:$(zalstore password)@127.0.0.1:9001/debug/pprof/profile?seconds=10"
   curl -u "zalstore:$(zalstore password)" -o heap.pprof http://127.0.0.1:9001/debug/pprof/heap`,
 		Args: cobra.NoArgs,
@@ -24,7 +25,10 @@ from the cluster secret, but gives no access to objects and can change nothing.`
 		if err != nil {
 			return err
 		}
-		password := monitor.DerivePassword(access.secret)
+		password, err := access.secret.DerivePassword()
+		if err != nil {
+			return newUsageError("%v", err)
+		}
 		return output.PrintLine(map[string]string{"user": monitor.UserName, "password": password}, "%s", password)
 	}
 	return command

@@ -18,6 +18,7 @@ import (
 //	operator:1:SEED                                 from which the other three roles' lines are derived
 //	ROLE:1:SEED PASSWORD_KEY PUBLIC_KEY*4           without the spaces; the public keys are in the order of keyedRoles
 //
+// For a volume or a client, PASSWORD_KEY is only a verifier (password.go).
 // The lines that come from one operator's seed are a generation. They trust each other's keys and no others.
 const (
 	credentialVersion = "1"

@@ -55,18 +55,13 @@ func (s Secret) GetRole() Role {
 func (s Secret) DeriveForRole(role Role) (derived Secret, err error) {
 	for _, c := range s.credentials {
 		if c.role == RoleOperator {
-			c = &credential{role, deriveRoleSeed(c.seed, role), c.passwordKey, c.publicKeys}
+			c = &credential{role, deriveRoleSeed(c.seed, role), c.getPasswordKeyFor(role), c.publicKeys}
 		} else if c.role != RoleShared {
 			return Secret{}, fmt.Errorf("cluster secret has the role %s, expected %s", c.role, RoleOperator)
 		}
 		derived.credentials = append(derived.credentials, c)
 	}
 	return derived, nil
-}
-
-// GetPasswordKey returns secret bytes that all roles of the oldest generation share.
-func (s Secret) GetPasswordKey() []byte {
-	return s.credentials[0].passwordKey
 }
 
 // Encode returns the lines that a secret file holds, without the last line ending.

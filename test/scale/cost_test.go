@@ -87,7 +87,9 @@ func (g *group) saveProfile(node *testcluster.Node, fileName string) error {
 	if err != nil {
 		return err
 	}
-	request.SetBasicAuth(monitor.UserName, monitor.DerivePassword(g.secret))
+	password, err := g.secret.DerivePassword()
+	require.NoError(g.t, err)
+	request.SetBasicAuth(monitor.UserName, password)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err

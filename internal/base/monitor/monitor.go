@@ -3,9 +3,6 @@ package monitor
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,21 +22,13 @@ import (
 // UserName is the HTTP basic authentication user of the protected endpoints.
 const UserName = "zalstore"
 
-// DerivePassword returns the password of the protected endpoints. It travels over plain HTTP, so it is a one-way
-// function of secret and gives no access to objects or to administrative calls.
-func DerivePassword(secret rpc.Secret) string {
-	mac := hmac.New(sha256.New, secret.GetPasswordKey())
-	mac.Write([]byte("zalstore monitoring password v1"))
-	return hex.EncodeToString(mac.Sum(nil)[:16])
-}
-
 // Server holds the monitoring state of one node.
 type Server struct {
 	// Registry is published at /metrics.
 	Registry *prometheus.Registry
 
-	password string
-	mux      *http.ServeMux
+	secret rpc.Secret
+	mux    *http.ServeMux
 	// unreadyReason is nil while the node is ready.
 	unreadyReason atomic.Pointer[string]
 	isStopping    atomic.Bool
@@ -47,7 +36,7 @@ type Server struct {
 
 // NewServer returns a server on which /metrics, /healthz and /readyz are public and /debug/pprof/ is protected.
 func NewServer(secret rpc.Secret, role, version string) *Server {
-	s := &Server{Registry: prometheus.NewRegistry(), password: DerivePassword(secret), mux: http.NewServeMux()}
+	s := &Server{Registry: prometheus.NewRegistry(), secret: secret, mux: http.NewServeMux()}
 	s.unreadyReason.Store(new("the node is starting"))
 	s.Registry.MustRegister(
 		collectors.NewGoCollector(),
@@ -110,11 +99,11 @@ func (s *Server) loadUnreadyReason() *string {
 	return s.unreadyReason.Load()
 }
 
-// HandleProtected registers a handler that requires UserName and the result of DerivePassword.
+// HandleProtected registers a handler that requires UserName and the result of rpc.Secret.DerivePassword.
 func (s *Server) HandleProtected(pattern string, handler http.Handler) {
 	s.mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
 		userName, password, _ := request.BasicAuth()
-		if userName != UserName || !hmac.Equal([]byte(password), []byte(s.password)) {
+		if userName != UserName || !s.secret.MatchesPassword(password) {
 			response.Header().Set("WWW-Authenticate", `Basic realm="zalstore"`)
 			http.Error(response, "sign in as "+UserName+" with the output of 'zalstore password'", http.StatusUnauthorized)
 			return
