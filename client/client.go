@@ -56,6 +56,7 @@ func New(config Config) (*Client, error) {
 	bufferBytes := cmp.Or(config.BufferBytes, DefaultBufferBytes)
 	rpcClient := rpc.NewClient(network)
 	router := routing.New(rpcClient, config.Coordinators)
+	rpcClient.RetireSharedSecretWhen(router.HasSeenRaise)
 	keys := keyring.New(router, protocol.MethodGetDataKey)
 	client := &Client{
 		keys:            keys,

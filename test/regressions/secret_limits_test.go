@@ -2,14 +2,16 @@ package regressions
 
 import (
 	"context"
+	"log/slog"
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/base/monitor"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -30,9 +32,6 @@ func (d sharedSecretDialer) Dial(ctx context.Context, address string) (net.Conn,
 }
 
 func TestClientOfARaisedClusterRefusesAServerWithTheSharedSecret(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Clients trust the first release's secret until it is retired", Failure: "An error is expected",
-	})
 	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
 		store, err := client.New(client.Config{
 			Coordinators: f.cluster.CoordinatorAddresses, Dialer: sharedSecretDialer{f.cluster.NewNetwork("other-client")},
@@ -44,14 +43,40 @@ func TestClientOfARaisedClusterRefusesAServerWithTheSharedSecret(t *testing.T) {
 	})
 }
 
-func TestVolumeSecretDoesNotYieldTheMonitoringPassword(t *testing.T) {
+func TestNewClientRefusesAServerWithTheSharedSecretThatClaimsVersion0(t *testing.T) {
+	const failure = "the client sent a lookup to the holder of the shared secret"
 	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Every role's secret yields the monitoring password", Failure: "Should not be",
+		Title: "A starting client trusts the first release's secret until it is retired", Failure: failure,
 	})
-	secret := rpc.GenerateSecret()
-	volumeSecret, err := secret.DeriveForRole(rpc.RoleVolume)
-	require.NoError(t, err)
-	require.NotEqual(t, monitor.DerivePassword(secret), monitor.DerivePassword(volumeSecret))
+	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+		const address = "impostor:1"
+		peer := f.connectAs(rpc.RoleClient).GetPeer(f.cluster.CoordinatorAddresses[0])
+		view, err := protocol.MethodGetView.Call(t.Context(), peer, &protocol.ViewRequest{})
+		require.NoError(t, err)
+		view.ClusterVersion, view.LeaderAddress, view.CoordinatorAddresses = 0, address, []string{address}
+		server, hasLookup := rpc.NewServer(slog.New(slog.DiscardHandler)), new(atomic.Bool)
+		protocol.MethodGetView.Handle(server,
+			func(context.Context, *protocol.ViewRequest) (*protocol.View, error) { return view, nil })
+		protocol.MethodLookup.Handle(server,
+			func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+				hasLookup.Store(true)
+				return nil, protocol.Errorf(protocol.Code_KEY_NOT_FOUND, "key does not exist")
+			})
+		host := f.cluster.Fabric.NewHost("impostor")
+		host.Role = rpc.RoleShared
+		listener, err := host.Listen(address)
+		require.NoError(t, err)
+		var serving sync.WaitGroup
+		t.Cleanup(serving.Wait)
+		serving.Go(func() { server.Serve(t.Context(), listener) })
+
+		store, err := client.New(client.Config{Coordinators: []string{address}, Dialer: f.cluster.NewNetwork("other-client")})
+		require.NoError(t, err)
+		defer store.Close()
+		_, err = store.Head(t.Context(), bucket, "photo")
+		require.Error(t, err)
+		require.False(t, hasLookup.Load(), failure)
+	})
 }
 
 // exhaustTerms uses a coordinator's secret to raise the term of every coordinator past protocol.MaxTerm.

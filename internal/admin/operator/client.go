@@ -28,7 +28,9 @@ type Client struct {
 // NewClient returns a client that finds the leader through coordinators. It does not dial.
 func NewClient(network rpc.Network, coordinators []string) *Client {
 	rpcClient := rpc.NewClient(network)
-	return &Client{RPC: rpcClient, Router: routing.New(rpcClient, coordinators), coordinators: coordinators}
+	router := routing.New(rpcClient, coordinators)
+	rpcClient.RetireSharedSecretWhen(router.HasSeenRaise)
+	return &Client{RPC: rpcClient, Router: router, coordinators: coordinators}
 }
 
 // GetConfiguredCoordinators returns the argument of NewClient.
