@@ -19,18 +19,26 @@ const (
 
 var tableEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 
-// readTable returns the fields of each line that is no comment and has at least minFieldCount of them.
-func readTable(fs vfs.FS, path string, minFieldCount int) (rows [][]string) {
+// mountUnitDirectories hold the administrator's systemd units. Those of the distribution need not be in use.
+var mountUnitDirectories = []string{"/etc/systemd/system", "/run/systemd/system"}
+
+// readText returns "" for a file that cannot be read.
+func readText(fs vfs.FS, path string) string {
 	file, err := fs.Open(path)
 	if err != nil {
-		return nil
+		return ""
 	}
 	defer file.Close()
 	content, err := io.ReadAll(file)
 	if err != nil {
-		return nil
+		return ""
 	}
-	for line := range strings.Lines(string(content)) {
+	return string(content)
+}
+
+// readTable returns the fields of each line that is no comment and has at least minFieldCount of them.
+func readTable(fs vfs.FS, path string, minFieldCount int) (rows [][]string) {
+	for line := range strings.Lines(readText(fs, path)) {
 		if fields := strings.Fields(line); len(fields) >= minFieldCount && !strings.HasPrefix(fields[0], "#") {
 			for index, field := range fields {
 				fields[index] = tableEscapes.Replace(field)
@@ -73,18 +81,47 @@ func cutDirectory(path, directory string) (rest string, isBelow bool) {
 	return strings.CutPrefix(path+"/", strings.TrimSuffix(directory, "/")+"/")
 }
 
-// checkMounted returns an error if /etc/fstab puts directory on a file system that is not mounted.
+// configuredMount is a mount that the file at sourcePath prescribes.
+type configuredMount struct {
+	sourcePath, device, point string
+}
+
+func listConfiguredMounts(fs vfs.FS) (mounts []configuredMount) {
+	for _, fields := range readTable(fs, fileSystemTablePath, 2) {
+		mounts = append(mounts, configuredMount{fileSystemTablePath, fields[0], fields[1]})
+	}
+	for _, directory := range mountUnitDirectories {
+		names, _ := fs.List(directory) // A system without systemd has no units.
+		for _, name := range names {
+			if filepath.Ext(name) == ".mount" {
+				mounts = append(mounts, readMountUnit(fs, fs.PathJoin(directory, name)))
+			}
+		}
+	}
+	return mounts
+}
+
+func readMountUnit(fs vfs.FS, path string) configuredMount {
+	settings := map[string]string{}
+	for line := range strings.Lines(readText(fs, path)) {
+		name, value, _ := strings.Cut(line, "=")
+		settings[strings.TrimSpace(name)] = strings.TrimSpace(value)
+	}
+	return configuredMount{path, settings["What"], settings["Where"]}
+}
+
+// checkMounted returns an error if /etc/fstab or a mount unit puts directory on a file system that is not mounted.
 func checkMounted(fs vfs.FS, directory string) error {
 	mounts, resolved := listMounts(fs), resolvePath(directory)
-	for _, fields := range readTable(fs, fileSystemTablePath, 2) {
-		if len(mounts) == 0 || !filepath.IsAbs(fields[1]) {
+	for _, expected := range listConfiguredMounts(fs) {
+		if len(mounts) == 0 || !filepath.IsAbs(expected.point) {
 			continue
 		}
-		point := resolvePath(fields[1])
+		point := resolvePath(expected.point)
 		isMounted := point == "/" || slices.ContainsFunc(mounts, func(m mount) bool { return m.point == point })
 		if _, isBelow := cutDirectory(resolved, point); isBelow && !isMounted {
 			return fmt.Errorf("data directory %s is empty, and %s lists %s at %s, which is not mounted",
-				directory, fileSystemTablePath, fields[0], fields[1])
+				directory, expected.sourcePath, expected.device, expected.point)
 		}
 	}
 	return nil
