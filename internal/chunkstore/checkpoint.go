@@ -42,7 +42,9 @@ func (s *Store) encodeMetadata() ([]byte, error) {
 	metadata, err := binary.Append(nil, binary.LittleEndian, s.state)
 	for _, target := range s.listSegments((*segment).needsReclamation) {
 		metadata = binary.LittleEndian.AppendUint32(metadata, target.segmentID)
-		if startTime := target.getOldestGarbageTime(); startTime.Unix() > 0 {
+		// The age is by the monotonic clock, so the stored time follows a step of the wall clock.
+		oldest := target.getOldestGarbageTime()
+		if startTime := s.getWallTime().Add(-time.Since(oldest)); !oldest.IsZero() && startTime.Unix() > 0 {
 			metadata = binary.LittleEndian.AppendUint32(metadata, garbageTimeFlag|uint32(startTime.Unix()/60))
 		}
 	}
@@ -68,7 +70,7 @@ func (s *Store) decodeMetadata(metadata []byte) (unscanned []*segment, err error
 			unscanned = append(unscanned, target)
 		} else if previous != nil && number >= garbageTimeFlag {
 			// Subtracting the age from the present time keeps the monotonic clock reading.
-			age := time.Since(time.Unix(int64(number-garbageTimeFlag)*60, 0))
+			age := s.getWallTime().Sub(time.Unix(int64(number-garbageTimeFlag)*60, 0))
 			previous.garbage.startTime = time.Now().Add(-max(age, sharedPageDelay))
 		}
 		previous = s.segments[number]

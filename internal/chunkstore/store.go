@@ -48,6 +48,8 @@ type Options struct {
 	ReadCacheBytes int64
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
+	// GetWallTime replaces time.Now for the times in a checkpoint, in tests.
+	GetWallTime func() time.Time
 }
 
 // Store is safe for concurrent use. Its errors carry a protocol.Code.
@@ -63,6 +65,7 @@ type Store struct {
 	writer        writer
 	writeCache    writeCache
 	pacer         *pacer.Pacer
+	getWallTime   func() time.Time
 	// readCache is never stale, because no location is used twice.
 	readCache *buffer.Cache[index.Location, footer]
 
@@ -111,6 +114,9 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 		segments:       map[uint32]*segment{},
 
 		auditRequestedIDs: map[protocol.TransactionID]bool{},
+	}
+	if s.getWallTime = options.GetWallTime; s.getWallTime == nil {
+		s.getWallTime = time.Now
 	}
 	s.space.reserve = cmp.Or(options.Reserve, disk.NewReserve(options.FS, options.Directory))
 	s.writer = writer{
