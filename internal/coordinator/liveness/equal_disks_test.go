@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // saturatedDisk runs one sync after another. Their durations are exponentially distributed with a mean of 100 ms.
@@ -28,7 +27,6 @@ func (d *saturatedDisk) getVoteLatency(random *rand.Rand, arrivalTime time.Durat
 
 func TestNoVolumeIsSlowAmongEquallySaturatedDisks(t *testing.T) {
 	const failure = "a volume with the common latency distribution is slow"
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "Healthy nodes are marked slow under load", Failure: failure})
 	runWithVotes(t, 0, func(t *testing.T, source voteSource) {
 		random, disks := rand.New(rand.NewPCG(1, 1)), make([]saturatedDisk, 9)
 		for elapsed := time.Duration(0); elapsed < 10*time.Minute; elapsed += tickInterval {
@@ -57,4 +55,29 @@ func TestNoVolumeIsSlowAmongEquallySaturatedDisks(t *testing.T) {
 			source.tracker.advanceTime()
 		}
 	})
+}
+
+func TestNoCoordinatorIsSlowAmongEquallySaturatedDisks(t *testing.T) {
+	var detector SlowCoordinatorDetector
+	random, voters := rand.New(rand.NewPCG(1, 1)), []string{"a", "b", "c"}
+	for range time.Hour / LatencyInterval {
+		reports := map[string]*protocol.CoordinatorLatency{}
+		for _, address := range voters {
+			reports[address] = &protocol.CoordinatorLatency{LogWriteMicros: int64(random.ExpFloat64() * 200_000)}
+		}
+		require.Empty(t, detector.EvaluateReports(reports, voters, "a").SlowAddresses)
+	}
+}
+
+func TestLastingSymptomIsSlowAmongSaturatedDisks(t *testing.T) {
+	var detector SlowCoordinatorDetector
+	var verdict *CoordinatorVerdict
+	reports := map[string]*protocol.CoordinatorLatency{
+		"a": {LogWriteMicros: 2_000_000}, "b": {LogWriteMicros: 500_000}, "c": {LogWriteMicros: 400_000},
+	}
+	for range maxEvidenceDuration / LatencyInterval {
+		verdict = detector.EvaluateReports(reports, []string{"a", "b", "c"}, "a")
+	}
+	require.Equal(t, []string{"a"}, verdict.SlowAddresses)
+	require.Equal(t, "c", verdict.Successor)
 }
