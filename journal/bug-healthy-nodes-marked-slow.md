@@ -1,6 +1,6 @@
 # Healthy nodes are marked slow under load
 
-Found by earlier reviews and checks. It is open.
+Found by earlier reviews and checks.
 
 ## Symptom
 
@@ -15,8 +15,16 @@ independent samples of a saturated disk, and chance can exceed the limit. The ma
 
 ## Fix
 
-None was attempted.
+A symptom must last for 100 typical latencies, within 3 to 30 s. The typical latency is the median of the volumes' second votes,
+or that of a majority of the coordinators. Of 50 random seeds, each simulated test below marked a node in 50 before, and in 0 after.
 
-## Test
+The first attempt used the coordinators' latency of the last second. One lucky second of the majority then shortened the
+evidence to 3 s again, so the highest latency during the symptom counts.
 
-`liveness.TestNoVolumeIsSlowAmongEquallySaturatedDisks` is expected to fail.
+## Tests
+
+`liveness.TestNoVolumeIsSlowAmongEquallySaturatedDisks` and `liveness.TestNoCoordinatorIsSlowAmongEquallySaturatedDisks`.
+
+## Cost
+
+Where typical writes take over 30 ms, a slow node is avoided later, after up to 30 s. The runs on separate machines were not repeated.
