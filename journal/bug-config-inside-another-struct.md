@@ -13,13 +13,16 @@ struct.
 
 ## Why they are open
 
-Each option breaks working programs. They were compared by reasoning:
+Each option breaks working programs. The last two were built, and had these effects:
 
 | option | effect |
 |---|---|
 | `Secret` behind a pointer, which `fmt` does not follow | fixes both, but no `Config{Secret: ...}` compiles |
 | `Secret` as a string type with its own methods | fixes JSON, but assigning a `string` variable no longer compiles |
 | the tag `json:"-"` | configuration files lose their secret when they are read |
+
+While `Secret` is an exported `string`, no fix exists. `fmt` reads it by reflection. Only a method of `Config` hides it from all
+encoders, and Go promotes that method, which cannot see the outer struct.
 
 ## Test
 

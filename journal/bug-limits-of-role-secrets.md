@@ -1,17 +1,19 @@
 # Role secrets permit more than their roles need
 
-Found by earlier reviews and checks. These are open, and no fix was attempted.
+Found by earlier reviews and checks. Both bugs have a test in `test/regressions/secret_limits_test.go` that is expected to fail.
 
-## Bugs
+## Clients trusted the first release's secret
 
-| bug | what a fix needs |
-|---|---|
-| `client.secret` can commit its own put with invented votes. It may also delete every object. | a signature on every vote, or a poll of the volumes for every put |
-| A client accepts a server with the first release's secret until `secret retire`. | a starting client would have to learn the cluster version from a server that it does not yet trust |
-| Every role derives the monitoring password. | a new format of secret files, which hold only a verifier |
-| 256 messages with a coordinator's secret exhaust the terms. That secret may also write the log. | a limit on the rate of terms, which only delays it |
+Only nodes stopped accepting that secret at the raise. Gateways, Go clients and commands now refuse a server that has only that
+secret once any view of their cluster has had a version above 0 (`TestClientOfARaisedClusterRefusesAServerWithTheSharedSecret`).
 
-## Test
+**Open:** a starting client that reaches only such a server, which claims version 0. It sees exactly what a client sees during an
+upgrade or a rollback, where it must accept that server. Only a changed file can tell it otherwise, and `secret retire` is that change.
 
-`TestClientCannotCommitWithInventedVotes` and three tests in `test/regressions/secret_limits_test.go` are expected to
-fail. `TestRestoreRecoversAClusterWhoseTermsAreExhausted` shows the way out of the last.
+## A coordinator's secret can exhaust the terms
+
+**Open.** It takes 256 messages. `TestRestoreRecoversAClusterWhoseTermsAreExhausted` shows the recovery.
+
+An attempt let a message raise the term by only 1 in the last quarter of the terms. The test passed, but the attempt was discarded:
+4 million messages have the same effect, and a lagging member would need one message for each missed term. No limit can exclude the
+outage, because a member must be able to start elections, and this secret may also write the log and erase volumes.

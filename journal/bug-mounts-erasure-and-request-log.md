@@ -1,11 +1,24 @@
 # Unlisted mounts, erasure beside damage and dropped log records
 
-Found by earlier reviews and checks. These are open, and no fix was attempted.
+Found by earlier reviews and checks. These are open.
 
 ## Bugs
 
 | bug | what a fix needs | test, expected to fail |
 |---|---|---|
-| A missing mount is noticed only if `/etc/fstab` lists it. | a record of the expected mount outside the data directory | `TestNewDirectoryNeedsAMountThatOnlySystemdLists` |
-| Deleted content stays beside a damaged replica or behind an unreadable footer. | erasing pages that may hold a chunk's last replica | `TestContentBesideAnUnreadableReplicaIsErasedInTime` |
+| A missing mount is noticed only if `/etc/fstab` or a systemd unit lists it. | a record of the expected mount outside the data directory | `TestNewDirectoryNeedsAMountThatNothingLists` |
+| Deleted content stays beside a damaged replica or behind an unreadable footer. | erasing pages that may hold a chunk's last replica | `TestContentBesideAnUnreadableReplicaIsErasedInTime`, `TestContentBehindAnUnreadableFooterIsErasedInTime` |
 | The request log drops records of deletes. | deletes that wait for the log's reader | `TestSlowReaderReceivesTheRecordOfEveryDelete` |
+
+## Mounts
+
+Nodes now also read the mount units in `/etc/systemd/system` and `/run/systemd/system`
+(`TestNewDirectoryNeedsAMountThatOnlySystemdLists`). An obsolete unit above a new data directory must be removed.
+At a first start, a mount that nothing lists cannot be told from an intended directory on the root disk. For a restarted coordinator,
+the other members could record its location, as they do for volumes. That was not attempted.
+
+## Erasure
+
+No deadline is possible without risking other data. A page can be freed only as a whole, and an unreadable one cannot be copied
+first, although it may become readable and hold a chunk's last replica. An unreadable footer hides whose bytes precede it, so they may
+be such a replica too. Volumes verify damaged replicas again at least every 2 minutes, which ends the wait after a transient error.
