@@ -7,7 +7,7 @@ the release erased the acknowledged version.
 **Cause.** The whole log was replayed, although the volumes had freed the overwrite. The replaced replicas entered a
 deletion queue, where `Resolve` calls them live, so the tools skipped them.
 
-**Fix.** The tools ask `Resolve` to tell queued replicas apart, and list and recover them. If a later term is known, or
+**First fix.** The tools ask `Resolve` to tell queued replicas apart, and list and recover them. If a later term is known, or
 the witnesses cannot exclude one, the replay stops at the first entry that commits a write which its volumes have freed,
 or whose index the later term has used. A discarded delete before that point cannot be told from an acknowledged one. It
 takes effect, the preview says so, and the object has a line.
@@ -20,11 +20,20 @@ its last commit index.
 and the discarded put was published. A volume now answers by its disk's hash, registered or not and in any cluster. If a later term is
 known, a commit about which no volume answers is omitted.
 
-**Open.** The discarded delete has an expected-failure test. In 2 of 7 independent runs at 1dd2f74, a discarded put also took effect
-and was readable, and `retained recover` found the version that it had replaced. The cause was not established.
+**Remaining cases.** A discarded delete still took effect. So did a readable discarded put, in 2 of 7 independent runs at 1dd2f74. The
+probe took a replica that was merely staged for proof of a commit, so the result depended on whether the volumes had freed it before
+the other coordinators were lost. The logs of those runs are gone, but a test that loses the coordinators at once has that result
+every time.
 
-**Tests.** `TestRecoveryAsksUnregisteredVolumesAboutDiscardedPut`,
-`TestRecoveryPublishesNoPutThatLaterLeaderDiscarded` and `TestReplicasInDeletionQueueAreRecovered`.
+**Final fix.** A new leader at once records on the volumes where each of the last 64 terms ended, by term ID. The volumes keep that
+record across a move, for a repeated recovery. `recover` applies a term exactly up to its recorded end. If a later term is known and no
+end is, it applies only what the stored commit index or a mark proves. The probe remains for the case that no volume knows of a later
+term and the witnesses cannot exclude one. The preview then counts the entries that take effect without proof.
 
-**Cost.** `retained recover` also copies the objects that were deleted within the deletion grace before the backup.
-`recover` probes the old cluster twice.
+**Tests.** `TestRecoveryAppliesNoWriteThatLaterLeaderDiscarded`, `TestRecoveryKeepsLastAcknowledgedWriteOfDeposedLeader`,
+`TestRecoveryAsksUnregisteredVolumesAboutDiscardedPut`, `TestRecoveryPublishesNoPutThatLaterLeaderDiscarded` and
+`TestReplicasInDeletionQueueAreRecovered`.
+
+**Cost.** `retained recover` also copies the objects that were deleted within the deletion grace before the backup. `recover` probes the
+old cluster twice. Earlier releases and cluster version 0 record no ends. A deposed survivor's last acknowledged entries are then undone
+like the later leader's, which the preview says, and `retained recover` lists their puts.

@@ -10,8 +10,18 @@ that later lists lack, until its retention ends. A disk that some volume has rec
 metadata lacks counts as unsearched in `retained recover`, `retained release` and `fsck`. Taking only the latest list was rejected,
 because terms do not order the lists of two histories.
 
-The record follows a registration by about 250 ms, and puts do not wait for it. Earlier releases record nothing.
+**Incomplete fix.** The record followed a registration by about 250 ms, and reached no volume that was down. Volumes that were added
+while all others were down stayed unknown.
 
-**Tests.** `TestRecoveryFailsWithoutVolumesThatWereAddedAfterBackup` and `TestDisasterRecovery`.
+**Second fix.** The leader logs a new disk only after another volume has durably recorded it (`spec/discovery`). Gating the placement
+instead was rejected, because a new leader would have to prove the record again, perhaps while its holders are down.
 
-**Cost.** Each change of the list is written to every volume.
+**Open.** A disk also joins if the only volumes that answer run an earlier release, cannot write the record, or are new disks at logged
+addresses. Refusing those would keep a full cluster from growing, and one that has lost every disk from getting new ones. The remaining
+disks then have the same state as if no volume had been added, so no recovery can tell.
+
+**Tests.** `TestRecoveryFailsWithoutVolumesThatWereAddedAfterBackup`, `TestNewVolumeJoinsOnlyOnceAnotherHasRecordedIt`,
+`TestAllDisksCanBeReplacedAtOnce` and `TestDisasterRecovery`.
+
+**Cost.** Each change of the list is written to every volume. A new volume waits while all others are down. A disk that is recorded but
+never joins makes the next recovery need `--force`.

@@ -54,6 +54,8 @@ func newRecoveryCommand(
 	flags.StringVar(&config.Address, "advertise", "", "`host:port` of this coordinator, as in the manifest (required)")
 	flags.BoolVar(&config.SkipsFence, "skip-fence", false,
 		"do not fence the old coordinators; for a drill, or if too many witnesses are lost")
+	flags.BoolVar(&config.IsForced, "force", false,
+		"fence only the known witnesses, which may not suffice; if volumes are dead or run an earlier release")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	cobra.CheckErr(command.MarkFlagRequired("advertise"))
 

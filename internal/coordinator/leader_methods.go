@@ -164,16 +164,23 @@ func (l *leadership) serveRegistration(request *protocol.RegisterVolume, reply r
 		reply.Fail(err)
 		return
 	}
+	needsRecord := l.needsDiskRecord(request)
 	finish := func(err error) {
+		if err == nil && needsRecord {
+			err = l.recordNewDisk(request)
+		}
 		if err != nil {
 			reply.Fail(err)
 			return
 		}
 		l.acceptRegistration(request, reply)
 	}
-	if l.takesOverAddress(request) || l.refusals.hasAddress(request.Address) {
+	switch {
+	case l.takesOverAddress(request) || l.refusals.hasAddress(request.Address):
 		l.goroutines.Go(func() { finish(l.admitContestedRegistration(request)) })
-	} else {
+	case needsRecord:
+		l.goroutines.Go(func() { finish(l.admitRegistration(request, false)) })
+	default:
 		finish(l.admitRegistration(request, false))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -13,6 +14,10 @@ import (
 
 // announcementRetryDelay follows a failed call. Every call to a volume of an earlier release fails.
 const announcementRetryDelay = 2 * time.Second
+
+// maxRecordedTermCount bounds the ended terms in a membership. A recovery from a survivor that has missed more elections
+// omits its entries above the stored commit index.
+const maxRecordedTermCount = 64
 
 // announcement is the last call that told a volume the membership.
 type announcement struct {
@@ -30,6 +35,17 @@ type membershipAnnouncer struct {
 	latest *protocol.Membership
 }
 
+// newMembership returns what the volumes record. nextWitnesses, unless nil, is about to be proposed.
+func (l *leadership) newMembership(nextWitnesses []consensus.Witness) *protocol.Membership {
+	membership := l.node.GetMembership(l.proposer.GetTerm(), nextWitnesses)
+	membership.Volumes = newVolumeRecords(l.store.ListVolumes())
+	membership.EndedTerms = l.store.ListEndedTerms(maxRecordedTermCount)
+	for _, term := range membership.EndedTerms {
+		term.ClusterId = membership.ClusterId
+	}
+	return membership
+}
+
 func newVolumeRecords(volumes []*protocol.Volume) []*protocol.RecordedVolume {
 	records := make([]*protocol.RecordedVolume, len(volumes))
 	for index, volume := range volumes {
@@ -45,6 +61,7 @@ func newVolumeRecords(volumes []*protocol.Volume) []*protocol.RecordedVolume {
 func (a *membershipAnnouncer) announceMembership(
 	ctx context.Context, volumes []*liveness.Volume, membership *protocol.Membership,
 ) {
+	isFirst := a.latest == nil // A new leader may lack heartbeats of running volumes.
 	if membership.EqualVT(a.latest) {
 		membership = a.latest
 	}
@@ -53,7 +70,7 @@ func (a *membershipAnnouncer) announceMembership(
 	for _, volume := range volumes {
 		last := a.announcements[volume.VolumeId]
 		isRetryDue := !last.retryTime.IsZero() && time.Now().After(last.retryTime)
-		if volume.IsLive && (last.epoch != volume.Epoch || membership != last.membership || isRetryDue) {
+		if (volume.IsLive || isFirst) && (last.epoch != volume.Epoch || membership != last.membership || isRetryDue) {
 			outdated = append(outdated, volume)
 		}
 	}

@@ -43,12 +43,12 @@ type witnessCandidate struct {
 // that a restore of earlier metadata finds and fences it.
 func (l *leadership) maintainWitnesses(ctx context.Context) {
 	announcer := membershipAnnouncer{client: l.client, announcements: map[protocol.VolumeID]announcement{}}
+	// A recovery from the previous leader needs the end of its term.
+	announcer.announceMembership(ctx, l.liveness.GetSnapshot().Volumes, l.newMembership(nil))
 	async.RunPeriodically(ctx, witnessCheckInterval, func() {
 		current, volumes := l.node.GetStatus().Witnesses, l.liveness.GetSnapshot()
 		selected := selectWitnesses(current, volumes, l.liveness.GetDownDuration, l.node.GetWitnessFailure)
-		membership := l.node.GetMembership(l.proposer.GetTerm(), selected)
-		membership.Volumes = newVolumeRecords(l.store.ListVolumes())
-		announcer.announceMembership(ctx, volumes.Volumes, membership)
+		announcer.announceMembership(ctx, volumes.Volumes, l.newMembership(selected))
 		if selected == nil {
 			return
 		}

@@ -85,8 +85,10 @@ type Membership struct {
 	Applied *MemberSet `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The sets that the leader has proposed or is about to propose. Any of them may have taken effect.
 	Proposed []*MemberSet `protobuf:"bytes,5,rep,name=proposed,proto3" json:"proposed,omitempty"`
-	// The logged volumes, including the removed ones. A MembershipReport omits them.
-	Volumes       []*RecordedVolume `protobuf:"bytes,6,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	// The logged volumes, including the removed ones.
+	Volumes []*RecordedVolume `protobuf:"bytes,6,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	// The last committed entry of each of the latest terms that have ended. A recovery omits the rest of such a term.
+	EndedTerms    []*Mark `protobuf:"bytes,7,rep,name=ended_terms,json=endedTerms,proto3" json:"ended_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,59 @@ func (x *Membership) GetVolumes() []*RecordedVolume {
 	return nil
 }
 
+func (x *Membership) GetEndedTerms() []*Mark {
+	if x != nil {
+		return x.EndedTerms
+	}
+	return nil
+}
+
+// GetMembershipRequest selects the content of a MembershipReport.
+type GetMembershipRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without it, the Membership has no volumes and no ended_terms.
+	IncludesHistory bool `protobuf:"varint,1,opt,name=includes_history,json=includesHistory,proto3" json:"includes_history,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetMembershipRequest) Reset() {
+	*x = GetMembershipRequest{}
+	mi := &file_internal_protocol_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMembershipRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMembershipRequest) ProtoMessage() {}
+
+func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMembershipRequest.ProtoReflect.Descriptor instead.
+func (*GetMembershipRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetMembershipRequest) GetIncludesHistory() bool {
+	if x != nil {
+		return x.IncludesHistory
+	}
+	return false
+}
+
 // RecordedVolume lets a recovery notice a disk that restored metadata lacks (R7).
 type RecordedVolume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -170,7 +225,7 @@ type RecordedVolume struct {
 	DiskHash  uint64 `protobuf:"fixed64,1,opt,name=disk_hash,json=diskHash,proto3" json:"disk_hash,omitempty"`
 	Address   string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	IsRemoved bool   `protobuf:"varint,3,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
-	// A later Membership lacked the volume. The holder keeps the record until its retention ends.
+	// The latest Membership lacked the volume. The holder keeps the record until its retention ends.
 	IsUnlisted    bool `protobuf:"varint,4,opt,name=is_unlisted,json=isUnlisted,proto3" json:"is_unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -178,7 +233,7 @@ type RecordedVolume struct {
 
 func (x *RecordedVolume) Reset() {
 	*x = RecordedVolume{}
-	mi := &file_internal_protocol_membership_proto_msgTypes[2]
+	mi := &file_internal_protocol_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +245,7 @@ func (x *RecordedVolume) String() string {
 func (*RecordedVolume) ProtoMessage() {}
 
 func (x *RecordedVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_membership_proto_msgTypes[2]
+	mi := &file_internal_protocol_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +258,7 @@ func (x *RecordedVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedVolume.ProtoReflect.Descriptor instead.
 func (*RecordedVolume) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecordedVolume) GetDiskHash() uint64 {
@@ -250,7 +305,7 @@ type MembershipReport struct {
 
 func (x *MembershipReport) Reset() {
 	*x = MembershipReport{}
-	mi := &file_internal_protocol_membership_proto_msgTypes[3]
+	mi := &file_internal_protocol_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +317,7 @@ func (x *MembershipReport) String() string {
 func (*MembershipReport) ProtoMessage() {}
 
 func (x *MembershipReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_membership_proto_msgTypes[3]
+	mi := &file_internal_protocol_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +330,7 @@ func (x *MembershipReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipReport.ProtoReflect.Descriptor instead.
 func (*MembershipReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MembershipReport) GetMembership() *Membership {
@@ -313,7 +368,7 @@ const file_internal_protocol_membership_proto_rawDesc = "" +
 	"\"internal/protocol/membership.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"a\n" +
 	"\tMemberSet\x12'\n" +
 	"\x0fvoter_addresses\x18\x01 \x03(\tR\x0evoterAddresses\x12+\n" +
-	"\x11witness_addresses\x18\x02 \x03(\tR\x10witnessAddresses\"\xf2\x01\n" +
+	"\x11witness_addresses\x18\x02 \x03(\tR\x10witnessAddresses\"\xa6\x02\n" +
 	"\n" +
 	"Membership\x12\x1d\n" +
 	"\n" +
@@ -322,7 +377,11 @@ const file_internal_protocol_membership_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x120\n" +
 	"\aapplied\x18\x04 \x01(\v2\x16.zalstore.v1.MemberSetR\aapplied\x122\n" +
 	"\bproposed\x18\x05 \x03(\v2\x16.zalstore.v1.MemberSetR\bproposed\x125\n" +
-	"\avolumes\x18\x06 \x03(\v2\x1b.zalstore.v1.RecordedVolumeR\avolumes\"\x87\x01\n" +
+	"\avolumes\x18\x06 \x03(\v2\x1b.zalstore.v1.RecordedVolumeR\avolumes\x122\n" +
+	"\vended_terms\x18\a \x03(\v2\x11.zalstore.v1.MarkR\n" +
+	"endedTerms\"A\n" +
+	"\x14GetMembershipRequest\x12)\n" +
+	"\x10includes_history\x18\x01 \x01(\bR\x0fincludesHistory\"\x87\x01\n" +
 	"\x0eRecordedVolume\x12\x1b\n" +
 	"\tdisk_hash\x18\x01 \x01(\x06R\bdiskHash\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -351,25 +410,27 @@ func file_internal_protocol_membership_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_membership_proto_rawDescData
 }
 
-var file_internal_protocol_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_protocol_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_protocol_membership_proto_goTypes = []any{
-	(*MemberSet)(nil),        // 0: zalstore.v1.MemberSet
-	(*Membership)(nil),       // 1: zalstore.v1.Membership
-	(*RecordedVolume)(nil),   // 2: zalstore.v1.RecordedVolume
-	(*MembershipReport)(nil), // 3: zalstore.v1.MembershipReport
-	(*Mark)(nil),             // 4: zalstore.v1.Mark
+	(*MemberSet)(nil),            // 0: zalstore.v1.MemberSet
+	(*Membership)(nil),           // 1: zalstore.v1.Membership
+	(*GetMembershipRequest)(nil), // 2: zalstore.v1.GetMembershipRequest
+	(*RecordedVolume)(nil),       // 3: zalstore.v1.RecordedVolume
+	(*MembershipReport)(nil),     // 4: zalstore.v1.MembershipReport
+	(*Mark)(nil),                 // 5: zalstore.v1.Mark
 }
 var file_internal_protocol_membership_proto_depIdxs = []int32{
 	0, // 0: zalstore.v1.Membership.applied:type_name -> zalstore.v1.MemberSet
 	0, // 1: zalstore.v1.Membership.proposed:type_name -> zalstore.v1.MemberSet
-	2, // 2: zalstore.v1.Membership.volumes:type_name -> zalstore.v1.RecordedVolume
-	1, // 3: zalstore.v1.MembershipReport.membership:type_name -> zalstore.v1.Membership
-	4, // 4: zalstore.v1.MembershipReport.mark:type_name -> zalstore.v1.Mark
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 2: zalstore.v1.Membership.volumes:type_name -> zalstore.v1.RecordedVolume
+	5, // 3: zalstore.v1.Membership.ended_terms:type_name -> zalstore.v1.Mark
+	1, // 4: zalstore.v1.MembershipReport.membership:type_name -> zalstore.v1.Membership
+	5, // 5: zalstore.v1.MembershipReport.mark:type_name -> zalstore.v1.Mark
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_membership_proto_init() }
@@ -384,7 +445,7 @@ func file_internal_protocol_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_membership_proto_rawDesc), len(file_internal_protocol_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,9 +10,11 @@ import (
 
 // Methods that a volume serves from its start on, even without a registration.
 var (
-	// MethodRecordMembership durably replaces the volume's Membership, unless that is of a later term.
+	// MethodRecordMembership durably replaces the volume's Membership, unless that is of a later term. A request
+	// without applied members only adds its volumes.
 	MethodRecordMembership = rpc.NewMethod[Membership, Empty](60, "RecordMembership", rpc.Control, rpc.TrustedToVolume)
-	MethodGetMembership    = rpc.NewMethod[Empty, MembershipReport](61, "GetMembership", rpc.Control, rpc.AnyToVolume)
+	MethodGetMembership    = rpc.NewMethod[GetMembershipRequest, MembershipReport](
+		61, "GetMembership", rpc.Control, rpc.AnyToVolume)
 )
 
 // HashDiskID identifies a disk to callers that must not learn diskID, with which they could register in its name. The

@@ -47,7 +47,8 @@ func (s *voterSearch) startCalls(r *Router) {
 			break
 		}
 		peer := r.rpcClient.GetPeer(route.Address)
-		s.calls = append(s.calls, protocol.MethodGetMembership.Start(peer, &protocol.Empty{}, nil, r.observeMembership))
+		s.calls = append(s.calls,
+			protocol.MethodGetMembership.Start(peer, &protocol.GetMembershipRequest{}, nil, r.observeMembership))
 	}
 }
 

@@ -28,19 +28,28 @@ func (v *volume) loadMembership() {
 	}
 }
 
-func (v *volume) handleGetMembership(context.Context, *protocol.Empty) (*protocol.MembershipReport, error) {
+func (v *volume) handleGetMembership(
+	_ context.Context, request *protocol.GetMembershipRequest,
+) (*protocol.MembershipReport, error) {
 	report := &protocol.MembershipReport{
 		DiskHash: protocol.HashDiskID(v.status.Load().DiskID[:]), ProcessHash: protocol.HashProcessID(v.processID),
 	}
-	if report.Membership = v.membership.Load().CloneVT(); report.Membership != nil {
-		report.Membership.Volumes = nil
+	if report.Membership = v.membership.Load().CloneVT(); report.Membership != nil && !request.IncludesHistory {
+		report.Membership.Volumes, report.Membership.EndedTerms = nil, nil
 	}
 	report.Mark, _ = v.history.Load().getLatestMark()
 	return report, nil
 }
 
 func (v *volume) handleRecordMembership(ctx context.Context, next *protocol.Membership) (*protocol.Empty, error) {
-	if ownID := v.status.Load().ClusterID; next.ClusterId != ownID {
+	ownID := v.status.Load().ClusterID
+	// A new disk takes the record for the volume whose address it has, so that all disks can be replaced at once.
+	if next.Applied == nil && (ownID == 0 || ownID == next.ClusterId) {
+		return &protocol.Empty{}, v.editMembership(ctx, func(stored *protocol.Membership) {
+			addUnlistedVolumes(stored, next.Volumes)
+		})
+	}
+	if next.ClusterId != ownID {
 		return nil, protocol.Errorf(protocol.Code_WRONG_CLUSTER,
 			"membership is that of cluster %016x, but the volume belongs to %016x", next.ClusterId, ownID)
 	}
@@ -48,7 +57,7 @@ func (v *volume) handleRecordMembership(ctx context.Context, next *protocol.Memb
 }
 
 // replaceMembership fails if the volume has a later membership of the same cluster. It adds the recorded volumes that
-// next lacks to next.
+// next lacks to next, and the ended terms of other clusters.
 func (v *volume) replaceMembership(ctx context.Context, next *protocol.Membership) error {
 	if err := v.membershipLock.Acquire(ctx, 1); err != nil {
 		return err
@@ -60,30 +69,51 @@ func (v *volume) replaceMembership(ctx context.Context, next *protocol.Membershi
 			"membership has term %d and index %d, expected at least term %d and index %d",
 			next.Term, next.Index, stored.Term, stored.Index)
 	}
-	isListed := make(map[uint64]bool, len(next.Volumes))
-	for _, record := range next.Volumes {
-		isListed[record.DiskHash] = true
-	}
-	for _, record := range v.membership.Load().GetVolumes() {
-		if !isListed[record.DiskHash] {
-			record = record.CloneVT()
-			record.IsUnlisted, next.Volumes = true, append(next.Volumes, record)
+	addUnlistedVolumes(next, v.membership.Load().GetVolumes())
+	for _, term := range v.membership.Load().GetEndedTerms() {
+		if term.ClusterId != next.ClusterId {
+			next.EndedTerms = append(next.EndedTerms, term)
 		}
 	}
 	return v.writeMembership(next)
 }
 
+// addUnlistedVolumes adds those of records that membership lacks.
+func addUnlistedVolumes(membership *protocol.Membership, records []*protocol.RecordedVolume) {
+	isListed := make(map[uint64]bool, len(membership.Volumes))
+	for _, record := range membership.Volumes {
+		isListed[record.DiskHash] = true
+	}
+	for _, record := range records {
+		if !isListed[record.DiskHash] {
+			record = record.CloneVT()
+			record.IsUnlisted, membership.Volumes = true, append(membership.Volumes, record)
+		}
+	}
+}
+
 // forgetUnlistedVolumes keeps a volume that an operator has given up from failing the recovery after a later restore.
+// It also drops the ended terms of earlier clusters, whose recovery can no longer be repeated.
 func (v *volume) forgetUnlistedVolumes(ctx context.Context) error {
+	return v.editMembership(ctx, func(stored *protocol.Membership) {
+		stored.Volumes = slices.DeleteFunc(stored.Volumes, (*protocol.RecordedVolume).GetIsUnlisted)
+		stored.EndedTerms = slices.DeleteFunc(stored.EndedTerms, func(term *protocol.Mark) bool {
+			return term.ClusterId != stored.ClusterId
+		})
+	})
+}
+
+// editMembership durably applies edit to a copy of the membership, or to an empty one.
+func (v *volume) editMembership(ctx context.Context, edit func(*protocol.Membership)) error {
 	if err := v.membershipLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer v.membershipLock.Release(1)
-	next := v.membership.Load().CloneVT()
-	if next == nil {
+	stored := cmp.Or(v.membership.Load(), &protocol.Membership{})
+	next := stored.CloneVT()
+	if edit(next); next.EqualVT(stored) {
 		return nil
 	}
-	next.Volumes = slices.DeleteFunc(next.Volumes, (*protocol.RecordedVolume).GetIsUnlisted)
 	return v.writeMembership(next)
 }
 

@@ -193,6 +193,7 @@ func TestRestoredClusterGetsNoKeyOrBackupBeforeMostVolumesRegister(t *testing.T)
 		foreignKeyPath := filepath.Join(directory, "foreign.key")
 		require.NoError(t, os.WriteFile(foreignKeyPath, chunkcipher.GenerateRootKey().EncodeFile(), 0o600))
 
+		f.isRestoreForced = true
 		f.restoreCoordinators(backupPath)
 		for _, node := range f.cluster.Volumes {
 			_ = node.Stop() // It has exited if it has met the new cluster.

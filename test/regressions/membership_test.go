@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/health"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/internal/volume"
 )
 
@@ -85,28 +85,47 @@ var oneDomainConfig = clustertest.Config{VolumeCount: 3, ConfigureVolume: func(c
 }}
 
 func TestRestoreFencesWitnessesThatNoReachedVolumeHasRecorded(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "A restore can fail to lock out the old coordinators", Failure: "the fenced cluster accepts writes",
-	})
-	runWithCluster(t, oneDomainConfig, func(t *testing.T, f *fixture) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 6}, func(t *testing.T, f *fixture) {
 		path, _ := (&restoreFixture{fixture: f}).createBackup()
-		formerVolumes := slices.Clone(f.cluster.Volumes)
-		killNodes(formerVolumes)
+		volumes := f.getReport().Volumes
+		recorderAddress := volumes[slices.IndexFunc(volumes, func(volume health.VolumeReport) bool {
+			return !volume.IsWitness
+		})].Address
+		isRecorder := func(node *clustertest.Node) bool { return node.Address == recorderAddress }
+		recorder := f.cluster.Volumes[slices.IndexFunc(f.cluster.Volumes, isRecorder)]
+		formerWitnesses := slices.DeleteFunc(slices.Clone(f.cluster.Volumes), isRecorder)
+		killNodes(formerWitnesses)
 		for range 6 {
 			f.cluster.AddVolume()
 		}
 		time.Sleep(2 * time.Minute)
-		killNodes(f.cluster.Coordinators)
-		startNodes(formerVolumes)
-		time.Sleep(time.Second)
-		if err := f.restoreAtOtherAddress(path); err != nil {
-			require.ErrorContains(t, err, "cannot be fenced")
-			return
-		}
-		killNodes(formerVolumes)
+		killNodes(append(slices.Clone(f.cluster.Coordinators), recorder))
+		startNodes(formerWitnesses)
+		time.Sleep(5 * time.Second)
+		require.ErrorContains(t, f.restoreAtOtherAddress(path), `["`+recorderAddress+`"] do not answer`)
+
+		recorder.Start()
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.restoreAtOtherAddress(path))
+		killNodes(formerWitnesses)
 		startNodes(f.cluster.Coordinators)
 		time.Sleep(20 * time.Second)
 		require.Error(t, f.store.CreateBucket(t.Context(), "videos"), "the fenced cluster accepts writes")
+	})
+}
+
+func TestForcedRestoreFencesKnownWitnessesAndClaimsNoFence(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 6}, func(t *testing.T, f *restoreFixture) {
+		path, _ := f.createBackup()
+		killNodes(slices.Concat(f.cluster.Coordinators, f.cluster.Volumes[:1]))
+		config := f.newRecoveryConfig(f.cluster.Coordinators[0])
+		config.FS, config.IsForced = disktest.New(), true
+		plan, err := recovery.RestoreBackup(t.Context(), config, path)
+		require.NoError(t, err)
+		require.False(t, plan.IsFenced)
+		startNodes(f.cluster.Coordinators)
+		time.Sleep(20 * time.Second)
+		require.ErrorIs(t, f.store.CreateBucket(t.Context(), "videos"), client.ErrUnavailable)
 	})
 }
 

@@ -86,6 +86,69 @@ func testRecoveryWithDiscardedPut(t *testing.T, restartsVolumes bool) {
 	})
 }
 
+// The followers are lost before the volumes can free the replicas of the discarded put.
+func TestRecoveryAppliesNoWriteThatLaterLeaderDiscarded(t *testing.T) {
+	for name, write := range map[string]func(context.Context, *client.Client, string) error{
+		"delete": func(ctx context.Context, store *client.Client, key string) error {
+			return store.Delete(ctx, bucket, key, nil)
+		},
+		"put": func(ctx context.Context, store *client.Client, key string) error {
+			_, err := store.Put(ctx, bucket, key, strings.NewReader("overwrite"), nil)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+				time.Sleep(3 * time.Second)
+				keys := f.putKeys("photo/", 3, 100)
+				leader, followers := f.splitCoordinators(f.getReport().Leader)
+				killNodes(followers)
+				ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+				defer cancel()
+				require.Error(t, write(ctx, f.store, keys[0]))
+				leader.Kill()
+				startNodes(followers)
+				f.putKeys("later/", 30, 100)
+				require.Zero(t, f.countUnreadableKeys(keys))
+
+				oldDisk := leader.FS
+				for range 2 { // The first recovery resets the witnesses' registers and the volumes' marks.
+					leader.Kill()
+					leader.FS = oldDisk
+					oldDirectory := f.keepOnlySurvivor(leader)
+					plan, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(leader), oldDirectory)
+					require.NoError(t, err)
+					f.startSuccessor(plan)
+					f.moveVolumes(f.cluster.Volumes...)
+					f.requireObject(bucket, keys[0], generateContent(0, 100))
+					require.Zero(t, f.countUnreadableKeys(keys))
+					require.Contains(t, plan.FormatPreview(), "entries that are omitted")
+					time.Sleep(time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestRecoveryKeepsLastAcknowledgedWriteOfDeposedLeader(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		time.Sleep(3 * time.Second)
+		leader, _ := f.splitCoordinators(f.getReport().Leader)
+		keys := f.putKeys("photo/", 3, 100)
+		require.NoError(t, f.store.Delete(t.Context(), bucket, keys[2], nil))
+		leader.Kill()
+		f.putKeys("later/", 1, 100)
+
+		oldDirectory := f.keepOnlySurvivor(leader)
+		plan, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(leader), oldDirectory)
+		require.NoError(t, err)
+		f.startSuccessor(plan)
+		f.moveVolumes(f.cluster.Volumes...)
+		require.Zero(t, f.countUnreadableKeys(keys[:2]))
+		f.requireAbsent(keys[2])
+	})
+}
+
 func TestRecoveryWithoutLogMayLoseWrites(t *testing.T) {
 	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
 		_, summary := f.createBackup() // Its source flushes.

@@ -1,56 +1,70 @@
 package regressions
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/admin/recovery"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
-var missedWriteBug = knownbug.Bug{Title: "`retained recover` can miss writes", Failure: "a write was omitted"}
+// recoverWithOriginalVolumes restores the backup, moves only original, and returns the error of the recovery.
+func (f *restoreFixture) recoverWithOriginalVolumes(backupPath string, original []*clustertest.Node) error {
+	killNodes(f.cluster.Coordinators)
+	startNodes(original)
+	f.restoreCoordinators(backupPath)
+	f.moveVolumes(original...)
+	_, summary := f.recoverWrites()
+	return summary.GetError()
+}
 
-func TestRecoveryFailsWithoutAddedVolumesThatNoOtherHasRecorded(t *testing.T) {
-	knownbug.ExpectFailure(t, missedWriteBug)
+func TestNewVolumeJoinsOnlyOnceAnotherHasRecordedIt(t *testing.T) {
 	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
 		backupPath, _ := f.createBackup()
 		original := f.cluster.Volumes
 		killNodes(original)
 		f.addVolumes(3)
+		require.Len(t, f.getReport().Volumes, 3)
+		require.Contains(t, f.describeProblems(), "no other volume answers to record it")
+
+		original[0].Start()
+		require.NoError(t, f.cluster.WaitUntilWritable(4))
+		original[0].Kill()
 		f.putKeys("photo/", 1, 100)
-		killNodes(f.cluster.Coordinators)
-		startNodes(original)
-		f.restoreCoordinators(backupPath)
-		f.moveVolumes(original...)
-		_, summary := f.recoverWrites()
-		require.Error(t, summary.GetError(), missedWriteBug.Failure)
+		require.ErrorContains(t, f.recoverWithOriginalVolumes(backupPath, original), "3 volumes were not searched")
 	})
 }
 
-func TestRecoveryAppliesNoDeleteThatLaterLeaderDiscarded(t *testing.T) {
-	const failure = "the failed delete took effect"
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "`recover` can apply a write that had failed", Failure: failure})
-	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
-		keys := f.putKeys("photo/", 1, 100)
-		leader, followers := f.splitCoordinators(f.getReport().Leader)
-		killNodes(followers)
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-		defer cancel()
-		require.Error(t, f.store.Delete(ctx, bucket, keys[0], nil))
-		leader.Kill()
-		startNodes(followers)
-		time.Sleep(time.Minute)
-		f.putKeys("later/", 30, 100)
+func TestAllDisksCanBeReplacedAtOnce(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second)
+		killNodes(f.cluster.Volumes)
+		for _, node := range f.cluster.Volumes {
+			node.FS = disktest.New()
+		}
+		startNodes(f.cluster.Volumes)
+		time.Sleep(20 * time.Second)
+		require.Zero(t, f.countUnreadableKeys(f.putKeys("photo/", 1, 100)))
+	})
+}
 
-		oldDirectory := f.keepOnlySurvivor(leader)
-		plan, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(leader), oldDirectory)
-		require.NoError(t, err)
-		f.startSuccessor(plan)
-		f.moveVolumes(f.cluster.Volumes...)
-		require.Zero(t, f.countUnreadableKeys(keys), failure)
+func TestRecoveryFailsWithoutVolumesThatOnlyAnAbsentDiskHasRecorded(t *testing.T) {
+	const failure = "a write was omitted"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A recovery can miss volumes that no disk has recorded", Failure: failure})
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		backupPath, _ := f.createBackup()
+		original := f.cluster.Volumes
+		killNodes(original)
+		oldDisk := original[0].FS
+		original[0].FS = disktest.New()
+		original[0].Start()
+		f.addVolumes(2)
+		f.putKeys("photo/", 1, 100)
+		original[0].Kill()
+		original[0].FS = oldDisk
+		require.Error(t, f.recoverWithOriginalVolumes(backupPath, original), failure)
 	})
 }

@@ -25,6 +25,7 @@ type restoreFixture struct {
 	*fixture
 	// restoredClusterID is the cluster to which a starting volume moves.
 	restoredClusterID protocol.ClusterID
+	isRestoreForced   bool
 }
 
 func runWithRestorableCluster(t *testing.T, config clustertest.Config, test func(*testing.T, *restoreFixture)) {
@@ -63,7 +64,7 @@ func (f *restoreFixture) newRecoveryConfig(node *clustertest.Node) recovery.Conf
 	return recovery.Config{
 		FS: node.FS, DataDirectory: node.DataDirectory, Coordinators: f.cluster.CoordinatorAddresses,
 		Address: node.Address, Client: f.admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil },
-		OnProgress: ignoreProgress,
+		OnProgress: ignoreProgress, IsForced: f.isRestoreForced,
 	}
 }
 

@@ -29,6 +29,7 @@ func TestReadErrorsDuringMoveDoNotShortenRetention(t *testing.T) {
 		for _, node := range f.cluster.Volumes {
 			node.Start()
 		}
+		f.isRestoreForced = true
 		f.restoreCluster(path)
 		require.Zero(t, f.getVolumeReport(survivor).LiveBytes, "the read errors hide the replicas")
 		_, summary := f.recoverWrites()

@@ -74,7 +74,7 @@ func (d *disaster) changeVolumes() error {
 			added.restartOnDisk(target.getDisk())
 			d.destroyNode(target)
 		}
-		added.endOutage()
+		d.startAddedVolume(added)
 		time.Sleep(announcementDelay)
 		if change == "drain" || change == "remove" {
 			if err := d.drainVolume(target, change == "remove"); err != nil {
@@ -86,6 +86,22 @@ func (d *disaster) changeVolumes() error {
 		}
 	}
 	return nil
+}
+
+// startAddedVolume lets only one other volume see the start if the scenario has outages.
+func (d *disaster) startAddedVolume(added *node) {
+	if d.scenario.HasOutages {
+		others := slices.DeleteFunc(d.listVolumes(), func(member *node) bool { return member == added })
+		running := drawElement(d.random, others...)
+		for _, member := range others {
+			if member != running {
+				member.beginOutage(keepPageCache)
+				defer member.endOutage()
+			}
+		}
+		defer time.Sleep(protocol.WitnessDownTimeout + announcementDelay)
+	}
+	added.endOutage()
 }
 
 func (d *disaster) waitUntilWritable(volumeCount int) error {

@@ -34,13 +34,14 @@ func (d *disaster) replaceMetadata() error {
 		defer member.endOutage()
 	}
 	d.forgetDigests()
-	first := drawElement(d.random, d.listCoordinators()...)
+	first, isForced := drawElement(d.random, d.listCoordinators()...), false
 	return d.repeatCommand(func(ctx context.Context, c retained.Cluster) (err error) {
 		const oldDirectory = dataDirectory + ".old"
 		image := wipeDisk(diskImage{})
 		config := recovery.Config{
 			FS: image.FS, DataDirectory: dataDirectory, Coordinators: d.listCoordinatorAddresses(), Address: first.address,
 			Client: c.Admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil }, OnProgress: c.OnProgress,
+			IsForced: isForced,
 		}
 		var plan *recovery.Plan
 		if d.scenario.Kind == lossAndRestore {
@@ -49,6 +50,7 @@ func (d *disaster) replaceMetadata() error {
 			plan, err = recovery.RecoverCoordinator(ctx, config, oldDirectory)
 		}
 		if err != nil {
+			isForced = isForced || d.lacksOnlyFormerAddresses(err)
 			return err
 		}
 		first.restartOnDisk(image)
@@ -56,6 +58,14 @@ func (d *disaster) replaceMetadata() error {
 		d.successorID.Store(id)
 		return err
 	})
+}
+
+// lacksOnlyFormerAddresses reports whether cause names no volume that the operator could start. A reverted leader
+// replaces the volumes' records of a move or a removal.
+func (d *disaster) lacksOnlyFormerAddresses(cause error) bool {
+	isNamed := func(member *node) bool { return strings.Contains(cause.Error(), strconv.Quote(member.address)) }
+	return d.scenario.isRollback() && strings.Contains(cause.Error(), "may have unknown witnesses") &&
+		!slices.ContainsFunc(d.listVolumes(), isNamed)
 }
 
 func (d *disaster) moveVolumes() error {
@@ -94,6 +104,15 @@ func (d *disaster) checkVolumesHaveJoined(ctx context.Context, c retained.Cluste
 		}
 	}
 	return c.Admin.CheckWritable(ctx, protocol.ReplicaCount)
+}
+
+func (d *disaster) enableVersioning() error {
+	if !d.scenario.HasLateVersioning {
+		return nil
+	}
+	return d.repeatCommand(func(ctx context.Context, c retained.Cluster) error {
+		return c.Store.SetVersioning(ctx, bucket, client.VersioningEnabled)
+	})
 }
 
 func (d *disaster) repeatDeletes() error {

@@ -14,7 +14,7 @@ import (
 	"github.com/zalvora/zalstore/internal/testutil/longtest"
 )
 
-var disasterCount = flag.Uint64("disaster-count", 6, "number of seeds of TestDisasterRecovery")
+var disasterCount = flag.Uint64("disaster-count", 11, "number of seeds of TestDisasterRecovery")
 
 // disasterKind names what happens to the coordinators, and the command with which the operator responds.
 type disasterKind string
@@ -39,7 +39,11 @@ type disasterScenario struct {
 	HasMirror bool
 	// HasLateVolumes keeps some volumes down until the operator has tried to recover and to release without them.
 	HasLateVolumes bool
-	FaultName      string
+	// HasLateVersioning enables versioning only after the metadata has been saved.
+	HasLateVersioning bool
+	// HasOutages keeps all volumes but one down while a volume is added.
+	HasOutages bool
+	FaultName  string
 }
 
 func (s disasterScenario) String() string {
@@ -58,6 +62,7 @@ func generateDisasterScenario(seed uint64, random generator) disasterScenario {
 		HasLateVolumes: random.drawBool(0.5), FaultName: drawElement(random, procedureFaultNames...),
 	}
 	generated.CoordinatorCount, generated.UsesVersions = 3, seed%5 < 2
+	generated.HasLateVersioning, generated.HasOutages = seed%10 == 0, seed%7 == 0
 	generated.SegmentBytes = max(generated.SegmentBytes, 256<<10)
 	if generated.isRollback() {
 		generated.VolumeCount = 8 // 3 are no witnesses, and are not reverted.
@@ -116,7 +121,9 @@ func (d *disaster) runSteps() error {
 		{"create the bucket", d.configureBucket},
 		{"start the mirror", d.startMirror},
 		{"write before the backup", d.writeObjects},
+		{"select the null versions", d.selectNullVersions},
 		{"save the metadata", d.saveMetadata},
+		{"enable versioning", d.enableVersioning},
 		{"write after the backup", d.writeObjects},
 		{"wait for the mirror", d.waitForMirror},
 		{"change the volumes", d.changeVolumes},
@@ -125,6 +132,7 @@ func (d *disaster) runSteps() error {
 	procedure := []disasterStep{
 		{"replace the metadata", d.replaceMetadata},
 		{"move the volumes", d.moveVolumes},
+		{"repeat the bucket settings", d.enableVersioning},
 		{"repeat the deletes", d.repeatDeletes},
 		{"try an early release", d.tryEarlyRelease},
 		{"recover the writes", d.recoverWrites},

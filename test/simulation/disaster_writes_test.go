@@ -42,11 +42,23 @@ func (d *disaster) listStoredWrites(key string) []*acknowledgedWrite {
 func (d *disaster) configureBucket() error {
 	return d.runCommand(context.Background(), func(ctx context.Context, c retained.Cluster) error {
 		err := errors.Join(c.Store.CreateBucket(ctx, bucket), c.Store.EnableFeed(ctx, bucket, nil))
-		if err == nil && d.UsesVersions {
+		if err == nil && d.UsesVersions && !d.scenario.HasLateVersioning {
 			err = c.Store.SetVersioning(ctx, bucket, client.VersioningEnabled)
 		}
 		return err
 	})
+}
+
+// selectNullVersions makes the last write of each key its null version.
+func (d *disaster) selectNullVersions() error {
+	if !d.scenario.HasLateVersioning {
+		return nil
+	}
+	for key := range d.writes {
+		write := d.getLastWrite(key)
+		write.info.VersionID, d.writes[key] = client.NullVersionID, []*acknowledgedWrite{write}
+	}
+	return nil
 }
 
 func (d *disaster) writeObjects() error {

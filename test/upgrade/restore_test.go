@@ -52,9 +52,11 @@ func restoreEarlierBackup(t *testing.T, previousExecutable string, expectedVersi
 		node.WipeData()
 	}
 	var plan recovery.Plan
-	output := command.MustRun(t, "restore", backupPath, "--data-dir", first.DataDirectory, "--advertise", first.Address,
-		"--yes", "--json")
+	arguments := []string{"restore", backupPath, "--data-dir", first.DataDirectory, "--advertise", first.Address, "--yes"}
+	require.Contains(t, command.Run(t, arguments...).Stderr, "run an earlier release")
+	output := command.MustRun(t, append(arguments, "--force", "--json")...)
 	require.NoError(t, json.Unmarshal([]byte(output), &plan))
+	require.False(t, plan.IsFenced)
 	testcluster.KillNodes(cluster.GetNodes()...)
 	for _, node := range cluster.GetNodes() {
 		node.Argv[0] = command.Executable

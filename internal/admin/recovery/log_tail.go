@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -13,8 +14,8 @@ import (
 const volumeCallTimeout = 2 * time.Second
 
 // replayLog applies the log in directory. Entries above the stored commit index may have been acknowledged, or a later
-// leader may have discarded them. They are applied up to the first that provably was discarded, or that would publish
-// replicas which the volumes have freed.
+// leader may have discarded them. If a later term is known, they are applied only as far as they provably were
+// committed. If one is merely possible, they are applied up to the first that would publish freed replicas.
 func (o *origin) replayLog(ctx context.Context, config Config, directory string) (err error) {
 	log, err := consensus.OpenStoppedLog(config.FS, directory, o.store)
 	if err != nil {
@@ -27,17 +28,31 @@ func (o *origin) replayLog(ctx context.Context, config Config, directory string)
 		return err
 	}
 	tailCount, predecessor := log.CountTail(), successor.ProbePredecessor(ctx)
-	marks := o.gatherMarks(ctx, config.Client)
+	marks, termEnds := o.gatherMarks(ctx, config.Client)
 	committedIndex := o.findCommittedIndex(marks)
 	// A later term begins above every committed entry, unless it is that of coordinators that were rolled back.
 	hasLaterTerm := predecessor.LastTerm > log.LastTerm && predecessor.LastIndex > committedIndex
 	volumes := &replicaProbe{origin: o, client: config.Client, isSilent: map[protocol.VolumeID]bool{}}
+	_, latest := o.store.CheckMark(nil)
+	term, termID := o.store.GetAppliedState().Term, latest.GetTermId()
 	err = log.ApplyTail(func(entry consensus.Entry) bool {
-		if entry.Index <= committedIndex || predecessor.IsWitnessed && !hasLaterTerm {
-			return true
+		if entry.Term != term {
+			term, termID = entry.Term, 0
 		}
-		isDiscarded := hasLaterTerm && entry.Index >= predecessor.LastIndex
-		return !isDiscarded && !volumes.commitsFreedWrite(ctx, entry, hasLaterTerm)
+		commands := decodeCommands(entry)
+		for _, command := range commands {
+			termID = cmp.Or(termID, command.GetSetTermId().GetTermId())
+		}
+		switch endIndex, hasEnded := termEnds[termID]; {
+		case entry.Index <= committedIndex || predecessor.IsWitnessed && !hasLaterTerm:
+			return true
+		case hasEnded && endIndex >= committedIndex:
+			return entry.Index <= endIndex
+		case hasLaterTerm:
+			return len(commands) == 0 // The ID of its term may follow.
+		default:
+			return !volumes.commitsFreedWrite(ctx, commands)
+		}
 	})
 	o.compareMarks(marks)
 	o.appliedTailCount, o.omittedTailCount = tailCount-log.CountTail(), log.CountTail()
@@ -52,15 +67,21 @@ type replicaProbe struct {
 	isSilent map[protocol.VolumeID]bool
 }
 
-// commitsFreedWrite reports whether entry commits a transaction that some of its volumes lack, and that none is known
-// to hold. If needsProof, silent volumes count as lacking it.
-func (p *replicaProbe) commitsFreedWrite(ctx context.Context, entry consensus.Entry, needsProof bool) bool {
-	for _, encoded := range entry.Commands {
-		command := new(protocol.Command)
-		_ = command.UnmarshalVT(encoded) // The state machine refuses a malformed command.
+func decodeCommands(entry consensus.Entry) []*protocol.Command {
+	commands := make([]*protocol.Command, len(entry.Commands))
+	for index, encoded := range entry.Commands {
+		commands[index] = new(protocol.Command)
+		_ = commands[index].UnmarshalVT(encoded) // The state machine refuses a malformed command.
+	}
+	return commands
+}
+
+// commitsFreedWrite reports whether commands commit a transaction that some of its volumes lack, and that none is known
+// to hold.
+func (p *replicaProbe) commitsFreedWrite(ctx context.Context, commands []*protocol.Command) bool {
+	for _, command := range commands {
 		commit, isMissing, isHeld := command.GetCommit(), false, false
 		for _, vote := range commit.GetVotes() {
-			isMissing = isMissing || needsProof
 			if hasReplica, isKnown := p.findReplica(ctx, vote.VolumeId, commit.TransactionId); isKnown {
 				isMissing, isHeld = isMissing || !hasReplica, isHeld || hasReplica
 			}

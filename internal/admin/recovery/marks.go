@@ -10,19 +10,28 @@ import (
 )
 
 // gatherMarks returns the marks that running volumes have of the old cluster. Each names an applied entry (R20).
-func (o *origin) gatherMarks(ctx context.Context, client *rpc.Client) (marks []*protocol.Mark) {
+// termEnds holds the last committed index of the terms that they know to have ended, by term ID.
+func (o *origin) gatherMarks(
+	ctx context.Context, client *rpc.Client,
+) (marks []*protocol.Mark, termEnds map[uint64]uint64) {
 	var addresses []string
 	for _, volume := range o.store.ListVolumes() {
 		if volume.State != protocol.VolumeState_VOLUME_REMOVED && !slices.Contains(addresses, volume.Address) {
 			addresses = append(addresses, volume.Address)
 		}
 	}
-	for _, report := range quorum.GatherMemberships(ctx, client, quorum.SyncTimeout, addresses) {
+	termEnds = map[uint64]uint64{}
+	for _, report := range quorum.GatherHistories(ctx, client, addresses) {
+		for _, term := range report.Membership.GetEndedTerms() {
+			if term.ClusterId == o.cluster.ClusterId {
+				termEnds[term.TermId] = max(termEnds[term.TermId], term.Index)
+			}
+		}
 		if report.Mark.GetClusterId() == o.cluster.ClusterId {
 			marks = append(marks, report.Mark)
 		}
 	}
-	return marks
+	return marks, termEnds
 }
 
 // findCommittedIndex returns an index up to which the copied log is committed.

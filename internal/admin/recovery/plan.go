@@ -33,6 +33,7 @@ type Plan struct {
 	IsRolledBack bool `json:"rolled_back"`
 
 	predecessor restore.PredecessorStatus
+	skipsFence  bool
 	// These are as in origin.
 	appliedTailCount, omittedTailCount uint64
 }
@@ -48,7 +49,8 @@ func newPlan(config Config, source *origin, clusterID protocol.ClusterID, predec
 		MayLoseWrites: !slices.Contains(predecessor.Voters, source.address) || predecessor.IsAhead ||
 			!predecessor.IsWitnessed || !source.hasWholeLog || source.lacksMark,
 		IsRolledBack: source.isRolledBack,
-		InDoubtCount: source.store.CountInDoubt(), IsFenced: !config.SkipsFence, predecessor: predecessor,
+		InDoubtCount: source.store.CountInDoubt(), IsFenced: !config.SkipsFence && !config.IsForced,
+		predecessor: predecessor, skipsFence: config.SkipsFence,
 	}
 }
 
@@ -68,8 +70,8 @@ func (p *Plan) FormatPreview() string {
 			"deleted or overwritten have their earlier version, which is unreadable if its bytes were freed.")
 	}
 	if p.omittedTailCount > 0 {
-		lines = append(lines, fmt.Sprintf("Further entries that are omitted, because the cluster has discarded the first "+
-			"or its replicas: %d.", p.omittedTailCount))
+		lines = append(lines, fmt.Sprintf("Further entries that are omitted, because the cluster may have discarded "+
+			"the first or its replicas: %d.", p.omittedTailCount))
 	}
 	if p.appliedTailCount > 0 && (!p.predecessor.IsWitnessed || p.LastKnownTerm > p.AppliedTerm) {
 		lines = append(lines, fmt.Sprintf("Entries that take effect although their requests may have timed out: %d.",
@@ -83,10 +85,13 @@ func (p *Plan) FormatPreview() string {
 		lines = append(lines, fmt.Sprintf("Writes that were in doubt and do not take effect: %d.", p.InDoubtCount))
 	}
 	lines = append(lines, "No replica is erased: the volumes keep all that they hold until 'zalstore retained release'.")
-	if p.IsFenced {
+	switch {
+	case p.IsFenced:
 		lines = append(lines, "The old coordinators will be fenced: they refuse to serve after a restart,",
 			"and running ones stop once they reach the witnesses.")
-	} else {
+	case !p.skipsFence:
+		lines = append(lines, "Only the known witnesses will be fenced: if the old coordinators return, they MAY serve.")
+	default:
 		lines = append(lines, "The old coordinators will NOT be fenced: if they return, they serve the old cluster.")
 	}
 	return strings.Join(lines, "\n")

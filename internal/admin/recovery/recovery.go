@@ -32,6 +32,8 @@ type Config struct {
 	Client       *rpc.Client
 	// SkipsFence leaves the old cluster's witnesses alone, so the operator must keep its coordinators from returning.
 	SkipsFence bool
+	// IsForced fences the known witnesses even if the old cluster may have others. The result does not count as fenced.
+	IsForced bool
 	// ConfirmPlan is called before anything but the staging directory changes. Its error cancels the recovery.
 	ConfirmPlan func(*Plan) error
 	OnProgress  func(message string)
@@ -103,6 +105,11 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 		return nil, fmt.Errorf("witnesses of cluster %016x are unreachable, so its coordinators cannot be fenced; "+
 			"start the volumes and check the cluster secret, or pass --skip-fence", source.cluster.ClusterId)
 	}
+	if predecessor.SearchError != nil && !config.SkipsFence && !config.IsForced {
+		return nil, fmt.Errorf("cluster %016x may have unknown witnesses, so its coordinators cannot be fenced with "+
+			"certainty: %w; start every volume, or pass --force and never start the old coordinators again",
+			source.cluster.ClusterId, predecessor.SearchError)
+	}
 	plan := newPlan(config, source, successor.ClusterID, predecessor)
 	if err := config.ConfirmPlan(plan); err != nil {
 		return nil, err
@@ -120,5 +127,5 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 	if err != nil || config.SkipsFence {
 		return plan, err
 	}
-	return plan, successor.Fence(ctx)
+	return plan, successor.Fence(ctx, plan.IsFenced)
 }

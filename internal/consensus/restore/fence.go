@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 type fenceTargets struct {
 	// addresses includes every volume that may become a witness.
 	addresses []string
+	// ownAddresses holds those at which a volume of the predecessor has answered. searchError is nil if it has no other.
+	ownAddresses []string
+	searchError  error
 	// witnessSets holds the addresses of each set that may be in effect.
 	witnessSets [][]string
 	// hasLaterConfiguration means that the predecessor has changed its members since the successor's state.
@@ -42,38 +46,27 @@ func (t fenceTargets) checkQuorums(isFenced func(address string) bool) error {
 // findFenceTargets sets s.targets, and reports whether enough of them answer. The witnesses may have changed since the
 // successor's state, so it follows the memberships that the volumes have recorded.
 func (s *Successor) findFenceTargets(ctx context.Context) (canFence bool) {
-	logged := &protocol.Membership{Index: s.configuration.Index, Applied: &protocol.MemberSet{}}
+	logged := &protocol.Membership{
+		ClusterId: s.predecessorID, Index: s.configuration.Index, Applied: &protocol.MemberSet{},
+	}
 	for _, member := range s.configuration.Witnesses {
 		logged.Applied.WitnessAddresses = append(logged.Applied.WitnessAddresses, member.Address)
 	}
-	latest := membershipTable{s.predecessorID: logged}
-	pending, isOwnDisk := slices.Clone(logged.Applied.WitnessAddresses), map[uint64]bool{}
-	for _, volume := range s.config.Volumes {
-		if volume.State != protocol.VolumeState_VOLUME_REMOVED {
-			pending, isOwnDisk[protocol.HashDiskID(volume.DiskId)] = append(pending, volume.Address), true
-		}
-	}
-	var asked []string
-	hasAnswered := map[string]bool{}
-	for len(pending) > 0 {
-		pending = slices.Compact(slices.Sorted(slices.Values(pending)))
-		for address, report := range quorum.GatherMemberships(ctx, s.config.Client, quorum.SyncTimeout, pending) {
-			// A disk of the predecessor belongs to another cluster after an earlier restore, which is replaced too.
-			if id := report.Membership.GetClusterId(); latest[id] != nil || id != 0 && isOwnDisk[report.DiskHash] {
-				latest.addMembership(report.Membership)
-			}
-			hasAnswered[address] = true
-		}
-		asked = append(asked, pending...)
-		pending = slices.DeleteFunc(slices.Concat(latest.listWitnessSets()...), func(address string) bool {
-			return slices.Contains(asked, address)
-		})
-	}
+	search := newVolumeSearch(logged, s.config.Volumes)
+	loggedAddresses := search.listUnaskedAddresses()
+	search.askVolumes(ctx, s.config.Client)
 	s.targets = fenceTargets{
-		addresses: asked, witnessSets: latest.listWitnessSets(),
-		hasLaterConfiguration: latest[s.predecessorID].Index > s.configuration.Index,
+		witnessSets: search.latest.listWitnessSets(), searchError: search.checkComplete(),
+		hasLaterConfiguration: search.latest[s.predecessorID].Index > s.configuration.Index,
 	}
-	return s.targets.checkQuorums(func(address string) bool { return hasAnswered[address] }) == nil
+	for _, address := range slices.Sorted(maps.Keys(search.reports)) {
+		if search.isOwnVolume(address) {
+			s.targets.ownAddresses = append(s.targets.ownAddresses, address)
+		}
+	}
+	addresses := slices.Concat(loggedAddresses, s.targets.ownAddresses, slices.Concat(s.targets.witnessSets...))
+	s.targets.addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	return s.targets.checkQuorums(func(address string) bool { return search.reports[address] != nil }) == nil
 }
 
 // membershipTable holds the latest known membership of each cluster.
@@ -98,11 +91,17 @@ func (t membershipTable) listWitnessSets() (sets [][]string) {
 }
 
 // Fence enrolls the registers of the volumes that ProbePredecessor has found in the new cluster. If it returns nil,
-// these include enough of the predecessor's present witnesses that its members refuse to serve if they return.
-func (s *Successor) Fence(ctx context.Context) error {
+// these include enough of each known witness set that the predecessor's members refuse to serve if they return. If
+// needsAllVolumes, they also include every volume that has answered.
+func (s *Successor) Fence(ctx context.Context, needsAllVolumes bool) error {
 	for deadline := time.Now().Add(fenceTimeout); ; {
 		enrolled := s.newWitnessClient(s.ClusterID).Enroll(ctx, s.targets.addresses)
-		err := s.targets.checkQuorums(func(address string) bool { return enrolled[address] != nil })
+		isFenced := func(address string) bool { return enrolled[address] != nil }
+		err := s.targets.checkQuorums(isFenced)
+		if unfenced := slices.DeleteFunc(slices.Clone(s.targets.ownAddresses), isFenced); err == nil && needsAllVolumes &&
+			len(unfenced) > 0 {
+			err = fmt.Errorf("the volumes at %q were not fenced: they are unreachable or still hear a leader", unfenced)
+		}
 		if err == nil || time.Now().After(deadline) {
 			return err
 		}

@@ -82,6 +82,8 @@ type PredecessorStatus struct {
 	HasMajority bool
 	// CanFence means that enough witnesses answer for Fence.
 	CanFence bool
+	// SearchError, unless nil, says why the predecessor may have witnesses that were not found.
+	SearchError error
 	// LastTerm and LastIndex are the end of the latest log that any of them knows of, or the applied entry if none is
 	// later.
 	LastTerm, LastIndex uint64
@@ -112,6 +114,7 @@ func (s *Successor) ProbePredecessor(ctx context.Context) PredecessorStatus {
 	s.highestTerm, last = max(s.highestTerm, witnesses.Term), consensuspb.GetLaterPosition(last, witnesses.Position)
 	witnessCount := len(s.configuration.Witnesses)
 	status.CanFence = s.findFenceTargets(ctx)
+	status.SearchError = s.targets.searchError
 	status.IsWitnessed = witnessCount > 0 && witnesses.HasMajority && !s.targets.hasLaterConfiguration
 	status.LastTerm, status.LastIndex, status.IsAhead = last.Term, last.Index, s.applied.IsBehind(last)
 	return status

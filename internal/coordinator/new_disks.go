@@ -1,0 +1,67 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/quorum"
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// A new disk joins only after a logged volume has recorded it. The records thus lead from the volumes of any backup to
+// all later ones, which a recovery must search (R7) and fence (R17).
+
+// needsDiskRecord reports whether request would add a new disk to a cluster that has witnesses.
+func (l *leadership) needsDiskRecord(request *protocol.RegisterVolume) bool {
+	if request.StoredEpoch != 0 || request.IsMoving || request.SupportedVersion < l.proposer.GetClusterVersion() {
+		return false
+	}
+	volumes := l.liveness.GetSnapshot().Volumes
+	isSameDisk := func(volume *liveness.Volume) bool { return bytes.Equal(volume.DiskId, request.DiskId) }
+	return len(volumes) > 0 && !slices.ContainsFunc(volumes, isSameDisk) && len(l.node.GetStatus().Witnesses) > 0
+}
+
+// recordNewDisk asks a few live volumes, and then all, to record the disk of request.
+func (l *leadership) recordNewDisk(request *protocol.RegisterVolume) error {
+	addition := &protocol.Membership{
+		ClusterId: l.clusterID,
+		Volumes:   newVolumeRecords([]*protocol.Volume{{DiskId: request.DiskId, Address: request.Address}}),
+	}
+	start := func(volume *liveness.Volume, callback func(*protocol.Empty, *buffer.Buffer, error)) rpc.Call {
+		return protocol.MethodRecordMembership.Start(l.client.GetPeer(volume.Address), addition, nil,
+			func(response *protocol.Empty, payload *buffer.Buffer, err error) {
+				// A cluster must be able to grow even if its volumes run an earlier release or have no space for the record.
+				if code := protocol.GetCode(err); code == protocol.Code_INTERNAL || code == protocol.Code_VOLUME_FULL {
+					response, err = nil, nil
+				}
+				callback(response, payload, err)
+			})
+	}
+	isRecorded := func(responses map[*liveness.Volume]*protocol.Empty) bool {
+		for _, response := range responses {
+			if response != nil {
+				return true
+			}
+		}
+		return false
+	}
+	volumes := l.liveness.GetSnapshot().Volumes
+	live := slices.DeleteFunc(slices.Clone(volumes), func(volume *liveness.Volume) bool { return !volume.IsLive })
+	live = live[:min(len(live), protocol.ReplicaCount)]
+	responses, _ := quorum.Gather(context.Background(), quorum.SyncTimeout, live, start, isRecorded)
+	if !isRecorded(responses) {
+		responses, _ = quorum.Gather(context.Background(), quorum.SyncTimeout, volumes, start, nil)
+	}
+	if len(responses) > 0 {
+		return nil
+	}
+	err := protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+		"%q at %q has a new disk, and no other volume answers to record it; start one, or use the address of a dead one",
+		request.Name, request.Address)
+	l.refusals.add(request.Address, err, minReportedConflictDuration)
+	return err
+}
