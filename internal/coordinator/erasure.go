@@ -61,10 +61,12 @@ func (c *coordinator) newUnverifiedError() error {
 // checkMayConfirm fails if the store has changed from or to wasVerified.
 func (c *coordinator) checkMayConfirm(request *protocol.ConfirmErasureRequest, wasVerified bool) error {
 	isContained, _ := c.store.CheckMark(request.Mark)
+	volume := c.store.GetVolume(request.VolumeId)
 	switch {
 	case !c.isVoter() || c.store.GetDamage() != nil || c.store.IsVerified() != wasVerified:
 		return c.newUnverifiedError()
-	case !isContained || c.store.GetVolume(request.VolumeId).GetMarkState() != protocol.MarkState_MARK_CONTAINED:
+	case !isContained || volume.IsBeyondMarkLimit(request.Mark) ||
+		volume.GetMarkState() != protocol.MarkState_MARK_CONTAINED:
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d has seen changes that the metadata of %s lacks",
 			request.VolumeId, c.config.AdvertiseAddress)
 	default:

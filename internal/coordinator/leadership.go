@@ -19,6 +19,7 @@ import (
 type leadership struct {
 	*coordinator
 	clusterID        protocol.ClusterID
+	termID           uint64
 	proposer         *proposer.Proposer
 	transactions     *txn.Manager
 	repair           *repair.Manager
@@ -34,6 +35,7 @@ type leadership struct {
 	partitions     partitionDetector
 	refusals       refusalLog
 	liveRounds     liveRounds
+	issuedMarks    *issuedMarks
 	// fullDisksError is nil unless commits need a voter whose disk is full.
 	fullDisksError atomic.Pointer[error]
 }
@@ -51,7 +53,7 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 	for _, runTask := range []func(context.Context){
 		leader.transactions.Run, leader.repair.Run, leader.maintainWitnesses, leader.runExpiry, leader.runLeadershipChecks,
 		leader.probeVolumes, leader.runLifecycleRules, leader.logTermID, leader.watchFullVoters,
-		leader.watchSlowCoordinators, leader.runByteCounts, leader.watchVolumeShortage,
+		leader.watchSlowCoordinators, leader.runByteCounts, leader.watchVolumeShortage, leader.limitSilentVolumes,
 	} {
 		c.goroutines.Go(func() { runTask(ctx) })
 	}
@@ -67,6 +69,8 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 	leader := &leadership{
 		coordinator:      c,
 		clusterID:        c.node.GetStatus().ClusterID,
+		termID:           generateTermID(),
+		issuedMarks:      newIssuedMarks(c.store.ListVolumes()),
 		proposer:         proposer.New(c.node, term),
 		mutationDuration: c.durations.WithLabelValues(operationMutation),
 		cancel:           cancel,
@@ -78,7 +82,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Proposer:            leader.proposer,
 		HasRecentHeartbeats: c.liveness.HasRecentHeartbeats,
 		GetVolumes:          c.liveness.GetSnapshot,
-		GetMark:             leader.getMark,
+		GetMark:             leader.issueMark,
 		Client:              c.client,
 		Logger:              logger,
 		PutDuration:         c.durations.WithLabelValues(operationPut),

@@ -67,7 +67,7 @@ func (c *coordinator) checkMarks(
 	mayBeAhead := map[protocol.VolumeID]bool{}
 	for _, heartbeat := range heartbeats {
 		id := heartbeat.VolumeId
-		if isContained, _ := c.store.CheckMark(heartbeat.Mark); isContained {
+		if isContained, _ := c.store.CheckMark(c.getEffectiveMark(heartbeat)); isContained {
 			isChecked[id] = true
 		} else if c.store.GetVolume(id).CanBecomeAhead() && c.isMarkCredible(heartbeat) {
 			mayBeAhead[id] = true
@@ -97,7 +97,8 @@ func (c *coordinator) checkMarks(
 	}
 }
 
-// inheritMarkCheck completes the check if another voter has, because that one has been running since.
+// inheritMarkCheck completes the check if another voter has, because that one has been running since. It must have
+// applied the present term, because one that ran through a rollback of the others has checked another history.
 func (c *coordinator) inheritMarkCheck(ctx context.Context) {
 	status := c.node.GetStatus()
 	if status.LeaderAddress == "" || c.marks.hasCheckedAll.Load() {
@@ -112,7 +113,8 @@ func (c *coordinator) inheritMarkCheck(ctx context.Context) {
 	}
 	_, _ = quorum.Gather(ctx, quorum.QueryTimeout, others, start, func(views map[string]*protocol.View) bool {
 		for _, view := range views {
-			if view.HasCheckedMarks && view.ClusterId == status.ClusterID && view.LeaderAddress == status.LeaderAddress {
+			if view.HasCheckedMarks && view.TermId == c.store.GetTermID() && view.ClusterId == status.ClusterID &&
+				view.LeaderAddress == status.LeaderAddress {
 				c.marks.setComplete()
 			}
 		}

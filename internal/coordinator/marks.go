@@ -9,13 +9,17 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+func generateTermID() uint64 {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	return binary.LittleEndian.Uint64(random[:]) | 1
+}
+
 // logTermID gives the term a random ID as soon as the cluster's version allows it, because a cluster that is rolled
 // back uses its terms and indexes again (R20).
 func (l *leadership) logTermID(ctx context.Context) {
-	var random [8]byte
-	_, _ = rand.Read(random[:]) // It never fails.
 	command := &protocol.Command{Operation: &protocol.Command_SetTermId{
-		SetTermId: &protocol.SetTermID{TermId: binary.LittleEndian.Uint64(random[:]) | 1},
+		SetTermId: &protocol.SetTermID{TermId: l.termID},
 	}}
 	for {
 		if l.store.GetClusterVersion() >= protocol.ClusterVersion1 {
@@ -32,12 +36,16 @@ func (l *leadership) logTermID(ctx context.Context) {
 // exchangeMarks answers the mark in heartbeat, which belongs to this cluster. Only the leader gives marks, so a later
 // leader contains each of them unless the log was rolled back. It does not block.
 func (l *leadership) exchangeMarks(heartbeat *protocol.Heartbeat, response *protocol.HeartbeatResponse) {
-	if isContained, _ := l.store.CheckMark(heartbeat.Mark); isContained {
+	mark := l.getEffectiveMark(heartbeat)
+	if isContained, _ := l.store.CheckMark(mark); isContained {
 		// Without the voters, a volume erases nothing. One that has lost its mark must rely on those of the others.
 		if heartbeat.HasLostMark && (!l.marks.hasCheckedAll.Load() || l.store.CountAheadVolumes() > 0) {
 			return
 		}
-		response.Mark, response.MarkSignature = l.getMark()
+		if response.Volume != nil {
+			l.updateMarkLimit(heartbeat.VolumeId, true)
+			response.Mark, response.MarkSignature = l.issueMark(heartbeat.VolumeId)
+		}
 		response.RootKeyHash = uint64(l.store.GetCurrentKeyID().RootKeyHash)
 		response.VoterAddresses = listVoters(l.node.GetStatus().Members)
 		return
@@ -47,30 +55,46 @@ func (l *leadership) exchangeMarks(heartbeat *protocol.Heartbeat, response *prot
 	if logged := response.Volume; logged == nil || !logged.CanBecomeAhead() || !l.isMarkCredible(heartbeat) {
 		return
 	}
-	check := &protocol.CheckMark{VolumeId: heartbeat.VolumeId, Mark: heartbeat.Mark}
+	check := &protocol.CheckMark{VolumeId: heartbeat.VolumeId, Mark: mark}
 	// The next heartbeat repeats a command that fails.
 	l.proposer.Submit(&protocol.Command{Operation: &protocol.Command_CheckMark{CheckMark: check}},
 		func(outcome *protocol.Outcome, _ error) {
 			if outcome.GetVolume().IsAhead() {
 				l.config.Logger.Error("volume has seen changes that the metadata lacks",
-					"volume_id", check.VolumeId, "mark_index", check.Mark.Index)
+					"volume_id", check.VolumeId, "mark_index", heartbeat.Mark.Index)
 			}
 		})
 }
 
-// getMark returns the mark of the applied state, which is nil until the term has an ID.
-func (l *leadership) getMark() (mark *protocol.Mark, signature uint64) {
-	if _, mark = l.store.CheckMark(nil); mark == nil {
+// getEffectiveMark returns the mark of heartbeat. If no leader of this history gave it to the sender, it returns one
+// that no state contains.
+func (c *coordinator) getEffectiveMark(heartbeat *protocol.Heartbeat) *protocol.Mark {
+	leader := c.leadership.Load()
+	isUnknown := c.store.GetVolume(heartbeat.VolumeId).IsBeyondMarkLimit(heartbeat.Mark) ||
+		leader != nil && leader.exceedsIssuedMark(heartbeat)
+	if isUnknown && c.isMarkCredible(heartbeat) {
+		return &protocol.Mark{}
+	}
+	return heartbeat.Mark
+}
+
+// issueMark returns the volume's next mark, which is nil unless the applied state has this term's ID.
+func (l *leadership) issueMark(id protocol.VolumeID) (mark *protocol.Mark, signature uint64) {
+	if _, mark = l.store.CheckMark(nil); mark.GetTermId() != l.termID {
 		return nil, 0
 	}
-	mark.ClusterId = l.clusterID
-	return mark, l.store.SignMark(mark)
+	index, ok := l.issuedMarks.issueIndex(id, mark.Index)
+	if !ok {
+		return nil, 0
+	}
+	mark.ClusterId, mark.Index = l.clusterID, index
+	return mark, l.store.SignMark(id, mark)
 }
 
 // isMarkCredible reports whether the mark in heartbeat counts as evidence of a rollback. Any holder of the volumes'
 // secret can invent one, so it needs a leader's signature once all leaders and volumes support that.
 func (c *coordinator) isMarkCredible(heartbeat *protocol.Heartbeat) bool {
-	if signature := c.store.SignMark(heartbeat.Mark); signature != 0 &&
+	if signature := c.store.SignMark(heartbeat.VolumeId, heartbeat.Mark); signature != 0 &&
 		c.store.GetClusterVersion() >= protocol.ClusterVersion2 {
 		return heartbeat.MarkSignature == signature && heartbeat.Mark.GetClusterId() == heartbeat.ClusterId
 	}

@@ -91,7 +91,7 @@ func (c *coordinator) getGroupView() *protocol.View {
 	view := &protocol.View{
 		ClusterId: status.ClusterID, Term: status.Term, LeaderAddress: status.LeaderAddress, LogTime: status.LogTime,
 		ClusterVersion: status.ClusterVersion, IsDiskFull: c.config.diskSpace.isFull.Load(),
-		HasCheckedMarks: c.marks.hasCheckedAll.Load(),
+		HasCheckedMarks: c.marks.hasCheckedAll.Load(), TermId: c.store.GetTermID(),
 	}
 	// Clients take the log time from a view that names its sender, and a leader's clock starts only with its tasks.
 	if !status.IsLeader && status.LeaderAddress == c.config.AdvertiseAddress {

@@ -22,13 +22,19 @@ func (s *Store) CheckMark(mark *protocol.Mark) (isContained bool, latest *protoc
 	return isContained, latest
 }
 
-// SignMark returns the signature of mark, or 0 without a root key. A rollback leaves that key as it is.
-func (s *Store) SignMark(mark *protocol.Mark) uint64 {
+// GetTermID returns the ID of the applied state's term, or 0.
+func (s *Store) GetTermID() uint64 {
+	return s.getStateRow().TermId
+}
+
+// SignMark returns the signature of a volume's mark, or 0 without a root key. A rollback leaves that key as it is.
+func (s *Store) SignMark(id protocol.VolumeID, mark *protocol.Mark) uint64 {
 	root, err := chunkcipher.NewRootKey(s.getStateRow().RootKey)
 	if err != nil {
 		return 0
 	}
-	return root.SignMessage(fmt.Appendf(nil, "mark %d %d %d", mark.GetClusterId(), mark.GetTermId(), mark.GetIndex()))
+	return root.SignMessage(
+		fmt.Appendf(nil, "mark %d %d %d %d", id, mark.GetClusterId(), mark.GetTermId(), mark.GetIndex()))
 }
 
 // CountAheadVolumes returns the number of volumes that are logged as ahead.

@@ -88,6 +88,7 @@ type Command struct {
 	//	*Command_SetTermId
 	//	*Command_CheckMark
 	//	*Command_DismissMark
+	//	*Command_SetMarkLimit
 	//	*Command_SetMaintenance
 	//	*Command_RecountSharedChunks
 	//	*Command_RecordBackup
@@ -266,6 +267,15 @@ func (x *Command) GetDismissMark() *DismissMark {
 	return nil
 }
 
+func (x *Command) GetSetMarkLimit() *SetMarkLimit {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetMarkLimit); ok {
+			return x.SetMarkLimit
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetMaintenance() *SetMaintenance {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_SetMaintenance); ok {
@@ -416,6 +426,10 @@ type Command_DismissMark struct {
 	DismissMark *DismissMark `protobuf:"bytes,32,opt,name=dismiss_mark,json=dismissMark,proto3,oneof"`
 }
 
+type Command_SetMarkLimit struct {
+	SetMarkLimit *SetMarkLimit `protobuf:"bytes,33,opt,name=set_mark_limit,json=setMarkLimit,proto3,oneof"`
+}
+
 type Command_SetMaintenance struct {
 	SetMaintenance *SetMaintenance `protobuf:"bytes,50,opt,name=set_maintenance,json=setMaintenance,proto3,oneof"`
 }
@@ -483,6 +497,8 @@ func (*Command_SetTermId) isCommand_Operation() {}
 func (*Command_CheckMark) isCommand_Operation() {}
 
 func (*Command_DismissMark) isCommand_Operation() {}
+
+func (*Command_SetMarkLimit) isCommand_Operation() {}
 
 func (*Command_SetMaintenance) isCommand_Operation() {}
 
@@ -1413,6 +1429,59 @@ func (x *CheckMark) GetMark() *Mark {
 	return nil
 }
 
+// SetMarkLimit replaces Volume.mark_limit.
+type SetMarkLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Limit         uint64                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMarkLimit) Reset() {
+	*x = SetMarkLimit{}
+	mi := &file_internal_protocol_commands_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMarkLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMarkLimit) ProtoMessage() {}
+
+func (x *SetMarkLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_commands_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMarkLimit.ProtoReflect.Descriptor instead.
+func (*SetMarkLimit) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetMarkLimit) GetVolumeId() VolumeID {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *SetMarkLimit) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 // DismissMark lets a volume that is ahead register as one that comes from another cluster.
 type DismissMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1423,7 +1492,7 @@ type DismissMark struct {
 
 func (x *DismissMark) Reset() {
 	*x = DismissMark{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[14]
+	mi := &file_internal_protocol_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1504,7 @@ func (x *DismissMark) String() string {
 func (*DismissMark) ProtoMessage() {}
 
 func (x *DismissMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[14]
+	mi := &file_internal_protocol_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1517,7 @@ func (x *DismissMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissMark.ProtoReflect.Descriptor instead.
 func (*DismissMark) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DismissMark) GetVolumeId() VolumeID {
@@ -1467,7 +1536,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[15]
+	mi := &file_internal_protocol_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1548,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[15]
+	mi := &file_internal_protocol_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1561,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{16}
 }
 
 // RecordBackup notes that a verified backup holds the state at applied_index.
@@ -1506,7 +1575,7 @@ type RecordBackup struct {
 
 func (x *RecordBackup) Reset() {
 	*x = RecordBackup{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[16]
+	mi := &file_internal_protocol_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1587,7 @@ func (x *RecordBackup) String() string {
 func (*RecordBackup) ProtoMessage() {}
 
 func (x *RecordBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[16]
+	mi := &file_internal_protocol_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1600,7 @@ func (x *RecordBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackup.ProtoReflect.Descriptor instead.
 func (*RecordBackup) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecordBackup) GetClusterId() ClusterID {
@@ -1561,7 +1630,7 @@ type ScanProgress struct {
 
 func (x *ScanProgress) Reset() {
 	*x = ScanProgress{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[17]
+	mi := &file_internal_protocol_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1642,7 @@ func (x *ScanProgress) String() string {
 func (*ScanProgress) ProtoMessage() {}
 
 func (x *ScanProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[17]
+	mi := &file_internal_protocol_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1655,7 @@ func (x *ScanProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanProgress.ProtoReflect.Descriptor instead.
 func (*ScanProgress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanProgress) GetScan() Scan {
@@ -1621,7 +1690,7 @@ type ScanPosition struct {
 
 func (x *ScanPosition) Reset() {
 	*x = ScanPosition{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[18]
+	mi := &file_internal_protocol_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1702,7 @@ func (x *ScanPosition) String() string {
 func (*ScanPosition) ProtoMessage() {}
 
 func (x *ScanPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[18]
+	mi := &file_internal_protocol_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1715,7 @@ func (x *ScanPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPosition.ProtoReflect.Descriptor instead.
 func (*ScanPosition) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanPosition) GetCycle() uint64 {
@@ -1675,7 +1744,7 @@ type ScanJobProgress struct {
 
 func (x *ScanJobProgress) Reset() {
 	*x = ScanJobProgress{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[19]
+	mi := &file_internal_protocol_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1756,7 @@ func (x *ScanJobProgress) String() string {
 func (*ScanJobProgress) ProtoMessage() {}
 
 func (x *ScanJobProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[19]
+	mi := &file_internal_protocol_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1769,7 @@ func (x *ScanJobProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanJobProgress.ProtoReflect.Descriptor instead.
 func (*ScanJobProgress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanJobProgress) GetName() string {
@@ -1741,7 +1810,7 @@ type AdvanceByteCount struct {
 
 func (x *AdvanceByteCount) Reset() {
 	*x = AdvanceByteCount{}
-	mi := &file_internal_protocol_commands_proto_msgTypes[20]
+	mi := &file_internal_protocol_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1822,7 @@ func (x *AdvanceByteCount) String() string {
 func (*AdvanceByteCount) ProtoMessage() {}
 
 func (x *AdvanceByteCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_commands_proto_msgTypes[20]
+	mi := &file_internal_protocol_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1835,7 @@ func (x *AdvanceByteCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceByteCount.ProtoReflect.Descriptor instead.
 func (*AdvanceByteCount) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AdvanceByteCount) GetBucket() string {
@@ -1815,7 +1884,7 @@ var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xc2\f\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\x85\r\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -1833,7 +1902,8 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\vset_term_id\x18\x1e \x01(\v2\x16.zalstore.v1.SetTermIDH\x00R\tsetTermId\x127\n" +
 	"\n" +
 	"check_mark\x18\x1f \x01(\v2\x16.zalstore.v1.CheckMarkH\x00R\tcheckMark\x12=\n" +
-	"\fdismiss_mark\x18  \x01(\v2\x18.zalstore.v1.DismissMarkH\x00R\vdismissMark\x12F\n" +
+	"\fdismiss_mark\x18  \x01(\v2\x18.zalstore.v1.DismissMarkH\x00R\vdismissMark\x12A\n" +
+	"\x0eset_mark_limit\x18! \x01(\v2\x19.zalstore.v1.SetMarkLimitH\x00R\fsetMarkLimit\x12F\n" +
 	"\x0fset_maintenance\x182 \x01(\v2\x1b.zalstore.v1.SetMaintenanceH\x00R\x0esetMaintenance\x12V\n" +
 	"\x15recount_shared_chunks\x183 \x01(\v2 .zalstore.v1.RecountSharedChunksH\x00R\x13recountSharedChunks\x12@\n" +
 	"\rrecord_backup\x184 \x01(\v2\x19.zalstore.v1.RecordBackupH\x00R\frecordBackup\x12G\n" +
@@ -1920,7 +1990,10 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\"O\n" +
 	"\tCheckMark\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12%\n" +
-	"\x04mark\x18\x02 \x01(\v2\x11.zalstore.v1.MarkR\x04mark\"*\n" +
+	"\x04mark\x18\x02 \x01(\v2\x11.zalstore.v1.MarkR\x04mark\"A\n" +
+	"\fSetMarkLimit\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"*\n" +
 	"\vDismissMark\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\"\b\n" +
 	"\x06Expire\"R\n" +
@@ -1965,7 +2038,7 @@ func file_internal_protocol_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_protocol_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_commands_proto_goTypes = []any{
 	(Scan)(0),                    // 0: zalstore.v1.Scan
 	(*Command)(nil),              // 1: zalstore.v1.Command
@@ -1982,79 +2055,81 @@ var file_internal_protocol_commands_proto_goTypes = []any{
 	(*DeletionsDone)(nil),        // 12: zalstore.v1.DeletionsDone
 	(*SetTermID)(nil),            // 13: zalstore.v1.SetTermID
 	(*CheckMark)(nil),            // 14: zalstore.v1.CheckMark
-	(*DismissMark)(nil),          // 15: zalstore.v1.DismissMark
-	(*Expire)(nil),               // 16: zalstore.v1.Expire
-	(*RecordBackup)(nil),         // 17: zalstore.v1.RecordBackup
-	(*ScanProgress)(nil),         // 18: zalstore.v1.ScanProgress
-	(*ScanPosition)(nil),         // 19: zalstore.v1.ScanPosition
-	(*ScanJobProgress)(nil),      // 20: zalstore.v1.ScanJobProgress
-	(*AdvanceByteCount)(nil),     // 21: zalstore.v1.AdvanceByteCount
-	(*Mutation)(nil),             // 22: zalstore.v1.Mutation
-	(*RepairSettings)(nil),       // 23: zalstore.v1.RepairSettings
-	(*SetRootKey)(nil),           // 24: zalstore.v1.SetRootKey
-	(*RotateDataKey)(nil),        // 25: zalstore.v1.RotateDataKey
-	(*ExpireByRule)(nil),         // 26: zalstore.v1.ExpireByRule
-	(*SetLifecycleProgress)(nil), // 27: zalstore.v1.SetLifecycleProgress
-	(*SuspendLifecycles)(nil),    // 28: zalstore.v1.SuspendLifecycles
-	(*Request)(nil),              // 29: zalstore.v1.Request
-	(*Owner)(nil),                // 30: zalstore.v1.Owner
-	(*Header)(nil),               // 31: zalstore.v1.Header
-	(*Condition)(nil),            // 32: zalstore.v1.Condition
-	(*Digests)(nil),              // 33: zalstore.v1.Digests
-	(*Replica)(nil),              // 34: zalstore.v1.Replica
-	(*Vote)(nil),                 // 35: zalstore.v1.Vote
-	(*DirectoryLocation)(nil),    // 36: zalstore.v1.DirectoryLocation
-	(VolumeState)(0),             // 37: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),         // 38: zalstore.v1.OwnedReplica
-	(*Mark)(nil),                 // 39: zalstore.v1.Mark
+	(*SetMarkLimit)(nil),         // 15: zalstore.v1.SetMarkLimit
+	(*DismissMark)(nil),          // 16: zalstore.v1.DismissMark
+	(*Expire)(nil),               // 17: zalstore.v1.Expire
+	(*RecordBackup)(nil),         // 18: zalstore.v1.RecordBackup
+	(*ScanProgress)(nil),         // 19: zalstore.v1.ScanProgress
+	(*ScanPosition)(nil),         // 20: zalstore.v1.ScanPosition
+	(*ScanJobProgress)(nil),      // 21: zalstore.v1.ScanJobProgress
+	(*AdvanceByteCount)(nil),     // 22: zalstore.v1.AdvanceByteCount
+	(*Mutation)(nil),             // 23: zalstore.v1.Mutation
+	(*RepairSettings)(nil),       // 24: zalstore.v1.RepairSettings
+	(*SetRootKey)(nil),           // 25: zalstore.v1.SetRootKey
+	(*RotateDataKey)(nil),        // 26: zalstore.v1.RotateDataKey
+	(*ExpireByRule)(nil),         // 27: zalstore.v1.ExpireByRule
+	(*SetLifecycleProgress)(nil), // 28: zalstore.v1.SetLifecycleProgress
+	(*SuspendLifecycles)(nil),    // 29: zalstore.v1.SuspendLifecycles
+	(*Request)(nil),              // 30: zalstore.v1.Request
+	(*Owner)(nil),                // 31: zalstore.v1.Owner
+	(*Header)(nil),               // 32: zalstore.v1.Header
+	(*Condition)(nil),            // 33: zalstore.v1.Condition
+	(*Digests)(nil),              // 34: zalstore.v1.Digests
+	(*Replica)(nil),              // 35: zalstore.v1.Replica
+	(*Vote)(nil),                 // 36: zalstore.v1.Vote
+	(*DirectoryLocation)(nil),    // 37: zalstore.v1.DirectoryLocation
+	(VolumeState)(0),             // 38: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),         // 39: zalstore.v1.OwnedReplica
+	(*Mark)(nil),                 // 40: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
 	4,  // 1: zalstore.v1.Command.commit:type_name -> zalstore.v1.Commit
 	5,  // 2: zalstore.v1.Command.abort:type_name -> zalstore.v1.Abort
-	22, // 3: zalstore.v1.Command.mutation:type_name -> zalstore.v1.Mutation
+	23, // 3: zalstore.v1.Command.mutation:type_name -> zalstore.v1.Mutation
 	6,  // 4: zalstore.v1.Command.register_volume:type_name -> zalstore.v1.RegisterVolume
 	7,  // 5: zalstore.v1.Command.set_volume_state:type_name -> zalstore.v1.SetVolumeState
 	10, // 6: zalstore.v1.Command.audit_done:type_name -> zalstore.v1.AuditDone
 	11, // 7: zalstore.v1.Command.mark_damaged:type_name -> zalstore.v1.MarkDamaged
 	12, // 8: zalstore.v1.Command.deletions_done:type_name -> zalstore.v1.DeletionsDone
-	16, // 9: zalstore.v1.Command.expire:type_name -> zalstore.v1.Expire
-	23, // 10: zalstore.v1.Command.set_repair_settings:type_name -> zalstore.v1.RepairSettings
+	17, // 9: zalstore.v1.Command.expire:type_name -> zalstore.v1.Expire
+	24, // 10: zalstore.v1.Command.set_repair_settings:type_name -> zalstore.v1.RepairSettings
 	13, // 11: zalstore.v1.Command.set_term_id:type_name -> zalstore.v1.SetTermID
 	14, // 12: zalstore.v1.Command.check_mark:type_name -> zalstore.v1.CheckMark
-	15, // 13: zalstore.v1.Command.dismiss_mark:type_name -> zalstore.v1.DismissMark
-	8,  // 14: zalstore.v1.Command.set_maintenance:type_name -> zalstore.v1.SetMaintenance
-	9,  // 15: zalstore.v1.Command.recount_shared_chunks:type_name -> zalstore.v1.RecountSharedChunks
-	17, // 16: zalstore.v1.Command.record_backup:type_name -> zalstore.v1.RecordBackup
-	18, // 17: zalstore.v1.Command.set_scan_progress:type_name -> zalstore.v1.ScanProgress
-	24, // 18: zalstore.v1.Command.set_root_key:type_name -> zalstore.v1.SetRootKey
-	25, // 19: zalstore.v1.Command.rotate_data_key:type_name -> zalstore.v1.RotateDataKey
-	21, // 20: zalstore.v1.Command.advance_byte_count:type_name -> zalstore.v1.AdvanceByteCount
-	26, // 21: zalstore.v1.Command.expire_by_rule:type_name -> zalstore.v1.ExpireByRule
-	27, // 22: zalstore.v1.Command.set_lifecycle_progress:type_name -> zalstore.v1.SetLifecycleProgress
-	28, // 23: zalstore.v1.Command.suspend_lifecycles:type_name -> zalstore.v1.SuspendLifecycles
-	29, // 24: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	30, // 25: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	31, // 26: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	32, // 27: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	33, // 28: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	2,  // 29: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	34, // 30: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	35, // 31: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	29, // 32: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	36, // 33: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
-	37, // 34: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	38, // 35: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	39, // 36: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
-	0,  // 37: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
-	19, // 38: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
-	20, // 39: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
-	19, // 40: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	16, // 13: zalstore.v1.Command.dismiss_mark:type_name -> zalstore.v1.DismissMark
+	15, // 14: zalstore.v1.Command.set_mark_limit:type_name -> zalstore.v1.SetMarkLimit
+	8,  // 15: zalstore.v1.Command.set_maintenance:type_name -> zalstore.v1.SetMaintenance
+	9,  // 16: zalstore.v1.Command.recount_shared_chunks:type_name -> zalstore.v1.RecountSharedChunks
+	18, // 17: zalstore.v1.Command.record_backup:type_name -> zalstore.v1.RecordBackup
+	19, // 18: zalstore.v1.Command.set_scan_progress:type_name -> zalstore.v1.ScanProgress
+	25, // 19: zalstore.v1.Command.set_root_key:type_name -> zalstore.v1.SetRootKey
+	26, // 20: zalstore.v1.Command.rotate_data_key:type_name -> zalstore.v1.RotateDataKey
+	22, // 21: zalstore.v1.Command.advance_byte_count:type_name -> zalstore.v1.AdvanceByteCount
+	27, // 22: zalstore.v1.Command.expire_by_rule:type_name -> zalstore.v1.ExpireByRule
+	28, // 23: zalstore.v1.Command.set_lifecycle_progress:type_name -> zalstore.v1.SetLifecycleProgress
+	29, // 24: zalstore.v1.Command.suspend_lifecycles:type_name -> zalstore.v1.SuspendLifecycles
+	30, // 25: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	31, // 26: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	32, // 27: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	33, // 28: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	34, // 29: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	2,  // 30: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	35, // 31: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	36, // 32: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	30, // 33: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	37, // 34: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
+	38, // 35: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	39, // 36: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	40, // 37: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	0,  // 38: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
+	20, // 39: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
+	21, // 40: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
+	20, // 41: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -2081,6 +2156,7 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_SetTermId)(nil),
 		(*Command_CheckMark)(nil),
 		(*Command_DismissMark)(nil),
+		(*Command_SetMarkLimit)(nil),
 		(*Command_SetMaintenance)(nil),
 		(*Command_RecountSharedChunks)(nil),
 		(*Command_RecordBackup)(nil),
@@ -2098,7 +2174,7 @@ func file_internal_protocol_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_commands_proto_rawDesc), len(file_internal_protocol_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

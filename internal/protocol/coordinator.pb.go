@@ -194,8 +194,10 @@ type View struct {
 	IsRelayed bool `protobuf:"varint,43,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
 	// Every volume's mark has been checked since the coordinators last all started (R20).
 	HasCheckedMarks bool `protobuf:"varint,50,opt,name=has_checked_marks,json=hasCheckedMarks,proto3" json:"has_checked_marks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The ID of the term of the sender's applied state, or 0.
+	TermId        uint64 `protobuf:"fixed64,51,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -338,6 +340,13 @@ func (x *View) GetHasCheckedMarks() bool {
 		return x.HasCheckedMarks
 	}
 	return false
+}
+
+func (x *View) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
 }
 
 // CoordinatorLatency holds a coordinator's mean durations in the last second, unfinished operations included (R22).
@@ -1528,7 +1537,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x05Empty\"]\n" +
 	"\vViewRequest\x12'\n" +
 	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\x12%\n" +
-	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xba\x05\n" +
+	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xd3\x05\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1548,7 +1557,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\alatency\x18* \x01(\v2\x1f.zalstore.v1.CoordinatorLatencyR\alatency\x12\x1d\n" +
 	"\n" +
 	"is_relayed\x18+ \x01(\bR\tisRelayed\x12*\n" +
-	"\x11has_checked_marks\x182 \x01(\bR\x0fhasCheckedMarks\"\xe4\x01\n" +
+	"\x11has_checked_marks\x182 \x01(\bR\x0fhasCheckedMarks\x12\x17\n" +
+	"\aterm_id\x183 \x01(\x06R\x06termId\"\xe4\x01\n" +
 	"\x12CoordinatorLatency\x12(\n" +
 	"\x10log_write_micros\x18\x01 \x01(\x03R\x0elogWriteMicros\x12!\n" +
 	"\fapply_micros\x18\x02 \x01(\x03R\vapplyMicros\x12*\n" +

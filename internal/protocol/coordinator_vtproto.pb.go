@@ -70,6 +70,7 @@ func (m *View) CloneVT() *View {
 	r.Latency = m.Latency.CloneVT()
 	r.IsRelayed = m.IsRelayed
 	r.HasCheckedMarks = m.HasCheckedMarks
+	r.TermId = m.TermId
 	if rhs := m.CoordinatorAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -587,6 +588,9 @@ func (this *View) EqualVT(that *View) bool {
 		return false
 	}
 	if this.HasCheckedMarks != that.HasCheckedMarks {
+		return false
+	}
+	if this.TermId != that.TermId {
 		return false
 	}
 	if len(this.InitialCoordinatorAddresses) != len(that.InitialCoordinatorAddresses) {
@@ -1304,6 +1308,14 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.TermId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TermId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x99
 	}
 	if m.HasCheckedMarks {
 		i--
@@ -2715,6 +2727,9 @@ func (m *View) SizeVT() (n int) {
 	if m.HasCheckedMarks {
 		n += 3
 	}
+	if m.TermId != 0 {
+		n += 10
+	}
 	if len(m.InitialCoordinatorAddresses) > 0 {
 		for _, s := range m.InitialCoordinatorAddresses {
 			l = len(s)
@@ -3703,6 +3718,16 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasCheckedMarks = bool(v != 0)
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermId", wireType)
+			}
+			m.TermId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InitialCoordinatorAddresses", wireType)

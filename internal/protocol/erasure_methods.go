@@ -25,3 +25,8 @@ func (v *Volume) IsAhead() bool {
 func (v *Volume) CanBecomeAhead() bool {
 	return v.GetMarkState() == MarkState_MARK_CONTAINED && v.GetState() != VolumeState_VOLUME_REMOVED
 }
+
+// IsBeyondMarkLimit reports whether the logged state rules out that the volume was given mark (R20).
+func (v *Volume) IsBeyondMarkLimit(mark *Mark) bool {
+	return v.GetMarkLimit() != 0 && mark.GetIndex() > v.MarkLimit
+}

@@ -1846,7 +1846,9 @@ type Volume struct {
 	// The volume was draining when another disk took its address, and will be if it returns. It needs cluster version 2.
 	ResumesDrain bool `protobuf:"varint,21,opt,name=resumes_drain,json=resumesDrain,proto3" json:"resumes_drain,omitempty"`
 	// The disk was not empty when it first registered at address, so it replaces no other. Set from cluster version 2.
-	IsRelocated   bool `protobuf:"varint,30,opt,name=is_relocated,json=isRelocated,proto3" json:"is_relocated,omitempty"`
+	IsRelocated bool `protobuf:"varint,30,opt,name=is_relocated,json=isRelocated,proto3" json:"is_relocated,omitempty"`
+	// If not 0, the volume is silent and was given no mark with a higher index (R20). It needs cluster version 2.
+	MarkLimit     uint64 `protobuf:"varint,35,opt,name=mark_limit,json=markLimit,proto3" json:"mark_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1977,6 +1979,13 @@ func (x *Volume) GetIsRelocated() bool {
 		return x.IsRelocated
 	}
 	return false
+}
+
+func (x *Volume) GetMarkLimit() uint64 {
+	if x != nil {
+		return x.MarkLimit
+	}
+	return 0
 }
 
 // DirectoryLocation tells a new disk from a mount point whose disk is not mounted.
@@ -2360,7 +2369,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x86\x04\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa5\x04\n" +
 	"\x06Volume\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\fR\x06diskId\x12\x18\n" +
@@ -2378,7 +2387,9 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\blocation\x18\v \x01(\v2\x1e.zalstore.v1.DirectoryLocationR\blocation\x127\n" +
 	"\x18maintenance_end_log_time\x18\x14 \x01(\x03R\x15maintenanceEndLogTime\x12#\n" +
 	"\rresumes_drain\x18\x15 \x01(\bR\fresumesDrain\x12!\n" +
-	"\fis_relocated\x18\x1e \x01(\bR\visRelocated\"V\n" +
+	"\fis_relocated\x18\x1e \x01(\bR\visRelocated\x12\x1d\n" +
+	"\n" +
+	"mark_limit\x18# \x01(\x04R\tmarkLimit\"V\n" +
 	"\x11DirectoryLocation\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x13path_in_file_system\x18\x02 \x01(\tR\x10pathInFileSystem\"\x84\x01\n" +

@@ -474,6 +474,7 @@ func (m *Volume) CloneVT() *Volume {
 	r.MaintenanceEndLogTime = m.MaintenanceEndLogTime
 	r.ResumesDrain = m.ResumesDrain
 	r.IsRelocated = m.IsRelocated
+	r.MarkLimit = m.MarkLimit
 	if rhs := m.DiskId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1244,6 +1245,9 @@ func (this *Volume) EqualVT(that *Volume) bool {
 		return false
 	}
 	if this.IsRelocated != that.IsRelocated {
+		return false
+	}
+	if this.MarkLimit != that.MarkLimit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2648,6 +2652,13 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarkLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkLimit))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.IsRelocated {
 		i--
 		if m.IsRelocated {
@@ -3601,6 +3612,9 @@ func (m *Volume) SizeVT() (n int) {
 	}
 	if m.IsRelocated {
 		n += 3
+	}
+	if m.MarkLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MarkLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7192,6 +7206,25 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRelocated = bool(v != 0)
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkLimit", wireType)
+			}
+			m.MarkLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

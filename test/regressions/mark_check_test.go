@@ -146,3 +146,25 @@ func TestVolumeWithoutMarkDoesNotWaitForDrainedVolume(t *testing.T) {
 		require.Zero(t, f.getVolumeReport(unmarked).LiveBytes)
 	})
 }
+
+func TestRevertedCoordinatorsDoNotInheritMarkCheckOfOneThatKeptRunning(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *fixture) {
+		keys := f.putKeys("photo/", 3, rollbackKeyBytes)
+		f.setRules(client.LifecycleRule{ExpireAfter: 2 * time.Minute})
+		r := f.prepareRollback()
+		f.setRules()
+		time.Sleep(time.Minute)
+		_, followers := f.splitCoordinators()
+		running := followers[0]
+		delete(r.disks, running)
+		f.cluster.Fabric.Isolate(running.Name)
+		killNodes(r.survivors)
+		r.revertNodes()
+		time.Sleep(10 * time.Second)
+		f.cluster.Fabric.Heal()
+		time.Sleep(10 * time.Second)
+		running.Kill()
+		time.Sleep(5 * time.Second)
+		require.Equal(t, len(keys), f.countObjects(), "the removed rule has run")
+	})
+}

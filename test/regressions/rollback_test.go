@@ -171,7 +171,7 @@ func TestOneVolumeThatIsAheadStopsOnlyItself(t *testing.T) {
 		mark := &protocol.Mark{ClusterId: status.ClusterId, TermId: 2, Index: 1}
 		_, err = protocol.MethodHeartbeat.Call(t.Context(), leader, &protocol.Heartbeat{
 			ClusterId: status.ClusterId, VolumeId: ahead.VolumeId, SupportedVersion: protocol.SupportedClusterVersion,
-			Mark: mark, MarkSignature: signer.Load().SignMark(mark),
+			Mark: mark, MarkSignature: signer.Load().SignMark(ahead.VolumeId, mark),
 		})
 		require.NoError(t, err)
 		time.Sleep(5 * time.Second)

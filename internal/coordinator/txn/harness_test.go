@@ -70,7 +70,7 @@ func runWithManager(t *testing.T, volumes string, inDoubt []*protocol.Prepare, t
 		h.Manager = NewManager(Config{
 			ClusterID: 7, Proposer: proposer.New(h, testTerm), HasRecentHeartbeats: func() bool { return true },
 			GetVolumes: func() *liveness.Snapshot { return snapshot },
-			GetMark:    func() (*protocol.Mark, uint64) { return nil, 0 },
+			GetMark:    func(protocol.VolumeID) (*protocol.Mark, uint64) { return nil, 0 },
 			Client:     client, Logger: logger, PutDuration: prometheus.ObserverFunc(func(float64) {}),
 		}, inDoubt)
 		ctx, cancel := context.WithCancel(t.Context())

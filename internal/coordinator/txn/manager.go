@@ -31,8 +31,8 @@ type Config struct {
 	HasRecentHeartbeats func() bool
 	Client              *rpc.Client
 	Logger              *slog.Logger
-	// GetMark returns the mark of the applied state and its signature, or nil (R20).
-	GetMark func() (mark *protocol.Mark, signature uint64)
+	// GetMark returns the next mark of a volume and its signature, or nil (R20).
+	GetMark func(protocol.VolumeID) (mark *protocol.Mark, signature uint64)
 	// PutDuration observes the seconds from Begin until the commit applies.
 	PutDuration prometheus.Observer
 	// SequenceOffset precedes the first sequence number of the term.

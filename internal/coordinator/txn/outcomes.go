@@ -52,10 +52,10 @@ func (m *Manager) sendOutcomes(maxBatchCount int) {
 		return
 	}
 	volumes := m.config.GetVolumes()
-	mark, signature := m.config.GetMark()
 	for _, batch := range batches {
 		if volume := volumes.GetVolume(batch.VolumeId); volume.IsLive {
-			batch.ClusterId, batch.Mark, batch.MarkSignature = m.config.ClusterID, mark, signature
+			batch.ClusterId = m.config.ClusterID
+			batch.Mark, batch.MarkSignature = m.config.GetMark(batch.VolumeId)
 			protocol.MethodApplyDecisions.Start(m.config.Client.GetPeer(volume.Address), batch, nil,
 				func(*protocol.Empty, *buffer.Buffer, error) {})
 		}

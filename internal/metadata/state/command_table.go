@@ -50,6 +50,9 @@ var commandTable = []*operation{
 	defineCommand((*protocol.Command).GetCheckMark, rule[*protocol.CheckMark]{
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).checkMark,
 	}),
+	defineCommand((*protocol.Command).GetSetMarkLimit, rule[*protocol.SetMarkLimit]{
+		minVersion: protocol.ClusterVersion2, apply: (*Machine).setMarkLimit,
+	}),
 	defineCommand((*protocol.Command).GetDismissMark, rule[*protocol.DismissMark]{
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).dismissMark,
 	}),

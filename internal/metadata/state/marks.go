@@ -96,6 +96,15 @@ func (m *Machine) checkMark(check *protocol.CheckMark) *protocol.Outcome {
 	return &protocol.Outcome{Volume: v.description}
 }
 
+func (m *Machine) setMarkLimit(change *protocol.SetMarkLimit) *protocol.Outcome {
+	v, refusal := m.getVolumeInEpoch(change.VolumeId, 0)
+	if refusal != nil {
+		return refusal
+	}
+	m.updateVolume(v, func(description *protocol.Volume) { description.MarkLimit = change.Limit })
+	return &protocol.Outcome{Volume: v.description}
+}
+
 func (m *Machine) dismissMark(dismissal *protocol.DismissMark) *protocol.Outcome {
 	v, refusal := m.getVolumeInEpoch(dismissal.VolumeId, 0)
 	if refusal != nil {

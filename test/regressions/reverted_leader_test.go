@@ -1,0 +1,80 @@
+package regressions
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// A leader that is reverted with its memory continues its term. A volume that stays away while the leader uses the lost
+// indexes again then returns with a signed mark of that term, which this history never gave it.
+func TestMarkOfRevertedLeaderIsNotContainedAfterItsIndexIsUsedAgain(t *testing.T) {
+	for name, electionCount := range map[string]int{"same term": 0, "after elections": 2} {
+		t.Run(name, func(t *testing.T) {
+			runWithStores(t, func(t *testing.T, f storeFixture) {
+				time.Sleep(5 * time.Second)
+				survivor := f.cluster.Volumes[0]
+				id := f.getVolumeReport(survivor).ID
+				survivor.Kill()
+				time.Sleep(5 * time.Second)
+				f.putKeys("meanwhile/", 3, rollbackKeyBytes)
+				status, err := f.admin.GetLeaderStatus(t.Context())
+				require.NoError(t, err)
+				leader, _ := f.splitCoordinators()
+				_, mark := f.getStore(leader).CheckMark(nil)
+				mark.ClusterId = status.ClusterId
+				for range electionCount {
+					require.NoError(t, f.admin.TransferLeadership(t.Context(), ""))
+					time.Sleep(5 * time.Second)
+				}
+
+				for _, address := range f.cluster.CoordinatorAddresses {
+					_, err := protocol.MethodConfirmErasure.Call(t.Context(), f.admin.RPC.GetPeer(address),
+						&protocol.ConfirmErasureRequest{ClusterId: status.ClusterId, VolumeId: id, Mark: mark})
+					require.ErrorContains(t, err, "has seen changes that the metadata")
+				}
+				leader, _ = f.splitCoordinators()
+				_, err = protocol.MethodHeartbeat.Call(t.Context(), f.admin.RPC.GetPeer(leader.Address), &protocol.Heartbeat{
+					ClusterId: status.ClusterId, VolumeId: id, SupportedVersion: protocol.SupportedClusterVersion,
+					Mark: mark, MarkSignature: f.getStore(leader).SignMark(id, mark),
+				})
+				require.NoError(t, err)
+				time.Sleep(time.Second)
+				require.True(t, f.getVolumeReport(survivor).IsAhead)
+			})
+		})
+	}
+}
+
+func TestMarkLimitRejectsNeitherReturningVolumeNorMarkOfAnother(t *testing.T) {
+	runWithStores(t, func(t *testing.T, f storeFixture) {
+		time.Sleep(5 * time.Second)
+		silent := f.cluster.Volumes[0]
+		id, otherID := f.getVolumeReport(silent).ID, f.getVolumeReport(f.cluster.Volumes[1]).ID
+		silent.Kill()
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.admin.TransferLeadership(t.Context(), ""))
+		time.Sleep(5 * time.Second)
+		leader, _ := f.splitCoordinators()
+		limit := f.getStore(leader).GetVolume(id).MarkLimit
+		require.NotZero(t, limit)
+
+		status, err := f.admin.GetLeaderStatus(t.Context())
+		require.NoError(t, err)
+		forged := status.Volumes[otherID-1].Heartbeat
+		require.Greater(t, forged.Mark.Index, limit)
+		forged.VolumeId, forged.Epoch = id, 0
+		_, err = protocol.MethodHeartbeat.Call(t.Context(), f.admin.RPC.GetPeer(leader.Address), forged)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+
+		silent.Start()
+		time.Sleep(5 * time.Second)
+		f.putKeys("photo/", 10, rollbackKeyBytes)
+		f.waitUntilHealthy()
+		require.Zero(t, f.getStore(leader).GetVolume(id).MarkLimit)
+	})
+}
