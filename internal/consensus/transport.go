@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -78,6 +80,10 @@ func (r *raftLoop) receiveMessage(incoming incomingMessage) {
 	r.observeClocks(incoming)
 	kind := message.GetType()
 	if r.leader != nil {
+		// The sender has committed another history. Raft would count this for entries that it has yet to send.
+		if kind == raftpb.MsgAppResp && message.GetTerm() == r.state.term && message.GetIndex() > r.state.lastIndex {
+			return
+		}
 		r.leader.contactTicks[message.GetFrom()] = r.leader.tickCount
 		r.leader.supportedVersions[message.GetFrom()] = incoming.supportedVersion
 		if kind == raftpb.MsgHeartbeatResp && message.GetTerm() == r.state.term &&
@@ -88,7 +94,7 @@ func (r *raftLoop) receiveMessage(incoming incomingMessage) {
 	}
 	if isFromLeader(message) && message.GetTerm() >= r.state.term {
 		r.election.observeLeader(message.GetFrom())
-		if err := r.checkLogIsReachable(message); err != nil {
+		if err := cmp.Or(r.checkSameHistory(message), r.checkLogIsReachable(message)); err != nil {
 			r.stop(err)
 			return
 		}
@@ -98,6 +104,28 @@ func (r *raftLoop) receiveMessage(incoming incomingMessage) {
 		return
 	}
 	r.stepThroughGate(message)
+}
+
+// checkSameHistory returns a permanent error if a leader's message contradicts the applied entries, as after a rollback
+// of the other members (R20). etcd/raft would acknowledge entries below its commit index without comparing them. The
+// node does not rebuild, because it may hold the only copy of the later history.
+func (r *raftLoop) checkSameHistory(message *raftpb.Message) error {
+	if message.GetType() != raftpb.MsgApp {
+		return nil
+	}
+	applied := r.node.applier.getState()
+	index, term := message.GetIndex(), message.GetLogTerm()
+	for _, entry := range message.GetEntries() {
+		if entry.GetIndex() <= applied.index {
+			index, term = entry.GetIndex(), entry.GetTerm()
+		}
+	}
+	if index < applied.index && term > applied.term || index == applied.index && term != applied.term {
+		return fmt.Errorf("the other coordinators were rolled back: the leader's entry %d has term %d, but this "+
+			"coordinator has applied entry %d of term %d; run 'zalstore recover' on its data directory, or start it "+
+			"with an empty one", index, term, applied.index, applied.term)
+	}
+	return nil
 }
 
 // checkLogIsReachable returns a retryable error if a leader's message shows that Raft cannot extend the local log.

@@ -77,7 +77,7 @@ func (c *coordinator) checkMarks(
 	var uncheckedNames []string
 	areAllLost := true
 	for _, volume := range c.liveness.GetSnapshot().Volumes {
-		if isChecked[volume.VolumeId] || volume.IsReplaced || !volume.CanBecomeAhead() {
+		if isChecked[volume.VolumeId] || volume.IsReplaced || !volume.CanBecomeAhead() || volume.AwaitsMove {
 			continue
 		}
 		uncheckedNames = append(uncheckedNames, volume.Name)

@@ -36,7 +36,9 @@ func (s *Store) BeginSuccessor(entry consensus.Entry, applied consensus.AppliedS
 			// DismissMark affects only a volume that is ahead, and no state contains the empty mark.
 			check := &protocol.CheckMark{VolumeId: volume.VolumeId, Mark: &protocol.Mark{}}
 			commands = append(commands, &protocol.Command{Operation: &protocol.Command_CheckMark{CheckMark: check}})
-			dismissal := &protocol.Command_DismissMark{DismissMark: &protocol.DismissMark{VolumeId: volume.VolumeId}}
+			dismissal := &protocol.Command_DismissMark{DismissMark: &protocol.DismissMark{
+				VolumeId: volume.VolumeId, IsRestore: entry.ClusterVersion >= protocol.ClusterVersion2,
+			}}
 			commands = append(commands, &protocol.Command{Operation: dismissal})
 		}
 	}

@@ -1484,8 +1484,10 @@ func (x *SetMarkLimit) GetLimit() uint64 {
 
 // DismissMark lets a volume that is ahead register as one that comes from another cluster.
 type DismissMark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// Sets Volume.awaits_move.
+	IsRestore     bool `protobuf:"varint,2,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1525,6 +1527,13 @@ func (x *DismissMark) GetVolumeId() VolumeID {
 		return x.VolumeId
 	}
 	return 0
+}
+
+func (x *DismissMark) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
+	}
+	return false
 }
 
 // Expire removes a bounded amount of state whose log time has passed: leases, idle uploads and request outcomes.
@@ -1993,9 +2002,11 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x04mark\x18\x02 \x01(\v2\x11.zalstore.v1.MarkR\x04mark\"A\n" +
 	"\fSetMarkLimit\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x04R\x05limit\"*\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"I\n" +
 	"\vDismissMark\x12\x1b\n" +
-	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\"\b\n" +
+	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x1d\n" +
+	"\n" +
+	"is_restore\x18\x02 \x01(\bR\tisRestore\"\b\n" +
 	"\x06Expire\"R\n" +
 	"\fRecordBackup\x12\x1d\n" +
 	"\n" +

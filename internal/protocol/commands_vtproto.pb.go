@@ -586,6 +586,7 @@ func (m *DismissMark) CloneVT() *DismissMark {
 	}
 	r := new(DismissMark)
 	r.VolumeId = m.VolumeId
+	r.IsRestore = m.IsRestore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1832,6 +1833,9 @@ func (this *DismissMark) EqualVT(that *DismissMark) bool {
 		return false
 	}
 	if this.VolumeId != that.VolumeId {
+		return false
+	}
+	if this.IsRestore != that.IsRestore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3449,6 +3453,16 @@ func (m *DismissMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRestore {
+		i--
+		if m.IsRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.VolumeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeId))
 		i--
@@ -4433,6 +4447,9 @@ func (m *DismissMark) SizeVT() (n int) {
 	_ = l
 	if m.VolumeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VolumeId))
+	}
+	if m.IsRestore {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7729,6 +7746,26 @@ func (m *DismissMark) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,8 @@ func (v *Volume) IsAhead() bool {
 
 // CanBecomeAhead reports whether the log has yet to record a mark of the volume that the metadata lacks. v may be nil.
 func (v *Volume) CanBecomeAhead() bool {
-	return v.GetMarkState() == MarkState_MARK_CONTAINED && v.GetState() != VolumeState_VOLUME_REMOVED
+	return (v.GetMarkState() == MarkState_MARK_CONTAINED || v.GetAwaitsMove()) &&
+		v.GetState() != VolumeState_VOLUME_REMOVED
 }
 
 // IsBeyondMarkLimit reports whether the logged state rules out that the volume was given mark (R20).

@@ -1848,7 +1848,9 @@ type Volume struct {
 	// The disk was not empty when it first registered at address, so it replaces no other. Set from cluster version 2.
 	IsRelocated bool `protobuf:"varint,30,opt,name=is_relocated,json=isRelocated,proto3" json:"is_relocated,omitempty"`
 	// If not 0, the volume is silent and was given no mark with a higher index (R20). It needs cluster version 2.
-	MarkLimit     uint64 `protobuf:"varint,35,opt,name=mark_limit,json=markLimit,proto3" json:"mark_limit,omitempty"`
+	MarkLimit uint64 `protobuf:"varint,35,opt,name=mark_limit,json=markLimit,proto3" json:"mark_limit,omitempty"`
+	// A restore has dismissed the volume, which covers no mark of the new cluster (R20). Set from cluster version 2.
+	AwaitsMove    bool `protobuf:"varint,36,opt,name=awaits_move,json=awaitsMove,proto3" json:"awaits_move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1986,6 +1988,13 @@ func (x *Volume) GetMarkLimit() uint64 {
 		return x.MarkLimit
 	}
 	return 0
+}
+
+func (x *Volume) GetAwaitsMove() bool {
+	if x != nil {
+		return x.AwaitsMove
+	}
+	return false
 }
 
 // DirectoryLocation tells a new disk from a mount point whose disk is not mounted.
@@ -2369,7 +2378,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa5\x04\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xc6\x04\n" +
 	"\x06Volume\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\fR\x06diskId\x12\x18\n" +
@@ -2389,7 +2398,9 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\rresumes_drain\x18\x15 \x01(\bR\fresumesDrain\x12!\n" +
 	"\fis_relocated\x18\x1e \x01(\bR\visRelocated\x12\x1d\n" +
 	"\n" +
-	"mark_limit\x18# \x01(\x04R\tmarkLimit\"V\n" +
+	"mark_limit\x18# \x01(\x04R\tmarkLimit\x12\x1f\n" +
+	"\vawaits_move\x18$ \x01(\bR\n" +
+	"awaitsMove\"V\n" +
 	"\x11DirectoryLocation\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x13path_in_file_system\x18\x02 \x01(\tR\x10pathInFileSystem\"\x84\x01\n" +

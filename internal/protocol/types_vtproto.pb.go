@@ -475,6 +475,7 @@ func (m *Volume) CloneVT() *Volume {
 	r.ResumesDrain = m.ResumesDrain
 	r.IsRelocated = m.IsRelocated
 	r.MarkLimit = m.MarkLimit
+	r.AwaitsMove = m.AwaitsMove
 	if rhs := m.DiskId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1248,6 +1249,9 @@ func (this *Volume) EqualVT(that *Volume) bool {
 		return false
 	}
 	if this.MarkLimit != that.MarkLimit {
+		return false
+	}
+	if this.AwaitsMove != that.AwaitsMove {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2652,6 +2656,18 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsMove {
+		i--
+		if m.AwaitsMove {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MarkLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkLimit))
 		i--
@@ -3615,6 +3631,9 @@ func (m *Volume) SizeVT() (n int) {
 	}
 	if m.MarkLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MarkLimit))
+	}
+	if m.AwaitsMove {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7225,6 +7244,26 @@ func (m *Volume) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsMove", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsMove = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

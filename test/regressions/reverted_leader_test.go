@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 // A leader that is reverted with its memory continues its term. A volume that stays away while the leader uses the lost
@@ -76,5 +79,58 @@ func TestMarkLimitRejectsNeitherReturningVolumeNorMarkOfAnother(t *testing.T) {
 		f.putKeys("photo/", 10, rollbackKeyBytes)
 		f.waitUntilHealthy()
 		require.Zero(t, f.getStore(leader).GetVolume(id).MarkLimit)
+	})
+}
+
+func TestCoordinatorThatRanThroughRollbackOfTheOthersStops(t *testing.T) {
+	for name, laterKeyCount := range map[string]int{"longer log": 1, "shorter log": 60} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *fixture) {
+				r := f.prepareRollback()
+				for range 30 {
+					f.putKeys("lost/", 1, rollbackKeyBytes)
+					time.Sleep(time.Second)
+				}
+				_, followers := f.splitCoordinators()
+				running := followers[0]
+				delete(r.disks, running)
+				f.cluster.Fabric.Isolate(running.Name)
+				r.revertNodes()
+				time.Sleep(10 * time.Second)
+				r.dismissAheadVolumes()
+				time.Sleep(10 * time.Second)
+				for range laterKeyCount {
+					f.putKeys("later/", 1, rollbackKeyBytes)
+					time.Sleep(time.Second)
+				}
+				f.cluster.Fabric.Heal()
+				time.Sleep(20 * time.Second)
+				require.ErrorContains(t, running.Stop(), "the other coordinators were rolled back")
+				require.Zero(t, f.countUnreadableKeys(f.putKeys("last/", 3, rollbackKeyBytes)))
+			})
+		})
+	}
+}
+
+func TestRollbackToBeforeTheVolumesMovedIsDetected(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *restoreFixture) {
+		f.putKeys("old/", 1, rollbackKeyBytes)
+		path, _ := f.createBackup()
+		f.restoreCoordinators(path)
+		r := &rollback{fixture: f.fixture, disks: map[*clustertest.Node]*disktest.FS{}}
+		for _, node := range f.cluster.Coordinators {
+			r.disks[node] = node.FS.(*disktest.FS).Crash(nil)
+		}
+		f.moveVolumes(f.cluster.Volumes...)
+		key := f.putKeys("new/", 1, rollbackKeyBytes)[0]
+		time.Sleep(5 * time.Second)
+		r.revertNodes()
+		time.Sleep(20 * time.Second)
+		_, err := f.readKey(key)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+
+		r.dismissAheadVolumes()
+		time.Sleep(20 * time.Second)
+		require.Zero(t, f.countUnreadableKeys(f.putKeys("later/", 3, rollbackKeyBytes)))
 	})
 }

@@ -88,8 +88,7 @@ func (m *Machine) checkMark(check *protocol.CheckMark) *protocol.Outcome {
 	if refusal != nil {
 		return refusal
 	}
-	if v.description.MarkState == protocol.MarkState_MARK_CONTAINED &&
-		!m.endedTerms.ContainsMark(check.Mark, m.state.TermId, m.entryIndex-1) {
+	if v.description.CanBecomeAhead() && !m.endedTerms.ContainsMark(check.Mark, m.state.TermId, m.entryIndex-1) {
 		m.changeMarkState(v, protocol.MarkState_MARK_AHEAD)
 		m.suspendLifecycles(nil) // The lost changes may have removed a rule or a tag.
 	}
@@ -113,13 +112,16 @@ func (m *Machine) dismissMark(dismissal *protocol.DismissMark) *protocol.Outcome
 	if v.description.IsAhead() {
 		m.changeMarkState(v, protocol.MarkState_MARK_DISMISSED)
 	}
+	if dismissal.IsRestore && v.description.MarkState == protocol.MarkState_MARK_DISMISSED {
+		m.updateVolume(v, func(description *protocol.Volume) { description.AwaitsMove = true })
+	}
 	return &protocol.Outcome{Volume: v.description}
 }
 
 // changeMarkState raises the epoch, so that the volume registers again and learns the state from the outcome.
 func (m *Machine) changeMarkState(v *volume, state protocol.MarkState) {
 	m.updateVolume(v, func(description *protocol.Volume) {
-		description.MarkState = state
+		description.MarkState, description.AwaitsMove = state, false
 		description.Epoch++
 	})
 }

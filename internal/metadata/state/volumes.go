@@ -52,7 +52,7 @@ func (m *Machine) registerVolume(registration *protocol.RegisterVolume) *protoco
 		description.NeedsAudit = description.NeedsAudit || isOldDisk || registration.RequestsAudit ||
 			registration.IsMoving
 		if registration.IsMoving && description.MarkState == protocol.MarkState_MARK_DISMISSED {
-			description.MarkState = protocol.MarkState_MARK_CONTAINED
+			description.MarkState, description.AwaitsMove = protocol.MarkState_MARK_CONTAINED, false
 		}
 		if description.State == protocol.VolumeState_VOLUME_LOST {
 			description.State = protocol.VolumeState_VOLUME_ACTIVE
