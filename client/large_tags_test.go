@@ -8,17 +8,32 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestTenNonASCIITagsOfFullLengthAreStored(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "Long non-ASCII tags are refused", Failure: "exceeds the limit of 8192"})
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		store.putContent("key", nil)
 		tags := map[string]string{}
 		for index := range client.MaxTagCount {
-			tags[strconv.Itoa(index)] = strings.Repeat("é", client.MaxTagValueLength)
+			key := strconv.Itoa(index) + strings.Repeat("\U00020BB7", client.MaxTagKeyLength-1)
+			tags[key] = strings.Repeat("\U00020BB7", client.MaxTagValueLength)
+		}
+		requireTags := func(key string) {
+			stored, err := store.Head(t.Context(), bucket, key)
+			require.NoError(t, err)
+			require.Equal(t, tags, stored.GetTags())
 		}
 		require.NoError(t, store.SetTags(t.Context(), bucket, "key", tags))
+		requireTags("key")
+
+		options := &client.PutOptions{Tags: tags, Headers: map[string]string{"cache-control": strings.Repeat("a", 8000)}}
+		for _, size := range []int{0, 1, 9 << 20} {
+			key := strconv.Itoa(size)
+			_, err := store.Put(t.Context(), bucket, key, strings.NewReader(strings.Repeat("a", size)), options)
+			require.NoError(t, err)
+			_, err = store.Copy(t.Context(), bucket, key+"-copy", client.CopySource{Bucket: bucket, Key: key}, nil)
+			require.NoError(t, err)
+			requireTags(key + "-copy")
+		}
 	})
 }

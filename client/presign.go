@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -56,7 +57,7 @@ func NewPresigner(endpoint string, key AccessKey) (*Presigner, error) {
 // Presign returns a path-style URL for requests of key with method, such as [net/http.MethodPut].
 func (p *Presigner) Presign(method, bucket, key string, options *PresignOptions) (string, error) {
 	settings := getOptions(options)
-	headers, err := encodeHeaders(settings.Headers)
+	headers, err := encodeHeaders(settings.Headers, protocol.ClusterVersion2)
 	if err := cmp.Or(validateObjectName(bucket, key), err); err != nil {
 		return "", err
 	}

@@ -19,7 +19,8 @@ const (
 	MaxTagValueLength = 256
 )
 
-// GetTags returns the tags in i.Headers, where they are stored as "x-amz-tagging" and count towards the limit of 8 KiB.
+// GetTags returns the tags in i.Headers, where they are stored as "x-amz-tagging". Before cluster version 2, they
+// count towards the limit of 8 KiB.
 func (i *ObjectInfo) GetTags() map[string]string {
 	return decodeTags(i.Headers[protocol.TagsHeader])
 }
@@ -95,17 +96,26 @@ func validateTagText(name, text string, maxLength int) error {
 
 // encodeTaggedHeaders is encodeHeaders that first replaces the tags among headers, unless tags is nil.
 func (c *Client) encodeTaggedHeaders(ctx context.Context, headers, tags map[string]string) ([]*protocol.Header, error) {
-	if tags == nil {
-		return encodeHeaders(headers)
+	if tags != nil {
+		encodedTags, err := encodeTags(tags)
+		if err == nil && encodedTags != "" {
+			err = c.requireClusterVersion1(ctx, "tagging")
+		}
+		if err != nil {
+			return nil, err
+		}
+		headers = replaceTagsHeader(headers, encodedTags)
 	}
-	encoded, err := encodeTags(tags)
-	if err == nil && encoded != "" {
-		err = c.requireClusterVersion1(ctx, "tagging")
+	// Only headers that exceed the older limit need the cluster's version.
+	encoded, err := encodeHeaders(headers, protocol.ClusterVersion1)
+	if err == nil || headers[protocol.TagsHeader] == "" {
+		return encoded, err
 	}
+	version, err := c.router.GetClusterVersion(ctx)
 	if err != nil {
-		return nil, err
+		return nil, exportError(err)
 	}
-	return encodeHeaders(replaceTagsHeader(headers, encoded))
+	return encodeHeaders(headers, version)
 }
 
 // replaceTagsHeader does not modify headers.

@@ -8,7 +8,6 @@ Found by earlier reviews and checks. These are open.
 |---|---|---|
 | A missing mount is noticed only if `/etc/fstab` or a systemd unit lists it. | a record of the expected mount outside the data directory | `TestNewDirectoryNeedsAMountThatNothingLists` |
 | Deleted content stays beside a damaged replica or behind an unreadable footer. | erasing pages that may hold a chunk's last replica | `TestContentBesideAnUnreadableReplicaIsErasedInTime`, `TestContentBehindAnUnreadableFooterIsErasedInTime` |
-| The request log drops records of deletes. | deletes that wait for the log's reader | `TestSlowReaderReceivesTheRecordOfEveryDelete` |
 
 ## Mounts
 

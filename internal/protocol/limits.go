@@ -8,6 +8,9 @@ const (
 	MaxKeyBytes    = 1024
 	// MaxHeaderBytes bounds the names and values of all headers of an object together.
 	MaxHeaderBytes = 8 << 10
+	// MaxTagBytes bounds TagsHeader instead, from cluster version 2. It holds 10 tags of 384 characters that take 12
+	// bytes each when percent-encoded.
+	MaxTagBytes = 46 << 10
 	// MaxPolicyBytes bounds the document of a bucket policy, and separately its prefixes together.
 	MaxPolicyBytes = 20 << 10
 	// MaxChecksumBytes and MaxChecksumAlgorithmBytes bound the value and the name of an application's checksum.

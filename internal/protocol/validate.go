@@ -50,12 +50,21 @@ func ValidateKey(key string) error {
 }
 
 // ValidateHeaders returns a Code_INVALID_ARGUMENT error unless headers can be written to an HTTP response unchanged,
-// have lower-case names and total at most MaxHeaderBytes.
+// have lower-case names and are within MaxHeaderBytes and MaxTagBytes.
 func ValidateHeaders(headers []*Header) error {
-	totalBytes := 0
+	return ValidateHeadersAtVersion(headers, ClusterVersion2)
+}
+
+// ValidateHeadersAtVersion is ValidateHeaders with the limits of version.
+func ValidateHeadersAtVersion(headers []*Header, version ClusterVersion) error {
+	totalBytes, tagBytes := 0, 0
 	for _, header := range headers {
 		name, value := header.GetName(), header.GetValue()
-		if totalBytes += len(name) + len(value); totalBytes > MaxHeaderBytes {
+		if name == TagsHeader && version >= ClusterVersion2 {
+			if tagBytes += len(name) + len(value); tagBytes > MaxTagBytes {
+				return Errorf(Code_INVALID_ARGUMENT, "tags exceed the limit of %d bytes", MaxTagBytes)
+			}
+		} else if totalBytes += len(name) + len(value); totalBytes > MaxHeaderBytes {
 			return Errorf(Code_INVALID_ARGUMENT, "headers exceed the limit of %d bytes", MaxHeaderBytes)
 		}
 		if !httpguts.ValidHeaderFieldName(name) || name != strings.ToLower(name) {

@@ -39,3 +39,13 @@ func TestValidateHeaders(t *testing.T) {
 		require.Equal(t, Code_INVALID_ARGUMENT, GetCode(ValidateHeaders(headers)))
 	}
 }
+
+func TestTagsHaveTheirOwnLimitFromClusterVersion2(t *testing.T) {
+	tags := &Header{Name: TagsHeader, Value: "a=b"}
+	headers := []*Header{{Name: "a", Value: strings.Repeat("v", MaxHeaderBytes-1)}, tags}
+	require.ErrorContains(t, ValidateHeadersAtVersion(headers, ClusterVersion1), "headers exceed the limit of 8192 bytes")
+	tags.Value = strings.Repeat("t", MaxTagBytes-len(TagsHeader))
+	require.NoError(t, ValidateHeadersAtVersion(headers, ClusterVersion2))
+	tags.Value += "t"
+	require.ErrorContains(t, ValidateHeadersAtVersion(headers, ClusterVersion2), "tags exceed")
+}

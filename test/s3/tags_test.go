@@ -116,12 +116,18 @@ func (s *s3Suite) TestInvalidTagsChangeNothing() {
 	}
 	s.requireFailure("400 InvalidTag", s.sendSigned(http.MethodPut, "key?tagging", formatTagging("a", "2", "a", "3"), nil))
 	s.requireFailure("400 MalformedXML", s.sendSigned(http.MethodPut, "key?tagging", "<Tagging/>", nil))
-	s.requireFailure("400 InvalidArgument",
-		s.sendSigned(http.MethodPut, "key?tagging", formatTagging("a", strings.Repeat("v", 256)), nil))
 	s.requireFailure("404 NoSuchKey", s.sendSigned(http.MethodPut, "absent?tagging", formatTagging("a", "2"), nil))
 	s.requireFailure("501 NotImplemented",
 		s.sendSigned(http.MethodDelete, "key?tagging", "", headers{"If-Match": "other"}))
 	s.requireFailure("501 NotImplemented", s.sendSigned(http.MethodDelete, "key", "", headers{"X-Amz-Tagging": "a=2"}))
 	s.requireTags("key", headers{"a": "1"})
 	s.requireContent("key", []byte("content"))
+}
+
+func (s *s3Suite) TestTagsDoNotCountTowardsTheHeaders() {
+	s.requireStatus(200,
+		s.sendSigned(http.MethodPut, "key", "content", headers{"Cache-Control": strings.Repeat("a", 8000)}))
+	value := strings.Repeat("\u5199", 256)
+	s.requireStatus(200, s.sendSigned(http.MethodPut, "key?tagging", formatTagging("a", value), nil))
+	s.requireTags("key", headers{"a": value})
 }

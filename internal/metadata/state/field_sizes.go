@@ -23,10 +23,10 @@ const (
 // largeFieldBytes holds the limits that exceed the defaults, by message and field.
 var largeFieldBytes = map[[2]protoreflect.Name]int{
 	{"Header", "name"}:                      protocol.MaxHeaderBytes,
-	{"Header", "value"}:                     protocol.MaxHeaderBytes,
+	{"Header", "value"}:                     protocol.MaxTagBytes,
 	{"SetBucketCORS", "cors_configuration"}: maxCORSBytes,
 	{"BucketPolicy", "document"}:            protocol.MaxPolicyBytes,
-	{"SetObjectTags", "tags"}:               protocol.MaxHeaderBytes,
+	{"SetObjectTags", "tags"}:               protocol.MaxTagBytes,
 	{"MarkDamaged", "replicas"}:             schema.MaxReplicasPerCommand * 2 * protocol.MaxKeyBytes,
 	{"DeletionsDone", "cursor"}:             defaultMaxListBytes,
 }

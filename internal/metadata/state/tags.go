@@ -24,7 +24,7 @@ func (m *Machine) setObjectTags(change *protocol.SetObjectTags) *protocol.Outcom
 	if change.Tags != "" {
 		headers = append(headers, &protocol.Header{Name: protocol.TagsHeader, Value: change.Tags})
 	}
-	if err := protocol.ValidateHeaders(headers); err != nil {
+	if err := protocol.ValidateHeadersAtVersion(headers, m.state.ClusterVersion); err != nil {
 		return toRefusal(err)
 	}
 	object.PinVersion()
@@ -72,5 +72,18 @@ func validateTagChange(change *protocol.SetObjectTags) error {
 	return cmp.Or(
 		protocol.ValidateKey(change.Key),
 		protocol.ValidateOptionalVersionID(change.VersionId),
-		validateRange("size of the tags", len(change.Tags), 0, protocol.MaxHeaderBytes))
+		validateRange("size of the tags", len(change.Tags), 0, protocol.MaxTagBytes))
+}
+
+// validateTagSizeAtVersion applies the lower limit of the cluster versions before 2. The rules' own validation has no
+// version, and allows the highest.
+func (m *Machine) validateTagSizeAtVersion(mutation *protocol.Mutation) error {
+	version := m.state.ClusterVersion
+	if version >= protocol.ClusterVersion2 {
+		return nil
+	}
+	return cmp.Or(
+		protocol.ValidateHeadersAtVersion(mutation.GetPutEmptyObject().GetHeaders(), version),
+		protocol.ValidateHeadersAtVersion(mutation.GetCreateUpload().GetUpload().GetHeaders(), version),
+		validateRange("size of the tags", len(mutation.GetSetObjectTags().GetTags()), 0, protocol.MaxHeaderBytes))
 }

@@ -141,7 +141,7 @@ func (m *Machine) validatePrepare(prepare *protocol.Prepare) error {
 		validateRequest(write.Request),
 		protocol.ValidateKey(write.Owner.Key),
 		validateRange("chunk index", chunkIndex, 0, maxChunksPerPart-1),
-		protocol.ValidateHeaders(write.Headers),
+		protocol.ValidateHeadersAtVersion(write.Headers, m.state.ClusterVersion),
 		validateDigests(write.Digests))
 }
 
