@@ -1,4 +1,4 @@
-# Unlisted mounts, erasure beside damage and dropped log records
+# Unlisted mounts and erasure beside damage
 
 Found by earlier reviews and checks. These are open.
 

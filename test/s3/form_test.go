@@ -125,7 +125,8 @@ func (s *s3Suite) TestRetriedFormTakesEffectOnce() {
 
 func (s *s3Suite) TestFormNeverTruncatesAFileAtItsBoundary() {
 	body, header := s.encodeForm(s.presignForm(s.sdk, "key"), nil, "<content>")
-	delimiter := "\r\n" + body[:strings.Index(body, "\r\n")]
+	firstLine, _, _ := strings.Cut(body, "\r\n")
+	delimiter := "\r\n" + firstLine
 	beforeFile, _, _ := strings.Cut(body, "<content>")
 	sendRemainder := func(remainder string) response {
 		return s.sendUnsigned(http.MethodPost, s.getURL(s.plain, ""), beforeFile+remainder, header)
