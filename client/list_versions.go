@@ -29,7 +29,8 @@ type VersionInfo struct {
 	changed  time.Time
 	revision Version
 
-	hiddenSince, hiddenUntil time.Time
+	absentSince time.Time
+	hiddenDates []time.Time
 }
 
 // VersionsPage is one linearizable page of versions, ordered by key and then newest first. A truncated page may be
@@ -78,8 +79,8 @@ func (c *Client) ListVersions(
 				NoncurrentSince: decodeOptionalDate(object.NoncurrentUnixMs),
 				isFirst:         object.IsFirstVersion, changeID: VersionID(object.ChangeId),
 				changed: decodeOptionalDate(object.ChangedUnixMs), revision: Version(object.Revision),
-				hiddenSince: decodeOptionalDate(object.HiddenSinceUnixMs),
-				hiddenUntil: decodeOptionalDate(object.HiddenUntilUnixMs),
+				absentSince: decodeOptionalDate(object.AbsentSinceUnixMs),
+				hiddenDates: convertSlice(object.HiddenUnixMs, time.UnixMilli),
 			}
 		}),
 		CommonPrefixes: result.CommonPrefixes, IsTruncated: result.IsTruncated, NextStartAfter: result.NextStartAfter,

@@ -25,7 +25,8 @@ type UndeleteOptions struct {
 	// after the start of that call. If it is empty, the start of this call counts.
 	LastVersionID VersionID
 	// DeleteNewer adds a delete marker to each key that had a marker at the time At, or whose first version is later. Only
-	// cluster version 2 records that a version is the first.
+	// cluster version 2 records that a version is the first. That proves nothing if a key of the bucket was erased between
+	// At and that version.
 	DeleteNewer bool
 	// KeepMarkers restores deleted keys by a copy too, so that the history stays complete.
 	KeepMarkers bool
@@ -48,8 +49,8 @@ const (
 	UndeleteDelete UndeleteAction = "delete"
 	// UndeleteSkipNewer leaves a key that has no object from UndeleteOptions.At: there was none, or it has expired.
 	UndeleteSkipNewer UndeleteAction = "skip-newer"
-	// UndeleteSkipUnknown leaves a key despite UndeleteOptions.DeleteNewer, because it may have had an object at
-	// UndeleteOptions.At that has been removed since.
+	// UndeleteSkipUnknown leaves a key that may have had an object at UndeleteOptions.At. Either that may have been removed
+	// since, which matters only with UndeleteOptions.DeleteNewer, or a version has been promoted over 16 times since.
 	UndeleteSkipUnknown UndeleteAction = "skip-unknown"
 	// UndeleteSkipChanged leaves a key that has changed after the start or after UndeleteOptions.Until.
 	UndeleteSkipChanged UndeleteAction = "skip-changed"

@@ -9,7 +9,6 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/internal/testutil/md5test"
 )
 
@@ -133,16 +132,13 @@ func TestUndeleteRestoresNoVersionThatWasPromotedOnlyLater(t *testing.T) {
 }
 
 func TestUndeleteKeepsAKeyThatWasErasedAndPutAgain(t *testing.T) {
-	const failure = "the key existed at that time"
-	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "`undelete --delete-newer` takes an erased key for new", Failure: failure})
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		store.setVersioning(client.VersioningEnabled)
 		store.putContent("cat", []byte("original"))
 		options := client.UndeleteOptions{At: markTime(), DeleteNewer: true}
 		store.removeListedVersion("cat", 0)
 		store.putContent("cat", []byte("edited"))
-		require.NotEqual(t, client.UndeleteDelete, store.undeleteKeys("cat", options)["cat"], failure)
+		require.Equal(t, actionsByKey{"cat": "skip-unknown"}, store.undeleteKeys("cat", options))
 	})
 }
 
@@ -168,12 +164,45 @@ func TestUndeleteRestoresAVersionThatWasCurrentBetweenTwoPromotions(t *testing.T
 }
 
 func TestUndeleteRestoresNoVersionThatWasHiddenTwoPromotionsAgo(t *testing.T) {
-	const failure = "a key that was deleted then is restored"
-	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "`undelete --at` remembers only a key's last undelete", Failure: failure})
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		hiddenTime, _ := store.hideAndPromoteTwice()
 		actual := store.undeleteKeys("cat", client.UndeleteOptions{At: hiddenTime})
-		require.NotEqual(t, client.UndeleteUnmark, actual["cat"], failure)
+		require.Equal(t, actionsByKey{"cat": "skip-newer"}, actual)
+	})
+}
+
+func TestUndeleteSkipsAKeyWhoseHiddenIntervalsWereDiscarded(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		hiddenTime, currentTime := store.hideAndPromoteTwice()
+		for range 15 {
+			store.removeListedVersion("cat", 0)
+			store.deleteKeys("cat")
+		}
+		for at, expected := range map[time.Time]client.UndeleteAction{hiddenTime: "skip-unknown", currentTime: "unmark"} {
+			actual := store.undeleteKeys("cat", client.UndeleteOptions{At: at, DryRun: true})
+			require.Equal(t, actionsByKey{"cat": expected}, actual)
+		}
+	})
+}
+
+func TestUndeleteKeepsAKeyThatWasDeletedBeforeVersioning(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.putContent("cat", []byte("original"))
+		options := client.UndeleteOptions{At: markTime(), DeleteNewer: true}
+		store.deleteKeys("cat")
+		store.setVersioning(client.VersioningEnabled)
+		store.putContent("cat", []byte("edited"))
+		require.Equal(t, actionsByKey{"cat": "skip-unknown"}, store.undeleteKeys("cat", options))
+	})
+}
+
+func TestUndeleteDeletesANewKeyAfterAnOldMarkerHasExpired(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.setVersioning(client.VersioningEnabled)
+		store.deleteKeys("dog")
+		options := client.UndeleteOptions{At: markTime(), DeleteNewer: true}
+		store.removeListedVersion("dog", 0)
+		store.putContent("cat", []byte("photo"))
+		require.Equal(t, actionsByKey{"cat": "delete"}, store.undeleteKeys("cat", options))
 	})
 }

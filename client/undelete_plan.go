@@ -9,6 +9,7 @@ import (
 	"iter"
 	"maps"
 	"reflect"
+	"slices"
 	"time"
 )
 
@@ -26,6 +27,8 @@ type keyHistory struct {
 	// wasAbsent means that the versions prove that the key had no object at the time to restore. A missing target does
 	// not, because it may have been removed.
 	wasAbsent bool
+	// isUnknown means that a version has discarded its record of the time to restore.
+	isUnknown bool
 }
 
 // addVersion takes the key's versions newest first.
@@ -33,7 +36,8 @@ func (h *keyHistory) addVersion(version VersionInfo, at time.Time) {
 	if h.target != nil {
 		return
 	}
-	h.wasAbsent = version.isFirst && version.Modified.After(at)
+	h.wasAbsent = version.isFirst && version.Modified.After(at) && !version.absentSince.After(at)
+	h.isUnknown = h.isUnknown || version.isUnknownAt(at)
 	switch {
 	case at.IsZero() && !version.IsDeleteMarker, !at.IsZero() && version.wasCurrentAt(at):
 		h.target, h.wasAbsent = &version.ObjectInfo, version.IsDeleteMarker
@@ -46,8 +50,17 @@ func (h *keyHistory) addVersion(version VersionInfo, at time.Time) {
 
 // wasCurrentAt needs both dates, because the version that followed v may have been removed.
 func (v *VersionInfo) wasCurrentAt(instant time.Time) bool {
-	mayHaveBeenHidden := !v.hiddenSince.After(instant) && v.hiddenUntil.After(instant)
-	return !mayHaveBeenHidden && !v.Modified.After(instant) && (v.IsLatest || v.NoncurrentSince.After(instant))
+	for interval := range slices.Chunk(v.hiddenDates[len(v.hiddenDates)%2:], 2) {
+		if !interval[0].After(instant) && interval[1].After(instant) {
+			return false
+		}
+	}
+	return !v.isUnknownAt(instant) && !v.Modified.After(instant) && (v.IsLatest || v.NoncurrentSince.After(instant))
+}
+
+// isUnknownAt reports whether v existed at instant, but has been promoted too often since to record its state then.
+func (v *VersionInfo) isUnknownAt(instant time.Time) bool {
+	return len(v.hiddenDates)%2 == 1 && !v.Modified.After(instant) && v.hiddenDates[0].After(instant)
 }
 
 func (h *keyHistory) hasChanged() bool {
@@ -100,6 +113,8 @@ func (u *undeletion) selectAction(ctx context.Context, history keyHistory) (Unde
 		}
 	case isDeleted && history.target != nil && !history.needsCopy:
 		return "", nil
+	case history.target == nil && history.isUnknown:
+		return UndeleteSkipUnknown, nil
 	case isDeleted || !u.DeleteNewer:
 		return UndeleteSkipNewer, nil
 	case !history.wasAbsent:

@@ -14,12 +14,15 @@ From cluster version 2, a version records whether its key had no version before 
 a first version after `--at`, or a marker that was current then. Other keys are reported as `skip-unknown`. Recording
 removals instead was rejected, because those from before the raise would be missing.
 
-A key whose whole history was removed, and that was then written again, counts as created.
+At first, a key whose whole history was removed, and that was then written again, counted as created. A row for each erased
+key would grow without bound and keep its name. A bucket therefore records one date, after which none of its erased keys had an
+object, and a first version copies it. The expiry of an old delete marker counts with the marker's date.
 
-## Test
+## Tests
 
-`client.TestUndeleteDeletesOnlyKeysThatWereProvablyAbsent`.
+`client.TestUndeleteDeletesOnlyKeysThatWereProvablyAbsent` and `client.TestUndeleteKeepsAKeyThatWasErasedAndPutAgain`.
 
 ## Cost
 
-3 bytes per key in a versioned bucket. `--delete-newer` skips the keys that were created before the raise.
+3 to 8 bytes per key in a versioned bucket. `--delete-newer` skips the keys that were created before the raise, and those
+with the raise or the erasure of any key between `--at` and their creation.

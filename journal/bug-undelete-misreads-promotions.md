@@ -9,11 +9,8 @@ A promotion clears the date at which a version became noncurrent, so it seemed c
 
 ## Fix
 
-From cluster version 2, a promoted version keeps the last such date and that of its last promotion. It is no target for
-a time between them.
-
-`--delete-newer` still adds a marker to a key whose every version was removed after `--at` and that was then put again.
-Only a record that outlives a key's erasure could tell it from a new key.
+From cluster version 2, a version keeps the last 16 intervals in which it was noncurrent. It is no target for a time in one
+of them. For a time whose interval has been discarded, the key is reported as `skip-unknown`.
 
 ## Test
 
@@ -21,10 +18,11 @@ Only a record that outlives a key's erasure could tell it from a new key.
 
 ## Cost
 
-12 bytes in a promoted version.
+12 bytes for each promotion of a version, and 200 at most.
 
 ## A failed attempt
 
 The first version kept the first such date. Independent testing of 7d63908 found that a photo which was undeleted twice was then
-skipped for the time between, and stayed deleted (`TestUndeleteRestoresAVersionThatWasCurrentBetweenTwoPromotions`). Earlier
-intervals are now forgotten instead, as in dc80f07, which restores too much rather than too little. That case is open.
+skipped for the time between, and stayed deleted (`TestUndeleteRestoresAVersionThatWasCurrentBetweenTwoPromotions`). The second
+kept only the last interval, and restored a key that was deleted two promotions earlier
+(`TestUndeleteRestoresNoVersionThatWasHiddenTwoPromotionsAgo`).

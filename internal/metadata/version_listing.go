@@ -137,7 +137,7 @@ func (l *versionListing) addRow(name string, key, value []byte) {
 
 func describeHistory(object *protocol.Object, row *schema.ObjectRow) {
 	object.IsFirstVersion, object.ChangedUnixMs = row.IsFirstVersion, max(row.ChangedUnixMillis, row.PromotedUnixMillis)
-	object.HiddenSinceUnixMs, object.HiddenUntilUnixMs = row.HiddenSinceUnixMillis, row.HiddenUntilUnixMillis
+	object.AbsentSinceUnixMs, object.HiddenUnixMs = row.AbsentSinceUnixMillis, row.HiddenUnixMillis
 	if row.HasChanged() {
 		object.ChangeId = row.ChangeID.String()
 	}

@@ -1038,11 +1038,13 @@ type Object struct {
 	ChangedUnixMs int64  `protobuf:"varint,22,opt,name=changed_unix_ms,json=changedUnixMs,proto3" json:"changed_unix_ms,omitempty"`
 	// For a key's newest version, a Condition.if_latest_version that also fails after a further such change.
 	Revision uint64 `protobuf:"fixed64,23,opt,name=revision,proto3" json:"revision,omitempty"`
-	// For a version that was promoted: when it last became noncurrent, and its last promotion.
-	HiddenSinceUnixMs int64 `protobuf:"varint,24,opt,name=hidden_since_unix_ms,json=hiddenSinceUnixMs,proto3" json:"hidden_since_unix_ms,omitempty"`
-	HiddenUntilUnixMs int64 `protobuf:"varint,25,opt,name=hidden_until_unix_ms,json=hiddenUntilUnixMs,proto3" json:"hidden_until_unix_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With is_first_version, the key has had no earlier object since this date.
+	AbsentSinceUnixMs int64 `protobuf:"varint,26,opt,name=absent_since_unix_ms,json=absentSinceUnixMs,proto3" json:"absent_since_unix_ms,omitempty"`
+	// Alternately the dates at which the version became noncurrent and was promoted, ending with the last promotion. If the
+	// length is odd, the dates before the first one have been discarded.
+	HiddenUnixMs  []int64 `protobuf:"varint,27,rep,packed,name=hidden_unix_ms,json=hiddenUnixMs,proto3" json:"hidden_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -1194,18 +1196,18 @@ func (x *Object) GetRevision() uint64 {
 	return 0
 }
 
-func (x *Object) GetHiddenSinceUnixMs() int64 {
+func (x *Object) GetAbsentSinceUnixMs() int64 {
 	if x != nil {
-		return x.HiddenSinceUnixMs
+		return x.AbsentSinceUnixMs
 	}
 	return 0
 }
 
-func (x *Object) GetHiddenUntilUnixMs() int64 {
+func (x *Object) GetHiddenUnixMs() []int64 {
 	if x != nil {
-		return x.HiddenUntilUnixMs
+		return x.HiddenUnixMs
 	}
-	return 0
+	return nil
 }
 
 type Bucket struct {
@@ -2305,7 +2307,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x03md5\x18\x01 \x01(\fR\x03md5\x12-\n" +
 	"\x12checksum_algorithm\x18\x02 \x01(\tR\x11checksumAlgorithm\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x122\n" +
-	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\xc6\x05\n" +
+	"\x15checksum_is_composite\x18\x04 \x01(\bR\x13checksumIsComposite\"\xc7\x05\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x12\n" +
@@ -2327,8 +2329,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\tchange_id\x18\x15 \x01(\tR\bchangeId\x12&\n" +
 	"\x0fchanged_unix_ms\x18\x16 \x01(\x03R\rchangedUnixMs\x12\x1a\n" +
 	"\brevision\x18\x17 \x01(\x06R\brevision\x12/\n" +
-	"\x14hidden_since_unix_ms\x18\x18 \x01(\x03R\x11hiddenSinceUnixMs\x12/\n" +
-	"\x14hidden_until_unix_ms\x18\x19 \x01(\x03R\x11hiddenUntilUnixMs\"\x8f\x02\n" +
+	"\x14absent_since_unix_ms\x18\x1a \x01(\x03R\x11absentSinceUnixMs\x12$\n" +
+	"\x0ehidden_unix_ms\x18\x1b \x03(\x03R\fhiddenUnixMsJ\x04\b\x18\x10\x19J\x04\b\x19\x10\x1a\"\x8f\x02\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12-\n" +

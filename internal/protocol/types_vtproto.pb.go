@@ -245,14 +245,18 @@ func (m *Object) CloneVT() *Object {
 	r.ChangeId = m.ChangeId
 	r.ChangedUnixMs = m.ChangedUnixMs
 	r.Revision = m.Revision
-	r.HiddenSinceUnixMs = m.HiddenSinceUnixMs
-	r.HiddenUntilUnixMs = m.HiddenUntilUnixMs
+	r.AbsentSinceUnixMs = m.AbsentSinceUnixMs
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([]*Header, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Headers = tmpContainer
+	}
+	if rhs := m.HiddenUnixMs; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HiddenUnixMs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -905,11 +909,17 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.Revision != that.Revision {
 		return false
 	}
-	if this.HiddenSinceUnixMs != that.HiddenSinceUnixMs {
+	if this.AbsentSinceUnixMs != that.AbsentSinceUnixMs {
 		return false
 	}
-	if this.HiddenUntilUnixMs != that.HiddenUntilUnixMs {
+	if len(this.HiddenUnixMs) != len(that.HiddenUnixMs) {
 		return false
+	}
+	for i, vx := range this.HiddenUnixMs {
+		vy := that.HiddenUnixMs[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1937,19 +1947,35 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HiddenUntilUnixMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenUntilUnixMs))
+	if len(m.HiddenUnixMs) > 0 {
+		var pksize2 int
+		for _, num := range m.HiddenUnixMs {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.HiddenUnixMs {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xc8
+		dAtA[i] = 0xda
 	}
-	if m.HiddenSinceUnixMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenSinceUnixMs))
+	if m.AbsentSinceUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbsentSinceUnixMs))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0xd0
 	}
 	if m.Revision != 0 {
 		i -= 8
@@ -3055,8 +3081,10 @@ func (m *Object) ResetVT() {
 			mm.Reset()
 		}
 		f0 := m.Headers[:0]
+		f1 := m.HiddenUnixMs[:0]
 		m.Reset()
 		m.Headers = f0
+		m.HiddenUnixMs = f1
 	}
 }
 func (m *Object) ReturnToVTPool() {
@@ -3346,11 +3374,15 @@ func (m *Object) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 10
 	}
-	if m.HiddenSinceUnixMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.HiddenSinceUnixMs))
+	if m.AbsentSinceUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbsentSinceUnixMs))
 	}
-	if m.HiddenUntilUnixMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.HiddenUntilUnixMs))
+	if len(m.HiddenUnixMs) > 0 {
+		l = 0
+		for _, e := range m.HiddenUnixMs {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5424,11 +5456,11 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Revision = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 24:
+		case 26:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HiddenSinceUnixMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentSinceUnixMs", wireType)
 			}
-			m.HiddenSinceUnixMs = 0
+			m.AbsentSinceUnixMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5438,29 +5470,86 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.HiddenSinceUnixMs |= int64(b&0x7F) << shift
+				m.AbsentSinceUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 25:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HiddenUntilUnixMs", wireType)
-			}
-			m.HiddenUntilUnixMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+		case 27:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.HiddenUnixMs = append(m.HiddenUnixMs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HiddenUntilUnixMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.HiddenUnixMs) == 0 && cap(m.HiddenUnixMs) < elementCount {
+					m.HiddenUnixMs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.HiddenUnixMs = append(m.HiddenUnixMs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenUnixMs", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -1094,8 +1094,10 @@ type ByteCount struct {
 	NoncurrentCount   uint64 `protobuf:"varint,5,opt,name=noncurrent_count,json=noncurrentCount,proto3" json:"noncurrent_count,omitempty"`
 	NoncurrentBytes   uint64 `protobuf:"varint,6,opt,name=noncurrent_bytes,json=noncurrentBytes,proto3" json:"noncurrent_bytes,omitempty"`
 	DeleteMarkerCount uint64 `protobuf:"varint,7,opt,name=delete_marker_count,json=deleteMarkerCount,proto3" json:"delete_marker_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From cluster version 2, no key without a version has had an object after this date.
+	KeyRemovalUnixMs int64 `protobuf:"varint,8,opt,name=key_removal_unix_ms,json=keyRemovalUnixMs,proto3" json:"key_removal_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ByteCount) Reset() {
@@ -1173,6 +1175,13 @@ func (x *ByteCount) GetNoncurrentBytes() uint64 {
 func (x *ByteCount) GetDeleteMarkerCount() uint64 {
 	if x != nil {
 		return x.DeleteMarkerCount
+	}
+	return 0
+}
+
+func (x *ByteCount) GetKeyRemovalUnixMs() int64 {
+	if x != nil {
+		return x.KeyRemovalUnixMs
 	}
 	return 0
 }
@@ -1273,7 +1282,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x1f\n" +
 	"\vwas_visible\x18\x03 \x01(\bR\n" +
-	"wasVisible\"\x9b\x02\n" +
+	"wasVisible\"\xca\x02\n" +
 	"\tByteCount\x12#\n" +
 	"\rcounted_bytes\x18\x01 \x01(\x12R\fcountedBytes\x12\x1f\n" +
 	"\vcounted_end\x18\x02 \x01(\fR\n" +
@@ -1283,7 +1292,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\rwindow_change\x18\x04 \x01(\x12R\fwindowChange\x12)\n" +
 	"\x10noncurrent_count\x18\x05 \x01(\x04R\x0fnoncurrentCount\x12)\n" +
 	"\x10noncurrent_bytes\x18\x06 \x01(\x04R\x0fnoncurrentBytes\x12.\n" +
-	"\x13delete_marker_count\x18\a \x01(\x04R\x11deleteMarkerCount*4\n" +
+	"\x13delete_marker_count\x18\a \x01(\x04R\x11deleteMarkerCount\x12-\n" +
+	"\x13key_removal_unix_ms\x18\b \x01(\x03R\x10keyRemovalUnixMs*4\n" +
 	"\vUploadPhase\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\f\n" +

@@ -349,6 +349,7 @@ func (m *ByteCount) CloneVT() *ByteCount {
 	r.NoncurrentCount = m.NoncurrentCount
 	r.NoncurrentBytes = m.NoncurrentBytes
 	r.DeleteMarkerCount = m.DeleteMarkerCount
+	r.KeyRemovalUnixMs = m.KeyRemovalUnixMs
 	if rhs := m.CountedEnd; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -894,6 +895,9 @@ func (this *ByteCount) EqualVT(that *ByteCount) bool {
 		return false
 	}
 	if this.DeleteMarkerCount != that.DeleteMarkerCount {
+		return false
+	}
+	if this.KeyRemovalUnixMs != that.KeyRemovalUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1824,6 +1828,11 @@ func (m *ByteCount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyRemovalUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyRemovalUnixMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.DeleteMarkerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeleteMarkerCount))
 		i--
@@ -2259,6 +2268,9 @@ func (m *ByteCount) SizeVT() (n int) {
 	}
 	if m.DeleteMarkerCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeleteMarkerCount))
+	}
+	if m.KeyRemovalUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyRemovalUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4680,6 +4692,25 @@ func (m *ByteCount) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeleteMarkerCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyRemovalUnixMs", wireType)
+			}
+			m.KeyRemovalUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyRemovalUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

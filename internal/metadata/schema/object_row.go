@@ -88,7 +88,7 @@ func (o *ObjectRow) AppendTo(buffer []byte) []byte {
 	}
 	version, encryption := byte(objectRowVersion1), o.Chunk.getEncryption()
 	if encryption != nil || o.IsEncryptedUpload || o.EmptyVersion != 0 || o.versionFields != (versionFields{}) ||
-		o.historyFields != (historyFields{}) || o.SharesSecond {
+		o.hasHistory() || o.SharesSecond {
 		version = objectRowVersion2
 	}
 	buffer = append(buffer, version<<objectKindBits|byte(o.Kind))

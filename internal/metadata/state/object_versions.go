@@ -22,6 +22,9 @@ func (m *Machine) addLatestVersion(b *bucket, versions *schema.KeyVersions, obje
 	checkVersionOrder(m.batch, versions.Key, &older, object)
 	m.stampVersion(ObjectName{versions.Bucket, versions.Key}, object, &older)
 	object.IsFirstVersion = older.Kind == schema.ObjectAbsent && m.state.ClusterVersion >= protocol.ClusterVersion2
+	if object.IsFirstVersion {
+		object.AbsentSinceUnixMillis = b.usage.KeyRemovalUnixMs
+	}
 	if object.IsNullVersion() {
 		replaced = versions.FindVersion(protocol.NullVersionID)
 	}
@@ -106,7 +109,9 @@ func (m *Machine) deleteVersion(deletion *protocol.DeleteVersion) *protocol.Outc
 func (m *Machine) removeVersion(b *bucket, versions *schema.KeyVersions, version *schema.ObjectRow) {
 	var promoted schema.ObjectRow
 	if version.IsLatest() {
-		promoted = versions.FollowLink(version.Older)
+		if promoted = versions.FollowLink(version.Older); promoted.Kind == schema.ObjectAbsent {
+			m.recordKeyRemoval(b, version)
+		}
 	} else {
 		m.unlinkVersion(b, versions, version)
 	}
@@ -120,8 +125,7 @@ func (m *Machine) removeVersion(b *bucket, versions *schema.KeyVersions, version
 			promoted.SharesSecond = true
 		}
 		if m.state.ClusterVersion >= protocol.ClusterVersion2 {
-			promoted.HiddenSinceUnixMillis = promoted.NoncurrentUnixMillis
-			promoted.HiddenUntilUnixMillis = max(promoted.HiddenUntilUnixMillis, m.unixMillis)
+			promoted.AddHiddenInterval(promoted.NoncurrentUnixMillis, m.unixMillis)
 		}
 		promoted.Newer, promoted.NoncurrentUnixMillis = schema.VersionLink{}, 0
 		promoted.PromotedUnixMillis = max(m.unixMillis, version.GetModifiedUnixMillis(), version.PromotedUnixMillis)

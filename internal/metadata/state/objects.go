@@ -37,6 +37,9 @@ func (m *Machine) replaceObject(
 	case versions.Current.Kind == schema.ObjectAbsent && object.Kind == schema.ObjectAbsent:
 		return nil
 	default:
+		if object.Kind == schema.ObjectAbsent {
+			m.recordKeyRemoval(b, &versions.Current)
+		}
 		m.stampVersion(name, object, &versions.Current)
 		m.replaceVersion(b, name.Key, &versions.Current, object)
 		m.releaseContent(&versions.Current)

@@ -22,4 +22,5 @@ func (m *Machine) raiseClusterVersion(version protocol.ClusterVersion) {
 // action must do a bounded amount of work, and can leave the rest to a task.
 var raiseActions = [protocol.SupportedClusterVersion + 1][]func(*Machine){
 	protocol.ClusterVersion1: {(*Machine).beginRowSum, (*Machine).startRecount},
+	protocol.ClusterVersion2: {(*Machine).beginKeyRemovalDates},
 }
