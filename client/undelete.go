@@ -49,8 +49,8 @@ const (
 	UndeleteDelete UndeleteAction = "delete"
 	// UndeleteSkipNewer leaves a key that has no object from UndeleteOptions.At: there was none, or it has expired.
 	UndeleteSkipNewer UndeleteAction = "skip-newer"
-	// UndeleteSkipUnknown leaves a key that may have had an object at UndeleteOptions.At. Either that may have been removed
-	// since, which matters only with UndeleteOptions.DeleteNewer, or a version has been promoted over 16 times since.
+	// UndeleteSkipUnknown leaves a key that may have had an object at UndeleteOptions.At. That may have been removed
+	// since, which matters only with UndeleteOptions.DeleteNewer, or have been promoted over 16 times since.
 	UndeleteSkipUnknown UndeleteAction = "skip-unknown"
 	// UndeleteSkipChanged leaves a key that has changed after the start or after UndeleteOptions.Until.
 	UndeleteSkipChanged UndeleteAction = "skip-changed"

@@ -99,8 +99,8 @@ func (c *Client) ProbeCluster(ctx context.Context) (*health.Report, error) {
 	return report, ctx.Err()
 }
 
-// includeUnreachableReplicas marks the counts of chunks as incomplete if they lack the replicas of a volume that does not
-// answer this client. The leader probes rarely, and may have another route.
+// includeUnreachableReplicas marks the counts of chunks as incomplete if they lack the replicas of a volume that
+// does not answer this client. The leader probes rarely, and may have another route.
 func includeUnreachableReplicas(report *health.Report) {
 	var missingCount, maxUnreachableCount uint64
 	for _, volume := range report.Volumes {
@@ -112,7 +112,8 @@ func includeUnreachableReplicas(report *health.Report) {
 		}
 	}
 	chunks := &report.Repair.Chunks
-	if maxUnreachableCount > 0 && missingCount > chunks.TwoReadableCount+2*chunks.OneReadableCount+3*chunks.UnreadableCount {
+	reportedCount := chunks.TwoReadableCount + 2*chunks.OneReadableCount + 3*chunks.UnreadableCount
+	if maxUnreachableCount > 0 && missingCount > reportedCount {
 		chunks.IsComplete = false
 		report.Repair.UnderReplicatedCount = max(report.Repair.UnderReplicatedCount, maxUnreachableCount)
 	}
