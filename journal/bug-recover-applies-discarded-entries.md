@@ -27,8 +27,11 @@ every time.
 
 **Final fix.** A new leader at once records on the volumes where each of the last 64 terms ended, by term ID. The volumes keep that
 record across a move, for a repeated recovery. `recover` applies a term exactly up to its recorded end. If a later term is known and no
-end is, it applies only what the stored commit index or a mark proves. The probe remains for the case that no volume knows of a later
-term and the witnesses cannot exclude one. The preview then counts the entries that take effect without proof.
+end is, it applies only what the stored commit index or a mark proves.
+
+**Open.** With `--force` or `--skip-fence`, no reached volume may know of the later term. A deposed leader's directory then equals that
+of a leader which crashed after an acknowledgment, so no rule is right for both. `recover` keeps the possibly acknowledged entries,
+subject to the probe, and its preview counts them.
 
 **Tests.** `TestRecoveryAppliesNoWriteThatLaterLeaderDiscarded`, `TestRecoveryKeepsLastAcknowledgedWriteOfDeposedLeader`,
 `TestRecoveryAsksUnregisteredVolumesAboutDiscardedPut`, `TestRecoveryPublishesNoPutThatLaterLeaderDiscarded` and

@@ -23,8 +23,10 @@ const (
 
 // SetRootKey gives a cluster its root key, which is never replaced (R25).
 type SetRootKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RootKey       []byte                 `protobuf:"bytes,1,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RootKey []byte                 `protobuf:"bytes,1,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`
+	// The first data key generation, if above 1. It needs cluster version 2.
+	Generation    uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,6 +66,13 @@ func (x *SetRootKey) GetRootKey() []byte {
 		return x.RootKey
 	}
 	return nil
+}
+
+func (x *SetRootKey) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // RotateDataKey makes new writes use the data key of at least this generation.
@@ -256,10 +265,13 @@ var File_internal_protocol_encryption_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_encryption_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/encryption.proto\x12\vzalstore.v1\"'\n" +
+	"\"internal/protocol/encryption.proto\x12\vzalstore.v1\"G\n" +
 	"\n" +
 	"SetRootKey\x12\x19\n" +
-	"\broot_key\x18\x01 \x01(\fR\arootKey\"/\n" +
+	"\broot_key\x18\x01 \x01(\fR\arootKey\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\"/\n" +
 	"\rRotateDataKey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +

@@ -216,6 +216,22 @@ func TestRestoredClusterGetsNoKeyOrBackupBeforeMostVolumesRegister(t *testing.T)
 	})
 }
 
+func TestRestoreFromBeforeRaiseReturnsToNoRetiredDataKey(t *testing.T) {
+	runWithRestorableCluster(t, version0Config, func(t *testing.T, f *restoreFixture) {
+		backupPath, _ := f.createBackup()
+		key := f.raiseWithRootKey(filepath.Join(t.TempDir(), "root.key"))
+		lostGeneration, err := f.admin.RotateDataKey(t.Context())
+		require.NoError(t, err)
+		f.restoreCoordinators(backupPath)
+		f.admin = f.cluster.NewOperator()
+		t.Cleanup(f.admin.Close)
+		time.Sleep(20 * time.Second)
+		require.NoError(t, f.admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion2))
+		require.NoError(t, f.admin.SetRootKey(t.Context(), key))
+		require.Greater(t, f.getReport().Encryption.DataKeyGeneration, lostGeneration)
+	})
+}
+
 func TestUpgradedClusterGivesABackupWhileItsVolumesAreDown(t *testing.T) {
 	runWithRestorableCluster(t, version0Config, func(t *testing.T, f *restoreFixture) {
 		for _, node := range f.cluster.Volumes {

@@ -1,11 +1,13 @@
 package regressions
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/admin/recovery"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/testutil/knownbug"
@@ -66,5 +68,33 @@ func TestRecoveryFailsWithoutVolumesThatOnlyAnAbsentDiskHasRecorded(t *testing.T
 		original[0].Kill()
 		original[0].FS = oldDisk
 		require.Error(t, f.recoverWithOriginalVolumes(backupPath, original), failure)
+	})
+}
+
+func TestRecoveryWithoutVolumesAppliesNoDiscardedDelete(t *testing.T) {
+	const failure = "the failed delete took effect"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "`recover` without the volumes can apply a write that had failed", Failure: failure})
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		keys := f.putKeys("photo/", 1, 100)
+		leader, followers := f.splitCoordinators(f.getReport().Leader)
+		killNodes(followers)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		require.Error(t, f.store.Delete(ctx, bucket, keys[0], nil))
+		leader.Kill()
+		startNodes(followers)
+		time.Sleep(time.Minute)
+		require.Zero(t, f.countUnreadableKeys(keys))
+
+		oldDirectory := f.keepOnlySurvivor(leader)
+		killNodes(f.cluster.Volumes)
+		config := f.newRecoveryConfig(leader)
+		config.SkipsFence = true
+		plan, err := recovery.RecoverCoordinator(t.Context(), config, oldDirectory)
+		require.NoError(t, err)
+		f.startSuccessor(plan)
+		f.moveVolumes(f.cluster.Volumes...)
+		require.Zero(t, f.countUnreadableKeys(keys), failure)
 	})
 }

@@ -99,3 +99,24 @@ func TestReleaseKeepsOnlyReplicasOfCompletionRecord(t *testing.T) {
 		f.requireObject(bucket, "video", []byte("content"))
 	})
 }
+
+func TestReleaseKeepsMovedReplicasUntilRepairHasReplacedThem(t *testing.T) {
+	runWithRestorableCluster(t, shortGraceConfig, func(t *testing.T, f *restoreFixture) {
+		var keys []string
+		volumes := f.cluster.Volumes
+		f.runWithoutVolumes(volumes[3:], func() { keys = f.putKeys("photo/", 5, 100) })
+		path, _ := f.createBackup()
+		f.emptyVolumes(volumes[:1])
+		f.restoreCoordinators(path)
+		volumes[0].Kill() // Repair waits until it is lost.
+		f.moveVolumes(volumes[1:]...)
+		for _, isForced := range []bool{true, false} {
+			require.ErrorContains(t, f.releaseRetained(f.previewRelease(), isForced), "5 keys with fewer than 3")
+		}
+
+		f.emptyVolumes(volumes[:1])
+		require.NoError(t, f.releaseRetained(f.previewRelease(), true))
+		killNodes(volumes[1:3])
+		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}

@@ -45,6 +45,8 @@ type checker struct {
 	// namedWrites is complete before the search for orphans reads it.
 	namedWrites    writeSet
 	lossCandidates *lossCandidates
+	// underreplicatedKeys, unless nil, receives the keys that have a chunk with too few intact replicas.
+	underreplicatedKeys map[objectName]bool
 }
 
 func newChecker(admin *operator.Client, options Options) *checker {
@@ -118,6 +120,9 @@ func (c *checker) checkEntries(ctx context.Context, entries []*protocol.Inventor
 				result.addObject(report)
 				finalReports = append(finalReports, report)
 			}
+			if c.underreplicatedKeys != nil && slices.ContainsFunc(report.Chunks, isUnderreplicated) {
+				c.underreplicatedKeys[objectName{report.entry.Owner.Bucket, report.entry.Owner.Key}] = true
+			}
 			for _, chunk := range listEntryChunks(report.entry) {
 				c.namedWrites.addChunk(chunk)
 			}
@@ -127,6 +132,10 @@ func (c *checker) checkEntries(ctx context.Context, entries []*protocol.Inventor
 		return err
 	}
 	return c.requestRepair(ctx, reports)
+}
+
+func isUnderreplicated(chunk ChunkReport) bool {
+	return chunk.countIntactVolumes() < protocol.ReplicaCount
 }
 
 func (c *checker) writeUnreadableKeys(reports []*ObjectReport) error {

@@ -19,8 +19,8 @@ import (
 const sweepPollInterval = 500 * time.Millisecond
 
 // CheckRelease returns nil if the search has accounted for all that a release erases. isForced accepts an incomplete
-// search or recovery and the loss of completion records, but no unreadable content: if all replicas of a chunk moved
-// after the backup, the restored metadata names only their freed originals, and calls the copies dead.
+// search or recovery and the loss of completion records, but no loss of content or of its redundancy: if replicas moved
+// after the backup, the restored metadata names their freed originals, and calls the copies dead.
 func (s *RetainedSummary) CheckRelease(isForced bool) error {
 	switch {
 	case s.UnreadableChunkCount > 0:
@@ -28,6 +28,10 @@ func (s *RetainedSummary) CheckRelease(isForced bool) error {
 			"replica; start their volumes, or else reinstate, put again or delete the keys and versions that "+
 			"'zalstore fsck' reports, and abort the uploads that it reports",
 			english.Plural(s.UnreadableChunkCount, "chunk", ""))
+	case s.UnderreplicatedKeyCount > 0:
+		return fmt.Errorf("nothing was erased: the retained replicas may be the missing copies of %s with fewer than %d; "+
+			"drain or replace dead volumes, run 'zalstore fsck --repair' and 'zalstore status --wait 1h', and repeat the command",
+			english.Plural(s.UnderreplicatedKeyCount, "key", ""), protocol.ReplicaCount)
 	case isForced:
 		return nil
 	case len(s.Unsearched) > 0:

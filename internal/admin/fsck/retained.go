@@ -41,6 +41,8 @@ type RetainedSummary struct {
 	Unsearched []string `json:"unsearched"`
 	// UnreadableChunkCount is as in Result.
 	UnreadableChunkCount int `json:"unreadable_chunk_count"`
+	// UnderreplicatedKeyCount is the number of keys that have a retained replica, and a chunk with too few intact ones.
+	UnderreplicatedKeyCount int `json:"underreplicated_key_count"`
 	// RecoveredBounds, which the caller sets, covers the replicas whose writes have all been recovered.
 	RecoveredBounds RetentionBounds `json:"-"`
 	// UnreadableRecordCount is the number of completion records without a readable replica.
@@ -78,7 +80,7 @@ func ListRetained(
 	ctx context.Context, admin *operator.Client, onProgress operator.ProgressFunc, visit func(RetainedReplica) error,
 ) (*RetainedSummary, error) {
 	c := newChecker(admin, Options{OnProgress: onProgress})
-	c.lossCandidates = nil
+	c.lossCandidates, c.underreplicatedKeys = nil, map[objectName]bool{}
 	prefixes, err := Scope{}.selectPrefixes(ctx, admin)
 	if err != nil {
 		return nil, err
@@ -184,6 +186,10 @@ func (s *retentionScan) visitPage(volume *volumeHandle, page *replicaPage) error
 		}
 		if replica.resolution == protocol.Resolution_RESOLUTION_DEAD {
 			s.summary.deadIDs[volume.ID].addID(replica.TransactionId)
+		}
+		if name := (objectName{owner.Bucket, owner.Key}); s.underreplicatedKeys[name] {
+			delete(s.underreplicatedKeys, name)
+			s.summary.UnderreplicatedKeyCount++
 		}
 		s.summary.ReplicaCount++
 		s.summary.Bytes += uint64(size)

@@ -33,6 +33,11 @@ func (s *Service) GetEncryptionStatus() *protocol.EncryptionStatus {
 
 // SetRootKey serves protocol.MethodSetRootKey.
 func (s *Service) SetRootKey(ctx context.Context, request *protocol.SetRootKey) (*protocol.Empty, error) {
+	// Changes that a restore or a rollback has undone may have set this key, and retired its first data keys.
+	mayHaveHadKey := s.Store.GetEncryptionStatus().IsRestored || s.missingRootKey.Load() != nil
+	if mayHaveHadKey && s.Store.GetClusterVersion() >= protocol.ClusterVersion2 {
+		request.Generation = s.Store.SelectUnusedGeneration()
+	}
 	_, err := s.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_SetRootKey{SetRootKey: request}})
 	return &protocol.Empty{}, err
 }

@@ -23,7 +23,8 @@ func (m *Machine) setRootKey(command *protocol.SetRootKey) *protocol.Outcome {
 	key, _ := chunkcipher.NewRootKey(command.RootKey) // It has been validated.
 	if m.state.RootKeyHash == 0 {
 		m.state.RootKey, m.state.RootKeyHash = key.GetMaterial(), uint64(key.ComputeHash())
-		m.state.RootKeyIndex, m.state.DataKeyGeneration, m.state.LastPlaintextId = m.entryIndex, 1, m.state.LastId
+		m.state.RootKeyIndex, m.state.LastPlaintextId = m.entryIndex, m.state.LastId
+		m.state.DataKeyGeneration = max(command.Generation, 1)
 	} else if !bytes.Equal(m.state.RootKey, command.RootKey) {
 		return newRefusal(protocol.Code_PRECONDITION_FAILED, "the cluster has root key %v, which %v cannot replace",
 			GetCurrentKeyID(m.state).RootKeyHash, key.ComputeHash())
