@@ -134,7 +134,7 @@ func (v *volume) observeHeartbeatReply(reply heartbeatReply, latestView *protoco
 		v.router.BindCluster(current.ClusterID)
 	}
 	v.router.ObserveView(view)
-	v.leaderHeardTime.Store(new(time.Now()))
+	v.recordLeaderContact()
 	if view.ClusterVersion > protocol.ClusterVersion0 {
 		v.isClusterRaised.Store(true)
 	}

@@ -53,6 +53,7 @@ type volume struct {
 	lastRetainedID    atomic.Uint64
 	hasRetentionFile  atomic.Bool
 	isEndingRetention atomic.Bool
+	fence             fence
 	isSweepDue        atomic.Bool
 	// formatLock guards the directory version and the changes of rootKeyHash, which is the content of rootKeyFile.
 	formatLock  *semaphore.Weighted
@@ -143,7 +144,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (v *volume) runServices(ctx context.Context, listener net.Listener, register *witness.Witness) error {
-	register.CheckEnrollment = v.checkEnrollment
+	register.CheckEnrollment, v.fence.register = v.checkEnrollment, register
 	server := rpc.NewServer(v.logger)
 	server.SetIdentity(v.config.AdvertiseAddress, nil)
 	server.RetireSharedSecretWhen(v.isSharedSecretRetired.Load)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,6 +37,8 @@ type Witness struct {
 	fs        vfs.FS
 	directory string
 	requests  chan request
+	// clusterID is that of the durable register.
+	clusterID atomic.Uint64
 
 	// Run owns the remaining fields.
 	link     disk.Link
@@ -55,7 +58,13 @@ func Open(fs vfs.FS, directory string) (*Witness, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("read witness register %s: %w", witness.getPath(), err)
 	}
+	witness.clusterID.Store(uint64(witness.state.clusterID))
 	return witness, nil
+}
+
+// GetClusterID returns the cluster that has enrolled the register, or 0.
+func (w *Witness) GetClusterID() protocol.ClusterID {
+	return protocol.ClusterID(w.clusterID.Load())
 }
 
 func (w *Witness) getPath() string {
@@ -187,5 +196,6 @@ func (w *Witness) writeState(file vfs.File) error {
 	if err := file.SyncData(); err != nil {
 		return err
 	}
+	w.clusterID.Store(uint64(w.state.clusterID))
 	return w.link.Check()
 }

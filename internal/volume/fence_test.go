@@ -1,0 +1,33 @@
+package volume_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func TestFencedVolumeVotesOnlyIfItsLeaderContinues(t *testing.T) {
+	const restoredClusterID = testClusterID + 1
+	runWithVolume(t, func(t *testing.T, coordinator *fakeCoordinator, v *testVolume) {
+		coordinator.withState(func(state *coordinatorState) { state.clusterID = restoredClusterID })
+		time.Sleep(5 * time.Second)
+		_, err := consensuspb.MethodEnrollWitness.Call(t.Context(), v.peer,
+			&consensuspb.EnrollWitnessRequest{ClusterId: restoredClusterID})
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+
+		coordinator.withState(func(state *coordinatorState) { state.clusterID = testClusterID })
+		for range 3 {
+			requireCode(t, protocol.Code_UNAVAILABLE, v.tryStage(1))
+			_, err = protocol.MethodPollVotes.Call(t.Context(), v.peer,
+				&protocol.PollVotesRequest{ClusterId: testClusterID, VolumeId: 1})
+			requireCode(t, protocol.Code_UNAVAILABLE, err)
+			time.Sleep(4 * time.Second)
+		}
+		v.mustStage(1)
+	})
+}
