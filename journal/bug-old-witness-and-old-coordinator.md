@@ -17,9 +17,11 @@ then stopped the cluster, so an even set is no longer used if one of several dom
 **What stays open.** Such clusters and smaller ones keep an odd set.
 
 - With 5 witnesses, requiring 4 answers closes the gap, but B, C and the 3 witnesses cannot tell this run from a restart of B after
-  the loss of A and 2 volumes, which must resume.
+  the loss of A and 2 volumes, which must resume. It was tried: the test above passed, and `TestTwoOfFiveCoordinatorsAndWitnessesDestroyed`,
+  which is within the fault bound, failed.
 - From 6 volumes on, an even set would be possible. The limit of half is a choice and not a necessity: the tests of rollbacks and of
-  lost witnesses rely on the present sets in clusters of 6 to 12 volumes, and were not reworked.
+  lost witnesses rely on the present sets in clusters of 6 to 12 volumes, and were not reworked. Without the limit, the simulation
+  passed and those fixtures failed. A cluster of 6 would return to an odd set whenever a volume is down.
 
 **Tests.** `TestSelectWitnesses` and `TestCommitOnFourOfSixWitnessesSurvivesOldMemberAndWitnessDisks`.
 

@@ -10,7 +10,10 @@ Found by independent testing of dc80f07.
 present term, and if the voter's state matches the leader's. Matching the leader matters: a damaged source and its copy could
 otherwise outvote a healthy leader that has acknowledged the put (`WITHOUT_LEADER_MATCH` in `spec/erasure`).
 
-**What stays open.** Writes from before the copy or from an earlier term, and deleted objects, wait for the third voter. For the first
+The voter remembers the terms whose leaders it has matched, so an election changes nothing if it has matched every leader since the
+write (`TestUnverifiedVoterConfirmsErasureOfPutThatAnEarlierLeaderRefused`).
+
+**What stays open.** Writes from before the copy, or from a term before the voter's last start, and deleted objects, wait for the third voter. For the first
 kind only one independent store is left, and trusting it would let one node erase a live replica.
 
 **Test.** `TestUnverifiedVoterConfirmsErasureOfRefusedPut`.

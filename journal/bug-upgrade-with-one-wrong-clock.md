@@ -19,4 +19,5 @@ date, continued by the leader's monotonic clock. A step of that clock above 0.5 
 **Test.** `clocks.TestStoppedMemberOfAnOldReleaseDecidesBetweenTwoClocks` and `TestStoppedMemberDecidesNothingAfterAJumpOrTheUpgrade`.
 
 **Cost.** In that state, dates depend on the rate of the leader's monotonic clock, as they do in dc80f07. A leader that has not heard the
-stopped voter since its own last start or pause still refuses writes.
+stopped voter since its own last start or pause still refuses writes. That is R27's refusal after a cold start: two wall clocks
+without references look the same whichever is wrong, so any choice misdates writes in one of the two cases (`WITHOUT_REFUSAL` in `spec/clocks`).

@@ -37,20 +37,26 @@ func (c *coordinator) confirmErasure(
 }
 
 // listFailedWrites is ListErasableReplicas for an unverified copy, which may share the damage of its source (R19). It
-// covers only writes that never became visible, that began after the copy, and whose leader has the same state. No
+// covers only writes that never became visible, that began after the copy, and whose leaders had the same state. No
 // client has then heard of another outcome.
 func (c *coordinator) listFailedWrites(
 	volumeID protocol.VolumeID, replicas []*protocol.OwnedReplica, queueRanges []*protocol.QueueRange,
 ) ([]protocol.TransactionID, error) {
 	immediateRanges := queueRanges[:min(len(queueRanges), int(schema.QueueImmediate)+1)]
 	ids, err := c.store.ListErasableReplicas(volumeID, replicas, immediateRanges)
-	term, watermark := c.stateChecker.GetMatchedTerm(), c.store.GetLoadedWatermark()
-	if err == nil && (term == 0 || term != c.node.GetStatus().Term) {
+	terms, watermark := c.stateChecker.ListMatchedTerms(), c.store.GetLoadedWatermark()
+	currentTerm := c.node.GetStatus().Term
+	if err == nil && !slices.Contains(terms, currentTerm) {
 		err = c.newUnverifiedError()
+	}
+	// Any leader since a write began can have decided it.
+	firstTerm := currentTerm
+	for slices.Contains(terms, firstTerm-1) {
+		firstTerm--
 	}
 	return slices.DeleteFunc(ids, func(id protocol.TransactionID) bool {
 		idTerm, _ := protocol.SplitTransactionID(id)
-		return id <= watermark || idTerm != term
+		return id <= watermark || idTerm < firstTerm
 	}), err
 }
 

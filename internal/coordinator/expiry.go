@@ -10,6 +10,8 @@ import (
 
 const (
 	expiryInterval = time.Second
+	// idleExpiryInterval bounds how far an election sets log time back, and so extends a deadline from the last term.
+	idleExpiryInterval = 10 * time.Minute
 	// maxExpiryCommands bounds the share of the log that expiry takes in one interval.
 	maxExpiryCommands = 64
 )
@@ -18,10 +20,12 @@ const (
 // continues from the log time of the last command, so without writes each term would restart all leases and grace
 // periods.
 func (l *leadership) runExpiry(ctx context.Context) {
+	lastExpiryTime := time.Now()
 	async.RunPeriodically(ctx, expiryInterval, func() {
-		if !l.store.IsWaitingForLogTime() {
+		if !l.store.IsWaitingForLogTime() && time.Since(lastExpiryTime) < idleExpiryInterval {
 			return
 		}
+		lastExpiryTime = time.Now()
 		if err := l.expireDueState(ctx); err != nil {
 			l.config.Logger.Debug("expiry was not logged", "error", err)
 		}

@@ -50,11 +50,19 @@ func TestUnverifiedVoterConfirmsErasureOfRefusedPut(t *testing.T) {
 }
 
 func TestUnverifiedVoterConfirmsErasureOfPutThatAnEarlierLeaderRefused(t *testing.T) {
+	requireRefusedPutIsFreed(t, func(f *fixture) {
+		require.NoError(f.t, f.admin.TransferLeadership(f.t.Context(), ""))
+	})
+}
+
+func TestUnverifiedVoterConfirmsErasureOfPutFromBeforeElectionAndRestart(t *testing.T) {
 	knownbug.ExpectFailure(t, knownbug.Bug{
 		Title:   "Some failed puts stay staged while one coordinator is down and another is unverified",
 		Failure: "bytes of the refused put",
 	})
 	requireRefusedPutIsFreed(t, func(f *fixture) {
-		require.NoError(f.t, f.admin.TransferLeadership(f.t.Context(), ""))
+		killNodes(f.cluster.Coordinators[:2])
+		startNodes(f.cluster.Coordinators[:2])
+		time.Sleep(5 * time.Second)
 	})
 }

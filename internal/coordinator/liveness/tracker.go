@@ -33,7 +33,9 @@ type history struct {
 	heartbeatAge     time.Duration
 	// heartbeatTime is the earliest time at which heartbeat can have reached this machine.
 	heartbeatTime time.Time
-	votes         voteScore
+	// senderStartTime is when the heartbeats of the present sender began.
+	senderStartTime time.Time
+	votes           voteScore
 
 	loggedEpoch uint64
 	health      Health
@@ -161,6 +163,9 @@ func (t *Tracker) RecordHeartbeat(heartbeat *protocol.Heartbeat, connectionClose
 		return
 	}
 	t.hasNewUsage = t.hasNewUsage || getUsage(heartbeat) != getUsage(history.heartbeat)
+	if heartbeat.ProcessId != history.heartbeat.GetProcessId() {
+		history.senderStartTime = time.Now()
+	}
 	history.heartbeat, history.connectionClosed, history.heartbeatAge = heartbeat, connectionClosed, 0
 	history.heartbeatTime = t.freshness.getHeartbeatTime()
 }
@@ -199,6 +204,13 @@ func (t *Tracker) GetCurrentHeartbeat(id protocol.VolumeID) *protocol.Heartbeat 
 		return history.heartbeat
 	}
 	return nil
+}
+
+// IsSoleSender reports whether the sender of the volume's last heartbeat has been the only one for HeartbeatTimeout.
+func (t *Tracker) IsSoleSender(id protocol.VolumeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Since(t.getHistory(id).senderStartTime) >= protocol.HeartbeatTimeout
 }
 
 // GetHeartbeat returns the volume's last heartbeat, or nil.

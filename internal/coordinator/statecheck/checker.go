@@ -44,6 +44,9 @@ type Checker struct {
 	mutex sync.Mutex
 	// differentStores holds the ID of each member's store that differs from this member's, by address.
 	differentStores map[string]uint64
+	// matchedTerms describes the store with matchedStoreID.
+	matchedTerms   []uint64
+	matchedStoreID uint64
 }
 
 // Run compares and recounts until ctx is done.
@@ -55,6 +58,7 @@ func (c *Checker) Run(ctx context.Context) {
 	async.RunPeriodically(ctx, comparisonInterval, func() {
 		latest := c.runRound(ctx)
 		c.lastRound.Store(latest)
+		c.recordMatchedTerm(latest)
 		if err := c.actOnRound(latest); err != nil {
 			c.Logger.Error("the result of a state comparison was not recorded", "error", err)
 		}
@@ -179,18 +183,26 @@ func (c *Checker) GetCheck(address string) *protocol.StateCheck {
 	}
 }
 
-// GetMatchedTerm returns the term of the last round if this member was its leader or matched that leader, and found no
-// difference or altered rows. Otherwise it returns 0.
-func (c *Checker) GetMatchedTerm() uint64 {
-	latest := c.lastRound.Load()
-	if latest == nil || latest.hasAlteredRows() || c.HasDifference() {
-		return 0
+// recordMatchedTerm adds the term of latest to matchedTerms if this member was its leader or matched that leader.
+func (c *Checker) recordMatchedTerm(latest *round) {
+	isSuspect := latest.hasAlteredRows() || c.HasDifference()
+	isMatch, _ := compareReports(latest.own, latest.others[latest.leaderAddress])
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isSuspect || latest.own.IsVerified || latest.own.StoreId != c.matchedStoreID {
+		c.matchedTerms, c.matchedStoreID = nil, latest.own.StoreId
 	}
-	if isMatch, _ := compareReports(latest.own, latest.others[latest.leaderAddress]); isMatch ||
-		latest.leaderAddress == c.Address {
-		return latest.term
+	if !isSuspect && (isMatch || latest.leaderAddress == c.Address) && !slices.Contains(c.matchedTerms, latest.term) {
+		c.matchedTerms = append(c.matchedTerms, latest.term)
 	}
-	return 0
+}
+
+// ListMatchedTerms returns the terms in which this member's unverified store has led or has matched the leader, since
+// it last found a difference or altered rows.
+func (c *Checker) ListMatchedTerms() []uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.matchedTerms)
 }
 
 // HasDifference reports whether the last round has found a member with other metadata.

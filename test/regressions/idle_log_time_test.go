@@ -1,0 +1,27 @@
+package regressions
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+)
+
+// A client computes a deadline from one leader's log time, and the next leader refuses one that is too distant.
+func TestElectionInIdleClusterKeepsLogTime(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		getLogTime := func() time.Duration {
+			leader, _ := f.splitCoordinators()
+			view, err := protocol.MethodGetView.Call(t.Context(), f.admin.RPC.GetPeer(leader.Address), &protocol.ViewRequest{})
+			require.NoError(t, err)
+			return time.Duration(view.LogTime) * time.Millisecond
+		}
+		time.Sleep(11 * time.Minute)
+		previous := getLogTime()
+		require.NoError(t, f.admin.TransferLeadership(t.Context(), ""))
+		require.Less(t, previous-getLogTime(), 10*time.Minute+time.Second)
+	})
+}
