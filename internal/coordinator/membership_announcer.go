@@ -15,8 +15,8 @@ import (
 // announcementRetryDelay follows a failed call. Every call to a volume of an earlier release fails.
 const announcementRetryDelay = 2 * time.Second
 
-// maxRecordedTermCount bounds the ended terms in a membership. A recovery from a survivor that has missed more elections
-// omits its entries above the stored commit index.
+// maxRecordedTermCount bounds the ended terms in a membership. A recovery from a survivor that has missed more
+// elections omits its entries above the stored commit index.
 const maxRecordedTermCount = 64
 
 // announcement is the last call that told a volume the membership.

@@ -145,7 +145,8 @@ func TestVolumeStopsWhileARepeatedCopyWaitsForAReadWorker(t *testing.T) {
 				&protocol.ReadRequest{ClusterId: testClusterID, VolumeId: 1, TransactionId: 1}, nil))
 		}
 		time.Sleep(100 * time.Millisecond)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		// The deadline must precede the end of a read, or the two race.
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		defer cancel()
 		_, err := protocol.MethodCopy.Call(ctx, destination.peer, &protocol.CopyRequest{
 			Stage: destination.newStageRequest(1), Size: payloadBytes,

@@ -55,7 +55,8 @@ func TestAllDisksCanBeReplacedAtOnce(t *testing.T) {
 
 func TestRecoveryFailsWithoutVolumesThatOnlyAnAbsentDiskHasRecorded(t *testing.T) {
 	const failure = "a write was omitted"
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A recovery can miss volumes that no disk has recorded", Failure: failure})
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "A recovery can miss volumes that no disk has recorded", Failure: failure})
 	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
 		backupPath, _ := f.createBackup()
 		original := f.cluster.Volumes

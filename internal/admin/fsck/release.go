@@ -30,7 +30,8 @@ func (s *RetainedSummary) CheckRelease(isForced bool) error {
 			english.Plural(s.UnreadableChunkCount, "chunk", ""))
 	case s.UnderreplicatedKeyCount > 0:
 		return fmt.Errorf("nothing was erased: the retained replicas may be the missing copies of %s with fewer than %d; "+
-			"drain or replace dead volumes, run 'zalstore fsck --repair' and 'zalstore status --wait 1h', and repeat the command",
+			"drain or replace dead volumes, run 'zalstore fsck --repair' and 'zalstore status --wait 1h', "+
+			"and repeat the command",
 			english.Plural(s.UnderreplicatedKeyCount, "key", ""), protocol.ReplicaCount)
 	case isForced:
 		return nil

@@ -18,7 +18,9 @@ func GatherMemberships(
 }
 
 // GatherHistories is GatherMemberships for a recovery, whose reports include the volumes and the ended terms.
-func GatherHistories(ctx context.Context, client *rpc.Client, addresses []string) map[string]*protocol.MembershipReport {
+func GatherHistories(
+	ctx context.Context, client *rpc.Client, addresses []string,
+) map[string]*protocol.MembershipReport {
 	return gatherReports(ctx, client, SyncTimeout, addresses, &protocol.GetMembershipRequest{IncludesHistory: true})
 }
 
