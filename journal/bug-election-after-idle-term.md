@@ -7,7 +7,7 @@ After 24 hours that deadline exceeds what a leader accepts. A delete after 25 id
 
 **Cause.** A term continues from the last entry, and an idle leader logged none.
 
-**Fix.** The leader logs an entry at least every 10 minutes.
+**Fix.** The leader logs an entry at least every 15 minutes.
 
 **Test.** `TestElectionInIdleClusterKeepsLogTime`.
 

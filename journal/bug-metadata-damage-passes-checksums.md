@@ -10,7 +10,8 @@ table, and after any read if the modification time has changed. The time alone w
 fail every store. A hash of the whole table was rejected because each start would read the whole store.
 
 **Open.** A store that is changed consistently, as by another program that uses Pebble, cannot be told from a correct one by its own
-coordinator. Only a second coordinator's answer to every lookup would show it, which was not built.
+coordinator. Only a second coordinator's answer to every lookup would show it, which was not built. A recount at every start
+was tried and not kept: it found the missing row within 5 s in a small store, but the coordinator still answered wrongly after 0.5 s.
 
 **Tests.** `TestTableReplacedByOneOfEqualSizeIsDamage` and `TestOpenTableIsDamagedByReplacementButNotByNewModificationTime`.
 `TestCoordinatorWithoutRowDoesNotReportItsKeyAsAbsent` is expected to fail.

@@ -11,7 +11,7 @@ import (
 const (
 	expiryInterval = time.Second
 	// idleExpiryInterval bounds how far an election sets log time back, and so extends a deadline from the last term.
-	idleExpiryInterval = 10 * time.Minute
+	idleExpiryInterval = 15 * time.Minute
 	// maxExpiryCommands bounds the share of the log that expiry takes in one interval.
 	maxExpiryCommands = 64
 )

@@ -101,7 +101,7 @@ func (c *coordinator) checkMarks(
 // applied the present term, because one that ran through a rollback of the others has checked another history.
 func (c *coordinator) inheritMarkCheck(ctx context.Context) {
 	status := c.node.GetStatus()
-	if status.LeaderAddress == "" || c.marks.hasCheckedAll.Load() {
+	if status.LeaderAddress == "" || c.store.GetAppliedState().Term != status.Term || c.marks.hasCheckedAll.Load() {
 		return
 	}
 	others := slices.DeleteFunc(listVoters(status.Members), func(address string) bool {

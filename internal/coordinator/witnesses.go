@@ -63,7 +63,8 @@ func (l *leadership) maintainWitnesses(ctx context.Context) {
 }
 
 // getAnnouncedAddress returns the address of a running volume that has not registered yet, or "". Without a leader the
-// log cannot learn that a witness has moved. A refused clone has not registered either, so the original gets time to appear.
+// log cannot learn that a witness has moved. A refused clone has not registered either, so the original
+// gets time to appear.
 func (c *coordinator) getAnnouncedAddress(id protocol.VolumeID) string {
 	heartbeat := c.liveness.GetCurrentHeartbeat(id)
 	// The witness set follows a registration only with the next change of the configuration.

@@ -19,9 +19,9 @@ func TestElectionInIdleClusterKeepsLogTime(t *testing.T) {
 			require.NoError(t, err)
 			return time.Duration(view.LogTime) * time.Millisecond
 		}
-		time.Sleep(11 * time.Minute)
+		time.Sleep(16 * time.Minute)
 		previous := getLogTime()
 		require.NoError(t, f.admin.TransferLeadership(t.Context(), ""))
-		require.Less(t, previous-getLogTime(), 10*time.Minute+time.Second)
+		require.Less(t, previous-getLogTime(), 15*time.Minute+time.Second)
 	})
 }

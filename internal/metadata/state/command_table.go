@@ -52,6 +52,7 @@ var commandTable = []*operation{
 	}),
 	defineCommand((*protocol.Command).GetSetMarkLimit, rule[*protocol.SetMarkLimit]{
 		minVersion: protocol.ClusterVersion2, apply: (*Machine).setMarkLimit,
+		describeWrite: writeNoObject[*protocol.SetMarkLimit],
 	}),
 	defineCommand((*protocol.Command).GetDismissMark, rule[*protocol.DismissMark]{
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).dismissMark,
