@@ -99,10 +99,16 @@ func (l *leadership) serveBegin(request *protocol.BeginRequest, reply rpc.Reply[
 		reply.Fail(err)
 		return
 	}
-	l.transactions.Begin(request, func(response *protocol.BeginResponse, err error) { sendReply(reply, response, err) })
+	l.transactions.Begin(request, func(response *protocol.BeginResponse, err error) {
+		if err == nil {
+			response.NeedsSignatures = l.needsVoteSignatures()
+		}
+		sendReply(reply, response, err)
+	})
 }
 
 func (l *leadership) serveCommit(commit *protocol.Commit, reply rpc.Reply[*protocol.Outcome]) {
+	l.removeUnsignedVotes(commit)
 	l.transactions.Commit(commit, func(outcome *protocol.Outcome, err error) { sendReply(reply, outcome, err) })
 }
 

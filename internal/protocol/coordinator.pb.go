@@ -594,8 +594,10 @@ type BeginResponse struct {
 	Volumes       []*VolumeRoute         `protobuf:"bytes,3,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	// Volumes for which the caller should wait SlowDomainVoteMargin, because the write needs their failure domain.
 	IrreplaceableVolumeIds []VolumeID `protobuf:"varint,10,rep,packed,name=irreplaceable_volume_ids,json=irreplaceableVolumeIds,proto3" json:"irreplaceable_volume_ids,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Set from cluster version 2 on. A leader of an earlier release would refuse a signed vote.
+	NeedsSignatures bool `protobuf:"varint,11,opt,name=needs_signatures,json=needsSignatures,proto3" json:"needs_signatures,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BeginResponse) Reset() {
@@ -654,6 +656,13 @@ func (x *BeginResponse) GetIrreplaceableVolumeIds() []VolumeID {
 		return x.IrreplaceableVolumeIds
 	}
 	return nil
+}
+
+func (x *BeginResponse) GetNeedsSignatures() bool {
+	if x != nil {
+		return x.NeedsSignatures
+	}
+	return false
 }
 
 type PositionRequest struct {
@@ -1579,14 +1588,15 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	" \x03(\rR\rslowVolumeIds\x12\x1f\n" +
 	"\vretry_count\x18\x03 \x01(\rR\n" +
 	"retryCount\x120\n" +
-	"\x14requires_current_key\x18\x0f \x01(\bR\x12requiresCurrentKey\"\xc3\x01\n" +
+	"\x14requires_current_key\x18\x0f \x01(\bR\x12requiresCurrentKey\"\xee\x01\n" +
 	"\rBeginResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x06R\rtransactionId\x122\n" +
 	"\avolumes\x18\x03 \x03(\v2\x18.zalstore.v1.VolumeRouteR\avolumes\x128\n" +
 	"\x18irreplaceable_volume_ids\x18\n" +
-	" \x03(\rR\x16irreplaceableVolumeIds\"\\\n" +
+	" \x03(\rR\x16irreplaceableVolumeIds\x12)\n" +
+	"\x10needs_signatures\x18\v \x01(\bR\x0fneedsSignatures\"\\\n" +
 	"\x0fPositionRequest\x12(\n" +
 	"\x05owner\x18\x01 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12\x1f\n" +
 	"\vretry_count\x18\x02 \x01(\rR\n" +

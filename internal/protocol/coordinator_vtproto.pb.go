@@ -196,6 +196,7 @@ func (m *BeginResponse) CloneVT() *BeginResponse {
 	r := new(BeginResponse)
 	r.ClusterId = m.ClusterId
 	r.TransactionId = m.TransactionId
+	r.NeedsSignatures = m.NeedsSignatures
 	if rhs := m.Volumes; rhs != nil {
 		tmpContainer := make([]*VolumeRoute, len(rhs))
 		for k, v := range rhs {
@@ -769,6 +770,9 @@ func (this *BeginResponse) EqualVT(that *BeginResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.NeedsSignatures != that.NeedsSignatures {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1723,6 +1727,16 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsSignatures {
+		i--
+		if m.NeedsSignatures {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.IrreplaceableVolumeIds) > 0 {
 		var pksize2 int
@@ -2858,6 +2872,9 @@ func (m *BeginResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.NeedsSignatures {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4563,6 +4580,26 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field IrreplaceableVolumeIds", wireType)
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSignatures", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsSignatures = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -727,8 +727,10 @@ type Vote struct {
 	LogPosition      uint64         `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
 	Checksum         uint32         `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	SupportedVersion ClusterVersion `protobuf:"varint,5,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// ComputeSignature, if the StageRequest needs it. The leader logs the vote without it.
+	Signature     uint64 `protobuf:"fixed64,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
@@ -792,6 +794,13 @@ func (x *Vote) GetChecksum() uint32 {
 func (x *Vote) GetSupportedVersion() ClusterVersion {
 	if x != nil {
 		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *Vote) GetSignature() uint64 {
+	if x != nil {
+		return x.Signature
 	}
 	return 0
 }
@@ -2285,13 +2294,14 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x05owner\x18\x04 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12\x1e\n" +
 	"\n" +
 	"encryption\x18\x0f \x01(\fR\n" +
-	"encryption\"\xa5\x01\n" +
+	"encryption\"\xc3\x01\n" +
 	"\x04Vote\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12+\n" +
-	"\x11supported_version\x18\x05 \x01(\rR\x10supportedVersion\"\xb0\x01\n" +
+	"\x11supported_version\x18\x05 \x01(\rR\x10supportedVersion\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\x06R\tsignature\"\xb0\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\bif_match\x18\x01 \x01(\tR\aifMatch\x12\x1b\n" +
 	"\tif_absent\x18\x02 \x01(\bR\bifAbsent\x12\x1d\n" +

@@ -146,6 +146,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.LogPosition = m.LogPosition
 	r.Checksum = m.Checksum
 	r.SupportedVersion = m.SupportedVersion
+	r.Signature = m.Signature
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -745,6 +746,9 @@ func (this *Vote) EqualVT(that *Vote) bool {
 		return false
 	}
 	if this.SupportedVersion != that.SupportedVersion {
+		return false
+	}
+	if this.Signature != that.Signature {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1708,6 +1712,12 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Signature != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Signature))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.SupportedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
@@ -3237,6 +3247,9 @@ func (m *Vote) SizeVT() (n int) {
 	if m.SupportedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
+	if m.Signature != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4599,6 +4612,16 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signature", wireType)
+			}
+			m.Signature = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Signature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,6 +31,8 @@ type StageRequest struct {
 	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// A hint that the chunk is likely to be read within seconds, and from this replica.
 	IsReadSoon bool `protobuf:"varint,6,opt,name=is_read_soon,json=isReadSoon,proto3" json:"is_read_soon,omitempty"`
+	// BeginResponse.needs_signatures.
+	NeedsSignature bool `protobuf:"varint,7,opt,name=needs_signature,json=needsSignature,proto3" json:"needs_signature,omitempty"`
 	// A chunkcipher.Seal, or empty for plaintext. The receiver of a CopyRequest takes it from the source.
 	Seal          []byte `protobuf:"bytes,20,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -105,6 +107,13 @@ func (x *StageRequest) GetChecksum() uint32 {
 func (x *StageRequest) GetIsReadSoon() bool {
 	if x != nil {
 		return x.IsReadSoon
+	}
+	return false
+}
+
+func (x *StageRequest) GetNeedsSignature() bool {
+	if x != nil {
+		return x.NeedsSignature
 	}
 	return false
 }
@@ -1177,7 +1186,7 @@ var File_internal_protocol_volume_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/protocol/volume.proto\x12\vzalstore.v1\x1a\"internal/protocol/membership.proto\x1a\x1dinternal/protocol/types.proto\"\xed\x01\n" +
+	"\x1einternal/protocol/volume.proto\x12\vzalstore.v1\x1a\"internal/protocol/membership.proto\x1a\x1dinternal/protocol/types.proto\"\x96\x02\n" +
 	"\fStageRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1186,7 +1195,8 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\x05owner\x18\x04 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12 \n" +
 	"\fis_read_soon\x18\x06 \x01(\bR\n" +
-	"isReadSoon\x12\x12\n" +
+	"isReadSoon\x12'\n" +
+	"\x0fneeds_signature\x18\a \x01(\bR\x0eneedsSignature\x12\x12\n" +
 	"\x04seal\x18\x14 \x01(\fR\x04seal\"\xfc\x01\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +

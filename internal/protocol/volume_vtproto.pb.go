@@ -31,6 +31,7 @@ func (m *StageRequest) CloneVT() *StageRequest {
 	r.Owner = m.Owner.CloneVT()
 	r.Checksum = m.Checksum
 	r.IsReadSoon = m.IsReadSoon
+	r.NeedsSignature = m.NeedsSignature
 	if rhs := m.Seal; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -463,6 +464,9 @@ func (this *StageRequest) EqualVT(that *StageRequest) bool {
 		return false
 	}
 	if this.IsReadSoon != that.IsReadSoon {
+		return false
+	}
+	if this.NeedsSignature != that.NeedsSignature {
 		return false
 	}
 	if string(this.Seal) != string(that.Seal) {
@@ -1085,6 +1089,16 @@ func (m *StageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.NeedsSignature {
+		i--
+		if m.NeedsSignature {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsReadSoon {
 		i--
@@ -2139,6 +2153,9 @@ func (m *StageRequest) SizeVT() (n int) {
 	if m.IsReadSoon {
 		n += 2
 	}
+	if m.NeedsSignature {
+		n += 2
+	}
 	l = len(m.Seal)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2646,6 +2663,26 @@ func (m *StageRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReadSoon = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSignature", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsSignature = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Seal", wireType)

@@ -22,6 +22,9 @@ func (v *volume) handleStage(
 			reply.Fail(err)
 			return
 		}
+		if request.NeedsSignature {
+			vote.Signature = vote.ComputeSignature(v.status.Load().DiskID[:], request.ClusterId, request.TransactionId)
+		}
 		reply.Send(vote, nil)
 	})
 }

@@ -1,7 +1,9 @@
 package regressions
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,13 +11,9 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestClientCannotCommitWithInventedVotes(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "`client.secret` can commit a key without replicas", Failure: "invented votes were accepted",
-	})
 	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
 		router := routing.New(f.connectAs(rpc.RoleClient), f.cluster.CoordinatorAddresses)
 		defer router.Close()
@@ -43,5 +41,25 @@ func TestClientCannotCommitWithInventedVotes(t *testing.T) {
 		}
 		outcome, err := routing.CallLeader(t.Context(), router, protocol.MethodCommit, commit)
 		require.False(t, err == nil && outcome.Code == protocol.Code_OK, "invented votes were accepted")
+	})
+}
+
+func TestPutWithUnsignedVotesSucceedsAcrossTheRaise(t *testing.T) {
+	config := clustertest.Config{VolumeCount: 3, InitialVersion: new(protocol.ClusterVersion1)}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		f.putKeys("before/", 1, 1000)
+		for _, volume := range f.cluster.Volumes {
+			f.cluster.Fabric.SetDelay(volume.Name, "client", 800*time.Millisecond)
+		}
+		result := make(chan error, 1)
+		go func() {
+			_, err := f.store.Put(t.Context(), bucket, "photo", strings.NewReader("content"), nil)
+			result <- err
+		}()
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, f.admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion2))
+		require.Empty(t, result, "the put ended before the raise")
+		require.NoError(t, <-result)
+		require.Equal(t, 2, f.countObjects())
 	})
 }

@@ -173,7 +173,10 @@ func (g *group) runTransaction(write *protocol.ChunkWrite) (isCommitted bool, er
 	}
 	commit := &protocol.Commit{TransactionId: begun.TransactionId, Request: write.Request}
 	for _, route := range begun.Volumes {
-		commit.Votes = append(commit.Votes, g.volumes[route.VolumeId-1].newVote(begun.TransactionId, write.Checksum))
+		volume := g.volumes[route.VolumeId-1]
+		vote := volume.newVote(begun.TransactionId, write.Checksum)
+		vote.Signature = vote.ComputeSignature(volume.registration.DiskId, begun.ClusterId, begun.TransactionId)
+		commit.Votes = append(commit.Votes, vote)
 	}
 	outcome, err := routing.CallLeader(ctx, g.admin.Router, protocol.MethodCommit, commit)
 	if err != nil || outcome.Code == protocol.Code_ABORTED {

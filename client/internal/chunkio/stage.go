@@ -55,7 +55,7 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 		peer := w.writer.volumes.rpcClient.GetPeer(route.Address)
 		calls = append(calls, protocol.MethodStage.Start(peer, &protocol.StageRequest{
 			ClusterId: placement.ClusterId, VolumeId: route.VolumeId, TransactionId: placement.TransactionId,
-			Seal:  w.seal,
+			Seal: w.seal, NeedsSignature: placement.NeedsSignatures,
 			Owner: w.description.Owner, Checksum: w.description.Checksum, IsReadSoon: w.isReadSoon(index, volumeCount),
 		}, w.payload, retry.NewCallback[*protocol.Vote](waiter, index)))
 	}

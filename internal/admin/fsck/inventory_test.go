@@ -41,7 +41,7 @@ func (f *fixture) putChunk(owner *protocol.Owner, content []byte) {
 	for _, route := range begun.Volumes {
 		vote, _, err := protocol.MethodStage.CallWithPayload(ctx, f.admin.RPC.GetPeer(route.Address), &protocol.StageRequest{
 			ClusterId: begun.ClusterId, VolumeId: route.VolumeId, TransactionId: begun.TransactionId, Owner: owner,
-			Checksum: write.Checksum,
+			Checksum: write.Checksum, NeedsSignature: begun.NeedsSignatures,
 		}, buffer.Wrap(content))
 		require.NoError(f.t, err)
 		commit.Votes = append(commit.Votes, vote)
