@@ -25,7 +25,7 @@ func (l *leadership) probeVolumes(ctx context.Context) {
 		volumes, addresses := l.liveness.GetSnapshot(), map[protocol.VolumeID]string{}
 		for _, volume := range volumes.Volumes {
 			// A volume that is ahead refuses the probe, and has its own metric.
-			if volume.IsServing && !volume.IsAhead() {
+			if volume.IsLive && !volume.IsAhead() {
 				addresses[volume.VolumeId] = volume.Address
 			}
 		}
@@ -33,6 +33,10 @@ func (l *leadership) probeVolumes(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
+		// A volume that awaits its audit refuses the probe, which shows that it is reachable.
+		maps.DeleteFunc(failures, func(id protocol.VolumeID, err error) bool {
+			return !volumes.GetVolume(id).IsServing && routing.IsNotReadyRefusal(err)
+		})
 		l.unreachableVolumeCount.Store(uint64(len(failures)))
 		l.repair.RecordUnreachableVolumes(volumes, slices.Collect(maps.Keys(failures)))
 		for id, err := range failures {

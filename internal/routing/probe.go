@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -65,4 +66,10 @@ func ProbeVolumes(
 	}
 	group.Wait()
 	return failures
+}
+
+// IsNotReadyRefusal reports whether err from ProbeVolumes is the response of a volume that cannot vote yet.
+func IsNotReadyRefusal(err error) bool {
+	refusal, isAnswered := errors.AsType[*rpc.Error](err)
+	return isAnswered && protocol.Code(refusal.Code) == protocol.Code_UNAVAILABLE
 }

@@ -80,8 +80,7 @@ func (c *Client) ProbeCluster(ctx context.Context) (*health.Report, error) {
 	for index := range report.Volumes {
 		volume := &report.Volumes[index]
 		// A volume that is still registering answers with a refusal, and its heartbeats already say that it is not writable.
-		refusal, isAnswered := errors.AsType[*rpc.Error](failures[volume.ID])
-		if isAnswered && protocol.Code(refusal.Code) == protocol.Code_UNAVAILABLE && volume.State == health.StateReadOnly {
+		if volume.State == health.StateReadOnly && routing.IsNotReadyRefusal(failures[volume.ID]) {
 			continue
 		}
 		if err := failures[volume.ID]; err != nil {

@@ -49,8 +49,16 @@ func (m *Manager) isLongUnreachable(id protocol.VolumeID) bool {
 
 // isUnreachableAndDue reports whether all replicas of volume are copied, as those of a lost one would be (R22).
 func (m *Manager) isUnreachableAndDue(volumes *liveness.Snapshot, volume *liveness.Volume) bool {
-	return m.isLongUnreachable(volume.VolumeId) && !volume.IsInMaintenance() &&
-		!exceedsOutageLimit(len(m.getSilences()), volumes.ServingCount)
+	if !m.isLongUnreachable(volume.VolumeId) || volume.IsInMaintenance() {
+		return false
+	}
+	liveCount := 0
+	for _, other := range volumes.Volumes {
+		if other.IsLive {
+			liveCount++
+		}
+	}
+	return !exceedsOutageLimit(len(m.getSilences()), liveCount)
 }
 
 // findUnreachableWork is findSecondCopyWork for the chunks that have a replica on an unreachable volume.
