@@ -1,6 +1,7 @@
 package retained
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"io"
@@ -76,14 +77,33 @@ func (r *recovery) collectUploadChunks(ctx context.Context, writes []fsck.Retain
 	return nil
 }
 
+// recoverUpload recovers the object of each record, because the chunks do not say which completion has applied.
 func (r *recovery) recoverUpload(ctx context.Context, u *upload) error {
+	records := slices.SortedFunc(maps.Values(u.parts[0]), func(left, right []fsck.RetainedWrite) int {
+		return cmp.Compare(left[len(left)-1].TransactionID, right[len(right)-1].TransactionID)
+	})
+	if len(records) == 0 {
+		return r.recoverCompletion(ctx, u, nil, u.lastTransactionID)
+	}
+	for _, record := range records[:len(records)-1] {
+		if err := r.recoverCompletion(ctx, u, record, record[0].TransactionID); err != nil {
+			return err
+		}
+	}
+	return r.recoverCompletion(ctx, u, records[len(records)-1], u.lastTransactionID)
+}
+
+// recoverCompletion takes the writes of one record, or nil if u has none.
+func (r *recovery) recoverCompletion(
+	ctx context.Context, u *upload, record []fsck.RetainedWrite, writeID protocol.TransactionID,
+) error {
 	entry := Entry{
 		Bucket: u.bucket, Key: u.key, UploadID: protocol.FormatUploadID(u.id),
-		Transaction: protocol.FormatTransactionID(u.lastTransactionID),
+		Transaction: protocol.FormatTransactionID(writeID),
 	}
 	prove := r.proveByETag
-	if len(u.parts[0]) > 0 {
-		prove = r.proveByRecord
+	if record != nil {
+		prove = func(ctx context.Context, u *upload) (*proof, error) { return r.proveByRecord(ctx, u, record) }
 	}
 	p, err := prove(ctx, u)
 	// The metadata comes last, because two restores of one backup assign the same upload IDs.
@@ -94,7 +114,7 @@ func (r *recovery) recoverUpload(ctx context.Context, u *upload) error {
 		return r.reportFailure(entry, err)
 	}
 	c := candidate{
-		entry: entry, writeID: u.lastTransactionID, versionID: u.version.GetVersionId(),
+		entry: entry, writeID: writeID, versionID: u.version.GetVersionId(),
 		keySuffix: entry.UploadID + "-" + p.getETag(),
 		open: func(ctx context.Context) (layout, io.Reader, error) {
 			return p.layout, r.newChunkReader(ctx, p.chunks), nil
@@ -131,15 +151,8 @@ func (r *recovery) proveByMetadata(ctx context.Context, u *upload) (*proof, erro
 	return p, nil
 }
 
-// proveByRecord uses the last record. Earlier ones are those of completions that failed.
-func (r *recovery) proveByRecord(ctx context.Context, u *upload) (*proof, error) {
-	var last []fsck.RetainedWrite
-	for _, writes := range u.parts[0] {
-		if last == nil || writes[len(writes)-1].TransactionID > last[len(last)-1].TransactionID {
-			last = writes
-		}
-	}
-	payload, err := r.readChunk(ctx, listReplicas(last...))
+func (r *recovery) proveByRecord(ctx context.Context, u *upload, writes []fsck.RetainedWrite) (*proof, error) {
+	payload, err := r.readChunk(ctx, listReplicas(writes...))
 	if err != nil {
 		return nil, err
 	}
