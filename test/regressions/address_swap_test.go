@@ -26,3 +26,24 @@ func TestDrainContinuesAfterTwoVolumesSwapAddresses(t *testing.T) {
 		require.Equal(t, health.StateDrained, report.State)
 	})
 }
+
+func TestCancelledDrainOfLostVolumeDoesNotResume(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 5}, func(t *testing.T, f *fixture) {
+		draining, other := f.cluster.Volumes[0], f.cluster.Volumes[1]
+		id := f.getVolumeReport(draining).ID
+		require.NoError(t, f.admin.SetDraining(t.Context(), id, true))
+		require.NoError(t, draining.Stop())
+		require.NoError(t, other.Stop())
+		draining.Address, other.Address = other.Address, draining.Address
+		other.Start()
+		time.Sleep(10 * time.Second)
+
+		require.NoError(t, f.admin.SetDraining(t.Context(), id, false))
+		report, err := f.admin.FindVolume(t.Context(), draining.Name, true)
+		require.NoError(t, err)
+		require.Equal(t, health.StateLost, report.State)
+		draining.Start()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, health.StateWritable, f.getVolumeReport(draining).State)
+	})
+}

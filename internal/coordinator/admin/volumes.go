@@ -15,6 +15,8 @@ func (s *Service) DrainVolume(ctx context.Context, request *protocol.DrainVolume
 		switch isDraining := volume.State == protocol.VolumeState_VOLUME_DRAINING; {
 		case volume.State == protocol.VolumeState_VOLUME_REMOVED:
 			return 0, protocol.Errorf(protocol.Code_VOLUME_NOT_FOUND, "volume %d has been removed", volume.VolumeId)
+		case request.Cancel && volume.ResumesDrain:
+			return protocol.VolumeState_VOLUME_ACTIVE, nil
 		case isDraining != request.Cancel:
 			return volume.State, nil
 		case request.Cancel:

@@ -120,6 +120,11 @@ func (m *Machine) setVolumeState(change *protocol.SetVolumeState) *protocol.Outc
 		return &protocol.Outcome{Volume: v.description}
 	}
 	v, refusal := m.getVolumeInEpoch(change.VolumeId, change.ExpectedEpoch)
+	if refusal == nil && v.description.ResumesDrain && change.State == protocol.VolumeState_VOLUME_ACTIVE {
+		// The drain is cancelled, but the volume stays lost until it registers.
+		m.updateVolume(v, func(description *protocol.Volume) { description.ResumesDrain = false })
+		return &protocol.Outcome{Volume: v.description}
+	}
 	if refusal == nil {
 		refusal = m.checkVolumeTransition(v, change.State)
 	}
