@@ -16,6 +16,16 @@ import (
 )
 
 func TestRemovalOfVolumesKeepsDeletionGrace(t *testing.T) {
+	checkDownloadSurvivesRemovals(t, 0)
+}
+
+func TestRemovalBesideDeadVolumesKeepsDeletionGrace(t *testing.T) {
+	t.Run("1 dead", func(t *testing.T) { checkDownloadSurvivesRemovals(t, 1) })
+	t.Run("2 dead", func(t *testing.T) { checkDownloadSurvivesRemovals(t, 2) })
+}
+
+// checkDownloadSurvivesRemovals kills deadCount of an overwritten object's 3 volumes, and removes the others.
+func checkDownloadSurvivesRemovals(t *testing.T, deadCount int) {
 	config := clustertest.Config{
 		ConfigureCoordinator: func(config *coordinator.Config) { config.DeletionGrace = time.Minute },
 	}
@@ -30,9 +40,13 @@ func TestRemovalOfVolumesKeepsDeletionGrace(t *testing.T) {
 		require.NoError(t, err)
 		graceIsEnding := time.After(55 * time.Second)
 		f.emptyVolumes(f.cluster.Volumes[:3])
+		for _, node := range f.cluster.Volumes[:deadCount] {
+			node.Kill()
+			time.Sleep(5 * time.Second)
+		}
 		var removals sync.WaitGroup
 		defer removals.Wait()
-		for _, node := range f.cluster.Volumes[:3] {
+		for _, node := range f.cluster.Volumes[deadCount:3] {
 			id := f.getVolumeReport(node).ID
 			removals.Go(func() { assert.NoError(t, f.admin.RemoveVolume(t.Context(), id)) })
 		}

@@ -3,15 +3,16 @@ package admin
 import "github.com/zalvora/zalstore/internal/protocol"
 
 // checkGraceEnded refuses a removal that could erase the last replica of a chunk that a download still needs. That
-// takes the removal of all of the chunk's volumes.
+// requires each of the chunk's other volumes to be removed or unreadable.
 func (s *Service) checkGraceEnded(id protocol.VolumeID) error {
-	removedCount := 0
+	current, missingCount := s.Liveness.GetSnapshot(), 0
 	for _, volume := range s.Store.ListVolumes() {
-		if volume.State == protocol.VolumeState_VOLUME_REMOVED {
-			removedCount++
+		isRemoved := volume.State == protocol.VolumeState_VOLUME_REMOVED
+		if volume.VolumeId != id && (isRemoved || !current.GetVolume(volume.VolumeId).IsServing) {
+			missingCount++
 		}
 	}
-	if removedCount < protocol.ReplicaCount-1 || !s.Liveness.GetSnapshot().GetVolume(id).IsLive {
+	if missingCount < protocol.ReplicaCount-1 || !current.GetVolume(id).IsLive {
 		return nil
 	}
 	_, lastQueuedLogTime, err := s.Store.SummarizeDeletions(id)
