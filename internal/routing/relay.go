@@ -12,8 +12,13 @@ import (
 
 // isSilent reports whether polls have gone unanswered for as long as a dead leader would take to be replaced.
 func (c *coordinator) isSilent() bool {
+	return c.isSilentSince(time.Now())
+}
+
+// isSilentSince reports whether isSilent has been true without interruption since referenceTime.
+func (c *coordinator) isSilentSince(referenceTime time.Time) bool {
 	startTime := c.silenceStart.Load()
-	return startTime != nil && time.Since(*startTime) >= protocol.ElectionTimeout
+	return startTime != nil && referenceTime.Sub(*startTime) >= protocol.ElectionTimeout
 }
 
 // startRelayPoll is separate from the ordinary poll, which must not wait for a leader that is dead.
@@ -26,12 +31,12 @@ func (r *Router) startRelayPoll(follower *coordinator) {
 
 // startRelayRequest asks follower for the leader's view, and observes the view before it runs callback.
 func (r *Router) startRelayRequest(follower *coordinator, callback func(*protocol.View, error)) rpc.Call {
-	known := r.volumes.Load()
+	known, requestTime := r.volumes.Load(), time.Now()
 	request := &protocol.ViewRequest{VolumesVersion: known.version, RequestsRelay: true}
 	return protocol.MethodGetView.Start(r.GetCoordinatorPeer(follower.address), request, nil,
 		func(view *protocol.View, _ *buffer.Buffer, err error) {
 			if err == nil && view.IsRelayed {
-				r.observeRelayedView(follower, view, known.applyView(view))
+				r.observeRelayedView(follower, view, known.applyView(view), requestTime)
 			} else if err == nil {
 				err = protocol.NewNotLeaderError()
 			}
@@ -39,10 +44,15 @@ func (r *Router) startRelayRequest(follower *coordinator, callback func(*protoco
 		})
 }
 
-func (r *Router) observeRelayedView(follower *coordinator, view *protocol.View, volumes *VolumeTable) {
+// observeRelayedView ignores view if the leader has answered since requestTime. Over a slow link, the leader is silent
+// at the end of every poll, and a change of the route in each round trip would cancel every call before its reply.
+func (r *Router) observeRelayedView(
+	follower *coordinator, view *protocol.View, volumes *VolumeTable, requestTime time.Time,
+) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.isOwnCluster(view.ClusterId) || view.Term != r.leader.Load().term || !r.lastLeader.Load().isSilent() {
+	if !r.isOwnCluster(view.ClusterId) || view.Term != r.leader.Load().term ||
+		!r.lastLeader.Load().isSilentSince(requestTime) {
 		return
 	}
 	r.volumes.Store(volumes)

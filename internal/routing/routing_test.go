@@ -27,6 +27,8 @@ type fakeGroup struct {
 	// failures holds the errors of the leader's next mutations.
 	failures         chan error
 	viewRequestCount atomic.Int64
+	// isRelaying makes the followers answer on behalf of the leader.
+	isRelaying atomic.Bool
 }
 
 func runWithGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
@@ -53,12 +55,14 @@ func (g *fakeGroup) setLeader(term uint64, address string, logTime int64) {
 
 func (g *fakeGroup) startCoordinator(t *testing.T, address string) {
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
-	protocol.MethodGetView.Handle(server, func(context.Context, *protocol.ViewRequest) (*protocol.View, error) {
+	protocol.MethodGetView.Handle(server, func(_ context.Context, request *protocol.ViewRequest) (*protocol.View, error) {
 		g.viewRequestCount.Add(1)
-		return g.view.Load(), nil
+		view := g.view.Load().CloneVT()
+		view.IsRelayed = request.RequestsRelay && g.isRelaying.Load()
+		return view, nil
 	})
 	protocol.MethodMutate.Handle(server, func(context.Context, *protocol.Mutation) (*protocol.Outcome, error) {
-		if leaderAddress := g.view.Load().LeaderAddress; leaderAddress != address {
+		if g.view.Load().LeaderAddress != address && !g.isRelaying.Load() {
 			return nil, protocol.NewNotLeaderError()
 		}
 		if len(g.failures) > 0 {
