@@ -78,13 +78,21 @@ func (m *Manager) copyUntilSettingsChange(ctx context.Context) {
 
 // runCopyJobs runs one pass at a time, of the first of jobs that has work and is not backing off.
 func (m *Manager) runCopyJobs(ctx context.Context, jobs []*copyJob) {
+	hasNewWork := func(job *copyJob) bool { return job.hasNewVolume(job.findWork()) }
 	async.RunPeriodically(ctx, pollInterval, func() {
+		firstSkippedIndex := 0
 		for index, job := range jobs {
 			work := job.findWork()
 			inputs := passInputs{healthVersion: m.config.Liveness.GetSnapshot().HealthVersion, backlog: work.backlog}
 			if work.backlog == 0 {
 				job.retry, job.scannedIDs = backoff{}, work.volumeIDs
 			} else if job.hasNewVolume(work) || job.retry.allowsPass(inputs) {
+				// A volume may have been lost since the more urgent jobs were skipped. Those before this round's last pass
+				// are not checked again, because they could then starve job.
+				if slices.ContainsFunc(jobs[firstSkippedIndex:index], hasNewWork) {
+					return
+				}
+				firstSkippedIndex = index + 1
 				// The next job gets its chance in this round, because the backoff of this one can be very short.
 				if repeatsAtOnce := job.runInterruptiblePass(ctx, work, inputs, jobs[:index]); repeatsAtOnce {
 					return

@@ -39,3 +39,26 @@ func TestFailedUrgentJobIsRetriedDuringLongPassOfAnother(t *testing.T) {
 		require.Greater(t, otherDuration, testDuration*9/10)
 	})
 }
+
+func TestUrgentJobRunsFirstIfAVolumeIsLostDuringARound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var work copyWork
+		// The volume is lost directly after the first call.
+		findWork := func() copyWork {
+			defer func() { work = copyWork{volumeIDs: volumeSet{1: true}, backlog: 1} }()
+			return work
+		}
+		var reasons []string
+		newJob := func(reason string) *copyJob {
+			return &copyJob{findWork: findWork, runPass: func(context.Context, func() *copyWork) bool {
+				reasons = append(reasons, reason)
+				return false
+			}}
+		}
+		manager := &Manager{config: Config{Liveness: liveness.NewTracker(slog.New(slog.DiscardHandler), time.Minute)}}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*pollInterval)
+		defer cancel()
+		manager.runCopyJobs(ctx, []*copyJob{newJob(secondCopyReason), newJob(lostReason)})
+		require.Equal(t, []string{secondCopyReason, lostReason}, reasons)
+	})
+}
