@@ -93,15 +93,17 @@ func TestUnknownVersionsAreRefused(t *testing.T) {
 	f := newFixture(t, testLimits)
 	d := f.current.Load()
 	f.putObject("a")
-	f.current.Load().rowCache = newRowCache(0)
+	// The writes below bypass Apply. The workers could serve the earlier object row from a flushed table or a prefetch,
+	// and would fail the store on seeing the new format version.
+	d.stopWorkers()
+	d.users.Wait()
+	d.rowCache = newRowCache(0)
 	require.NoError(t, d.pebble.Set(schema.MakeObjectKey(testBucket, "a"), []byte{
 		3<<2 | byte(schema.ObjectEmpty),
 	}, pebble.NoSync))
 	_, err := f.Lookup(&protocol.LookupRequest{Bucket: testBucket, Key: "a"})
 	require.ErrorContains(t, err, "object row has version 3, expected 1 or 2")
 
-	d.stopWorkers() // One of them would see the new version after the flush, and fail the store.
-	d.users.Wait()
 	row := f.getStateRow().CloneVT()
 	row.FormatVersion++
 	encoded, err := row.MarshalVT()

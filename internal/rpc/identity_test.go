@@ -42,6 +42,9 @@ func callControl(t *testing.T, peer rpc.Peer) error {
 	return err
 }
 
+var methodOfOtherRole = rpc.NewMethod[protocol.Empty, protocol.Empty](
+	250, "Other", rpc.Control, rpc.TrustedToCoordinator)
+
 func TestWrongNodeExecutesNothingAndIsLeft(t *testing.T) {
 	for name, send := range map[string]func(*testing.T, rpc.Peer){
 		"call": func(t *testing.T, peer rpc.Peer) {
@@ -53,8 +56,7 @@ func TestWrongNodeExecutesNothingAndIsLeft(t *testing.T) {
 			require.NoError(t, methodControl.Send(peer, &protocol.Header{}, nil))
 		},
 		"method of another role at an alias": func(t *testing.T, peer rpc.Peer) {
-			_, err := rpc.NewMethod[protocol.Empty, protocol.Empty](250, "Other", rpc.Control, rpc.TrustedToCoordinator).
-				Call(t.Context(), peer.WithAlias(), &protocol.Empty{})
+			_, err := methodOfOtherRole.Call(t.Context(), peer.WithAlias(), &protocol.Empty{})
 			require.ErrorIs(t, err, rpc.ErrNotSent)
 		},
 	} {
