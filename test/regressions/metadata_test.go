@@ -45,6 +45,7 @@ func (f storeFixture) getStore(node *clustertest.Node) *metadata.Store {
 }
 
 func (f storeFixture) stopAfterFlush(node *clustertest.Node) {
+	time.Sleep(time.Second) // A put returns before the coordinators have applied its commit.
 	require.NoError(f.t, errors.Join(f.getStore(node).Flush(), node.Stop()))
 }
 
@@ -61,8 +62,10 @@ func (f storeFixture) removeObjectRow(node *clustertest.Node, key string) {
 	options := &pebble.Options{FS: node.FS, DisableWAL: true}
 	db, err := pebble.Open(f.findCoordinatorFile(node, "metadata", "pebble-"), options)
 	require.NoError(f.t, err)
-	require.NoError(f.t,
-		errors.Join(db.Delete(schema.MakeObjectKey(bucket, key), pebble.NoSync), db.Flush(), db.Close()))
+	rowKey := schema.MakeObjectKey(bucket, key)
+	_, closer, err := db.Get(rowKey)
+	require.NoError(f.t, err, "%s has not applied the put of %q", node.Name, key)
+	require.NoError(f.t, errors.Join(closer.Close(), db.Delete(rowKey, pebble.NoSync), db.Flush(), db.Close()))
 }
 
 func (f storeFixture) hasEvidence(node *clustertest.Node) bool {
