@@ -58,6 +58,8 @@ type Event struct {
 type EventPage struct {
 	// Events has at most MaxListEntries elements, and may be empty.
 	Events []Event
+	// StartCursor precedes Events. It is never FromNow or FromOldest, whose positions change.
+	StartCursor Cursor
 	// Cursor continues after Events.
 	Cursor Cursor
 	// RemainingCount is the number of events that followed at the time of the read.
@@ -115,7 +117,7 @@ func (c *Client) readFirstPage(ctx context.Context, bucket string, cursor Cursor
 	for {
 		info, err := c.GetFeed(ctx, bucket)
 		if err != nil || cursor == FromNow {
-			return EventPage{Cursor: info.End}, err
+			return EventPage{StartCursor: info.End, Cursor: info.End}, err
 		}
 		// A full feed may discard its oldest events between the two reads.
 		if page, err := c.readPage(ctx, bucket, info.Start); !errors.Is(err, ErrCursorExpired) {
@@ -147,10 +149,8 @@ func (c *Client) readPage(ctx context.Context, bucket string, cursor Cursor) (Ev
 		return EventPage{}, err
 	}
 	sequence := request.Position.Sequence
-	page := EventPage{
-		Events: make([]Event, len(response.Events)),
-		Cursor: formatCursor(request.ClusterId, request.FeedId, sequence, request.Position.Digest),
-	}
+	start := formatCursor(request.ClusterId, request.FeedId, sequence, request.Position.Digest)
+	page := EventPage{Events: make([]Event, len(response.Events)), StartCursor: start, Cursor: start}
 	for index, event := range response.Events {
 		sequence++
 		page.Cursor = formatCursor(request.ClusterId, request.FeedId, sequence, event.Digest)

@@ -51,21 +51,35 @@ func newCursorWriter(path string, start client.Cursor, printer eventPrinter, out
 		return nil, err
 	case info.Mode().IsRegular():
 		w.file = file
+		return w, terminateLastLine(file, info.Size())
 	case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0:
 		w.pipe = console.NewPipe(file, info.Mode())
 	}
 	return w, nil
 }
 
+// terminateLastLine adds the line feed that a partial write of an earlier run has omitted, so that the repeated event
+// has its own line. It leaves a file that it cannot read unchanged.
+func terminateLastLine(file *os.File, sizeBytes int64) (err error) {
+	lastByte := []byte{'\n'}
+	// A shell opens file only for writing.
+	if reader, err := os.Open(fmt.Sprint("/dev/fd/", file.Fd())); err == nil {
+		defer reader.Close()
+		_, _ = reader.ReadAt(lastByte, sizeBytes-1) // It also fails for an empty file.
+	}
+	if lastByte[0] != '\n' {
+		_, err = file.WriteString("\n")
+	}
+	return err
+}
+
 func (w *cursorWriter) deliverPage(ctx context.Context, page client.EventPage) error {
 	if w.processed == "" {
 		// The first page has shown that the start is valid.
-		if w.processed = w.received; len(page.Events) == 0 {
-			w.processed = page.Cursor
-		}
 		if err := w.loadEvent(); err != nil {
 			return err
 		}
+		w.received, w.processed = page.StartCursor, page.StartCursor
 		if err := w.saveState(w.savedEvent); err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ func TestUnconfirmedEventIsRepeatedOnlyAtItsOwnCursor(t *testing.T) {
 		require.NoError(t, writeSyncedFile(path, []byte(start)))
 		next, err := newCursorWriter(path, start, printer, &output)
 		require.NoError(t, err)
-		require.NoError(t, next.deliverPage(t.Context(), client.EventPage{Cursor: start}))
+		require.NoError(t, next.deliverPage(t.Context(), client.EventPage{StartCursor: start, Cursor: start}))
 		require.Equal(t, isRepeated, strings.Contains(output.String(), "avatar.jpg"), start)
 	}
 }
