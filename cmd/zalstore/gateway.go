@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/cmd/zalstore/internal/logging"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/setting"
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/gateway"
@@ -67,9 +69,13 @@ that 'zalstore bucket policy' allows.`,
 			return newUsageError("--domain is %q, expected a name such as s3.example.com", config.Domain)
 		}
 		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) (err error) {
+			requestLogger, logWriter := node.log.startRequestLogger(environment)
+			defer logWriter.Close()
+			// Warnings precede the response to a failed request, so they must not block either.
+			logger := slog.New(logging.NewRateLimitedHandler(requestLogger.Handler()))
 			clientConfig.CacheBytes = cmp.Or(clientConfig.CacheBytes, client.CacheDisabled)
 			clientConfig.Coordinators, clientConfig.Secret = environment.coordinators, environment.secret.Encode()
-			clientConfig.Logger, clientConfig.Registerer = environment.logger, environment.monitor.Registry
+			clientConfig.Logger, clientConfig.Registerer = logger, environment.monitor.Registry
 			clientConfig.SpoolDirectory = config.SpoolDirectory
 			clientConfig.SpoolBytes = max(clientConfig.SpoolBytes, 1) // 0 would select the default.
 			probe, err := admission.NewSchedulingProbe()
@@ -83,11 +89,9 @@ that 'zalstore bucket policy' allows.`,
 				return err
 			}
 			defer config.Client.Close()
-			config.ListenAddress, config.Logger = node.listenAddress, environment.logger
+			config.ListenAddress, config.Logger = node.listenAddress, logger
 			config.Registerer, config.SetReadiness = environment.monitor.Registry, environment.monitor.SetReadiness
 			config.IsDraining = environment.monitor.IsStopping
-			requestLogger, logWriter := node.log.startRequestLogger(environment)
-			defer logWriter.Close()
 			config.RequestLogger, config.WriteThroughLog = requestLogger, logWriter.WriteThrough
 			defer startGatewayReports(ctx, &config, environment)()
 			return gateway.Run(environment.monitor.DelayShutdown(ctx, shutdownDelay), config)

@@ -37,6 +37,8 @@ type Writer struct {
 	// flushed, if not nil, is closed once pending has been written. needsFlush ends the pause between two writes.
 	flushed    chan struct{}
 	needsFlush async.Signal
+	// overdue, if not nil, is a value of flushed for which WriteThrough has timed out.
+	overdue atomic.Pointer[chan struct{}]
 
 	cancel context.CancelFunc
 	done   chan struct{}
@@ -70,6 +72,15 @@ func (w *Writer) Write(record []byte) (int, error) {
 // WriteThrough calls writeRecords, which writes to w, and waits until the output has returned from their write. An
 // error of the output is only counted, because a full disk must not prevent the deletes that free it.
 func (w *Writer) WriteThrough(writeRecords func()) error {
+	// A caller holds resources that other requests need, so it does not repeat the timeout for a blocked output.
+	if overdue := w.overdue.Load(); overdue != nil {
+		select {
+		case <-*overdue:
+			w.overdue.CompareAndSwap(overdue, nil)
+		case <-time.After(minWriteInterval):
+			return errSlowOutput
+		}
+	}
 	overflowCount := w.overflowCount.Load()
 	if writeRecords(); w.overflowCount.Load() != overflowCount {
 		return errSlowOutput
@@ -90,6 +101,7 @@ func (w *Writer) WriteThrough(writeRecords func()) error {
 		case <-time.After(flushTimeout / 2):
 		}
 	}
+	w.overdue.Store(new(flushed))
 	return errSlowOutput
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -54,5 +55,23 @@ func TestWriteThroughSucceedsOnlyOnceTheOutputHasTheRecord(t *testing.T) {
 		require.NoError(t, writeThrough("b\n"))
 		w.Close()
 		require.EqualValues(t, 2, w.CountDropped())
+	})
+}
+
+func TestWriteThroughFailsFastWhileAnEarlierWriteIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, output := io.Pipe()
+		defer output.Close()
+		w := NewWriter(output, func(uint64) {})
+		defer w.Close()
+		writeRecord := func() { _, _ = w.Write([]byte("record\n")) }
+		require.ErrorIs(t, w.WriteThrough(writeRecord), errSlowOutput)
+		startTime := time.Now()
+		err := w.WriteThrough(writeRecord)
+		duration := time.Since(startTime)
+		go func() { _, _ = io.Copy(io.Discard, reader) }()
+		require.ErrorIs(t, err, errSlowOutput)
+		require.Equal(t, minWriteInterval, duration)
+		require.NoError(t, w.WriteThrough(writeRecord))
 	})
 }
