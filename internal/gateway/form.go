@@ -10,6 +10,7 @@ import (
 	"mime/multipart"
 	"net/http"
 	"net/textproto"
+	"strconv"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
@@ -38,6 +39,8 @@ type form struct {
 	file   *multipart.Part
 	parts  *multipart.Reader
 	source *formSource
+	// delimiter is "--" and the boundary.
+	delimiter string
 	// checkDelivery runs at the end of the form.
 	checkDelivery func() error
 }
@@ -74,7 +77,10 @@ func (r *request) openForm() (*form, error) {
 		return nil, s3error.MalformedPOSTRequest.Errorf("Content-Type is %q, expected multipart/form-data", contentType)
 	}
 	source := &formSource{body: &r.body, fieldBytes: maxFormFieldBytes, maxReadBytes: fieldReadBytes}
-	parsed := &form{fields: http.Header{}, parts: multipart.NewReader(source, parameters["boundary"]), source: source}
+	boundary := parameters["boundary"]
+	parsed := &form{
+		fields: http.Header{}, parts: multipart.NewReader(source, boundary), source: source, delimiter: "--" + boundary,
+	}
 	err = parsed.readFields(maxFormFieldCount - len(r.Header) - len(r.query))
 	if errors.Is(err, io.EOF) {
 		return nil, s3error.InvalidArgument.Errorf("the form has no field named file")
@@ -160,7 +166,7 @@ func (f *form) skipTrailingFields() error {
 		}
 		if name := part.FormName(); isWriteRestriction(http.CanonicalHeaderKey(name), string(value)) {
 			return s3error.InvalidArgument.Errorf("the form field %q must precede the file", name)
-		} else if name == "" || strings.EqualFold(name, "file") && len(value) > 0 {
+		} else if name == "" || (strings.EqualFold(name, "file") || part.FileName() != "") && len(value) > 0 {
 			return errAmbiguousFile
 		}
 	}
@@ -177,14 +183,28 @@ func (f *form) skipEpilogue(err error) error {
 		if err == nil || isMalformedHeader || index > 0 && errors.Is(err, io.EOF) && !isEndOfBody {
 			return errAmbiguousFile
 		}
+		line := strings.TrimRight(parseRejectedLine(err), " \t\r\n")
+		isAmbiguous := strings.HasPrefix(line, f.delimiter)
+		if index == 0 {
+			isAmbiguous = !errors.Is(err, io.EOF) && line != f.delimiter+"--"
+		}
 		if err = f.translateError(err); !errors.Is(err, s3error.MalformedPOSTRequest) {
 			return err
+		} else if isAmbiguous {
+			return errAmbiguousFile
 		} else if isEndOfBody {
 			return cmp.Or(f.checkDelivery(), io.EOF)
 		}
 		_, err = f.openNextPart()
 	}
 	return errAmbiguousFile
+}
+
+// parseRejectedLine returns the line that mime/multipart has rejected with err, or "". Only the message has that line.
+func parseRejectedLine(err error) string {
+	_, quoted, _ := strings.Cut(err.Error(), `"`)
+	line, _ := strconv.Unquote(`"` + quoted)
+	return line
 }
 
 // expandFileName replaces ${filename} in every field by the name of the file.

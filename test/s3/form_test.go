@@ -145,3 +145,25 @@ func (s *s3Suite) TestFormNeverTruncatesAFileAtItsBoundary() {
 		s.requireContent("key", []byte(content))
 	}
 }
+
+func (s *s3Suite) TestFormRefusesLateDelimitersAndFilesOfAnyName() {
+	body, header := s.encodeForm(s.presignForm(s.sdk, "key"), nil, "<content>")
+	delimiter := body[:strings.Index(body, "\r\n")]
+	beforeFile, _, _ := strings.Cut(body, "<content>")
+	sendEnding := func(ending string) response {
+		ending = strings.NewReplacer("--BB", delimiter, "<field>", "Content-Disposition: form-data; name=").Replace(ending)
+		return s.sendUnsigned(http.MethodPost, s.getURL(s.plain, ""), beforeFile+"start\r\n"+ending, header)
+	}
+	for _, ending := range []string{
+		"--BB rest\r\n--BB--\n", "--BB rest\r\n", "--BB--\r\nrest\r\n--BB--\n", "--BB--\nrest\r\n--BB--\n",
+		"--BB\n<field>If-None-Match\n\n*\n--BB--\n", "--BB\r\n<field>file2; filename=b.jpg\r\n\r\nsecond\r\n--BB--\r\n",
+	} {
+		s.requireFailure("400 MalformedPOSTRequest", sendEnding(ending))
+		s.requireAbsent("key")
+	}
+	// A browser sends an empty part for a file input without a selection.
+	for _, ending := range []string{"--BB-- \nepilogue\n", "--BB\r\n<field>file2; filename=\"\"\r\n\r\n\r\n--BB--\r\n"} {
+		s.requireStatus(204, sendEnding(ending))
+		s.requireContent("key", []byte("start"))
+	}
+}
