@@ -139,9 +139,24 @@ func selectS3Headers(headers map[string]string) map[string]string {
 func withHeaders(source client.ObjectInfo) func(*s3.Options) {
 	var changes []func(*middleware.Stack) error
 	for name, value := range selectS3Headers(source.Headers) {
-		changes = append(changes, smithyhttp.SetHeaderValue(name, value))
+		if name != protocol.TagsHeader || !needsTaggingRequest(source) {
+			changes = append(changes, smithyhttp.SetHeaderValue(name, value))
+		}
 	}
 	return s3.WithAPIOptions(changes...)
+}
+
+// needsTaggingRequest reports whether the tags of source are too long for a request's headers, and XML can hold them.
+func needsTaggingRequest(source client.ObjectInfo) bool {
+	return len(source.Headers[protocol.TagsHeader]) > protocol.MaxHeaderBytes && canRoundTripXML(source.GetTags())
+}
+
+// finishWrite takes the result of the request that creates the copy of source, and sets the tags that withHeaders omits.
+func (d s3Destination) finishWrite(ctx context.Context, source client.ObjectInfo, err error) error {
+	if err != nil || !needsTaggingRequest(source) {
+		return classifyS3Error(err)
+	}
+	return d.SetTags(ctx, source.Key, source.GetTags())
 }
 
 // withStreamedBody signs Content-MD5 instead of a hash for which the body would have to be read twice.
@@ -189,7 +204,7 @@ func (d s3Destination) Put(ctx context.Context, source client.ObjectInfo, conten
 		Bucket: d.bucket, Key: &source.Key, Body: body, ContentLength: &source.Size,
 		ContentMD5: formatContentMD5(source.ETag),
 	}, withHeaders(source), withStreamedBody)
-	return classifyS3Error(err)
+	return d.finishWrite(ctx, source, err)
 }
 
 // canRoundTripXML reports whether S3's requests for tags can compare and set tags. XML encoders replace the characters

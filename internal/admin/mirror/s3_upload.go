@@ -15,6 +15,7 @@ import (
 
 type s3Upload struct {
 	s3Destination
+	source  client.ObjectInfo
 	key, id *string
 	parts   []types.CompletedPart
 }
@@ -25,7 +26,7 @@ func (d s3Destination) CreateUpload(ctx context.Context, source client.ObjectInf
 	if err != nil {
 		return nil, classifyS3Error(err)
 	}
-	return &s3Upload{s3Destination: d, key: &source.Key, id: output.UploadId}, nil
+	return &s3Upload{s3Destination: d, source: source, key: &source.Key, id: output.UploadId}, nil
 }
 
 func (u *s3Upload) PutPart(ctx context.Context, source client.Part, content io.Reader) error {
@@ -45,7 +46,7 @@ func (u *s3Upload) Complete(ctx context.Context) error {
 	_, err := u.api.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket: u.bucket, Key: u.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts},
 	})
-	return classifyS3Error(err)
+	return u.finishWrite(ctx, u.source, err)
 }
 
 func (u *s3Upload) Abort(ctx context.Context) error {
