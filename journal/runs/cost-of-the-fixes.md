@@ -19,4 +19,21 @@ The puts looked like a loss of a fifth, so they ran again on another machine, fo
 847, 618 and 713 per second, and dc80f07 343, 510 and 379, after warm-ups of 1,073 and 377. Whichever commit ran first was faster,
 so these runs do not resolve the cost for puts of photos.
 
-Deletes were not measured. Each now waits for a round trip to 3 volumes, which concurrent deletes share.
+## Writes, with signed votes and logged deletes
+
+Each delete also waits for a round trip to 3 volumes, which concurrent deletes share. dc80f07 and fe2d984 ran alternately on the same
+kind of machine, with their data in a tmpfs to exclude the disk. No request failed.
+
+    tools/with-cluster zalstore bin/zalstore bench --warmup 2s --duration 8s --keep --json FLAGS
+
+| `FLAGS` | Commit | Operations/s | Server CPU per operation, µs |
+|---|---|---|---|
+| `--size 4KB --put-percent 100 --keys 1` | dc80f07 | 12,578; 6,503; 16,594 | 774; 946; 558 |
+| | fe2d984 | 20,345; 9,197; 20,133 | 511; 884; 519 |
+| `--size 4KB --put-percent 60 --delete-percent 40 --keys 20000` | dc80f07 | 22,636; 14,436; 10,973 | 454; 619; 703 |
+| | fe2d984 | 22,019; 13,722; 22,427 | 496; 714; 453 |
+| `--put-percent 100 --keys 1 --rate 500` | dc80f07 | 493; 497; 507 | 10,772; 8,032; 7,817 |
+| | fe2d984 | 503; 510; 500 | 8,447; 6,759; 6,489 |
+
+The host withheld 92, 426 and 262 s of CPU time from dc80f07's runs, and 67, 341 and 32 s from the others. One commit's rate varies by
+a factor of 2, so the runs show neither a cost nor a gain, and could hide a moderate cost. The best runs with deletes are within 1%.
