@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -72,6 +73,24 @@ func TestDownloadsThatHaveReadOneBlockDoNotRaiseTheLimit(t *testing.T) {
 		store.cluster.Fabric.SetDelay(rpctest.AnyHost, "other-client", admission.MaxWaitTime+100*time.Millisecond)
 		require.Equal(t, 100-64, reader.runOverSlowLink(100, func(int) error {
 			_, err := reader.Head(t.Context(), bucket, "photo")
+			return err
+		}))
+	})
+}
+
+func TestPutsAreLimitedAgainAfterADelayOfTheServer(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.putContent("photo", []byte("photo"))
+		caller := &admission.Caller{}
+		require.Equal(t, 100-64, store.runOverSlowLink(100, func(index int) error {
+			ticket := admission.NewTicket(t.Context(), caller)
+			delayPut := func() (client.Checksum, error) {
+				time.Sleep(time.Second + time.Duration(index)*time.Microsecond)
+				admission.RecordDelay(ticket, time.Second)
+				return client.Checksum{}, nil
+			}
+			options := &client.PutOptions{Size: 5, Verify: delayPut}
+			_, err := store.Put(ticket, bucket, fmt.Sprint(index), strings.NewReader("photo"), options)
 			return err
 		}))
 	})

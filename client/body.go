@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client/internal/splitter"
+	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/requesttrace"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -30,6 +31,9 @@ func (c *Client) startContentRequest(ctx context.Context, fields ...string) body
 
 // putBody is the content of an object or a part, together with the caller's checks of it.
 type putBody struct {
+	client *Client
+	// owner is nil for a part.
+	owner       *protocol.Owner
 	request     bodyRequest
 	splitter    *splitter.Splitter
 	chunkCount  int
@@ -64,7 +68,7 @@ func (c *Client) openBody(
 	}
 	return &putBody{
 		splitter: c.allocator.NewSplitter(reader, options.Size, options.Tee), expectedMD5: options.ExpectedMD5,
-		verify: options.Verify, request: request,
+		verify: options.Verify, request: request, client: c, owner: owner,
 	}, nil
 }
 
@@ -86,6 +90,9 @@ func (b *putBody) readChunk(ctx context.Context) (*splitter.Chunk, error) {
 		return chunk, nil
 	}
 	if err = b.checkDigests(); err == nil {
+		err = b.recheckAdmission(ctx)
+	}
+	if err == nil {
 		err = b.prepareOutcome(ctx)
 	}
 	if err != nil {
@@ -93,6 +100,16 @@ func (b *putBody) readChunk(ctx context.Context) (*splitter.Chunk, error) {
 		return nil, err
 	}
 	return chunk, nil
+}
+
+// recheckAdmission limits a write that a gateway has delayed after its only chunk. It exempts the write while others wait
+// for its buffer, because the budget then limits the writes, and admission would wait for that same buffer.
+func (b *putBody) recheckAdmission(ctx context.Context) error {
+	if b.chunkCount > 1 || b.request.isCopy || b.client.uploadBudget.GetWaitingBytes() > 0 ||
+		!admission.ResetStaleTicket(ctx) {
+		return nil
+	}
+	return b.client.checkWriteAdmission(ctx, b.owner)
 }
 
 // getIdentity does not depend on how the body was divided into chunks, which may differ in a repetition.

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"sync"
+	"time"
 
+	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/disconnect"
 	"github.com/zalvora/zalstore/internal/gateway/http1"
 )
@@ -15,7 +17,9 @@ func (h *handler) guardWrite(r *request) (checkDelivery func() error) {
 	confirmKey := func() error { return h.accessKeys.confirmKey(ctx, key) }
 	r.ctx = disconnect.WithGuard(ctx, confirmKey)
 	checkDelivery = sync.OnceValue(func() error {
+		startTime := time.Now()
 		http1.WaitForClose(r.writer, r.authorization.SigningTime)
+		admission.RecordDelay(ctx, time.Since(startTime))
 		return confirmKey()
 	})
 	r.body.checkRead = func(isAtEnd bool) error {

@@ -28,6 +28,7 @@ type Ticket struct {
 	caller      *Caller
 	decisions   [scopeCount]atomic.Int32
 	waitedNanos atomic.Int64
+	isStale     atomic.Bool
 }
 
 type ticketKey struct{}
@@ -63,6 +64,28 @@ func GetCaller(ctx context.Context) *Caller {
 		return ticket.caller
 	}
 	return nil
+}
+
+// RecordDelay notes that the server has delayed the request of ctx while no limiter counted it. All requests that
+// arrived during a long delay were admitted to the same free slots.
+func RecordDelay(ctx context.Context, delay time.Duration) {
+	const minStaleDelay = 50 * time.Millisecond
+	if ticket := getTicket(ctx); ticket != nil && delay >= minStaleDelay {
+		ticket.isStale.Store(true)
+	}
+}
+
+// ResetStaleTicket reports whether the request of ctx has had a long delay. If so, the next Admit decides again, so the
+// request must not have had any effect yet.
+func ResetStaleTicket(ctx context.Context) bool {
+	ticket := getTicket(ctx)
+	if ticket == nil || !ticket.isStale.Swap(false) {
+		return false
+	}
+	for limiterScope := range scopeCount {
+		ticket.decisions[limiterScope].Store(undecided)
+	}
+	return true
 }
 
 // Wait calls acquire with a context that ends when the request of ctx has waited for MaxWaitTime in total, or
