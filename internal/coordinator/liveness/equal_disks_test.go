@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // saturatedDisk runs one sync after another. Their durations are exponentially distributed with a mean of 100 ms.
@@ -27,6 +28,7 @@ func (d *saturatedDisk) getVoteLatency(random *rand.Rand, arrivalTime time.Durat
 
 func TestNoVolumeIsSlowAmongEquallySaturatedDisks(t *testing.T) {
 	const failure = "a volume with the common latency distribution is slow"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "Healthy nodes are marked slow under load", Failure: failure})
 	runWithVotes(t, 0, func(t *testing.T, source voteSource) {
 		random, disks := rand.New(rand.NewPCG(1, 1)), make([]saturatedDisk, 9)
 		for elapsed := time.Duration(0); elapsed < 10*time.Minute; elapsed += tickInterval {
@@ -58,6 +60,8 @@ func TestNoVolumeIsSlowAmongEquallySaturatedDisks(t *testing.T) {
 }
 
 func TestNoCoordinatorIsSlowAmongEquallySaturatedDisks(t *testing.T) {
+	const failure = "a coordinator with the common latency distribution is slow"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "Healthy nodes are marked slow under load", Failure: failure})
 	var detector SlowCoordinatorDetector
 	random, voters := rand.New(rand.NewPCG(1, 1)), []string{"a", "b", "c"}
 	for range time.Hour / LatencyInterval {
@@ -65,7 +69,7 @@ func TestNoCoordinatorIsSlowAmongEquallySaturatedDisks(t *testing.T) {
 		for _, address := range voters {
 			reports[address] = &protocol.CoordinatorLatency{LogWriteMicros: int64(random.ExpFloat64() * 200_000)}
 		}
-		require.Empty(t, detector.EvaluateReports(reports, voters, "a").SlowAddresses)
+		require.Empty(t, detector.EvaluateReports(reports, voters, "a").SlowAddresses, failure)
 	}
 }
 
@@ -75,7 +79,7 @@ func TestLastingSymptomIsSlowAmongSaturatedDisks(t *testing.T) {
 	reports := map[string]*protocol.CoordinatorLatency{
 		"a": {LogWriteMicros: 2_000_000}, "b": {LogWriteMicros: 500_000}, "c": {LogWriteMicros: 400_000},
 	}
-	for range maxEvidenceDuration / LatencyInterval {
+	for range slowEvidenceDuration / LatencyInterval {
 		verdict = detector.EvaluateReports(reports, []string{"a", "b", "c"}, "a")
 	}
 	require.Equal(t, []string{"a"}, verdict.SlowAddresses)

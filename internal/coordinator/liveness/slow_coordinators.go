@@ -26,13 +26,7 @@ type SlowCoordinatorDetector struct {
 type coordinatorRecord struct {
 	// excessDuration is the time for which the latency has been excessive without interruption.
 	excessDuration, remainingSlowDuration time.Duration
-	// maxReference is the highest reference within excessDuration.
-	maxReference time.Duration
-	symptom      string
-}
-
-func (r coordinatorRecord) hasEvidence() bool {
-	return r.excessDuration >= computeEvidenceDuration(r.maxReference)
+	symptom                               string
 }
 
 // CoordinatorVerdict is the immutable result of one evaluation.
@@ -78,7 +72,7 @@ func (d *SlowCoordinatorDetector) EvaluateReports(
 	index := slices.IndexFunc(majority, func(address string) bool {
 		return !reports[address].WasSlowLeader && verdict.SlowReasons[address] == ""
 	})
-	if index >= 0 && d.records[leader].hasEvidence() {
+	if index >= 0 && d.records[leader].excessDuration >= slowEvidenceDuration {
 		verdict.Successor = majority[index]
 	}
 	return verdict
@@ -86,11 +80,10 @@ func (d *SlowCoordinatorDetector) EvaluateReports(
 
 func (r coordinatorRecord) addReport(report *protocol.CoordinatorLatency, reference time.Duration) coordinatorRecord {
 	r.remainingSlowDuration = max(r.remainingSlowDuration-LatencyInterval, 0)
-	r.maxReference = max(r.maxReference, reference)
 	if r.excessDuration += LatencyInterval; sumLatency(report) <= slowFactor*reference+nodeMargin {
-		r.excessDuration, r.maxReference = 0, 0
+		r.excessDuration = 0
 	}
-	if r.hasEvidence() || r.excessDuration > 0 && r.remainingSlowDuration > 0 {
+	if r.excessDuration >= slowEvidenceDuration || r.excessDuration > 0 && r.remainingSlowDuration > 0 {
 		r.remainingSlowDuration = minSlowDuration
 		r.symptom = fmt.Sprintf("log write %v, apply %v and round trip %v, against %v in total on a majority",
 			convertMicros(report.LogWriteMicros), convertMicros(report.ApplyMicros),

@@ -100,3 +100,21 @@ func TestSlowLeaderTransfersToFastestVoterThatWasNoSlowLeader(t *testing.T) {
 	require.Empty(t, verdict.Successor)
 	require.Equal(t, []string{"a"}, verdict.SlowAddresses)
 }
+
+func TestSlowVolumeIsMarkedWithinFiveSecondsAtHighBaseLatency(t *testing.T) {
+	runWithVotes(t, 0, func(t *testing.T, source voteSource) {
+		for range 5 * time.Second / tickInterval {
+			var votes protocol.VoteLatencies
+			for id := protocol.VolumeID(1); id <= 9; id++ {
+				source.tracker.RecordHeartbeat(&protocol.Heartbeat{VolumeId: id, Epoch: 1}, nil)
+				votes.VolumeIds, votes.Micros = append(votes.VolumeIds, id), append(votes.Micros, 150_000)
+				votes.SecondVoteMicros = append(votes.SecondVoteMicros, 150_000)
+			}
+			votes.Micros[0] = 700_000
+			source.tracker.RecordVotes(&votes)
+			time.Sleep(tickInterval)
+			source.tracker.advanceTime()
+		}
+		require.NotEmpty(t, source.tracker.GetSnapshot().GetVolume(1).SlowReason)
+	})
+}

@@ -16,22 +16,14 @@ const (
 	nodeMargin     = 10 * time.Millisecond
 	// lateShareMargin is the corresponding margin for the share of late votes.
 	lateShareMargin = 0.5
-	// A symptom must last for evidenceSampleCount typical latencies, within these bounds.
+	// slowEvidenceDuration is how long a symptom must last.
 	slowEvidenceDuration = 3 * time.Second
-	maxEvidenceDuration  = 30 * time.Second
-	evidenceSampleCount  = 100
 	minLateVoteCount     = 3
 	minSlowDuration      = 10 * time.Second
 	maxSlowDuration      = time.Minute
 	// Reads avoid the slow volumes only while they are at most one in volumesPerAvoidedVolume.
 	volumesPerAvoidedVolume = 8
 )
-
-// computeEvidenceDuration returns how long a symptom must last while most nodes have typicalLatency. Concurrent writes
-// share their syncs, so a saturated disk yields only one independent sample per latency.
-func computeEvidenceDuration(typicalLatency time.Duration) time.Duration {
-	return min(max(evidenceSampleCount*typicalLatency, slowEvidenceDuration), maxEvidenceDuration)
-}
 
 // voteScore decides from its votes whether a volume is slow (R22).
 type voteScore struct {
@@ -59,7 +51,6 @@ func (s *voteScore) addVote(now time.Time, latency, secondVoteLatency time.Durat
 		delay = latency - slowFactor*secondVoteLatency - lateVoteMargin
 	}
 	s.current.addDelay(delay)
-	s.current.secondVoteSum += secondVoteLatency
 	if s.sinceReturn.addDelay(delay); delay > 0 {
 		s.lateLatency, s.secondVoteLatency = latency, secondVoteLatency
 	}
@@ -75,7 +66,7 @@ func (s *voteScore) endInterval(limits voteLimits) {
 		if s.excessDuration = 0; time.Since(s.slowUntil) >= slowEvidenceDuration {
 			s.slowDuration = 0
 		}
-	} else if s.excessDuration >= limits.evidenceDuration {
+	} else if s.excessDuration >= slowEvidenceDuration {
 		s.beginSlowPeriod()
 	}
 }

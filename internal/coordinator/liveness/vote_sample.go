@@ -11,8 +11,6 @@ type voteSample struct {
 	count, lateCount int
 	// squareSum, in square seconds, describes the delays by which the late votes exceeded their limits.
 	squareSum float64
-	// secondVoteSum adds up the latencies of the second votes of the same transactions.
-	secondVoteSum time.Duration
 }
 
 // addDelay takes a delay that is not positive for a timely vote.
@@ -36,7 +34,6 @@ func (s *voteSample) getDelaySeconds(minCount float64) float64 {
 type voteLimits struct {
 	lateShare, delaySeconds float64
 	medianCount             float64
-	evidenceDuration        time.Duration
 }
 
 func (s *voteSample) exceeds(limits voteLimits) bool {
@@ -55,12 +52,8 @@ func computeVoteLimits(samples []voteSample) voteLimits {
 	}
 	medianCount := computeMedian(func(sample *voteSample) float64 { return float64(sample.count) })
 	medianDelay := computeMedian(func(sample *voteSample) float64 { return sample.getDelaySeconds(medianCount) })
-	medianLatency := computeMedian(func(sample *voteSample) float64 {
-		return float64(sample.secondVoteSum) / float64(max(sample.count, 1))
-	})
 	return voteLimits{
-		evidenceDuration: computeEvidenceDuration(time.Duration(medianLatency)),
-		lateShare:        slowFactor*computeMedian((*voteSample).getLateShare) + lateShareMargin,
-		delaySeconds:     slowFactor*medianDelay + nodeMargin.Seconds(), medianCount: medianCount,
+		lateShare:    slowFactor*computeMedian((*voteSample).getLateShare) + lateShareMargin,
+		delaySeconds: slowFactor*medianDelay + nodeMargin.Seconds(), medianCount: medianCount,
 	}
 }
