@@ -27,3 +27,14 @@ once the maintenance is in force, and cancels it if a chunk would be unreadable.
 writes that are in doubt on those volumes, and counts the remaining puts as unreadable. The cost is a second scan.
 
 Tests: `regressions.TestMaintenanceCountsThePutsBeforeItsConfirmation` and `regressions.TestMaintenanceCountsAPutThatIsInDoubt`.
+
+## Puts during an outage of the other volumes
+
+Independent testing of 4ac33b8 paused or restarted all volumes outside the maintenance for 3 s. The 16 puts of that period got all
+replicas in maintenance, nothing moved them, and they were unreadable during the planned stop.
+
+A put now retries a volume outside maintenance on which it has failed, and is refused while none is writable, unless every active volume
+is in maintenance. Clients repeat such a put as in any other shortage of volumes. The cost is that puts fail during a longer outage of
+all other volumes, or while those are full, until `--end`. Repair and drains still use any volume if no other can take a copy.
+
+Test: `regressions.TestPutNeedsVolumeOutsideMaintenance`.

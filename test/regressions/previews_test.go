@@ -70,6 +70,29 @@ func TestMaintenancePreviewCountsTheWitnessesWhileAVoterIsDown(t *testing.T) {
 	})
 }
 
+func TestPutNeedsVolumeOutsideMaintenance(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 4}, func(t *testing.T, f *fixture) {
+		var ids []protocol.VolumeID
+		for _, node := range f.cluster.Volumes {
+			ids = append(ids, f.getVolumeReport(node).ID)
+		}
+		require.NoError(t, f.admin.SetMaintenance(t.Context(), ids, time.Hour))
+		f.putKeys("all-in-maintenance/", 1, 100)
+		require.NoError(t, f.admin.SetMaintenance(t.Context(), ids[3:], 0))
+
+		f.cluster.Fabric.Isolate("volume-4")
+		for range 2 { // The leader considers the isolated volume live at the first put, and down at the second.
+			_, err := f.store.Put(t.Context(), bucket, "refused", bytes.NewReader([]byte("content")), nil)
+			require.ErrorContains(t, err, "0 volumes outside maintenance")
+		}
+		f.cluster.Fabric.Reconnect("volume-4")
+		require.NoError(t, f.cluster.WaitUntilWritable(4))
+		keys := f.putKeys("photo/", 10, 100)
+		killNodes(f.cluster.Volumes[:3])
+		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}
+
 func TestPutsAfterTheMaintenancePreviewStayReadable(t *testing.T) {
 	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 4}, func(t *testing.T, f *fixture) {
 		var ids []protocol.VolumeID

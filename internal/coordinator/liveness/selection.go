@@ -36,7 +36,7 @@ type selection struct {
 
 // SelectForPut returns the 3 volumes for write, or fewer if too few accept it. getTier may be nil.
 func (s *Snapshot) SelectForPut(write *protocol.ChunkWrite, getTier func(protocol.VolumeID) Tier) []protocol.VolumeID {
-	return s.selectWritable(s.PutPlacement, write.Owner, nil, func(id protocol.VolumeID) Tier {
+	return s.selectWritable(s.PutPlacement, write.Owner, nil, TierFailed, func(id protocol.VolumeID) Tier {
 		switch {
 		case !s.GetVolume(id).AcceptsPut(write.Size):
 			return TierExcluded
@@ -52,12 +52,13 @@ func (s *Snapshot) SelectForPut(write *protocol.ChunkWrite, getTier func(protoco
 func (s *Snapshot) SelectForCopy(
 	owner *protocol.Owner, kept []protocol.VolumeID, getTier func(protocol.VolumeID) Tier,
 ) []protocol.VolumeID {
-	return s.selectWritable(s.CopyPlacement, owner, kept, getTier)
+	return s.selectWritable(s.CopyPlacement, owner, kept, TierSaturated, getTier)
 }
 
-// selectWritable is selectByTier, but leaves a chunk one replica outside maintenance if any volume allows that.
+// selectWritable is selectByTier, but leaves a chunk one replica outside maintenance if a volume up to maxTier allows.
 func (s *Snapshot) selectWritable(
-	table *placement.Table, owner *protocol.Owner, existing []protocol.VolumeID, getTier func(protocol.VolumeID) Tier,
+	table *placement.Table, owner *protocol.Owner, existing []protocol.VolumeID, maxTier Tier,
+	getTier func(protocol.VolumeID) Tier,
 ) []protocol.VolumeID {
 	ids := s.selectByTier(table, owner, existing, getTier)
 	if len(ids) == 0 || !s.AreInMaintenance(ids) || !s.AreInMaintenance(existing) {
@@ -66,7 +67,7 @@ func (s *Snapshot) selectWritable(
 	lastIndex := len(ids) - 1
 	kept := slices.Concat(existing, ids[:lastIndex])
 	copy(ids[lastIndex:], s.selectByTier(table, owner, kept, func(id protocol.VolumeID) Tier {
-		if tier := getTier(id); tier <= TierSaturated && !s.GetVolume(id).IsInMaintenance() {
+		if tier := getTier(id); tier <= maxTier && !s.GetVolume(id).IsInMaintenance() {
 			return tier
 		}
 		return TierExcluded
@@ -77,6 +78,17 @@ func (s *Snapshot) selectWritable(
 // AreInMaintenance reports whether all of the volumes ids may stop at any moment.
 func (s *Snapshot) AreInMaintenance(ids []protocol.VolumeID) bool {
 	return !slices.ContainsFunc(ids, func(id protocol.VolumeID) bool { return !s.GetVolume(id).IsInMaintenance() })
+}
+
+// CheckMaintenance returns an error with Code_TOO_FEW_VOLUMES if all of a put's volumes ids are in maintenance, unless
+// every active volume is. Nothing would move such a chunk before they stop.
+func (s *Snapshot) CheckMaintenance(ids []protocol.VolumeID) error {
+	isOutside := func(volume *Volume) bool { return volume.IsActive() && !volume.IsInMaintenance() }
+	if s.AreInMaintenance(ids) && slices.ContainsFunc(s.Volumes, isOutside) {
+		return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
+			"0 volumes outside maintenance are live and writable, but a write needs 1")
+	}
+	return nil
 }
 
 // selectByTier returns the writable volumes that complete existing to 3 replicas for owner's key, or fewer if there
