@@ -7,7 +7,12 @@ acknowledged 8 of 30 puts and deletes, in each of 4 runs.
 
 **Fix.** A volume whose register belongs to another cluster casts no vote and answers no poll, which stops puts, deletes and changes of
 tags. It resumes once it has heard its own leader for 10 s without a gap, because a failed restore must not disable it for good. A fenced
-leader stops long before that if it reaches most witnesses, as the preview says. Until then it can still change bucket settings and access keys.
+leader stops long before that if it reaches most witnesses, as the preview says.
+
+**Open.** Until then it can change buckets and access keys, which need no volume. If it reaches other volumes but not most witnesses,
+those vote again after 10 s. No fix was attempted. To that leader, fenced witnesses look like lost ones, so requiring them for every
+commit would keep a cluster from replacing a lost majority of them. `TestFencedLeaderWithoutWitnessesChangesNoBucket` and
+`TestFencedLeaderWithoutWitnessesAcknowledgesNoPut` are expected to fail.
 
 **Test.** `TestFencedVolumeVotesOnlyIfItsLeaderContinues`.
 

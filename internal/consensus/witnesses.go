@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/witness"
 )
 
 // registerRenewalTicks is the interval at which the leader looks for witnesses that have lost their register.
@@ -35,7 +36,7 @@ func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*con
 		return nil, ErrNotLeader
 	}
 	// Enrolling would undo the fence of a successor, which this read detects.
-	n.witnesses.Read(ctx, configurations{n.getAppliedConfiguration()}, 0)
+	outcome := n.witnesses.Read(ctx, configurations{n.getAppliedConfiguration()}, 0)
 	if n.witnesses.IsSuperseded() {
 		return nil, errSuperseded
 	}
@@ -47,7 +48,13 @@ func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*con
 	for _, witness := range witnesses {
 		addresses = mergeAddresses(addresses, []string{witness.Address})
 	}
-	registers := n.witnesses.Enroll(ctx, addresses)
+	if n.getWaiver() != nil {
+		outcome = witness.Outcome{} // The operator has given up the missing witnesses.
+	}
+	registers, err := n.witnesses.EnrollUnlessFenced(ctx, outcome, addresses)
+	if err != nil {
+		return nil, err
+	}
 	var enrolled []*consensuspb.Witness
 	for _, witness := range witnesses {
 		registerID := cmp.Or(registers[witness.Address].GetRegisterId(), registerIDs[witness])

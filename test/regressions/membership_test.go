@@ -114,6 +114,30 @@ func TestRestoreFencesWitnessesThatNoReachedVolumeHasRecorded(t *testing.T) {
 	})
 }
 
+func TestRestoreNeedsMovedDiskWhoseFormerAddressIsReused(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 6}, func(t *testing.T, f *fixture) {
+		path, _ := (&restoreFixture{fixture: f}).createBackup()
+		f.cluster.Fabric.Isolate("volume-7")
+		source, destination := f.cluster.Volumes[0], f.cluster.AddVolume()
+		source.Kill()
+		destination.Kill()
+		f.cluster.Fabric.Reconnect(destination.Name)
+		destination.FS, destination.DataDirectory, source.FS = source.FS, source.DataDirectory, disktest.New()
+		for _, node := range []*clustertest.Node{destination, source} {
+			time.Sleep(5 * time.Second)
+			node.Start()
+			time.Sleep(20 * time.Second)
+		}
+		killNodes(append(slices.Clone(f.cluster.Coordinators), destination))
+		time.Sleep(5 * time.Second)
+		require.ErrorContains(t, f.restoreAtOtherAddress(path), `["`+destination.Address+`"] do not answer`)
+
+		destination.Start()
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.restoreAtOtherAddress(path))
+	})
+}
+
 func TestForcedRestoreFencesKnownWitnessesAndClaimsNoFence(t *testing.T) {
 	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 6}, func(t *testing.T, f *restoreFixture) {
 		path, _ := f.createBackup()

@@ -2,11 +2,13 @@ package regressions
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
@@ -97,5 +99,65 @@ func TestRecoveryWithoutVolumesAppliesNoDiscardedDelete(t *testing.T) {
 		f.startSuccessor(plan)
 		f.moveVolumes(f.cluster.Volumes...)
 		require.Zero(t, f.countUnreadableKeys(keys), failure)
+	})
+}
+
+// restoreBesideIsolatedCoordinators leaves the old coordinators running, and connected to all but the witnesses.
+func (f *restoreFixture) restoreBesideIsolatedCoordinators() {
+	path, _ := f.createBackup()
+	volumes := f.getReport().Volumes
+	changeLinks := func(change func(from, to string), volumeName string) {
+		for _, node := range f.cluster.Coordinators {
+			change(node.Name, volumeName)
+			change(volumeName, node.Name)
+		}
+	}
+	for _, volume := range volumes {
+		changeLinks(f.cluster.Fabric.Block, volume.Name)
+	}
+	changeLinks(f.cluster.Fabric.Block, "operator")
+	time.Sleep(5 * time.Second)
+	require.NoError(f.t, f.restoreAtOtherAddress(path))
+	for _, volume := range volumes {
+		if !volume.IsWitness {
+			changeLinks(f.cluster.Fabric.Unblock, volume.Name)
+		}
+	}
+}
+
+func TestFencedLeaderWithoutWitnessesDoesNotUndoFence(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 10}, func(t *testing.T, f *restoreFixture) {
+		f.restoreBesideIsolatedCoordinators()
+		time.Sleep(time.Minute)
+		for _, volume := range f.cluster.Volumes { // The leader must not enroll a returning minority either.
+			for _, node := range f.cluster.Coordinators {
+				f.cluster.Fabric.Unblock(node.Name, volume.Name)
+				f.cluster.Fabric.Unblock(volume.Name, node.Name)
+			}
+			time.Sleep(15 * time.Second)
+		}
+		require.ErrorIs(t, f.store.CreateBucket(t.Context(), "videos"), client.ErrUnavailable)
+	})
+}
+
+func TestFencedLeaderWithoutWitnessesChangesNoBucket(t *testing.T) {
+	const failure = "the fenced cluster created a bucket"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "Fenced coordinators acknowledge writes until they reach the witnesses", Failure: failure})
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		f.restoreBesideIsolatedCoordinators()
+		require.Error(t, f.store.CreateBucket(t.Context(), "videos"), failure)
+	})
+}
+
+func TestFencedLeaderWithoutWitnessesAcknowledgesNoPut(t *testing.T) {
+	const failure = "the fenced cluster acknowledged a put"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "Fenced coordinators acknowledge writes until they reach the witnesses", Failure: failure})
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 10}, func(t *testing.T, f *restoreFixture) {
+		f.restoreBesideIsolatedCoordinators()
+		time.Sleep(20 * time.Second)
+		_, err := f.store.Put(t.Context(), bucket, "photo", strings.NewReader("content"), nil)
+		require.Error(t, err, failure)
 	})
 }

@@ -85,19 +85,23 @@ func (s *volumeSearch) isOwnVolume(address string) bool {
 // checkComplete returns nil if the search has reached every volume that the predecessor can use as a witness. Any
 // volume may be the only one to have recorded a later one (R17).
 func (s *volumeSearch) checkComplete() error {
-	var silent, unrecorded []string
-	for diskHash, addresses := range s.diskAddresses {
-		switch {
-		case s.isRemoved[diskHash] || slices.ContainsFunc(addresses, s.isOwnVolume):
-		case s.reports[addresses[0]] == nil:
-			silent = append(silent, addresses...)
-		default:
-			unrecorded = append(unrecorded, addresses...)
-		}
-	}
-	hasRecord := false
+	hasRecord, hasAnswered := false, map[uint64]bool{}
 	for address, report := range s.reports {
 		hasRecord = hasRecord || s.isOwnVolume(address) && report.Membership.GetClusterId() != 0
+		hasAnswered[report.GetDiskHash()] = true
+	}
+	var silent, unrecorded []string
+	for diskHash, addresses := range s.diskAddresses {
+		// A disk counts as replaced only if other disks have all of its addresses, because any may be its latest.
+		for _, address := range addresses {
+			switch {
+			case s.isRemoved[diskHash] || hasAnswered[diskHash] || s.isOwnVolume(address):
+			case s.reports[address] == nil:
+				silent = append(silent, address)
+			default:
+				unrecorded = append(unrecorded, address)
+			}
+		}
 	}
 	slices.Sort(silent)
 	slices.Sort(unrecorded)

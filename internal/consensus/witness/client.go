@@ -28,6 +28,9 @@ type Outcome struct {
 	HasMajority bool
 	// IsUnfenced means that enough of the applied configuration's witnesses replied and belong to no other cluster.
 	IsUnfenced bool
+	// mayBeSuperseded means that most of those witnesses are silent or belong to another cluster, and
+	// hasForeignRegister that one of them does belong to another.
+	mayBeSuperseded, hasForeignRegister bool
 	// ReplyAddresses holds the addresses at which those witnesses replied, with any register.
 	ReplyAddresses []string
 	// Missing holds the witnesses without such a reply. Write does not wait for all, and leaves it empty.
@@ -147,13 +150,13 @@ func (c *Client) update(
 	return outcome
 }
 
-// checkFence sets IsUnfenced and ReplyAddresses of outcome, and notes if the cluster is superseded.
+// checkFence sets the fields of outcome that describe applied, and notes if the cluster is superseded.
 func (c *Client) checkFence(applied []*consensuspb.Witness, received replies, outcome *Outcome) {
 	foreignCount := 0
 	for _, witness := range applied {
 		if register := received[witness]; register != nil {
 			outcome.ReplyAddresses = append(outcome.ReplyAddresses, c.getAddress(witness))
-			if register.ClusterId != 0 && register.ClusterId != c.getClusterID() {
+			if c.isForeign(register) {
 				foreignCount++
 			}
 		}
@@ -162,9 +165,14 @@ func (c *Client) checkFence(applied []*consensuspb.Witness, received replies, ou
 	if foreignCount > setSize/2 {
 		c.isSuperseded.Store(true)
 	}
+	outcome.mayBeSuperseded, outcome.hasForeignRegister = setSize-unfencedCount > setSize/2, foreignCount > 0
 	// A restore of an earlier release has fenced only a majority, so a minority must be unanimous.
 	outcome.IsUnfenced = setSize == 0 || unfencedCount > setSize/2 ||
 		foreignCount == 0 && unfencedCount >= getUnfencedQuorum(setSize)
+}
+
+func (c *Client) isForeign(register *consensuspb.WitnessRegister) bool {
+	return register.GetClusterId() != 0 && register.GetClusterId() != c.getClusterID()
 }
 
 func listMissing(witnesses []*consensuspb.Witness, received replies) (missing []*consensuspb.Witness) {
@@ -187,13 +195,39 @@ func FormatList(witnesses []*consensuspb.Witness) string {
 
 // Enroll returns those registers of the volumes at addresses that now belong to the client's cluster, by address.
 func (c *Client) Enroll(ctx context.Context, addresses []string) map[string]*consensuspb.WitnessRegister {
+	return c.enrollSubset(ctx, addresses, addresses)
+}
+
+// enrollSubset calls only subset, and records the rest of addresses as failed.
+func (c *Client) enrollSubset(ctx context.Context, addresses, subset []string) map[string]*consensuspb.WitnessRegister {
 	request := &consensuspb.EnrollWitnessRequest{ClusterId: c.getClusterID()}
 	start := func(address string, onReply callback) rpc.Call {
 		return consensuspb.MethodEnrollWitness.Start(c.rpc.GetPeer(address), request, nil, onReply)
 	}
-	registers, _ := quorum.Gather(ctx, quorum.SyncTimeout, addresses, start, nil)
+	registers, _ := quorum.Gather(ctx, quorum.SyncTimeout, subset, start, nil)
 	if ctx.Err() == nil {
 		c.failures.recordCalls(addresses, func(address string) bool { return registers[address] != nil })
 	}
 	return registers
+}
+
+// EnrollUnlessFenced is Enroll after a Read with outcome. If that cannot exclude the fence of a restore, it enrolls
+// only registers that it has read, and fails if one of those or of the witnesses belongs to another cluster.
+func (c *Client) EnrollUnlessFenced(
+	ctx context.Context, outcome Outcome, addresses []string,
+) (map[string]*consensuspb.WitnessRegister, error) {
+	if !outcome.mayBeSuperseded {
+		return c.Enroll(ctx, addresses), nil
+	}
+	start := func(address string, onReply callback) rpc.Call {
+		return consensuspb.MethodUpdateWitness.Start(c.rpc.GetPeer(address), &consensuspb.WitnessRegister{}, nil, onReply)
+	}
+	registers, _ := quorum.Gather(ctx, quorum.SyncTimeout, addresses, start, nil)
+	isForeign := func(address string) bool { return c.isForeign(registers[address]) }
+	if outcome.hasForeignRegister || slices.ContainsFunc(addresses, isForeign) {
+		return nil, fmt.Errorf("a restore has fenced volumes, and only the missing witnesses know whether it has "+
+			"replaced this cluster: %s", FormatList(outcome.Missing))
+	}
+	isSilent := func(address string) bool { return registers[address] == nil }
+	return c.enrollSubset(ctx, addresses, slices.DeleteFunc(slices.Clone(addresses), isSilent)), nil
 }

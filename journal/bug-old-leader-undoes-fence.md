@@ -1,0 +1,17 @@
+# An old leader undid the fence of a restore
+
+Found by independent testing of 4ac33b8. Coordinators that were paused during `restore` resumed while the 5 witnesses of 10 volumes
+were down. They kept acknowledging puts after those witnesses had returned, and after a restart.
+
+**Cause.** The leader replaced the silent witnesses, and so enrolled the other fenced volumes in the old cluster again.
+
+**Fix.** While most witnesses are silent or belong to another cluster, the leader first reads the registers of the candidates. It enrolls
+nothing if one of those or of the witnesses belongs to another cluster, unless `coordinator resume` is in force. It therefore stops
+once most witnesses are back. [Until then it serves](bug-paused-coordinators-write-after-fence.md).
+
+**Failed attempt.** The first fix still sent enrollments to the silent witnesses, which a healed link then delivered. The leader now
+enrolls only registers that it has read.
+
+**Test.** `TestFencedLeaderWithoutWitnessesDoesNotUndoFence`.
+
+**Cost.** After an abandoned restore, a cluster may not replace a lost majority of its witnesses by itself.
