@@ -26,10 +26,16 @@ the other coordinators were lost. The logs of those runs are gone, but a test th
 every time.
 
 **Final fix.** A new leader at once records on the volumes where each of the last 64 terms ended, by term ID. The volumes keep that
-record across a move, for a repeated recovery. `recover` applies a term exactly up to its recorded end. If a later term is known and no
-end is, it applies only what the stored commit index or a mark proves.
+record across a move, for a repeated recovery. `recover` applies a term exactly up to its recorded end. Without one,
+[the rule of the first fix applies](bug-recover-omits-acknowledged-write.md).
 
-**Open.** With `--force` or `--skip-fence`, no reached volume may know of the later term. A deposed leader's directory then equals that
+**Cluster version 0.** Independent testing of 4ac33b8 repeated a recovery at version 0, and the second applied a discarded delete.
+That version has no term IDs, so no end was recorded, and the first recovery had reset the witnesses. Its terms are now recorded by number.
+The rows of that version are frozen, so a coordinator keeps these ends in memory, and a volume keeps those that a later record omits.
+The test is `TestRecoveryAtVersion0AppliesNoWriteThatLaterLeaderDiscarded`.
+
+**Open.** With `--force` or `--skip-fence`, no reached volume may know where the term ended, and earlier releases record no ends.
+A deposed leader's directory then equals that
 of a leader which crashed after an acknowledgment, so no rule is right for both. `recover` keeps the possibly acknowledged entries,
 subject to the probe, and its preview counts them.
 
@@ -38,5 +44,4 @@ subject to the probe, and its preview counts them.
 `TestReplicasInDeletionQueueAreRecovered`.
 
 **Cost.** `retained recover` also copies the objects that were deleted within the deletion grace before the backup. `recover` probes the
-old cluster twice. Earlier releases and cluster version 0 record no ends. A deposed survivor's last acknowledged entries are then undone
-like the later leader's, which the preview says, and `retained recover` lists their puts.
+old cluster twice.

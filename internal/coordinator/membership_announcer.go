@@ -16,7 +16,7 @@ import (
 const announcementRetryDelay = 2 * time.Second
 
 // maxRecordedTermCount bounds the ended terms in a membership. A recovery from a survivor that has missed more
-// elections omits its entries above the stored commit index.
+// elections cannot tell where its term ended.
 const maxRecordedTermCount = 64
 
 // announcement is the last call that told a volume the membership.

@@ -28,6 +28,8 @@ type summary struct {
 	counters   map[protocol.VolumeID]schema.VolumeCounters
 	inDoubt    map[protocol.TransactionID]*protocol.Prepare
 	endedTerms state.EndedTerms
+	// version0Terms is state.Change.Version0Terms.
+	version0Terms state.EndedTerms
 	// loadedWatermark is the watermark of the files that were opened. It never changes.
 	loadedWatermark protocol.TransactionID
 	// These fields are read by every request, without the mutex.
@@ -48,7 +50,7 @@ func newSummary(loaded *state.Change) *summary {
 func (s *summary) update(change *state.Change) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.state, s.endedTerms = change.State, change.EndedTerms
+	s.state, s.endedTerms, s.version0Terms = change.State, change.EndedTerms, change.Version0Terms
 	if s.versionedBuckets.Load() != change.VersionedBuckets {
 		s.versionedBuckets.Store(change.VersionedBuckets)
 	}

@@ -57,7 +57,7 @@ func (v *volume) handleRecordMembership(ctx context.Context, next *protocol.Memb
 }
 
 // replaceMembership fails if the volume has a later membership of the same cluster. It adds the recorded volumes that
-// next lacks to next, and the ended terms of other clusters.
+// next lacks to next, and the ended terms that its sender cannot know.
 func (v *volume) replaceMembership(ctx context.Context, next *protocol.Membership) error {
 	if err := v.membershipLock.Acquire(ctx, 1); err != nil {
 		return err
@@ -71,11 +71,21 @@ func (v *volume) replaceMembership(ctx context.Context, next *protocol.Membershi
 	}
 	addUnlistedVolumes(next, v.membership.Load().GetVolumes())
 	for _, term := range v.membership.Load().GetEndedTerms() {
-		if term.ClusterId != next.ClusterId {
+		if term.ClusterId != next.ClusterId || lacksVersion0Term(next, term.TermId) {
 			next.EndedTerms = append(next.EndedTerms, term)
 		}
 	}
 	return v.writeMembership(next)
+}
+
+// lacksVersion0Term reports whether termID is the number of a recent term that membership omits. Terms of cluster
+// version 0 are recorded by number, and a coordinator forgets their ends when it restarts.
+func lacksVersion0Term(membership *protocol.Membership, termID uint64) bool {
+	const maxTermDistance = 256
+	return termID < membership.Term && membership.Term-termID <= maxTermDistance &&
+		!slices.ContainsFunc(membership.EndedTerms, func(term *protocol.Mark) bool {
+			return term.ClusterId == membership.ClusterId && term.TermId == termID
+		})
 }
 
 // addUnlistedVolumes adds those of records that membership lacks.

@@ -86,8 +86,16 @@ func testRecoveryWithDiscardedPut(t *testing.T, restartsVolumes bool) {
 	})
 }
 
-// The followers are lost before the volumes can free the replicas of the discarded put.
 func TestRecoveryAppliesNoWriteThatLaterLeaderDiscarded(t *testing.T) {
+	testRecoveryOmitsDiscardedWrites(t, clustertest.Config{VolumeCount: 3})
+}
+
+func TestRecoveryAtVersion0AppliesNoWriteThatLaterLeaderDiscarded(t *testing.T) {
+	testRecoveryOmitsDiscardedWrites(t, version0Config)
+}
+
+// The followers are lost before the volumes can free the replicas of the discarded put.
+func testRecoveryOmitsDiscardedWrites(t *testing.T, config clustertest.Config) {
 	for name, write := range map[string]func(context.Context, *client.Client, string) error{
 		"delete": func(ctx context.Context, store *client.Client, key string) error {
 			return store.Delete(ctx, bucket, key, nil)
@@ -98,7 +106,7 @@ func TestRecoveryAppliesNoWriteThatLaterLeaderDiscarded(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+			runWithRestorableCluster(t, config, func(t *testing.T, f *restoreFixture) {
 				time.Sleep(3 * time.Second)
 				keys := f.putKeys("photo/", 3, 100)
 				leader, followers := f.splitCoordinators(f.getReport().Leader)
@@ -131,13 +139,33 @@ func TestRecoveryAppliesNoWriteThatLaterLeaderDiscarded(t *testing.T) {
 }
 
 func TestRecoveryKeepsLastAcknowledgedWriteOfDeposedLeader(t *testing.T) {
-	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+	testRecoveryKeepsLastWrite(t, clustertest.Config{VolumeCount: 3}, false)
+}
+
+func TestRecoveryAtVersion0KeepsLastAcknowledgedWrite(t *testing.T) {
+	testRecoveryKeepsLastWrite(t, version0Config, false)
+}
+
+// Earlier releases record no end of a term.
+func TestRecoveryWithoutRecordedTermEndKeepsLastAcknowledgedWrite(t *testing.T) {
+	testRecoveryKeepsLastWrite(t, clustertest.Config{VolumeCount: 3}, true)
+}
+
+func testRecoveryKeepsLastWrite(t *testing.T, config clustertest.Config, removesMemberships bool) {
+	runWithRestorableCluster(t, config, func(t *testing.T, f *restoreFixture) {
 		time.Sleep(3 * time.Second)
 		leader, _ := f.splitCoordinators(f.getReport().Leader)
 		keys := f.putKeys("photo/", 3, 100)
 		require.NoError(t, f.store.Delete(t.Context(), bucket, keys[2], nil))
 		leader.Kill()
 		f.putKeys("later/", 1, 100)
+		if f.isRestoreForced = removesMemberships; removesMemberships {
+			killNodes(slices.Concat(f.cluster.Coordinators, f.cluster.Volumes))
+			for _, node := range f.cluster.Volumes {
+				require.NoError(t, node.FS.Remove(filepath.Join(node.DataDirectory, "membership")))
+			}
+			startNodes(f.cluster.Volumes)
+		}
 
 		oldDirectory := f.keepOnlySurvivor(leader)
 		plan, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(leader), oldDirectory)

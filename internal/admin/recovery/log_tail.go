@@ -14,8 +14,8 @@ import (
 const volumeCallTimeout = 2 * time.Second
 
 // replayLog applies the log in directory. Entries above the stored commit index may have been acknowledged, or a later
-// leader may have discarded them. If a later term is known, they are applied only as far as they provably were
-// committed. If one is merely possible, they are applied up to the first that would publish freed replicas.
+// leader may have discarded them. They are applied up to the recorded end of their term. Without that record, they are
+// applied up to the first whose index a later term has used, or that would publish freed replicas.
 func (o *origin) replayLog(ctx context.Context, config Config, directory string) (err error) {
 	log, err := consensus.OpenStoppedLog(config.FS, directory, o.store)
 	if err != nil {
@@ -43,15 +43,15 @@ func (o *origin) replayLog(ctx context.Context, config Config, directory string)
 		for _, command := range commands {
 			termID = cmp.Or(termID, command.GetSetTermId().GetTermId())
 		}
-		switch endIndex, hasEnded := termEnds[termID]; {
+		switch endIndex, hasEnded := termEnds[cmp.Or(termID, term)]; {
 		case entry.Index <= committedIndex || predecessor.IsWitnessed && !hasLaterTerm:
 			return true
 		case hasEnded && endIndex >= committedIndex:
 			return entry.Index <= endIndex
-		case hasLaterTerm:
-			return len(commands) == 0 // The ID of its term may follow.
+		case hasLaterTerm && entry.Index >= predecessor.LastIndex:
+			return false
 		default:
-			return !volumes.commitsFreedWrite(ctx, commands)
+			return !volumes.commitsFreedWrite(ctx, commands, hasLaterTerm)
 		}
 	})
 	o.compareMarks(marks)
@@ -77,11 +77,12 @@ func decodeCommands(entry consensus.Entry) []*protocol.Command {
 }
 
 // commitsFreedWrite reports whether commands commit a transaction that some of its volumes lack, and that none is known
-// to hold.
-func (p *replicaProbe) commitsFreedWrite(ctx context.Context, commands []*protocol.Command) bool {
+// to hold. If needsProof, silent volumes count as lacking it.
+func (p *replicaProbe) commitsFreedWrite(ctx context.Context, commands []*protocol.Command, needsProof bool) bool {
 	for _, command := range commands {
 		commit, isMissing, isHeld := command.GetCommit(), false, false
 		for _, vote := range commit.GetVotes() {
+			isMissing = isMissing || needsProof
 			if hasReplica, isKnown := p.findReplica(ctx, vote.VolumeId, commit.TransactionId); isKnown {
 				isMissing, isHeld = isMissing || !hasReplica, isHeld || hasReplica
 			}

@@ -17,6 +17,9 @@ type Change struct {
 	Counters []ChangedCounters
 	// EndedTerms is complete.
 	EndedTerms EndedTerms
+	// Version0Terms holds the latest terms that have ended at cluster version 0 since Load. They have no IDs, so the
+	// keys are their numbers.
+	Version0Terms EndedTerms
 	// VersionedBuckets is complete.
 	VersionedBuckets *BucketSet
 	cachedRows       [2]map[ObjectName]ChangedRow
@@ -46,6 +49,7 @@ func (m *Machine) describeChange(effects *Effects, changedVolumes []*volume) *Ch
 		State:            m.state.CloneVT(),
 		Effects:          effects,
 		EndedTerms:       m.endedTerms,
+		Version0Terms:    m.version0Terms,
 		Counters:         make([]ChangedCounters, len(changedVolumes)),
 		VersionedBuckets: m.buckets.versioned,
 		cachedRows:       [...]map[ObjectName]ChangedRow{m.objects.changed, m.versionIndexes.changed},

@@ -54,6 +54,8 @@ type Machine struct {
 	deltaLog       deltaLog
 	endedTerms     EndedTerms
 	removedDates   removedDateTable
+	// version0Terms is in memory only, and affects no row or outcome.
+	version0Terms EndedTerms
 	// effects and samples belong to the current batch.
 	effects *Effects
 	samples []*protocol.StateSample

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"maps"
+	"slices"
 
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
@@ -14,6 +15,8 @@ const (
 	termIDGapBits = 26
 	// maxSkippedID leaves half of the IDs that fit in a part ID. The gaps reach it after 4 million terms.
 	maxSkippedID = 1 << 47
+	// maxVersion0TermCount bounds Change.Version0Terms.
+	maxVersion0TermCount = 64
 )
 
 // EndedTerms holds the last index of every term that had an ID and has ended, by that ID. It is shared with readers, so
@@ -51,6 +54,9 @@ func HasAppliedMark(r schema.Reader, mark *protocol.Mark) bool {
 // own ID would count its first entries for the old one, although they differ after a rollback.
 func (m *Machine) endPreviousTerm(entry Entry) {
 	currentTerm, _ := protocol.SplitTransactionID(m.state.Watermark)
+	if m.state.ClusterVersion == protocol.ClusterVersion0 && currentTerm != 0 && entry.Term > currentTerm {
+		m.endVersion0Term(currentTerm, entry.Index-1)
+	}
 	if m.state.TermId == 0 || entry.Term == currentTerm {
 		return
 	}
@@ -58,6 +64,14 @@ func (m *Machine) endPreviousTerm(entry Entry) {
 	m.batch.setRecord(schema.NewKey(schema.TableTerm).AddUint64(term.Id), term)
 	m.endedTerms = maps.Clone(m.endedTerms)
 	m.endedTerms[term.Id], m.state.TermId = term.LastIndex, 0
+}
+
+func (m *Machine) endVersion0Term(term, lastIndex uint64) {
+	terms := EndedTerms{term: lastIndex}
+	if maps.Copy(terms, m.version0Terms); len(terms) > maxVersion0TermCount {
+		delete(terms, slices.Min(slices.Collect(maps.Keys(terms))))
+	}
+	m.version0Terms = terms
 }
 
 func validateTermID(command *protocol.SetTermID) error {
