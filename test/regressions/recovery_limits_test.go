@@ -77,7 +77,7 @@ func TestRecoveryFailsWithoutVolumesThatOnlyAnAbsentDiskHasRecorded(t *testing.T
 func TestRecoveryWithoutVolumesAppliesNoDiscardedDelete(t *testing.T) {
 	const failure = "the failed delete took effect"
 	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "`recover` without the volumes can apply a write that had failed", Failure: failure})
+		knownbug.Bug{Title: "A forced `recover` can apply a write that had failed", Failure: failure})
 	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
 		keys := f.putKeys("photo/", 1, 100)
 		leader, followers := f.splitCoordinators(f.getReport().Leader)
