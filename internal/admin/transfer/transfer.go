@@ -67,14 +67,10 @@ func Download(
 
 // WriteFile calls write and atomically replaces the file at filePath with its output. After any failure the file is
 // unchanged. A symbolic link is followed, and a device or pipe is written directly. A file that is named by its
-// descriptor is appended to, because the shell has already truncated it if that was intended.
+// descriptor is written through it, because the shell has already truncated it if that was intended.
 func WriteFile(filePath string, write func(io.Writer) error) error {
-	if info, err := os.Stat(filePath); err == nil && (!info.Mode().IsRegular() || isDescriptorPath(filePath)) {
-		flags := os.O_WRONLY
-		if info.Mode().IsRegular() {
-			flags |= os.O_APPEND
-		}
-		file, err := os.OpenFile(filePath, flags, 0)
+	if info, err := os.Stat(filePath); err == nil && (!info.Mode().IsRegular() || resolveDescriptorPath(filePath) != "") {
+		file, err := openInPlace(filePath, info)
 		if err != nil {
 			return err
 		}
