@@ -4,20 +4,29 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
+
+// generateLongTags returns count tags that take 4.5 KiB each when they are percent-encoded.
+func generateLongTags(count int) map[string]string {
+	tags := map[string]string{}
+	for index := range count {
+		key := strconv.Itoa(index) + strings.Repeat("\U00020BB7", client.MaxTagKeyLength-1)
+		tags[key] = strings.Repeat("\U00020BB7", client.MaxTagValueLength)
+	}
+	return tags
+}
 
 func TestTenNonASCIITagsOfFullLengthAreStored(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		store.putContent("key", nil)
-		tags := map[string]string{}
-		for index := range client.MaxTagCount {
-			key := strconv.Itoa(index) + strings.Repeat("\U00020BB7", client.MaxTagKeyLength-1)
-			tags[key] = strings.Repeat("\U00020BB7", client.MaxTagValueLength)
-		}
+		tags := generateLongTags(client.MaxTagCount)
 		requireTags := func(key string) {
 			stored, err := store.Head(t.Context(), bucket, key)
 			require.NoError(t, err)
@@ -35,5 +44,35 @@ func TestTenNonASCIITagsOfFullLengthAreStored(t *testing.T) {
 			require.NoError(t, err)
 			requireTags(key + "-copy")
 		}
+	})
+}
+
+func TestLifecycleRuleMatchesTagsOfFullLength(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		rule := client.LifecycleRule{Tags: generateLongTags(client.MaxTagCount), ExpireAfter: time.Second}
+		store.putContent("tagged", nil)
+		store.putContent("untagged", []byte("photo"))
+		require.NoError(t, store.SetTags(t.Context(), bucket, "tagged", rule.Tags))
+		require.NoError(t, store.SetLifecycle(t.Context(), bucket, rule))
+		time.Sleep(20 * time.Second)
+		_, err := store.Head(t.Context(), bucket, "tagged")
+		require.ErrorIs(t, err, client.ErrKeyNotFound)
+		store.requireContent("untagged", []byte("photo"))
+	})
+}
+
+func TestClusterVersion1KeepsItsTagLimits(t *testing.T) {
+	runWithCluster(t, clustertest.Config{InitialVersion: new(protocol.ClusterVersion1)}, func(t *testing.T, store *fixture) {
+		options := &client.PutOptions{Headers: map[string]string{"cache-control": strings.Repeat("a", 4000)}}
+		_, err := store.Put(t.Context(), bucket, "headers", nil, options)
+		require.NoError(t, err)
+		store.putContent("plain", nil)
+		require.NoError(t, store.SetTags(t.Context(), bucket, "plain", generateLongTags(1)))
+		require.ErrorContains(t, store.SetTags(t.Context(), bucket, "headers", generateLongTags(1)), "8192")
+
+		rule := client.LifecycleRule{Tags: generateLongTags(1), ExpireAfter: client.Day}
+		require.NoError(t, store.SetLifecycle(t.Context(), bucket, rule))
+		rule.Tags = generateLongTags(2)
+		require.ErrorContains(t, store.SetLifecycle(t.Context(), bucket, rule), "8192")
 	})
 }

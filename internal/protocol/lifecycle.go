@@ -67,8 +67,8 @@ func (r *LifecycleRule) validateFilter() error {
 		return fmt.Errorf("expected a prefix of at most %d bytes of UTF-8", MaxKeyBytes)
 	case err != nil || tags.Encode() != r.Tags:
 		return fmt.Errorf("tags are %.200q, expected the canonical query of a URL", r.Tags)
-	case len(r.Tags) > MaxHeaderBytes:
-		return fmt.Errorf("tags have %d bytes, expected at most %d", len(r.Tags), MaxHeaderBytes)
+	case len(r.Tags) > MaxTagBytes:
+		return fmt.Errorf("tags have %d bytes, expected at most %d", len(r.Tags), MaxTagBytes)
 	case r.SizeLimit != 0 && r.MinSize >= r.SizeLimit:
 		return fmt.Errorf("no size is at least %d and less than %d", r.MinSize, r.SizeLimit)
 	}

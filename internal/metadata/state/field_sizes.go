@@ -27,6 +27,7 @@ var largeFieldBytes = map[[2]protoreflect.Name]int{
 	{"SetBucketCORS", "cors_configuration"}: maxCORSBytes,
 	{"BucketPolicy", "document"}:            protocol.MaxPolicyBytes,
 	{"SetObjectTags", "tags"}:               protocol.MaxTagBytes,
+	{"LifecycleRule", "tags"}:               protocol.MaxTagBytes,
 	{"MarkDamaged", "replicas"}:             schema.MaxReplicasPerCommand * 2 * protocol.MaxKeyBytes,
 	{"DeletionsDone", "cursor"}:             defaultMaxListBytes,
 }

@@ -82,8 +82,12 @@ func (m *Machine) validateTagSizeAtVersion(mutation *protocol.Mutation) error {
 	if version >= protocol.ClusterVersion2 {
 		return nil
 	}
+	tagBytes := len(mutation.GetSetObjectTags().GetTags())
+	for _, rule := range mutation.GetSetLifecycle().GetLifecycle().GetRules() {
+		tagBytes = max(tagBytes, len(rule.GetTags()))
+	}
 	return cmp.Or(
 		protocol.ValidateHeadersAtVersion(mutation.GetPutEmptyObject().GetHeaders(), version),
 		protocol.ValidateHeadersAtVersion(mutation.GetCreateUpload().GetUpload().GetHeaders(), version),
-		validateRange("size of the tags", len(mutation.GetSetObjectTags().GetTags()), 0, protocol.MaxHeaderBytes))
+		validateRange("size of the tags", tagBytes, 0, protocol.MaxHeaderBytes))
 }
