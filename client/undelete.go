@@ -98,6 +98,8 @@ type undeletion struct {
 	client *Client
 	bucket string
 	result UndeleteResult
+	// precedesBucket means that an earlier bucket of the same name may have had any key at the time At.
+	precedesBucket bool
 }
 
 // start checks the options and the bucket, and sets the result's LastVersionID.
@@ -119,6 +121,7 @@ func (u *undeletion) start(ctx context.Context) error {
 	if versioning := Versioning(result.Buckets[0].Versioning); versioning != VersioningEnabled {
 		return newErrorf(ErrVersioningNotEnabled, "versioning of bucket %q is %s", u.bucket, versioning)
 	}
+	u.precedesBucket = u.At.Before(time.UnixMilli(result.Buckets[0].CreatedUnixMs))
 	u.result.LastVersionID = cmp.Or(u.LastVersionID, VersionID(result.LastVersionId))
 	return nil
 }

@@ -206,3 +206,28 @@ func TestUndeleteDeletesANewKeyAfterAnOldMarkerHasExpired(t *testing.T) {
 		require.Equal(t, actionsByKey{"cat": "delete"}, store.undeleteKeys("cat", options))
 	})
 }
+
+func TestUndeleteKeepsAKeyOfARecreatedBucket(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.putContent("cat", []byte("original"))
+		options := client.UndeleteOptions{At: markTime(), DeleteNewer: true}
+		store.deleteKeys("cat")
+		require.NoError(t, store.DeleteBucket(t.Context(), bucket))
+		require.NoError(t, store.CreateBucket(t.Context(), bucket))
+		store.setVersioning(client.VersioningEnabled)
+		store.putContent("cat", []byte("original"))
+		require.Equal(t, actionsByKey{"cat": "skip-unknown"}, store.undeleteKeys("cat", options))
+	})
+}
+
+func TestUndeleteKeepsAKeyThatWasOverwrittenWhileVersioningWasSuspended(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.setVersioning(client.VersioningEnabled)
+		store.setVersioning(client.VersioningSuspended)
+		store.putContent("cat", []byte("original"))
+		options := client.UndeleteOptions{At: markTime(), DeleteNewer: true}
+		store.putContent("cat", []byte("edited"))
+		store.setVersioning(client.VersioningEnabled)
+		require.Equal(t, actionsByKey{"cat": "skip-unknown"}, store.undeleteKeys("cat", options))
+	})
+}

@@ -117,7 +117,7 @@ func (u *undeletion) selectAction(ctx context.Context, history keyHistory) (Unde
 		return UndeleteSkipUnknown, nil
 	case isDeleted || !u.DeleteNewer:
 		return UndeleteSkipNewer, nil
-	case !history.wasAbsent:
+	case !history.wasAbsent || u.precedesBucket:
 		return UndeleteSkipUnknown, nil
 	default:
 		action = UndeleteDelete
