@@ -14,3 +14,7 @@ unnamed part, and a second file.
 **Cost.** A form with two files gets 400 instead of storing the first.
 
 **What cannot be fixed.** A file that continues with a well-formed, named field has the same bytes as a form with that field.
+
+**Later finds.** Independent testing of 2bef558 got 204 for a second file under another name, and for late delimiters that end in a bare
+line feed, which `mime/multipart` rejects like any other line. The gateway now examines each rejected line, and refuses any later part with
+a file name and content. `TestS3/TestFormRefusesLateDelimitersAndFilesOfAnyName` shows it.

@@ -8,11 +8,13 @@ Found by earlier reviews and checks. FILE lost its earlier content. In a pipe, t
 
 ## Fix
 
-A path that names standard output is the same as `-`. A file that is named by another descriptor is appended to.
+A path that names standard output is the same as `-`. A file that is named by another descriptor is written through a
+duplicate of it. The first fix reopened the path for appending. Independent testing found that this left the descriptor's offset behind,
+so that the shell's next write overwrote the object, and that it missed relative paths and wrote to read-only descriptors.
 
 ## Test
 
-`test.TestGetAppendsToARedirectedDescriptor`.
+`test.TestGetAppendsToARedirectedDescriptor` and `test.TestGetUsesTheOffsetAndModeOfADescriptor`.
 
 ## Cost
 

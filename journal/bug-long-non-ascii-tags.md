@@ -21,5 +21,13 @@ would still take 15 KiB.
 
 ## Cost
 
-An object's headers and tags can take 54 KiB instead of 8. Tags that exceed the 32 KiB of a request's headers need PutObjectTagging, so a
-mirror to S3, which sends them in a header, is bound by its destination's limit.
+An object's headers and tags can take 54 KiB instead of 8. Tags that exceed the 32 KiB of a request's headers need PutObjectTagging.
+
+## Later finds
+
+Independent testing of 2bef558 found that a mirror to S3 sent such tags in a header, got 431 and never copied the object. It now sets
+tags over 8 KiB in a second request, so the copy briefly lacks them. Tags [that XML cannot hold](bug-mirror-alters-tag.md) still need the
+header. `TestMirrorCopiesFullLengthTagsAndLatin1Metadata` shows it.
+
+A lifecycle rule's tags were limited to 8 KiB by `Apply`, and to 4 KiB by the leader's default for a field. From cluster version 2 they
+have an object's limit. `TestLifecycleRuleMatchesTagsOfFullLength` and `TestClusterVersion1KeepsItsTagLimits` show it.

@@ -16,3 +16,6 @@ version and the tags, and starts over after a conflict.
 
 **Cost.** Each Version 2 put computes a SHA-256 instead of making a lookup, and a repetition writes twice. Conflicts that last for
 5 s still give 503. At cluster version 0, which has no tags, the copy can compare only the ETag.
+
+A repetition after a change of tags gets 403, as after an overwrite. Without a token it has the same bytes as a new put, for which 200
+would have to mean that the tags were removed.

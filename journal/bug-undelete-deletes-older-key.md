@@ -18,11 +18,16 @@ At first, a key whose whole history was removed, and that was then written again
 key would grow without bound and keep its name. A bucket therefore records one date, after which none of its erased keys had an
 object, and a first version copies it. The expiry of an old delete marker counts with the marker's date.
 
+Independent testing then found two more ways to lose a key's history: a restore, and the recreation of its bucket. A volume's move,
+which follows every restore and dismissed rollback, now advances each bucket's date. The restored cluster's first entry could not, because
+it has no date. The client takes no key for new if `--at` precedes its bucket.
+
 ## Tests
 
-`client.TestUndeleteDeletesOnlyKeysThatWereProvablyAbsent` and `client.TestUndeleteKeepsAKeyThatWasErasedAndPutAgain`.
+`client.TestUndeleteDeletesOnlyKeysThatWereProvablyAbsent`, `client.TestUndeleteKeepsAKeyThatWasErasedAndPutAgain`,
+`client.TestUndeleteKeepsAKeyOfARecreatedBucket` and `test.TestUndeleteKeepsAKeyThatARestoreHadLost`.
 
 ## Cost
 
 3 to 8 bytes per key in a versioned bucket. `--delete-newer` skips the keys that were created before the raise, and those
-with the raise or the erasure of any key between `--at` and their creation.
+with the raise, a volume's move, the bucket's creation or the erasure of any key between `--at` and their creation.

@@ -20,9 +20,10 @@ func (m *Machine) recordKeyRemoval(b *bucket, last *schema.ObjectRow) {
 	m.buckets.changeUsage(b).KeyRemovalUnixMs = max(b.usage.KeyRemovalUnixMs, unixMillis)
 }
 
-// beginKeyRemovalDates covers the removals that earlier cluster versions have not recorded.
+// beginKeyRemovalDates covers the removals that earlier cluster versions have not recorded, and the keys that a
+// restore or a rollback has lost.
 func (m *Machine) beginKeyRemovalDates() {
 	for _, b := range m.buckets.byName {
-		m.buckets.changeUsage(b).KeyRemovalUnixMs = m.unixMillis
+		m.buckets.changeUsage(b).KeyRemovalUnixMs = max(b.usage.KeyRemovalUnixMs, m.unixMillis)
 	}
 }

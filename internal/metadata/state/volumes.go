@@ -40,6 +40,9 @@ func (m *Machine) registerVolume(registration *protocol.RegisterVolume) *protoco
 	isOldDisk := schema.DiskPosition{
 		Epoch: registration.StoredEpoch, LogPosition: registration.LogPosition,
 	}.IsBefore(v.counters.RequiredPosition)
+	if registration.IsMoving && m.state.ClusterVersion >= protocol.ClusterVersion2 {
+		m.beginKeyRemovalDates() // The entry that begins a restored cluster has no date.
+	}
 	m.updateVolume(v, func(description *protocol.Volume) {
 		if description.Address != registration.Address && m.state.ClusterVersion >= protocol.ClusterVersion2 {
 			description.IsRelocated = registration.StoredEpoch != 0 || registration.IsMoving || description.Address != ""
