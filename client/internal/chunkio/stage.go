@@ -24,6 +24,8 @@ const (
 	slowVoteFactor = 2
 	// stageTimeSmoothing is the reciprocal of a sample's weight in Writer.meanStageTime.
 	stageTimeSmoothing = 8
+	// From a Writer.meanStageTime of saturatedStageTime, an overdue probe may merely be queued on this client's link.
+	saturatedStageTime = time.Second
 )
 
 // staging is the first phase of one transaction.
@@ -150,9 +152,9 @@ func (s *staging) checkProgress() error {
 		return nil
 	}
 	reference := s.timedVotes[len(s.votes)-1].latency
-	if !areAllPaused {
+	if mean := time.Duration(writer.meanStageTime.Load()); !areAllPaused || mean >= saturatedStageTime {
 		// On a saturated link, votes differ by their connections' queues, and a second payload would lengthen those.
-		reference = max(reference, time.Duration(writer.meanStageTime.Load()))
+		reference = max(reference, mean)
 	}
 	isSlow := time.Since(s.startTime) >= slowVoteFactor*reference+margin
 	if isSlow && s.hasAlternatives() && (areAllPaused || writer.retryBudget.TryRetry()) {
