@@ -65,14 +65,24 @@ func (m *Manager) copyUntilSettingsChange(ctx context.Context) {
 	limits := newThrottle(getVolumeBytesPerSecond(settings), store.GetPacer().GetSlowdown,
 		func() float64 { return m.config.Liveness.GetSnapshot().MedianSlowdown })
 	c := &copier{Manager: m, throttle: limits}
-	var passes sync.WaitGroup
-	passes.Go(func() { m.runCopyJobs(ctx, c.listCopyJobs()) })
-	passes.Go(func() { m.repeatPass(ctx, store.CountDamaged, c.runDamagePass) })
-	async.RunPeriodically(ctx, pollInterval, func() {
+	cancelIfOutdated := func() {
 		if !store.GetRepairSettings().EqualVT(settings) {
 			cancel()
 		}
-	})
+	}
+	// A drain that directly follows a change of the rate must not begin at the previous rate.
+	jobs := c.listCopyJobs()
+	for _, job := range jobs {
+		runPass := job.runPass
+		job.runPass = func(ctx context.Context, getWork func() *copyWork) bool {
+			cancelIfOutdated()
+			return ctx.Err() == nil && runPass(ctx, getWork)
+		}
+	}
+	var passes sync.WaitGroup
+	passes.Go(func() { m.runCopyJobs(ctx, jobs) })
+	passes.Go(func() { m.repeatPass(ctx, store.CountDamaged, c.runDamagePass) })
+	async.RunPeriodically(ctx, pollInterval, cancelIfOutdated)
 	passes.Wait()
 }
 
