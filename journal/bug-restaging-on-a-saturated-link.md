@@ -21,8 +21,12 @@ its deadline of 16.5 s, with an unknown outcome.
 **Cause.** The first fix exempted only volumes that answer a probe within 100 ms, and on a saturated link a probe can take longer. The volume
 then counted as paused, and the payload went to the end of the queues again. The slowest put took up to 19.8 s.
 
-**Fix.** Once the client's mean stage time is 1 s, it is the reference for a volume with an overdue probe too.
+**Fix.** A slow vote is abandoned only while 3 times its duration remains until the deadline. A volume that is down or unreachable is
+left as before.
 
-**Test.** The same test, unchanged. It shows the bug only by chance.
+The first attempt ignored overdue probes once the client's mean stage time was 1 s. The test still failed in 6 of 1,054 runs.
 
-**Cost.** Such a client leaves a paused volume when the leader reports it as down, or after twice its mean.
+**Test.** The same test, unchanged, which shows the bug only by chance. It failed in 0 of 930 runs, and the slowest put took 14.8 s.
+
+**Cost.** A put whose other votes took over 2 s, or less after a wait in the window, no longer leaves a volume that is live but does not
+vote. It then fails at its deadline, unless the leader reports the volume as down.

@@ -22,10 +22,10 @@ const (
 	isolationTimeout = 5 * time.Second
 	// A volume is slow once it has taken slowVoteFactor times as long as the last vote, plus protocol.SlowVoteMargin.
 	slowVoteFactor = 2
+	// A slow vote is abandoned only while repeatTimeFactor times its duration remains until the write's deadline.
+	repeatTimeFactor = 3
 	// stageTimeSmoothing is the reciprocal of a sample's weight in Writer.meanStageTime.
 	stageTimeSmoothing = 8
-	// From a Writer.meanStageTime of saturatedStageTime, an overdue probe may merely be queued on this client's link.
-	saturatedStageTime = time.Second
 )
 
 // staging is the first phase of one transaction.
@@ -152,12 +152,14 @@ func (s *staging) checkProgress() error {
 		return nil
 	}
 	reference := s.timedVotes[len(s.votes)-1].latency
-	if mean := time.Duration(writer.meanStageTime.Load()); !areAllPaused || mean >= saturatedStageTime {
+	if !areAllPaused {
 		// On a saturated link, votes differ by their connections' queues, and a second payload would lengthen those.
-		reference = max(reference, mean)
+		reference = max(reference, time.Duration(writer.meanStageTime.Load()))
 	}
 	isSlow := time.Since(s.startTime) >= slowVoteFactor*reference+margin
-	if isSlow && s.hasAlternatives() && (areAllPaused || writer.retryBudget.TryRetry()) {
+	// On a saturated link a probe can be overdue too, and a second payload would arrive later than the pending one.
+	hasTimeToRepeat := time.Until(s.write.deadline) >= repeatTimeFactor*time.Since(s.startTime)
+	if isSlow && hasTimeToRepeat && s.hasAlternatives() && (areAllPaused || writer.retryBudget.TryRetry()) {
 		s.abandonedVolumeIDs = s.pendingVolumeIDs
 		// A volume never receives the replicas that it misses while it is avoided (journal/write-avoidance.md).
 		return s.avoidVolumes(s.newTimeoutError(), true, s.pendingVolumeIDs...)

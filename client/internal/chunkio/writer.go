@@ -80,6 +80,7 @@ func (w *Writer) Write(
 	defer func() { payload.Release() }()
 	// The chunk of an upload makes nothing visible, so its deadline can begin with its transfer.
 	size, isUploadChunk := payload.Len(), description.Owner.UploadId != 0
+	deadline := time.Now().Add(ComputeRequestTimeout(size))
 	err = w.window.runWrite(ctx, size, !isUploadChunk, func() (err error) {
 		if isUploadChunk {
 			logTime, err := w.router.GetLogTime(ctx)
@@ -87,8 +88,9 @@ func (w *Writer) Write(
 				return err
 			}
 			description.Request.DeadlineLogTime = logTime + ComputeRequestTimeout(size).Milliseconds()
+			deadline = time.Now().Add(ComputeRequestTimeout(size))
 		}
-		outcome, chunk, err = w.runTransactions(ctx, description, payload)
+		outcome, chunk, err = w.runTransactions(ctx, description, payload, deadline)
 		payload = nil
 		return err
 	})
@@ -96,9 +98,9 @@ func (w *Writer) Write(
 }
 
 func (w *Writer) runTransactions(
-	ctx context.Context, description *protocol.ChunkWrite, payload *buffer.Buffer,
+	ctx context.Context, description *protocol.ChunkWrite, payload *buffer.Buffer, deadline time.Time,
 ) (*protocol.Outcome, *protocol.Chunk, error) {
-	write := &chunkWrite{writer: w, description: description, startTime: time.Now()}
+	write := &chunkWrite{writer: w, description: description, startTime: time.Now(), deadline: deadline}
 	write.preparePayload(payload, w.keys.GetWriteKey())
 	defer func() { write.payload.Release() }()
 	for {
@@ -142,6 +144,8 @@ type chunkWrite struct {
 	startTime  time.Time
 	retryCount uint32
 	backoff    retry.Backoff
+	// deadline estimates the request's deadline on the local clock.
+	deadline time.Time
 	// failedVolumeIDs stay avoided for this request, even after the writer trusts them again.
 	failedVolumeIDs []protocol.VolumeID
 	// unreachableVolumeIDs are those of failedVolumeIDs whose connection failed.
