@@ -39,7 +39,11 @@ func openSubstitute(
 	if err != nil {
 		return nil, err
 	}
-	if !record.GetIsVerified() || record.FlushedIndex > 0 || record.Damage != "" {
+	isNew, err := isNewDirectory(options, directory, record)
+	if err != nil {
+		return nil, err
+	}
+	if !isNew && (!record.GetIsVerified() || record.FlushedIndex > 0 || record.Damage != "") {
 		return openPlaceholder(damage, failure)
 	}
 	options.Logger.Error("metadata is rebuilt from the log", "error", damage)

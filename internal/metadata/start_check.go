@@ -26,12 +26,10 @@ func checkDirectory(options *Options, directory string) (*metadatapb.StoreRecord
 		return nil, fmt.Errorf("%w, as %s says: %s",
 			ErrDamaged, options.FS.PathJoin(directory, recordFileName), record.Damage)
 	}
-	names, err := options.FS.List(directory)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if isNew, err := isNewDirectory(options, directory, record); err != nil {
 		return nil, err
-	}
-	if record == nil && !slices.ContainsFunc(names, pebbleguard.IsTablePath) {
-		return &metadatapb.StoreRecord{IsVerified: true}, nil // The store is new, or its creation was interrupted.
+	} else if isNew {
+		return &metadatapb.StoreRecord{IsVerified: true}, nil
 	}
 	var row *metadatapb.State
 	if err := inspectDirectory(options, directory, func(r *reader) { row = schema.GetState(r) }); err != nil {
@@ -48,6 +46,25 @@ func checkDirectory(options *Options, directory string) (*metadatapb.StoreRecord
 		record = &metadatapb.StoreRecord{IsVerified: isOriginal}
 	}
 	return record, nil
+}
+
+// isNewDirectory reports whether the store in directory, which has record, is new or its creation was interrupted.
+func isNewDirectory(options *Options, directory string, record *metadatapb.StoreRecord) (bool, error) {
+	names, err := options.FS.List(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return false, err
+	}
+	return record == nil && !slices.ContainsFunc(names, pebbleguard.IsTablePath), nil
+}
+
+// classifyOpenError applies classifyDamage to openErr if directory is new, because checkDirectory has not inspected it.
+func classifyOpenError(options *Options, directory string, openErr error) error {
+	if record, err := readRecord(options.FS, directory); err == nil {
+		if isNew, _ := isNewDirectory(options, directory, record); isNew {
+			return classifyDamage(openErr)
+		}
+	}
+	return openErr
 }
 
 // checkSequenceNumbers returns an error if db would hide some of its rows, and number new writes below old ones. That

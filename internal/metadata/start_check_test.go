@@ -191,3 +191,21 @@ func TestDamagedStoreWithoutFlushedEntriesBeginsAgain(t *testing.T) {
 	_, err = options.FS.Stat(options.FS.PathJoin(evidencePath, recordFileName))
 	require.NoError(t, err)
 }
+
+func TestStoreWithDamagedOptionsAndNeitherRecordNorTableBeginsAgain(t *testing.T) {
+	options := Options{FS: vfs.NewMem(), Directory: "/metadata", EvidencePath: evidencePath}
+	store, err := Open(options)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	directory := options.getDatabasePath(1)
+	require.NoError(t, options.FS.Remove(options.FS.PathJoin(directory, recordFileName)))
+	file, err := options.FS.Create(options.FS.PathJoin(directory, "OPTIONS-000099"), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write([]byte("[Version]\n  pebble_version<0.1\n"))
+	require.NoError(t, errors.Join(err, file.Close()))
+
+	store, err = Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.GetDamage())
+}

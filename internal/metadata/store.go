@@ -95,7 +95,9 @@ func Open(options Options) (*Store, error) {
 	var d *database
 	record, err := checkDirectory(&options, options.getDatabasePath(number))
 	if err == nil {
-		d, err = openDatabase(&options, options.getDatabasePath(number), record, s.failure)
+		if d, err = openDatabase(&options, options.getDatabasePath(number), record, s.failure); err != nil {
+			err = classifyOpenError(&options, options.getDatabasePath(number), err)
+		}
 	}
 	if errors.Is(err, ErrDamaged) && options.EvidencePath != "" {
 		s.failure = pebbleguard.NewFailureLatch()
