@@ -62,7 +62,7 @@ const (
 	StagedReplicaDeadline = 5 * time.Minute
 	// CopyTimeout bounds the time in which a destination must read, stage and vote on one batch of copies.
 	CopyTimeout = 15 * time.Second
-	// CopyStepTimeout bounds the destination's wait for memory, and its read from each source.
+	// CopyStepTimeout bounds the destination's wait for memory, and the silence of each source.
 	CopyStepTimeout = 5 * time.Second
 )
 

@@ -73,6 +73,8 @@ func (v *volume) stageCopy(
 }
 
 func (v *volume) readFirstIntactSource(ctx context.Context, request *protocol.CopyRequest) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.CopyTimeout)
+	defer cancel()
 	var failures error
 	for _, source := range request.Sources {
 		payload, err := v.readSource(ctx, request, source)
@@ -89,32 +91,4 @@ func (v *volume) readFirstIntactSource(ctx context.Context, request *protocol.Co
 	}
 	// A source's code is not passed on, because the caller would attribute it to this volume.
 	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "no source of the copy is readable: %v", failures)
-}
-
-// readSource also sets request.Stage.Seal, which the checksum of the chunk has verified.
-func (v *volume) readSource(
-	ctx context.Context, request *protocol.CopyRequest, source *protocol.CopySource,
-) (*buffer.Buffer, error) {
-	ctx, cancel := context.WithTimeout(ctx, protocol.CopyStepTimeout)
-	defer cancel()
-	peer := v.rpcClient.GetPeer(source.Address).WithReplySize(int(request.Size))
-	response, payload, err := protocol.MethodRead.CallWithPayload(ctx, peer, &protocol.ReadRequest{
-		ClusterId: request.Stage.ClusterId, VolumeId: source.Replica.GetVolumeId(),
-		TransactionId: source.Replica.GetTransactionId(),
-		IsCiphertext:  request.IsCiphertext,
-	}, nil)
-	if err != nil {
-		return nil, err
-	}
-	err = protocol.VerifyBlocks(request.Stage.Checksum, response.BlockChecksums, 0, payload.Bytes())
-	if err == nil && payload.Len() != int(request.Size) {
-		err = protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "source %s returned %d bytes, expected %d",
-			source.Address, payload.Len(), request.Size)
-	}
-	if err != nil {
-		payload.Release()
-		return nil, err
-	}
-	request.Stage.Seal = protocol.BlockChecksums(response.BlockChecksums).GetSeal(payload.Len())
-	return payload, nil
 }

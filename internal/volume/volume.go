@@ -90,6 +90,8 @@ type volume struct {
 	heartbeatExchanges chan heartbeatExchange
 	readJobs           chan func()
 	copyBytes          *semaphore.Weighted
+	// sourceReplyTimes maps the address of each source of copies to the time.Time of its last reply.
+	sourceReplyTimes sync.Map
 	// stagedAge is updated by runResolver.
 	stagedAge            stagedAgeMonitor
 	confirmationFailures failureStreak

@@ -3,6 +3,8 @@ package repair
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -18,12 +20,43 @@ const (
 	// most maxIncomingCopies copies.
 	windowBytes       = 64 << 20
 	maxIncomingCopies = 128
+	// maxWindowShift leaves room for one chunk of protocol.MaxChunkBytes.
+	maxWindowShift = 3
+	// A batch that ends within fastBatchDuration would also meet protocol.CopyTimeout in a window of twice the size.
+	fastBatchDuration = protocol.CopyTimeout * 2 / 5
 )
 
 type volumeLimits struct {
 	incomingWindow *semaphore.Weighted
 	incomingBytes  *rate.Limiter
 	outgoingBytes  *rate.Limiter
+	// windowShift is the number of times that the window has been halved for a slow link.
+	windowShift atomic.Int32
+	// admissionLock lets one batch at a time wait for incomingWindow, so that the others use a current windowShift.
+	admissionLock *semaphore.Weighted
+}
+
+// acquireWindow returns the weight that copies hold in incomingWindow, and the windowShift that it is based on.
+func (l *volumeLimits) acquireWindow(ctx context.Context, copies []txn.Copy) (weight int64, shift int32, err error) {
+	if err := l.admissionLock.Acquire(ctx, 1); err != nil {
+		return 0, 0, err
+	}
+	defer l.admissionLock.Release(1)
+	shift = l.windowShift.Load()
+	for _, job := range copies {
+		weight += max(int64(job.Chunk.Size)<<shift, windowBytes/maxIncomingCopies)
+	}
+	weight = min(weight, windowBytes)
+	return weight, shift, l.incomingWindow.Acquire(ctx, weight)
+}
+
+// resizeWindow takes the duration of a batch that was admitted at shift.
+func (l *volumeLimits) resizeWindow(shift int32, duration time.Duration) {
+	if duration >= protocol.CopyTimeout {
+		l.windowShift.Store(maxWindowShift)
+	} else if duration < fastBatchDuration && shift > 0 {
+		l.windowShift.CompareAndSwap(shift, shift-1)
+	}
 }
 
 // throttle limits the copy traffic of each volume, so total repair throughput grows with the cluster until copyLimiter
@@ -54,6 +87,7 @@ func (t *throttle) getLimits(id protocol.VolumeID) *volumeLimits {
 		// A burst of a tenth of a second absorbs timer granularity without a visible spike of traffic.
 		burstBytes := int(min(t.bytesPerSecond/10, protocol.MaxChunkBytes))
 		t.limits[id] = &volumeLimits{
+			admissionLock:  semaphore.NewWeighted(1),
 			incomingWindow: semaphore.NewWeighted(windowBytes),
 			incomingBytes:  rate.NewLimiter(rate.Limit(t.bytesPerSecond), burstBytes),
 			outgoingBytes:  rate.NewLimiter(rate.Limit(t.bytesPerSecond), burstBytes),
@@ -74,11 +108,8 @@ func (t *throttle) runCopies(
 	run func() error,
 ) error {
 	destination := t.getLimits(destinationID)
-	var weight int64
-	for _, job := range copies {
-		weight += max(int64(job.Chunk.Size), windowBytes/maxIncomingCopies)
-	}
-	if err := destination.incomingWindow.Acquire(ctx, weight); err != nil {
+	weight, shift, err := destination.acquireWindow(ctx, copies)
+	if err != nil {
 		return err
 	}
 	defer destination.incomingWindow.Release(weight)
@@ -95,7 +126,10 @@ func (t *throttle) runCopies(
 	if err := t.copyLimiter.admitCopies(ctx, len(copies)); err != nil {
 		return err
 	}
-	return run()
+	startTime := time.Now()
+	err = run()
+	destination.resizeWindow(shift, time.Since(startTime))
+	return err
 }
 
 // waitForBytes takes byteCount tokens from each of limiters, which have the same burst.
