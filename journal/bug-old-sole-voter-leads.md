@@ -13,7 +13,7 @@ that record from its witnesses, and waits for any voter that was added after its
 answer, and one of them must know the cluster unless all answer.
 
 The first version accepted a later voter that the old log had as a learner, which independent testing showed to be wrong. A copy from
-before the first witnesses, which has no objects, still elects itself. The volumes' marks then stop its requests.
+before the first witnesses, which has no objects, [still elects itself](bug-fork-before-first-witnesses.md).
 
 **Tests.** `TestCopyFromTheTimeOfOneVoterDoesNotLeadAlone`, `TestCopyThatListsTheLaterVotersAsNonVotingDoesNotLeadAlone` and `spec/membership`.
 

@@ -41,6 +41,7 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 	// One round is not enough: an entry can move to a member that has replied from one that then loses its disk.
 	received, _ := j.requestReports(ctx, active.listMembers(), 0, quorum.QueryTimeout, nil)
 	j.removeForeignReports(received)
+	clearForkedReports(active, received)
 	j.removeStalledReports(firstReports)
 	j.removeStalledReports(received)
 	state := j.log.GetState()

@@ -99,6 +99,9 @@ func (j *joiner) attemptJoin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := j.replaceForkedLog(ctx, firstReports); err != nil {
+		return err
+	}
 	// Copying comes first because only a current log names the members and witnesses to ask.
 	if err := j.copyFromAnyMember(ctx, firstReports); err != nil {
 		return err
@@ -181,6 +184,7 @@ func (j *joiner) findCluster(ctx context.Context) (reports, error) {
 		return nil, err
 	}
 	j.removeForeignReports(received)
+	clearForkedReports(active, received)
 	members := active.listMembers()
 	for _, report := range received {
 		members = mergeAddresses(members, report.Members)

@@ -44,6 +44,8 @@ type Node struct {
 
 	membership atomic.Pointer[membership]
 	lastSender atomic.Pointer[string]
+	// laterMembership is the record of a volume that has shown the log to be outdated.
+	laterMembership atomic.Pointer[protocol.Membership]
 	// raftState is nil while no Raft loop is running.
 	raftState      atomic.Pointer[raftState]
 	ignoredLeaders atomic.Pointer[[]string]

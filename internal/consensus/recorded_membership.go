@@ -41,18 +41,23 @@ func (n *Node) GetMembership(term uint64, nextWitnesses []Witness) *protocol.Mem
 func (j *joiner) checkRecordedVoters(
 	ctx context.Context, active configurations, addresses []string,
 ) (hasRecord bool, err error) {
-	isUnknown := func(address string) bool { return !slices.Contains(active.getLatest().Voters, address) }
 	for address, report := range quorum.GatherMemberships(ctx, j.config.Client, quorum.QueryTimeout, addresses) {
 		recorded := report.Membership
 		if recorded.GetClusterId() != j.getClusterID() {
 			continue
 		}
 		hasRecord = true
-		if voters := recorded.Applied.GetVoterAddresses(); recorded.Index > active.getLatest().Index &&
-			slices.ContainsFunc(voters, isUnknown) {
+		if voters := recorded.Applied.GetVoterAddresses(); hasLaterVoters(recorded, active.getLatest()) {
 			j.addresses = mergeAddresses(j.addresses, voters)
 			return true, newRetryableError("the log is outdated: volume %s knows the later voters %q", address, voters)
 		}
 	}
 	return hasRecord, nil
+}
+
+// hasLaterVoters reports whether recorded, which may be nil, has a voter that was added after configuration.
+func hasLaterVoters(recorded *protocol.Membership, configuration *consensuspb.Configuration) bool {
+	isUnknown := func(address string) bool { return !slices.Contains(configuration.Voters, address) }
+	return recorded.GetIndex() > configuration.Index &&
+		slices.ContainsFunc(recorded.GetApplied().GetVoterAddresses(), isUnknown)
 }

@@ -32,7 +32,7 @@ func (n *Node) newReport() *consensuspb.Report {
 		Cluster: n.cluster.Load(), VolumeClusterId: n.config.GetVolumeClusterID(),
 		Members: n.membership.Load().activeAddresses, SupportedVersion: n.config.Versions.getSupported(),
 		Address: n.config.Address, StartId: n.startID, HasJoined: n.hasJoined.Load(),
-		IsDiskAsserted: n.isDiskAsserted(),
+		IsDiskAsserted: n.isDiskAsserted(), UnwitnessedConfiguration: n.getUnwitnessedConfiguration(),
 	}
 	if state := n.raftState.Load(); state != nil {
 		report.Term, report.Last = state.term, &consensuspb.Position{Term: state.lastTerm, Index: state.lastIndex}

@@ -166,6 +166,20 @@ func (l *leadership) serveRegistration(request *protocol.RegisterVolume, reply r
 			return
 		}
 	}
+	if request.StoredEpoch == 0 || !l.node.MayHaveForked() {
+		l.registerVolume(request, reply)
+		return
+	}
+	l.goroutines.Go(func() {
+		if err := l.node.CheckVolumeRecord(context.Background(), request.Address); err != nil {
+			reply.Fail(protocol.WithCode(protocol.Code_UNAVAILABLE, err))
+			return
+		}
+		l.registerVolume(request, reply)
+	})
+}
+
+func (l *leadership) registerVolume(request *protocol.RegisterVolume, reply rpc.Reply[*protocol.RegisterResponse]) {
 	if err := l.prepareRootKey(request); err != nil {
 		reply.Fail(err)
 		return

@@ -636,8 +636,10 @@ type Report struct {
 	HasJoined bool `protobuf:"varint,11,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
 	// The member has a log, and holds a waiver which says that its disk is not an old copy.
 	IsDiskAsserted bool `protobuf:"varint,12,opt,name=is_disk_asserted,json=isDiskAsserted,proto3" json:"is_disk_asserted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest configuration, if each active one has a single voter and no witnesses. Such a log may have forked.
+	UnwitnessedConfiguration *Configuration `protobuf:"bytes,13,opt,name=unwitnessed_configuration,json=unwitnessedConfiguration,proto3" json:"unwitnessed_configuration,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -752,6 +754,13 @@ func (x *Report) GetIsDiskAsserted() bool {
 		return x.IsDiskAsserted
 	}
 	return false
+}
+
+func (x *Report) GetUnwitnessedConfiguration() *Configuration {
+	if x != nil {
+		return x.UnwitnessedConfiguration
+	}
+	return nil
 }
 
 // Diagnosis is what an operator needs to know of a member whose cluster elects no leader or commits nothing.
@@ -1702,7 +1711,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x12\x16\n" +
-	"\x06sender\x18\x03 \x01(\tR\x06sender\"\xbc\x03\n" +
+	"\x06sender\x18\x03 \x01(\tR\x06sender\"\x9f\x04\n" +
 	"\x06Report\x128\n" +
 	"\acluster\x18\x01 \x01(\v2\x1e.zalstore.consensus.v1.ClusterR\acluster\x12*\n" +
 	"\x11volume_cluster_id\x18\x02 \x01(\x06R\x0fvolumeClusterId\x12\x12\n" +
@@ -1717,7 +1726,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	" \x01(\x06R\astartId\x12\x1d\n" +
 	"\n" +
 	"has_joined\x18\v \x01(\bR\thasJoined\x12(\n" +
-	"\x10is_disk_asserted\x18\f \x01(\bR\x0eisDiskAsserted\"\xf0\x02\n" +
+	"\x10is_disk_asserted\x18\f \x01(\bR\x0eisDiskAsserted\x12a\n" +
+	"\x19unwitnessed_configuration\x18\r \x01(\v2$.zalstore.consensus.v1.ConfigurationR\x18unwitnessedConfiguration\"\xf0\x02\n" +
 	"\tDiagnosis\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.zalstore.consensus.v1.ReportR\x06report\x12L\n" +
 	"\x0econfigurations\x18\x02 \x03(\v2$.zalstore.consensus.v1.ConfigurationR\x0econfigurations\x12K\n" +
@@ -1834,20 +1844,21 @@ var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	4,  // 2: zalstore.consensus.v1.GroupState.configuration:type_name -> zalstore.consensus.v1.Configuration
 	1,  // 3: zalstore.consensus.v1.Report.cluster:type_name -> zalstore.consensus.v1.Cluster
 	0,  // 4: zalstore.consensus.v1.Report.last:type_name -> zalstore.consensus.v1.Position
-	9,  // 5: zalstore.consensus.v1.Diagnosis.report:type_name -> zalstore.consensus.v1.Report
-	4,  // 6: zalstore.consensus.v1.Diagnosis.configurations:type_name -> zalstore.consensus.v1.Configuration
-	3,  // 7: zalstore.consensus.v1.Diagnosis.missing_witnesses:type_name -> zalstore.consensus.v1.Witness
-	0,  // 8: zalstore.consensus.v1.FetchEntriesRequest.previous:type_name -> zalstore.consensus.v1.Position
-	0,  // 9: zalstore.consensus.v1.FetchEntriesResponse.last:type_name -> zalstore.consensus.v1.Position
-	0,  // 10: zalstore.consensus.v1.Checkpoint.applied:type_name -> zalstore.consensus.v1.Position
-	15, // 11: zalstore.consensus.v1.Checkpoint.files:type_name -> zalstore.consensus.v1.CheckpointFile
-	0,  // 12: zalstore.consensus.v1.WitnessRegister.position:type_name -> zalstore.consensus.v1.Position
-	23, // 13: zalstore.consensus.v1.ReadIndexReply.state:type_name -> zalstore.consensus.v1.MemberState
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 5: zalstore.consensus.v1.Report.unwitnessed_configuration:type_name -> zalstore.consensus.v1.Configuration
+	9,  // 6: zalstore.consensus.v1.Diagnosis.report:type_name -> zalstore.consensus.v1.Report
+	4,  // 7: zalstore.consensus.v1.Diagnosis.configurations:type_name -> zalstore.consensus.v1.Configuration
+	3,  // 8: zalstore.consensus.v1.Diagnosis.missing_witnesses:type_name -> zalstore.consensus.v1.Witness
+	0,  // 9: zalstore.consensus.v1.FetchEntriesRequest.previous:type_name -> zalstore.consensus.v1.Position
+	0,  // 10: zalstore.consensus.v1.FetchEntriesResponse.last:type_name -> zalstore.consensus.v1.Position
+	0,  // 11: zalstore.consensus.v1.Checkpoint.applied:type_name -> zalstore.consensus.v1.Position
+	15, // 12: zalstore.consensus.v1.Checkpoint.files:type_name -> zalstore.consensus.v1.CheckpointFile
+	0,  // 13: zalstore.consensus.v1.WitnessRegister.position:type_name -> zalstore.consensus.v1.Position
+	23, // 14: zalstore.consensus.v1.ReadIndexReply.state:type_name -> zalstore.consensus.v1.MemberState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_consensuspb_consensus_proto_init() }

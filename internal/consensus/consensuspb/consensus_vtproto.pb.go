@@ -241,6 +241,7 @@ func (m *Report) CloneVT() *Report {
 	r.StartId = m.StartId
 	r.HasJoined = m.HasJoined
 	r.IsDiskAsserted = m.IsDiskAsserted
+	r.UnwitnessedConfiguration = m.UnwitnessedConfiguration.CloneVT()
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -874,6 +875,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.IsDiskAsserted != that.IsDiskAsserted {
+		return false
+	}
+	if !this.UnwitnessedConfiguration.EqualVT(that.UnwitnessedConfiguration) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1836,6 +1840,16 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnwitnessedConfiguration != nil {
+		size, err := m.UnwitnessedConfiguration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.IsDiskAsserted {
 		i--
@@ -2996,6 +3010,10 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.IsDiskAsserted {
 		n += 2
+	}
+	if m.UnwitnessedConfiguration != nil {
+		l = m.UnwitnessedConfiguration.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4780,6 +4798,42 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskAsserted = bool(v != 0)
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnwitnessedConfiguration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnwitnessedConfiguration == nil {
+				m.UnwitnessedConfiguration = &Configuration{}
+			}
+			if err := m.UnwitnessedConfiguration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
