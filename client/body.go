@@ -102,8 +102,8 @@ func (b *putBody) readChunk(ctx context.Context) (*splitter.Chunk, error) {
 	return chunk, nil
 }
 
-// recheckAdmission limits a write that a gateway has delayed after its only chunk. It exempts the write while others wait
-// for its buffer, because the budget then limits the writes, and admission would wait for that same buffer.
+// recheckAdmission limits a write that a gateway has delayed after its only chunk. It exempts the write while others
+// wait for its buffer, because the budget then limits the writes, and admission would wait for that same buffer.
 func (b *putBody) recheckAdmission(ctx context.Context) error {
 	if b.chunkCount > 1 || b.request.isCopy || b.client.uploadBudget.GetWaitingBytes() > 0 ||
 		!admission.ResetStaleTicket(ctx) {

@@ -62,7 +62,8 @@ func TestLifecycleRuleMatchesTagsOfFullLength(t *testing.T) {
 }
 
 func TestClusterVersion1KeepsItsTagLimits(t *testing.T) {
-	runWithCluster(t, clustertest.Config{InitialVersion: new(protocol.ClusterVersion1)}, func(t *testing.T, store *fixture) {
+	config := clustertest.Config{InitialVersion: new(protocol.ClusterVersion1)}
+	runWithCluster(t, config, func(t *testing.T, store *fixture) {
 		options := &client.PutOptions{Headers: map[string]string{"cache-control": strings.Repeat("a", 4000)}}
 		_, err := store.Put(t.Context(), bucket, "headers", nil, options)
 		require.NoError(t, err)

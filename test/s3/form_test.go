@@ -148,7 +148,7 @@ func (s *s3Suite) TestFormNeverTruncatesAFileAtItsBoundary() {
 
 func (s *s3Suite) TestFormRefusesLateDelimitersAndFilesOfAnyName() {
 	body, header := s.encodeForm(s.presignForm(s.sdk, "key"), nil, "<content>")
-	delimiter := body[:strings.Index(body, "\r\n")]
+	delimiter, _, _ := strings.Cut(body, "\r\n")
 	beforeFile, _, _ := strings.Cut(body, "<content>")
 	sendEnding := func(ending string) response {
 		ending = strings.NewReplacer("--BB", delimiter, "<field>", "Content-Disposition: form-data; name=").Replace(ending)

@@ -151,7 +151,8 @@ func needsTaggingRequest(source client.ObjectInfo) bool {
 	return len(source.Headers[protocol.TagsHeader]) > protocol.MaxHeaderBytes && canRoundTripXML(source.GetTags())
 }
 
-// finishWrite takes the result of the request that creates the copy of source, and sets the tags that withHeaders omits.
+// finishWrite takes the result of the request that creates the copy of source, and sets the tags that withHeaders
+// omits.
 func (d s3Destination) finishWrite(ctx context.Context, source client.ObjectInfo, err error) error {
 	if err != nil || !needsTaggingRequest(source) {
 		return classifyS3Error(err)

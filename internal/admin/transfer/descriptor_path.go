@@ -35,8 +35,8 @@ func resolveDescriptorPath(filePath string) string {
 	return ""
 }
 
-// openInPlace opens a device, a pipe or a descriptor's file for writing. A regular file shares the offset and the access
-// mode of its descriptor, or is appended to if only another process has that.
+// openInPlace opens a device, a pipe or a descriptor's file for writing. A regular file shares the offset and the
+// access mode of its descriptor, or is appended to if only another process has that.
 func openInPlace(filePath string, info os.FileInfo) (*os.File, error) {
 	if !info.Mode().IsRegular() {
 		return os.OpenFile(filePath, os.O_WRONLY, 0)
