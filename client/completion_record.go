@@ -11,6 +11,11 @@ import (
 // recovered after a restore of older metadata. It makes nothing visible.
 func (c *Client) writeCompletionRecord(ctx context.Context, upload *protocol.Upload, parts []*protocol.Part) error {
 	version, err := c.router.GetClusterVersion(ctx)
+	if err == nil && version < protocol.ClusterVersion1 { // The cached version may precede a raise.
+		var view *protocol.View
+		view, err = c.router.FetchLeaderView(ctx)
+		version = view.GetClusterVersion()
+	}
 	if err != nil || version < protocol.ClusterVersion1 {
 		return protocol.WithoutEffect(err)
 	}

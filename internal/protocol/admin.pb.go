@@ -1097,8 +1097,10 @@ func (x *DrainVolumeRequest) GetForce() bool {
 }
 
 type RemoveVolumeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// The removal already waits for the deletion grace, and continues to do so if the volume is down.
+	IsWaiting     bool `protobuf:"varint,2,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1140,13 @@ func (x *RemoveVolumeRequest) GetVolumeId() VolumeID {
 		return x.VolumeId
 	}
 	return 0
+}
+
+func (x *RemoveVolumeRequest) GetIsWaiting() bool {
+	if x != nil {
+		return x.IsWaiting
+	}
+	return false
 }
 
 type SetRepairRateRequest struct {
@@ -1687,9 +1696,11 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x12DrainVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"2\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"Q\n" +
 	"\x13RemoveVolumeRequest\x12\x1b\n" +
-	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\"M\n" +
+	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x1d\n" +
+	"\n" +
+	"is_waiting\x18\x02 \x01(\bR\tisWaiting\"M\n" +
 	"\x14SetRepairRateRequest\x125\n" +
 	"\x17volume_bytes_per_second\x18\x01 \x01(\x04R\x14volumeBytesPerSecond\".\n" +
 	"\x12CoordinatorRequest\x12\x18\n" +

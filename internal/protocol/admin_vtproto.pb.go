@@ -300,6 +300,7 @@ func (m *RemoveVolumeRequest) CloneVT() *RemoveVolumeRequest {
 	}
 	r := new(RemoveVolumeRequest)
 	r.VolumeId = m.VolumeId
+	r.IsWaiting = m.IsWaiting
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -939,6 +940,9 @@ func (this *RemoveVolumeRequest) EqualVT(that *RemoveVolumeRequest) bool {
 		return false
 	}
 	if this.VolumeId != that.VolumeId {
+		return false
+	}
+	if this.IsWaiting != that.IsWaiting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2167,6 +2171,16 @@ func (m *RemoveVolumeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsWaiting {
+		i--
+		if m.IsWaiting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.VolumeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeId))
 		i--
@@ -2976,6 +2990,9 @@ func (m *RemoveVolumeRequest) SizeVT() (n int) {
 	_ = l
 	if m.VolumeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VolumeId))
+	}
+	if m.IsWaiting {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5653,6 +5670,26 @@ func (m *RemoveVolumeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWaiting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWaiting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

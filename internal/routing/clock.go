@@ -38,7 +38,13 @@ func (r *Router) GetLogTime(ctx context.Context) (int64, error) {
 		}
 		return sample.logTime + age.Milliseconds(), nil
 	}
-	view, err := callLeader(ctx, r, noTimeout,
+	view, err := r.FetchLeaderView(ctx)
+	return view.GetLogTime(), err
+}
+
+// FetchLeaderView returns a view that the leader created after the call began.
+func (r *Router) FetchLeaderView(ctx context.Context) (*protocol.View, error) {
+	return callLeader(ctx, r, noTimeout,
 		func(leader *leaderState, callback func(*protocol.View, *buffer.Buffer, error)) rpc.Call {
 			return r.startLeaderViewRequest(leader, func(view *protocol.View, err error) {
 				if err == nil && view.LeaderAddress != leader.address {
@@ -47,7 +53,6 @@ func (r *Router) GetLogTime(ctx context.Context) (int64, error) {
 				callback(view, nil, err)
 			})
 		})
-	return view.GetLogTime(), err
 }
 
 // GetClusterVersion returns the version that a leader reported within maxSampleAge (R18).

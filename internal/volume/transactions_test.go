@@ -140,9 +140,9 @@ func TestVolumeStopsWhileARepeatedCopyWaitsForAReadWorker(t *testing.T) {
 			}
 			return nil
 		})
-		for range 1000 {
+		for range 1000 { // Without BlockCount, most reads would wait for reply space instead of a worker.
 			require.NoError(t, protocol.MethodRead.Send(destination.peer,
-				&protocol.ReadRequest{ClusterId: testClusterID, VolumeId: 1, TransactionId: 1}, nil))
+				&protocol.ReadRequest{ClusterId: testClusterID, VolumeId: 1, TransactionId: 1, BlockCount: 1}, nil))
 		}
 		time.Sleep(100 * time.Millisecond)
 		// The deadline must precede the end of a read, or the two race.

@@ -7,7 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/admin/health"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestDrainContinuesAfterTwoVolumesSwapAddresses(t *testing.T) {
@@ -45,5 +49,28 @@ func TestCancelledDrainOfLostVolumeDoesNotResume(t *testing.T) {
 		draining.Start()
 		time.Sleep(10 * time.Second)
 		require.Equal(t, health.StateWritable, f.getVolumeReport(draining).State)
+	})
+}
+
+func TestReplacedDiskIsLostAfterCancelledDrain(t *testing.T) {
+	const failure = "the replaced disk is no longer lost"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A cancelled drain delays a replaced disk's repair", Failure: failure})
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 5}, func(t *testing.T, f *fixture) {
+		node := f.cluster.Volumes[0]
+		id := f.getVolumeReport(node).ID
+		require.NoError(t, f.admin.SetRepairRate(t.Context(), 1<<20))
+		f.putKeys("photo", 40, 1<<20)
+		node.Kill()
+		node.FS = disktest.New()
+		node.Start()
+		time.Sleep(time.Second)
+		require.NoError(t, f.cluster.WaitUntilWritable(5))
+
+		require.NoError(t, f.admin.SetDraining(t.Context(), id, true))
+		volume, err := routing.CallLeader(t.Context(), f.admin.Router, protocol.MethodDrainVolume,
+			&protocol.DrainVolumeRequest{VolumeId: id, Cancel: true})
+		require.NoError(t, err)
+		require.Equal(t, protocol.VolumeState_VOLUME_LOST, volume.State, failure)
+		require.False(t, volume.ResumesDrain)
 	})
 }

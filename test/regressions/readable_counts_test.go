@@ -79,3 +79,14 @@ func TestMaintenanceCountsAPutThatIsInDoubt(t *testing.T) {
 		require.ErrorContains(t, err, "1 chunk would have no readable replica")
 	})
 }
+
+func TestCancelledMaintenanceKeepsOneThatBeganDuringItsPrompt(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		f.putKeys("photo", 1, 100)
+		volumes := f.getReport().Volumes
+		require.NoError(t, f.admin.SetMaintenance(t.Context(), f.listVolumeIDs(f.cluster.Volumes[:1]), 2*time.Hour))
+		_, err := f.admin.BeginMaintenance(t.Context(), volumes, time.Hour)
+		require.ErrorContains(t, err, "the maintenance was cancelled")
+		require.InDelta(t, 7200, f.getVolumeReport(f.cluster.Volumes[0]).MaintenanceSeconds, 60)
+	})
+}

@@ -87,15 +87,17 @@ func testRecoveryWithDiscardedPut(t *testing.T, restartsVolumes bool) {
 }
 
 func TestRecoveryAppliesNoWriteThatLaterLeaderDiscarded(t *testing.T) {
-	testRecoveryOmitsDiscardedWrites(t, clustertest.Config{VolumeCount: 3})
+	testRecoveryOmitsDiscardedWrites(t, clustertest.Config{VolumeCount: 3}, 0)
+	testRecoveryOmitsDiscardedWrites(t, clustertest.Config{VolumeCount: 3}, time.Minute)
 }
 
 func TestRecoveryAtVersion0AppliesNoWriteThatLaterLeaderDiscarded(t *testing.T) {
-	testRecoveryOmitsDiscardedWrites(t, version0Config)
+	testRecoveryOmitsDiscardedWrites(t, version0Config, 0)
+	testRecoveryOmitsDiscardedWrites(t, version0Config, time.Minute)
 }
 
-// The followers are lost before the volumes can free the replicas of the discarded put.
-func testRecoveryOmitsDiscardedWrites(t *testing.T, config clustertest.Config) {
+// With a delay of 0, the followers are lost before the volumes can free the replicas of the discarded put.
+func testRecoveryOmitsDiscardedWrites(t *testing.T, config clustertest.Config, delay time.Duration) {
 	for name, write := range map[string]func(context.Context, *client.Client, string) error{
 		"delete": func(ctx context.Context, store *client.Client, key string) error {
 			return store.Delete(ctx, bucket, key, nil)
@@ -105,7 +107,7 @@ func testRecoveryOmitsDiscardedWrites(t *testing.T, config clustertest.Config) {
 			return err
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name+" after "+delay.String(), func(t *testing.T) {
 			runWithRestorableCluster(t, config, func(t *testing.T, f *restoreFixture) {
 				time.Sleep(3 * time.Second)
 				keys := f.putKeys("photo/", 3, 100)
@@ -116,6 +118,7 @@ func testRecoveryOmitsDiscardedWrites(t *testing.T, config clustertest.Config) {
 				require.Error(t, write(ctx, f.store, keys[0]))
 				leader.Kill()
 				startNodes(followers)
+				time.Sleep(delay)
 				f.putKeys("later/", 30, 100)
 				require.Zero(t, f.countUnreadableKeys(keys))
 

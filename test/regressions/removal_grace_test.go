@@ -16,16 +16,20 @@ import (
 )
 
 func TestRemovalOfVolumesKeepsDeletionGrace(t *testing.T) {
-	checkDownloadSurvivesRemovals(t, 0)
+	checkDownloadSurvivesRemovals(t, 0, false)
 }
 
 func TestRemovalBesideDeadVolumesKeepsDeletionGrace(t *testing.T) {
-	t.Run("1 dead", func(t *testing.T) { checkDownloadSurvivesRemovals(t, 1) })
-	t.Run("2 dead", func(t *testing.T) { checkDownloadSurvivesRemovals(t, 2) })
+	t.Run("1 dead", func(t *testing.T) { checkDownloadSurvivesRemovals(t, 1, false) })
+	t.Run("2 dead", func(t *testing.T) { checkDownloadSurvivesRemovals(t, 2, false) })
+}
+
+func TestWaitingRemovalKeepsDeletionGraceAcrossRestart(t *testing.T) {
+	checkDownloadSurvivesRemovals(t, 2, true)
 }
 
 // checkDownloadSurvivesRemovals kills deadCount of an overwritten object's 3 volumes, and removes the others.
-func checkDownloadSurvivesRemovals(t *testing.T, deadCount int) {
+func checkDownloadSurvivesRemovals(t *testing.T, deadCount int, restartsLastVolume bool) {
 	config := clustertest.Config{
 		ConfigureCoordinator: func(config *coordinator.Config) { config.DeletionGrace = time.Minute },
 	}
@@ -49,6 +53,12 @@ func checkDownloadSurvivesRemovals(t *testing.T, deadCount int) {
 		for _, node := range f.cluster.Volumes[deadCount:3] {
 			id := f.getVolumeReport(node).ID
 			removals.Go(func() { assert.NoError(t, f.admin.RemoveVolume(t.Context(), id)) })
+		}
+		if restartsLastVolume {
+			time.Sleep(2 * time.Second)
+			f.cluster.Volumes[2].Kill()
+			time.Sleep(3 * time.Second)
+			f.cluster.Volumes[2].Start()
 		}
 		<-graceIsEnding
 

@@ -293,3 +293,16 @@ func TestObjectsThatMovedAfterBackupAreRecoveredOnlyIfUnreadable(t *testing.T) {
 		})
 	}
 }
+
+func TestUploadRightAfterRaiseHasCompletionRecord(t *testing.T) {
+	runWithRestorableCluster(t, version0Config, func(t *testing.T, f *restoreFixture) {
+		path, _ := f.createBackup()
+		f.putKeys("photo", 1, 100) // The client caches version 0.
+		require.NoError(t, f.admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion))
+		f.putContent("large", generateContent(2, protocol.MaxChunkBytes+1))
+		f.restoreCluster(path)
+
+		entries, _ := f.recoverWrites()
+		require.Equal(t, retained.StateRecovered, entries["large"][0].State)
+	})
+}

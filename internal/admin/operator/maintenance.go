@@ -60,14 +60,22 @@ func (c *Client) SetMaintenance(ctx context.Context, ids []protocol.VolumeID, du
 }
 
 // BeginMaintenance is SetMaintenance followed by a preview, which is final because placement then avoids the volumes.
-// Unless that preview IsReadable, it fails and restores the maintenance that volumes describes.
+// Unless that preview IsReadable, it fails and restores the maintenance that volumes had at the call.
 func (c *Client) BeginMaintenance(
 	ctx context.Context, volumes []health.VolumeReport, duration time.Duration,
 ) (*MaintenancePreview, error) {
+	status, err := c.GetLeaderStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	secondsByID := map[protocol.VolumeID]int64{}
+	for _, volume := range status.Volumes {
+		secondsByID[volume.Volume.VolumeId] = health.NewVolumeReport(volume).MaintenanceSeconds
+	}
 	var ids []protocol.VolumeID
 	idsByPreviousDuration := map[time.Duration][]protocol.VolumeID{}
 	for _, volume := range volumes {
-		previous := time.Duration(volume.MaintenanceSeconds) * time.Second
+		previous := time.Duration(secondsByID[volume.ID]) * time.Second
 		ids, idsByPreviousDuration[previous] = append(ids, volume.ID), append(idsByPreviousDuration[previous], volume.ID)
 	}
 	if err := c.SetMaintenance(ctx, ids, duration); err != nil {

@@ -96,8 +96,9 @@ func (c *Client) CheckVolumeRemoval(ctx context.Context, id protocol.VolumeID) e
 
 // RemoveVolume permanently removes a retired volume from the cluster. It may wait for up to the deletion grace.
 func (c *Client) RemoveVolume(ctx context.Context, id protocol.VolumeID) error {
-	for {
-		_, err := routing.CallLeader(ctx, c.Router, protocol.MethodRemoveVolume, &protocol.RemoveVolumeRequest{VolumeId: id})
+	for isWaiting := false; ; isWaiting = true {
+		request := &protocol.RemoveVolumeRequest{VolumeId: id, IsWaiting: isWaiting}
+		_, err := routing.CallLeader(ctx, c.Router, protocol.MethodRemoveVolume, request)
 		if err == nil || !strings.Contains(err.Error(), protocol.RemovalAwaitsGraceText) || !async.Sleep(ctx, time.Second) {
 			return err
 		}

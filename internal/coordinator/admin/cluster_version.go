@@ -21,6 +21,9 @@ func (s *Service) RaiseClusterVersion(
 		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"the raise retires the shared secret, so it needs the cluster.secret that 'zalstore secret add' wrote")
 	}
+	if err := s.Liveness.WaitForFirstHeartbeats(ctx); err != nil {
+		return nil, err
+	}
 	for _, volume := range s.Liveness.GetSnapshot().Volumes {
 		supportedVersion := s.Liveness.GetHeartbeat(volume.VolumeId).GetSupportedVersion()
 		if volume.IsLive && supportedVersion < request.ClusterVersion {

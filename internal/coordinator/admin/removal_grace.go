@@ -4,7 +4,7 @@ import "github.com/zalvora/zalstore/internal/protocol"
 
 // checkGraceEnded refuses a removal that could erase the last replica of a chunk that a download still needs. That
 // requires each of the chunk's other volumes to be removed or unreadable.
-func (s *Service) checkGraceEnded(id protocol.VolumeID) error {
+func (s *Service) checkGraceEnded(id protocol.VolumeID, isWaiting bool) error {
 	current, missingCount := s.Liveness.GetSnapshot(), 0
 	for _, volume := range s.Store.ListVolumes() {
 		isRemoved := volume.State == protocol.VolumeState_VOLUME_REMOVED
@@ -12,7 +12,7 @@ func (s *Service) checkGraceEnded(id protocol.VolumeID) error {
 			missingCount++
 		}
 	}
-	if missingCount < protocol.ReplicaCount-1 || !current.GetVolume(id).IsLive {
+	if missingCount < protocol.ReplicaCount-1 || !isWaiting && !current.GetVolume(id).IsLive {
 		return nil
 	}
 	_, lastQueuedLogTime, err := s.Store.SummarizeDeletions(id)

@@ -11,6 +11,9 @@ import (
 
 // DrainVolume serves protocol.MethodDrainVolume.
 func (s *Service) DrainVolume(ctx context.Context, request *protocol.DrainVolumeRequest) (*protocol.Volume, error) {
+	if err := s.Liveness.WaitForFirstHeartbeats(ctx); err != nil {
+		return nil, err
+	}
 	return s.changeVolumeState(ctx, request.VolumeId, func(volume *protocol.Volume) (protocol.VolumeState, error) {
 		switch isDraining := volume.State == protocol.VolumeState_VOLUME_DRAINING; {
 		case volume.State == protocol.VolumeState_VOLUME_REMOVED:
@@ -79,6 +82,9 @@ func (s *Service) checkDrainSpace(request *protocol.DrainVolumeRequest) error {
 
 // RemoveVolume serves protocol.MethodRemoveVolume. The state machine refuses it while the volume holds a replica.
 func (s *Service) RemoveVolume(ctx context.Context, request *protocol.RemoveVolumeRequest) (*protocol.Volume, error) {
+	if err := s.Liveness.WaitForFirstHeartbeats(ctx); err != nil {
+		return nil, err
+	}
 	return s.changeVolumeState(ctx, request.VolumeId, func(volume *protocol.Volume) (protocol.VolumeState, error) {
 		if volume.State == protocol.VolumeState_VOLUME_ACTIVE {
 			return 0, protocol.Errorf(
@@ -88,7 +94,7 @@ func (s *Service) RemoveVolume(ctx context.Context, request *protocol.RemoveVolu
 			)
 		}
 		return protocol.VolumeState_VOLUME_REMOVED,
-			cmp.Or(s.checkRetentionEnded(volume.VolumeId), s.checkGraceEnded(volume.VolumeId))
+			cmp.Or(s.checkRetentionEnded(volume.VolumeId), s.checkGraceEnded(volume.VolumeId, request.IsWaiting))
 	})
 }
 

@@ -3,6 +3,7 @@ package liveness
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	uptimePerDowntime = 4
 	// restartWindow is the time after a registration at which the earlier ones are forgotten.
 	restartWindow = 10 * time.Minute
+	// firstHeartbeatTimeout is the time that running volumes get to reach a coordinator that has started.
+	firstHeartbeatTimeout = 2 * protocol.HeartbeatTimeout
 )
 
 // history is what the tracker has observed of one volume. Its durations are sums of ticks, not differences of clock
@@ -110,6 +113,7 @@ type Tracker struct {
 	logger      *slog.Logger
 	lostTimeout time.Duration
 	snapshot    atomic.Pointer[Snapshot]
+	tickCount   atomic.Int64
 
 	mutex         sync.Mutex
 	volumes       []*protocol.Volume
@@ -251,7 +255,20 @@ func (t *Tracker) Run(ctx context.Context) {
 	async.RunPeriodically(ctx, tickInterval, t.advanceTime)
 }
 
+// WaitForFirstHeartbeats returns once a volume that is not live can be assumed to be down.
+func (t *Tracker) WaitForFirstHeartbeats(ctx context.Context) error {
+	isAwaited := func(volume *Volume) bool { return !volume.IsLive && !volume.IsLost() }
+	for time.Duration(t.tickCount.Load())*tickInterval < firstHeartbeatTimeout &&
+		slices.ContainsFunc(t.GetSnapshot().Volumes, isAwaited) {
+		if !async.Sleep(ctx, tickInterval) {
+			return protocol.Errorf(protocol.Code_UNAVAILABLE, "the leader awaits the first heartbeats of the volumes")
+		}
+	}
+	return nil
+}
+
 func (t *Tracker) advanceTime() {
+	defer t.tickCount.Add(1)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// A coordinator that receives no heartbeat is more likely to be cut off than all volumes are to be lost.
