@@ -13,6 +13,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestRemovalOfVolumesKeepsDeletionGrace(t *testing.T) {
@@ -64,5 +65,27 @@ func checkDownloadSurvivesRemovals(t *testing.T, deadCount int, restartsLastVolu
 
 		_, err = io.ReadAll(object)
 		require.NoError(t, err, "the replaced version is unreadable within the grace")
+	})
+}
+
+func TestRemovalBesideUnreachableVolumeWaitsForDeletionGrace(t *testing.T) {
+	const failure = "the removals did not wait"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "Removals beside an unreachable volume can end a download", Failure: failure})
+	config := clustertest.Config{
+		ConfigureCoordinator: func(config *coordinator.Config) { config.DeletionGrace = 3 * time.Minute },
+	}
+	runWithRestorableCluster(t, config, func(t *testing.T, f *restoreFixture) {
+		f.runWithoutVolumes(f.cluster.Volumes[3:], func() { f.putContent("video", generateContent(1, 100)) })
+		startTime := time.Now()
+		f.putContent("video", generateContent(2, 100))
+		f.emptyVolumes(f.cluster.Volumes[:3])
+		f.cluster.Fabric.Redirect(f.cluster.Volumes[2].Address, "127.0.0.1:1")
+		f.cluster.Fabric.ResetConnections(f.cluster.Volumes[2].Name)
+		time.Sleep(time.Minute)
+		for _, id := range f.listVolumeIDs(f.cluster.Volumes[:2]) {
+			require.NoError(t, f.admin.RemoveVolume(t.Context(), id))
+		}
+		require.GreaterOrEqual(t, time.Since(startTime), 170*time.Second, failure)
 	})
 }
