@@ -74,7 +74,13 @@ func TestReplicasOfAnUnreachableVolumeAreCopied(t *testing.T) {
 
 func TestChunksWithOneReplicaAreRepairedFirstAfterOldDisksReturn(t *testing.T) {
 	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 9}, func(t *testing.T, f *fixture) {
-		reverted := f.cluster.Volumes[:2]
+		// Placement depends on the volume IDs, which the nodes get in any order.
+		var reverted []*clustertest.Node
+		for _, node := range f.cluster.Volumes {
+			if f.getVolumeReport(node).ID <= 2 {
+				reverted = append(reverted, node)
+			}
+		}
 		var oldDisks []*disktest.FS
 		for _, node := range reverted {
 			require.NoError(t, node.Stop())

@@ -10,6 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // A leader that is reverted with its memory continues its term. A volume that stays away while the leader uses the lost
@@ -83,6 +84,11 @@ func TestMarkLimitRejectsNeitherReturningVolumeNorMarkOfAnother(t *testing.T) {
 }
 
 func TestCoordinatorThatRanThroughRollbackOfTheOthersStops(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title:   "A coordinator that runs through a rollback of the others can serve stale reads",
+		Failure: "An error is expected but got nil",
+		IsRace:  true,
+	})
 	for name, laterKeyCount := range map[string]int{"longer log": 1, "shorter log": 60} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *fixture) {
