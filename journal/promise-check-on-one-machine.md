@@ -4,10 +4,23 @@
 It upgrades them from dc80f07 under the load of `historycheck`, raises the cluster version, injects faults about 3 s apart,
 compares the mirrors and restores a backup. [test/README.md](../test/README.md#on-one-machine) has the command.
 
-The only run of full length **failed** on two time limits, and ended early. No run showed a wrong answer or a lost object.
-All had seed 1, and shared 32 cores and one disk with other test suites.
+The first run of full length **failed** on two time limits, and ended early. The second passed. No run showed a wrong answer or a lost
+object. All had seed 1, and shared 32 cores with other test suites.
 
-## The long run, at 353ee09
+## The second long run, at b8afbfe
+
+It **passed** in 1,968 s, with the disk images in a tmpfs and a load average of up to about 50.
+
+| | |
+|---|---|
+| faults | 90 kills, 75 pauses, 50 partitions, 44 power losses and 108 settings of clocks; 47 damaged, 12 old and 16 empty disks |
+| `historycheck` | 515,807 operations without a violation; the longest time without an acknowledged put was 14.9 s |
+| mirrors | 0 of 30,005 objects differed |
+| after the restore | 0 of 48,282 current objects, and 0 of the backup's 66,705 versions and markers differed |
+
+The driver passed `--force` to `retained reinstate` without waiting for a refusal.
+
+## The first long run, at 353ee09
 
 The workload ran for 26.5 of the planned 30 minutes: 1.7 with the upgrade, 19.7 with 4 of the 6 periods of faults, and 5
 while the driver waited for a healthy cluster.
@@ -69,7 +82,7 @@ or give each process its own session. The cause is unknown. It did not recur in 
 
 ## Errors of the driver
 
-These were corrected before the long run.
+These were corrected before the first long run.
 
 - In runs 1 and 2 the destination had cluster version 2, so it refused the old mirrors. The upgrade restarted them without noticing.
 - In run 2 a volume lost both copies of `identity`, and retained its replicas as documented. The driver lacked the
@@ -78,8 +91,8 @@ These were corrected before the long run.
 
 ## Not covered
 
-- No run had 30 minutes of faults, and the long one drew no old disk of a coordinator.
-- The load is only about 130 requests per second, to fit in 10 GB, so races are rarer than on separate machines.
+- Nothing checks the dates of objects against the true time, or the latency of requests.
+- The load is only about 130 to 290 requests per second, to fit in 10 GB, so races are rarer than on separate machines.
 - The upgrade and the restore have no concurrent faults. There is no rollback, `recover`, drain, change of coordinators, or slow or full disk.
 - The mirrors' state files and destination have no power loss. The comparison covers content, ETags and the number of tags, but no other headers.
 - Nothing checks that writes are refused without a majority, or when a single abandoned put is freed.
