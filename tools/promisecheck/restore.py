@@ -4,6 +4,7 @@ import hashlib
 import io
 import json
 import random
+import re
 import time
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from .objects import Content, Endpoint, Snapshot, check_equality, get_client, re
 BUCKETS = ["restore-plain", "restore-versioned"]
 LARGE_OBJECT_BYTES = 9 << 20
 RECLAMATION_SECONDS = 10
+CONTENT_REFUSAL_PATTERN = r'^"([^/]+)/(.+)" is unchanged: .*a put would destroy its present content'
 
 
 def put_objects(endpoint: Endpoint, indexes: range) -> dict[tuple[str, str], Content]:
@@ -59,6 +61,22 @@ def restore_metadata(cluster: Cluster, backup_file: str) -> str:
     return cluster_id
 
 
+def reinstate_writes(cluster: Cluster, lines: dict[tuple[str, str], str]) -> None:
+    """Reinstate lines, and force only those that are refused because their key's present content still exists."""
+    Path("confirmed.json").write_text("".join(lines.values()))
+    result = cluster.try_command("retained", "reinstate", "confirmed.json", "--yes")
+    if result.returncode == 0:
+        return
+    refused_names = re.findall(CONTENT_REFUSAL_PATTERN, result.stderr, re.MULTILINE)
+    # The manual permits --force only in a bucket that had no versioning after the backup.
+    forced_lines = [lines[bucket, key] for bucket, key in refused_names if bucket == BUCKETS[0]]
+    if f"only {len(lines) - len(forced_lines)} of {len(lines)} objects were reinstated" not in result.stderr:
+        raise RuntimeError(f"'retained reinstate' failed for a reason that does not permit --force: {result.stderr}")
+    cluster.record_event(f"force the reinstatement of {len(forced_lines)} of {len(lines)} objects")
+    Path("forced.json").write_text("".join(forced_lines))
+    cluster.run_command("retained", "reinstate", "forced.json", "--yes", "--force")
+
+
 def recover_writes(cluster: Cluster, acknowledged: dict[tuple[str, str], Content]) -> None:
     """Follow steps 1 and 2 of "Recover writes after a restore", with acknowledged as the application's records."""
     result = cluster.try_command("retained", "recover")
@@ -69,8 +87,7 @@ def recover_writes(cluster: Cluster, acknowledged: dict[tuple[str, str], Content
         name = write["bucket"], write["key"]
         if write["state"] == "recovered" and name in acknowledged and write["etag"] == acknowledged[name].etag:
             confirmed_lines[name] = line + "\n"
-    Path("confirmed.json").write_text("".join(confirmed_lines.values()))
-    cluster.run_command("retained", "reinstate", "confirmed.json", "--yes", "--force")
+    reinstate_writes(cluster, confirmed_lines)
 
 
 def check_restore(cluster: Cluster, endpoint: Endpoint, buckets: list[str], before: Snapshot) -> None:
