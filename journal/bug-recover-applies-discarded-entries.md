@@ -25,7 +25,7 @@ probe took a replica that was merely staged for proof of a commit, so the result
 the other coordinators were lost. The logs of those runs are gone, but a test that loses the coordinators at once has that result
 every time.
 
-**Final fix.** A new leader at once records on the volumes where each of the last 64 terms ended, by term ID. The volumes keep that
+**Final fix.** A new leader at once records on the volumes where each of the last 1,024 terms ended, by term ID. The volumes keep that
 record across a move, for a repeated recovery. `recover` applies a term exactly up to its recorded end. Without one,
 [the rule of the first fix applies](bug-recover-omits-acknowledged-write.md).
 
@@ -34,14 +34,21 @@ That version has no term IDs, so no end was recorded, and the first recovery had
 The rows of that version are frozen, so a coordinator keeps these ends in memory, and a volume keeps those that a later record omits.
 The test is `TestRecoveryAtVersion0AppliesNoWriteThatLaterLeaderDiscarded`.
 
-**Open.** With `--force` or `--skip-fence`, no reached volume may know where the term ended, and earlier releases record no ends.
-A deposed leader's directory then equals that
-of a leader which crashed after an acknowledgment, so no rule is right for both. `recover` keeps the possibly acknowledged entries,
-subject to the probe, and its preview counts them.
+**Many elections.** Independent testing of the fix for acknowledged writes had a survivor miss 66 elections. The record then held 64 terms, and an
+unforced `recover` applied a discarded delete. The limit is now 1,024, and a missing end no longer passes silently: if the witnesses or
+the record show a later term, `recover` refuses to apply a change without proof, unless it is forced. The tests are
+`TestRecoveryAppliesNoDiscardedDeleteAfterManyElections` and `TestRecoveryWithoutRecordedTermEndNeedsForce`.
+
+**Open.** With `--force` or `--skip-fence`, no reached volume may know where the term ended. No rule is right then. Let a leader append a
+delete and crash before it stores another commit index. In one history a follower had stored the entry and the delete was acknowledged. In
+the other none had, and the next leader served the key. The survivor's directory is the same in both, and no volume that knows
+the outcome answers, so `recover` gives both the same result. Omitting such entries was tried, and
+[lost acknowledged writes](bug-recover-omits-acknowledged-write.md). `recover` therefore keeps them, subject to the probe, and its preview
+counts them. `TestRecoveryWithoutVolumesAppliesNoDiscardedDelete` is expected to fail.
 
 **Tests.** `TestRecoveryAppliesNoWriteThatLaterLeaderDiscarded`, `TestRecoveryKeepsLastAcknowledgedWriteOfDeposedLeader`,
 `TestRecoveryAsksUnregisteredVolumesAboutDiscardedPut`, `TestRecoveryPublishesNoPutThatLaterLeaderDiscarded` and
 `TestReplicasInDeletionQueueAreRecovered`.
 
 **Cost.** `retained recover` also copies the objects that were deleted within the deletion grace before the backup. `recover` probes the
-old cluster twice.
+old cluster twice, and needs `--force` if a deposed leader's term has no recorded end. The record takes up to 25 KB on each volume.

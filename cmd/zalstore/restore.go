@@ -55,7 +55,8 @@ func newRecoveryCommand(
 	flags.BoolVar(&config.SkipsFence, "skip-fence", false,
 		"do not fence the old coordinators; for a drill, or if too many witnesses are lost")
 	flags.BoolVar(&config.IsForced, "force", false,
-		"fence only the known witnesses, which may not suffice; if volumes are dead or run an earlier release")
+		"fence only the known witnesses, which may not suffice; if volumes are dead or run an earlier release,\n"+
+			"or to apply log entries that a later leader may have discarded")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	cobra.CheckErr(command.MarkFlagRequired("advertise"))
 

@@ -16,8 +16,8 @@ import (
 const announcementRetryDelay = 2 * time.Second
 
 // maxRecordedTermCount bounds the ended terms in a membership. A recovery from a survivor that has missed more
-// elections cannot tell where its term ended.
-const maxRecordedTermCount = 64
+// elections cannot tell where its term ended, and must be forced.
+const maxRecordedTermCount = 1024
 
 // announcement is the last call that told a volume the membership.
 type announcement struct {

@@ -17,6 +17,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
 	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
@@ -139,6 +140,71 @@ func testRecoveryOmitsDiscardedWrites(t *testing.T, config clustertest.Config, d
 			})
 		})
 	}
+}
+
+// discardDelete stops the leader with a failed delete of key in its log, and returns it once another leads.
+func (f *restoreFixture) discardDelete(key string) *clustertest.Node {
+	leader, followers := f.splitCoordinators(f.getReport().Leader)
+	killNodes(followers)
+	ctx, cancel := context.WithTimeout(f.t.Context(), 3*time.Second)
+	defer cancel()
+	require.Error(f.t, f.store.Delete(ctx, bucket, key, nil))
+	leader.Kill()
+	startNodes(followers)
+	time.Sleep(time.Minute)
+	require.Zero(f.t, f.countUnreadableKeys([]string{key}))
+	return leader
+}
+
+func TestRecoveryAppliesNoDiscardedDeleteAfterManyElections(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		keys := f.putKeys("photo/", 1, 100)
+		survivor := f.discardDelete(keys[0])
+		for range 70 {
+			require.NoError(t, f.admin.TransferLeadership(t.Context(), ""))
+			time.Sleep(time.Second)
+		}
+		oldDirectory := f.keepOnlySurvivor(survivor)
+		plan, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(survivor), oldDirectory)
+		require.NoError(t, err)
+		f.startSuccessor(plan)
+		f.moveVolumes(f.cluster.Volumes...)
+		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}
+
+// keepOnlyLatestTermEnd gives the volumes the record that they have once the earlier terms have exceeded its limit.
+func (f *restoreFixture) keepOnlyLatestTermEnd() {
+	for _, node := range f.cluster.Volumes {
+		peer := f.admin.RPC.GetPeer(node.Address)
+		report, err := protocol.MethodGetMembership.Call(f.t.Context(), peer,
+			&protocol.GetMembershipRequest{IncludesHistory: true})
+		require.NoError(f.t, err)
+		report.Membership.EndedTerms = report.Membership.EndedTerms[:1]
+		_, err = protocol.MethodRecordMembership.Call(f.t.Context(), peer, report.Membership)
+		require.NoError(f.t, err)
+	}
+}
+
+func TestRecoveryWithoutRecordedTermEndNeedsForce(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		survivor := f.discardDelete(f.putKeys("photo/", 1, 100)[0])
+		f.putKeys("later/", 30, 100)
+		require.NoError(t, f.admin.TransferLeadership(t.Context(), ""))
+		time.Sleep(3 * time.Second)
+		oldDirectory := f.keepOnlySurvivor(survivor)
+		f.keepOnlyLatestTermEnd()
+
+		for _, name := range []string{"first", "second"} { // The first recovery resets the witnesses' registers.
+			config := f.newRecoveryConfig(survivor)
+			config.DataDirectory += "." + name
+			_, err := recovery.RecoverCoordinator(t.Context(), config, oldDirectory)
+			require.ErrorContains(t, err, "a later leader may have discarded")
+			config.IsForced = true
+			_, err = recovery.RecoverCoordinator(t.Context(), config, oldDirectory)
+			require.NoError(t, err)
+		}
+	})
 }
 
 func TestRecoveryKeepsLastAcknowledgedWriteOfDeposedLeader(t *testing.T) {

@@ -50,7 +50,8 @@ func (d *disaster) replaceMetadata() error {
 			plan, err = recovery.RecoverCoordinator(ctx, config, oldDirectory)
 		}
 		if err != nil {
-			isForced = isForced || d.lacksOnlyFormerAddresses(err)
+			isForced = isForced || d.lacksOnlyFormerAddresses(err) ||
+				strings.Contains(err.Error(), "no volume has recorded the end of their term")
 			return err
 		}
 		first.restartOnDisk(image)

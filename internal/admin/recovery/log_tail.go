@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/consensus"
@@ -15,7 +17,8 @@ const volumeCallTimeout = 2 * time.Second
 
 // replayLog applies the log in directory. Entries above the stored commit index may have been acknowledged, or a later
 // leader may have discarded them. They are applied up to the recorded end of their term. Without that record, they are
-// applied up to the first whose index a later term has used, or that would publish freed replicas.
+// applied up to the first whose index a later term has used, or that would publish freed replicas, and count in
+// unprovenTailCount if a later term exists.
 func (o *origin) replayLog(ctx context.Context, config Config, directory string) (err error) {
 	log, err := consensus.OpenStoppedLog(config.FS, directory, o.store)
 	if err != nil {
@@ -35,6 +38,7 @@ func (o *origin) replayLog(ctx context.Context, config Config, directory string)
 	volumes := &replicaProbe{origin: o, client: config.Client, isSilent: map[protocol.VolumeID]bool{}}
 	_, latest := o.store.CheckMark(nil)
 	term, termID := o.store.GetAppliedState().Term, latest.GetTermId()
+	lastTermEnd := slices.Max(append(slices.Collect(maps.Values(termEnds)), 0))
 	err = log.ApplyTail(func(entry consensus.Entry) bool {
 		if entry.Term != term {
 			term, termID = entry.Term, 0
@@ -47,12 +51,22 @@ func (o *origin) replayLog(ctx context.Context, config Config, directory string)
 		case entry.Index <= committedIndex || predecessor.IsWitnessed && !hasLaterTerm:
 			return true
 		case hasEnded && endIndex >= committedIndex:
-			return entry.Index <= endIndex
+			if entry.Index > endIndex {
+				return false
+			}
+			o.unprovenTailCount = 0 // The entries before a committed one are committed.
+			return true
 		case hasLaterTerm && entry.Index >= predecessor.LastIndex:
 			return false
-		default:
-			return !volumes.commitsFreedWrite(ctx, commands, hasLaterTerm)
+		case volumes.commitsFreedWrite(ctx, commands, hasLaterTerm):
+			return false
 		}
+		// A repeated recovery knows of later terms only from their recorded ends.
+		isChange := func(command *protocol.Command) bool { return command.GetSetTermId() == nil }
+		if (hasLaterTerm || entry.Index <= lastTermEnd) && slices.ContainsFunc(commands, isChange) {
+			o.unprovenTailCount++
+		}
+		return true
 	})
 	o.compareMarks(marks)
 	o.appliedTailCount, o.omittedTailCount = tailCount-log.CountTail(), log.CountTail()
