@@ -18,3 +18,8 @@ unnamed part, and a second file.
 **Later finds.** Independent testing of 2bef558 got 204 for a second file under another name, and for late delimiters that end in a bare
 line feed, which `mime/multipart` rejects like any other line. The gateway now examines each rejected line, and refuses any later part with
 a file name and content. `TestS3/TestFormRefusesLateDelimitersAndFilesOfAnyName` shows it.
+
+A later review found that a body that ended in `--BOUNDARY text`, `--BOUNDARY--rest` or an ordinary delimiter still got 204. `mime/multipart`
+reports the end of its input like a last delimiter, without examining an incomplete line. Its input now ends with a line ending and a distinct
+error, so only a last delimiter completes a form. `TestFormIsAcceptedOnlyIfItIsWellFormed` compares every ending of up to 5 tokens with a grammar. The cost is that
+a sender that omits the last delimiter's two hyphens gets 400.

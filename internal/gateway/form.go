@@ -63,6 +63,15 @@ func (s *formSource) Read(destination []byte) (int, error) {
 	return count, err
 }
 
+// formEnd follows a form's body, so that io.EOF from mime/multipart always means a last delimiter.
+type formEnd struct{}
+
+func (formEnd) Read([]byte) (int, error) {
+	return 0, errEndOfForm
+}
+
+var errEndOfForm = s3error.IncompleteBody.Errorf("the form ends before its last delimiter")
+
 var errFormTooLarge = s3error.MaxPostPreDataLengthExceeded.Errorf(
 	"the form exceeds %d bytes of fields, %d fields and request headers, or %d bytes or %d lines in the header of a field",
 	maxFormFieldBytes, maxFormFieldCount, maxPartHeaderBytes, maxPartHeaderCount)
@@ -76,7 +85,9 @@ func (r *request) openForm() (*form, error) {
 	if err != nil || mediaType != "multipart/form-data" {
 		return nil, s3error.MalformedPOSTRequest.Errorf("Content-Type is %q, expected multipart/form-data", contentType)
 	}
-	source := &formSource{body: &r.body, fieldBytes: maxFormFieldBytes, maxReadBytes: fieldReadBytes}
+	// mime/multipart examines only complete lines, and mistakes the end of its input for a last delimiter.
+	body := io.MultiReader(&r.body, strings.NewReader("\r\n"), formEnd{})
+	source := &formSource{body: body, fieldBytes: maxFormFieldBytes, maxReadBytes: fieldReadBytes}
 	boundary := parameters["boundary"]
 	parsed := &form{
 		fields: http.Header{}, parts: multipart.NewReader(source, boundary), source: source, delimiter: "--" + boundary,
@@ -173,27 +184,25 @@ func (f *form) skipTrailingFields() error {
 	return errFormTooLarge
 }
 
-// skipEpilogue follows the first error of openNextPart after the file, and returns io.EOF if the rest of the body has
-// no delimiter. mime/multipart returns io.EOF itself for a last delimiter, wraps it at the end of the body, and fails
-// once for any other line, such as a last delimiter with another line ending than the others.
+// skipEpilogue follows the first error of openNextPart after the file. It returns io.EOF if that error is the last
+// delimiter, and the rest of the body has no other. mime/multipart returns io.EOF for a last delimiter, and fails once
+// for any other line, such as a last delimiter with another line ending than the others.
 func (f *form) skipEpilogue(err error) error {
 	for index := range maxFormFieldCount {
-		_, isMalformedHeader := errors.AsType[textproto.ProtocolError](err)
-		isEndOfBody := errors.Is(errors.Unwrap(err), io.EOF)
-		if err == nil || isMalformedHeader || index > 0 && errors.Is(err, io.EOF) && !isEndOfBody {
+		if _, isMalformedHeader := errors.AsType[textproto.ProtocolError](err); err == nil || isMalformedHeader {
 			return errAmbiguousFile
 		}
+		if index > 0 && errors.Is(errors.Unwrap(err), errEndOfForm) { // It is wrapped only outside a part's header.
+			return cmp.Or(f.checkDelivery(), io.EOF)
+		}
 		line := strings.TrimRight(parseRejectedLine(err), " \t\r\n")
-		isAmbiguous := strings.HasPrefix(line, f.delimiter)
-		if index == 0 {
-			isAmbiguous = !errors.Is(err, io.EOF) && line != f.delimiter+"--"
+		if errors.Is(err, io.EOF) {
+			line = f.delimiter + "--"
 		}
 		if err = f.translateError(err); !errors.Is(err, s3error.MalformedPOSTRequest) {
 			return err
-		} else if isAmbiguous {
+		} else if index == 0 && line != f.delimiter+"--" || index > 0 && strings.HasPrefix(line, f.delimiter) {
 			return errAmbiguousFile
-		} else if isEndOfBody {
-			return cmp.Or(f.checkDelivery(), io.EOF)
 		}
 		_, err = f.openNextPart()
 	}

@@ -139,7 +139,11 @@ func (s *s3Suite) TestFormNeverTruncatesAFileAtItsBoundary() {
 		s.requireStatus(400, sendRemainder("start"+delimiter+suffix+delimiter+"--\r\n"))
 		s.requireAbsent("key")
 	}
-	for _, ending := range []string{"--", "--\n", "--\r\n", "--\r\n\r\n", "--\r\nepilogue\r\n", "\r\n"} {
+	for _, ending := range []string{"", "\r\n", " rest", "--rest", "\r\nName: value\r\n", "--\r\nrest" + delimiter} {
+		s.requireStatus(400, sendRemainder("start"+delimiter+ending))
+		s.requireAbsent("key")
+	}
+	for _, ending := range []string{"--", "--\n", "--\r\n", "--\r\n\r\n", "--\r\nepilogue\r\n"} {
 		content := "start" + delimiter + "x" + ending
 		s.requireStatus(204, sendRemainder(content+delimiter+ending))
 		s.requireContent("key", []byte(content))
