@@ -28,5 +28,17 @@ The first attempt ignored overdue probes once the client's mean stage time was 1
 
 **Test.** The same test, unchanged, which shows the bug only by chance. It failed in 0 of 930 runs, and the slowest put took 14.8 s.
 
-**Cost.** A put whose other votes took over 2 s, or less after a wait in the window, no longer leaves a volume that is live but does not
-vote. It then fails at its deadline, unless the leader reports the volume as down.
+## That rule kept puts on a stalled disk
+
+**Found by** independent testing of b8afbfe7. With one stalled disk of 8 and a link of 20 Mbit/s, 3 to 18 of about 60 puts got 503.
+
+**Cause.** Once the other votes took an eighth of the deadline, a vote became slow only when too little time remained for a repetition.
+Elapsed time cannot distinguish a payload in this client's queues from one that its volume has received and cannot write.
+
+**Fix.** When that time has passed, the client queues a probe behind the payload, on the same connection. Its reply shows that the payload has
+arrived. A slow vote that is still missing 1 s later is abandoned, whatever time remains.
+
+**Test.** `TestPutOnASlowLinkReplacesAVolumeWithAStalledDisk` fails without this fix, and `TestPutOnASlowLinkWaitsForAPayloadInTransit` without the
+previous one. Both script each payload's transfer time.
+
+**Cost.** One small call for each vote that is pending after a quarter of the deadline.

@@ -90,6 +90,14 @@ type Peer struct {
 	replyBytes   int
 	clusterID    uint64
 	acceptsAlias bool
+	// connection, if not nil, replaces the one that the method's class selects.
+	connection *clientConnection
+}
+
+// WithConnectionOf returns a peer whose requests arrive after that of call, which must have the same destination.
+func (p Peer) WithConnectionOf(call Call) Peer {
+	p.connection = call.connection
+	return p
 }
 
 // WithReplySize returns a peer for Bulk calls whose reply is expected to have about replyBytes.

@@ -90,7 +90,10 @@ func (m *untypedMethod) enqueueRequest(
 	peer Peer, request Message, payload *buffer.Buffer, callback any,
 ) (call Call, err error) {
 	pending := pendingCall{method: m, callback: callback, transferBytes: payload.Len() + peer.replyBytes}
-	if call.connection, err = peer.endpoint.getConnection(m, pending.transferBytes); err == nil {
+	if call.connection = peer.connection; call.connection == nil {
+		call.connection, err = peer.endpoint.getConnection(m, pending.transferBytes)
+	}
+	if err == nil {
 		call.id, err = call.connection.startCall(peer.getExpectation(), request, payload, pending)
 	}
 	if err != nil {

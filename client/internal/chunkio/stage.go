@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -22,7 +23,7 @@ const (
 	isolationTimeout = 5 * time.Second
 	// A volume is slow once it has taken slowVoteFactor times as long as the last vote, plus protocol.SlowVoteMargin.
 	slowVoteFactor = 2
-	// A slow vote is abandoned only while repeatTimeFactor times its duration remains until the write's deadline.
+	// A payload that may be in transit is abandoned only while repeatTimeFactor times its duration remains.
 	repeatTimeFactor = 3
 	// stageTimeSmoothing is the reciprocal of a sample's weight in Writer.meanStageTime.
 	stageTimeSmoothing = 8
@@ -37,6 +38,9 @@ type staging struct {
 	votes            []*protocol.Vote
 	// timedVotes is parallel to votes.
 	timedVotes [protocol.ReplicaCount]timedVote
+	// calls and deliveryTimes are parallel to placement.Volumes. deliveryTimes is nil until its probes start.
+	calls         [protocol.ReplicaCount]rpc.Call
+	deliveryTimes []atomic.Pointer[time.Time]
 	// abandonedVolumeIDs did not vote in time.
 	abandonedVolumeIDs []protocol.VolumeID
 	// wasRefused means that some volume certainly has no replica, so the transaction cannot commit.
@@ -50,21 +54,21 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 		write: w, placement: placement, startTime: time.Now(),
 		pendingVolumeIDs: make([]protocol.VolumeID, volumeCount), votes: make([]*protocol.Vote, 0, volumeCount),
 	}
-	waiter, calls := w.writer.waiters.Get(volumeCount, stageCheckInterval), make([]rpc.Call, 0, protocol.ReplicaCount)
+	waiter := w.writer.waiters.Get(volumeCount, stageCheckInterval)
 	defer w.writer.waiters.Release(waiter)
 	for index, route := range placement.Volumes {
 		phase.pendingVolumeIDs[index] = route.VolumeId
 		peer := w.writer.volumes.rpcClient.GetPeer(route.Address)
-		calls = append(calls, protocol.MethodStage.Start(peer, &protocol.StageRequest{
+		phase.calls[index] = protocol.MethodStage.Start(peer, &protocol.StageRequest{
 			ClusterId: placement.ClusterId, VolumeId: route.VolumeId, TransactionId: placement.TransactionId,
 			Seal: w.seal, NeedsSignature: placement.NeedsSignatures,
 			Owner: w.description.Owner, Checksum: w.description.Checksum, IsReadSoon: w.isReadSoon(index, volumeCount),
-		}, w.payload, retry.NewCallback[*protocol.Vote](waiter, index)))
+		}, w.payload, retry.NewCallback[*protocol.Vote](waiter, index))
 	}
 	err := phase.collectVotes(ctx, waiter)
 	w.writer.reportVotes(phase.timedVotes[:len(phase.votes)], phase.abandonedVolumeIDs)
 	if err != nil {
-		for _, call := range calls {
+		for _, call := range phase.calls {
 			call.Cancel()
 		}
 		w.mayCommit = w.mayCommit || !phase.wasRefused
@@ -159,7 +163,8 @@ func (s *staging) checkProgress() error {
 	isSlow := time.Since(s.startTime) >= slowVoteFactor*reference+margin
 	// On a saturated link a probe can be overdue too, and a second payload would arrive later than the pending one.
 	hasTimeToRepeat := time.Until(s.write.deadline) >= repeatTimeFactor*time.Since(s.startTime)
-	if isSlow && hasTimeToRepeat && s.hasAlternatives() && (areAllPaused || writer.retryBudget.TryRetry()) {
+	mayRepeat := hasTimeToRepeat || s.arePendingVolumesStalled()
+	if isSlow && mayRepeat && s.hasAlternatives() && (areAllPaused || writer.retryBudget.TryRetry()) {
 		s.abandonedVolumeIDs = s.pendingVolumeIDs
 		// A volume never receives the replicas that it misses while it is avoided (journal/write-avoidance.md).
 		return s.avoidVolumes(s.newTimeoutError(), true, s.pendingVolumeIDs...)
