@@ -108,7 +108,10 @@ func (c *Client) GetBucket(ctx context.Context, bucket string) (BucketInfo, erro
 // ListBuckets returns all buckets in order of name.
 func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
 	newQuery := func(last *protocol.Bucket) *protocol.Query {
-		request := &protocol.ListBuckets{Page: &protocol.Page{StartAfter: last.GetName()}, IncludeUsage: true}
+		request := &protocol.ListBuckets{
+			Page: &protocol.Page{StartAfter: last.GetName()}, IncludeUsage: true,
+			OmitCors: protocol.OmitsBucketConfiguration(ctx),
+		}
 		return &protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: request}}
 	}
 	buckets, err := queryAllPages(ctx, c, newQuery, (*protocol.QueryResult).GetBuckets)

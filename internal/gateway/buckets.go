@@ -9,6 +9,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // owner is the one account that owns everything in a cluster.
@@ -105,7 +106,7 @@ func (h *handler) listBuckets(r *request) error {
 	} else if limit == 0 {
 		return s3error.InvalidArgument.Errorf("max-buckets is 0, expected at least 1")
 	}
-	buckets, err := h.client.ListBuckets(r.ctx)
+	buckets, err := h.client.ListBuckets(protocol.WithoutBucketConfiguration(r.ctx))
 	if err != nil {
 		return err
 	}
