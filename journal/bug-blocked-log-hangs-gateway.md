@@ -12,4 +12,16 @@ requests were then refused, and the warning about a refusal was a blocking write
 
 **Test.** `TestGatewayWithABlockedLogReportsServerErrors` and `TestWriteThroughFailsFastWhileAnEarlierWriteIsOverdue`.
 
-**Cost.** A kill or a backlog can drop a gateway's warnings, as it does records of requests. Other roles still write theirs directly.
+**Cost.** A kill or a backlog can drop a gateway's warnings, as it does records of requests.
+
+## Coordinators and volumes
+
+**Found by** a review of that fix. Both wrote their records directly, so a node whose standard error was a full pipe stopped at its next record.
+
+**Fix.** Every node's log passes through a bounded buffer. A caller waits up to 100 ms for its record, so that the records before a crash
+are normally written, and nobody waits while an earlier record is overdue.
+
+**Test.** `TestCoordinatorsAndVolumesWithABlockedLogServeRequests`, and `TestSyncWriter*` in `logging`.
+
+**Cost.** Behind a blocked reader, records beyond 8 MiB are dropped, and a stop takes 2 s longer. A node that has failed still waits to print
+its error, after it has closed its ports and files.

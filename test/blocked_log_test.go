@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -39,4 +40,29 @@ func TestGatewayWithABlockedLogReportsServerErrors(t *testing.T) {
 	_, err = sdk.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: new("photos")},
 		func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
 	require.ErrorContains(t, err, "StatusCode: 503")
+}
+
+func TestCoordinatorsAndVolumesWithABlockedLogServeRequests(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{CoordinatorCount: 3, VolumeCount: 3})
+	pipePath := filepath.Join(t.TempDir(), "log")
+	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
+	unreadPipe, err := syscall.Open(pipePath, syscall.O_RDWR|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer syscall.Close(unreadPipe)
+	for err == nil {
+		_, err = syscall.Write(unreadPipe, []byte("\n"))
+	}
+	require.ErrorIs(t, err, syscall.EAGAIN)
+
+	nodes := slices.Concat(cluster.Coordinators, cluster.Volumes)
+	testcluster.KillNodes(nodes...)
+	defer testcluster.KillNodes(nodes...)
+	for _, node := range nodes {
+		logPath := node.LogFile
+		node.LogFile = pipePath
+		node.Start()
+		node.LogFile = logPath
+	}
+	sdk := testcluster.NewS3Client(cluster.Manifest.S3)
+	testcluster.WaitUntil(t, func() error { return sdk.PutBytes(t.Context(), "photos", "photo", []byte("photo")) })
 }

@@ -59,7 +59,7 @@ to the nodes' command lines, except those that set addresses, names or paths.`,
 				*flag.value = 0 // Selects the stored value of a reopened cluster.
 			}
 		}
-		if config.Logger, err = log.installLogger(); err != nil {
+		if config.Logger, err = log.installLogger(os.Stderr); err != nil {
 			return err
 		}
 		if config.Executable, err = os.Executable(); err != nil {

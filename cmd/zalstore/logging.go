@@ -26,11 +26,11 @@ func addLogFlags(command *cobra.Command) *logFlags {
 }
 
 // installLogger returns the configured logger and makes it the default, which the log package also writes to.
-func (f *logFlags) installLogger() (*slog.Logger, error) {
+func (f *logFlags) installLogger(output io.Writer) (*slog.Logger, error) {
 	if format := strings.ToLower(f.format); format != "text" && format != "json" {
 		return nil, newUsageError("--log-format is %q, expected text or json", f.format)
 	}
-	slog.SetDefault(slog.New(logging.NewRateLimitedHandler(f.newHandler(os.Stderr))))
+	slog.SetDefault(slog.New(logging.NewRateLimitedHandler(f.newHandler(output))))
 	return slog.Default(), nil
 }
 
@@ -40,6 +40,13 @@ func (f *logFlags) newHandler(output io.Writer) slog.Handler {
 		return slog.NewJSONHandler(output, options)
 	}
 	return slog.NewTextHandler(output, options)
+}
+
+// startNodeLogWriter returns an output that a slow reader blocks only briefly. The caller must close it.
+func startNodeLogWriter() logging.SyncWriter {
+	return logging.SyncWriter{Writer: logging.NewWriter(os.Stderr, func(recordCount uint64) {
+		slog.Warn("records were dropped, because the log was read too slowly", "count", recordCount)
+	})}
 }
 
 // startRequestLogger returns a logger with the same output that never blocks. The caller must close its writer.

@@ -71,7 +71,7 @@ enable'. The destination must exist, and nothing else may write to it. Without
 
 	config.OnStatus = func(status mirror.Status) { printMirrorStatus(output, status) }
 	command.RunE = f.source.withStore(func(ctx context.Context, store *client.Client, arguments []string) (err error) {
-		if config.Logger, err = log.installLogger(); err != nil {
+		if config.Logger, err = log.installLogger(os.Stderr); err != nil {
 			return err
 		}
 		defer runtime.KeepAlive(goheap.AllocateUntouched(mirrorGCHeadroom))

@@ -117,7 +117,9 @@ func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, n
 	if err := setting.CheckTextFlags(f.flagSet, func(*pflag.Flag) bool { return true }); err != nil {
 		return usageError{err}
 	}
-	logger, err := f.log.installLogger()
+	logWriter := startNodeLogWriter()
+	defer logWriter.Close()
+	logger, err := f.log.installLogger(logWriter)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ const (
 	closeTimeout     = 2 * time.Second
 	// flushTimeout outlasts the stalls of a busy disk, and is below the time after which a caller gives up.
 	flushTimeout = 2 * time.Second
+	// syncWriteTimeout is far below the time after which a silent coordinator or volume counts as failed.
+	syncWriteTimeout = 100 * time.Millisecond
 )
 
 var errSlowOutput = errors.New("the log's reader has not accepted the record in time")
@@ -85,14 +87,7 @@ func (w *Writer) WriteThrough(writeRecords func()) error {
 	if writeRecords(); w.overflowCount.Load() != overflowCount {
 		return errSlowOutput
 	}
-	w.mutex.Lock()
-	if w.flushed == nil {
-		w.flushed = make(chan struct{})
-	}
-	flushed := w.flushed
-	w.mutex.Unlock()
-	w.hasPending.Notify()
-	w.needsFlush.Notify()
+	flushed := w.startFlush()
 	// The second half is a timer of its own, so that a pause of the process does not fail the wait.
 	for range 2 {
 		select {
@@ -103,6 +98,42 @@ func (w *Writer) WriteThrough(writeRecords func()) error {
 	}
 	w.overdue.Store(new(flushed))
 	return errSlowOutput
+}
+
+// startFlush returns a channel that is closed once the output has returned from the write of all present records.
+func (w *Writer) startFlush() chan struct{} {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.flushed == nil {
+		w.flushed = make(chan struct{})
+	}
+	w.hasPending.Notify()
+	w.needsFlush.Notify()
+	return w.flushed
+}
+
+// SyncWriter is a Writer whose records normally reach the output before Write returns, and so precede a crash.
+type SyncWriter struct {
+	*Writer
+}
+
+// Write waits for the output for up to syncWriteTimeout, and not at all while an earlier record is overdue.
+func (w SyncWriter) Write(record []byte) (int, error) {
+	count, err := w.Writer.Write(record)
+	if overdue := w.overdue.Load(); overdue != nil {
+		select {
+		case <-*overdue:
+		default:
+			return count, err
+		}
+	}
+	flushed := w.startFlush()
+	select {
+	case <-flushed:
+	case <-time.After(syncWriteTimeout):
+		w.overdue.Store(new(flushed))
+	}
+	return count, err
 }
 
 // CountDropped returns the number of records that found no room, or that the output refused.

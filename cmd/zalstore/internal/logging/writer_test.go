@@ -75,3 +75,42 @@ func TestWriteThroughFailsFastWhileAnEarlierWriteIsOverdue(t *testing.T) {
 		require.NoError(t, w.WriteThrough(writeRecord))
 	})
 }
+
+func TestSyncWriterWaitsOnceForABlockedOutputAndKeepsItsRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, output := io.Pipe()
+		w := SyncWriter{NewWriter(output, func(uint64) {})}
+		defer w.Close()
+		defer output.Close()
+		for range 2 {
+			startTime := time.Now()
+			for _, record := range []string{"a\n", "b\n", "c\n"} {
+				_, err := w.Write([]byte(record))
+				require.NoError(t, err)
+			}
+			require.Equal(t, syncWriteTimeout, time.Since(startTime))
+			written := make([]byte, 6)
+			_, err := io.ReadFull(reader, written)
+			require.NoError(t, err)
+			require.Equal(t, "a\nb\nc\n", string(written))
+			synctest.Wait()
+		}
+	})
+}
+
+func TestSyncWriterReturnsOnceTheOutputHasTheRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readDelay = syncWriteTimeout / 2
+		reader, output := io.Pipe()
+		w, startTime := SyncWriter{NewWriter(output, func(uint64) {})}, time.Now()
+		defer w.Close()
+		defer output.Close()
+		go func() {
+			time.Sleep(readDelay)
+			_, _ = io.Copy(io.Discard, reader)
+		}()
+		_, err := w.Write([]byte("a\n"))
+		require.NoError(t, err)
+		require.Equal(t, readDelay, time.Since(startTime))
+	})
+}
