@@ -18,3 +18,9 @@ header.
 ## Cost
 
 Each comparison or change of tags copies the content of such an object.
+
+## Long tags
+
+A review found that such tags, if they exceeded 32 KiB when percent-encoded, fit neither XML nor a gateway's request header. The mirror got
+431 for ever. Above 8 KiB it now sends their non-ASCII characters as UTF-8, which takes at most 16 KiB and which gateways already
+accept. `TestMirrorCopiesFullLengthTagsThatXMLCannotHold` shows it. Another S3 store may still refuse them.

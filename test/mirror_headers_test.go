@@ -10,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
@@ -53,5 +54,23 @@ func TestMirrorCopiesFullLengthTagsAndLatin1Metadata(t *testing.T) {
 			require.Equal(t, tags, actual.GetTags())
 			require.Equal(t, expected.ETag, actual.ETag)
 		}
+	})
+}
+
+func TestMirrorCopiesFullLengthTagsThatXMLCannotHold(t *testing.T) {
+	runWithEachDestination(t, smallCluster, func(t *testing.T, f *mirrorFixture) {
+		tags := map[string]string{}
+		for index := range 10 {
+			tags[fmt.Sprint("\u3000", index, strings.Repeat("\U00020000", 126))] =
+				strings.Repeat("\U00020000", 248) + "%E3 +\uFFFD\uFFFF\u3000"
+		}
+		_, err := f.sourceStore.Put(t.Context(), "photos", "photo", strings.NewReader("photo"), &client.PutOptions{Tags: tags})
+		require.NoError(t, err)
+
+		result := f.runOnce()
+		require.Zero(t, result.ExitCode, result.Stderr)
+		actual, err := f.destinationStore.Head(t.Context(), "photos", "photo")
+		require.NoError(t, err)
+		require.Equal(t, tags, actual.GetTags())
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -139,11 +140,24 @@ func selectS3Headers(headers map[string]string) map[string]string {
 func withHeaders(source client.ObjectInfo) func(*s3.Options) {
 	var changes []func(*middleware.Stack) error
 	for name, value := range selectS3Headers(source.Headers) {
-		if name != protocol.TagsHeader || !needsTaggingRequest(source) {
-			changes = append(changes, smithyhttp.SetHeaderValue(name, value))
+		if name == protocol.TagsHeader && needsTaggingRequest(source) {
+			continue
+		} else if name == protocol.TagsHeader && len(value) > protocol.MaxHeaderBytes {
+			value = unescapeNonASCII(value)
 		}
+		changes = append(changes, smithyhttp.SetHeaderValue(name, value))
 	}
 	return s3.WithAPIOptions(changes...)
+}
+
+var escapedNonASCII = regexp.MustCompile(`(%[89A-F][0-9A-F])+`)
+
+// unescapeNonASCII shortens encoded tags from at most 46 KiB to 16, which fits the headers of a request to a gateway.
+func unescapeNonASCII(encodedTags string) string {
+	return escapedNonASCII.ReplaceAllStringFunc(encodedTags, func(escaped string) string {
+		unescaped, _ := url.QueryUnescape(escaped) // The pattern admits only valid escapes.
+		return unescaped
+	})
 }
 
 // needsTaggingRequest reports whether the tags of source are too long for a request's headers, and XML can hold them.
