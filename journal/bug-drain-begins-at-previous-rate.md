@@ -10,4 +10,4 @@ the second then cancelled it. Copies that committed nevertheless were not counte
 **Fix.** The settings are also compared before each pass of a scan job.
 
 **Test.** `TestDrainBeginsAtTheRateThatWasJustSet`. It depends on the order of two goroutines: 2 of 80 subtests failed without the fix, and 0 of
-240 with it.
+240 with it. `TestNoPassBeginsUnderOutdatedSettings` changes the rate between two polls, and always fails without the fix.

@@ -53,11 +53,11 @@ func (j *copyJob) mayInterrupt(passDuration time.Duration) bool {
 // superviseCopies copies under the logged settings, with a new throttle after each change of them.
 func (m *Manager) superviseCopies(ctx context.Context) {
 	for ctx.Err() == nil {
-		m.copyUntilSettingsChange(ctx)
+		m.copyUntilSettingsChange(ctx, (*copier).listCopyJobs)
 	}
 }
 
-func (m *Manager) copyUntilSettingsChange(ctx context.Context) {
+func (m *Manager) copyUntilSettingsChange(ctx context.Context, listJobs func(*copier) []*copyJob) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	store := m.config.Store
@@ -71,7 +71,7 @@ func (m *Manager) copyUntilSettingsChange(ctx context.Context) {
 		}
 	}
 	// A drain that directly follows a change of the rate must not begin at the previous rate.
-	jobs := c.listCopyJobs()
+	jobs := listJobs(c)
 	for _, job := range jobs {
 		runPass := job.runPass
 		job.runPass = func(ctx context.Context, getWork func() *copyWork) bool {

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
 // The urgent job has a chunk whose sources are down. The other job's pass takes a day, as a rebalance can.
@@ -60,5 +64,35 @@ func TestUrgentJobRunsFirstIfAVolumeIsLostDuringARound(t *testing.T) {
 		defer cancel()
 		manager.runCopyJobs(ctx, []*copyJob{newJob(secondCopyReason), newJob(lostReason)})
 		require.Equal(t, []string{secondCopyReason, lostReason}, reasons)
+	})
+}
+
+func TestNoPassBeginsUnderOutdatedSettings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, err := metadata.Open(metadata.Options{FS: disktest.New(), Directory: "/metadata", CacheBytes: 1})
+		require.NoError(t, err)
+		defer store.Close()
+		node := &slowStore{Store: store, t: t, applyLock: make(chan struct{}, 1), logger: slog.New(slog.DiscardHandler)}
+		// The rate changes and the work appears between two polls of the settings.
+		changeRate := sync.OnceFunc(func() {
+			time.Sleep(pollInterval / 2)
+			node.applyCommands(&protocol.Command{Operation: &protocol.Command_SetRepairSettings{
+				SetRepairSettings: &protocol.RepairSettings{VolumeBytesPerSecond: MinVolumeBytesPerSecond},
+			}})
+		})
+		passCount := 0
+		job := &copyJob{
+			findWork: func() copyWork {
+				changeRate()
+				return copyWork{volumeIDs: volumeSet{1: true}, backlog: 1}
+			},
+			runPass: func(context.Context, func() *copyWork) bool {
+				passCount++
+				return false
+			},
+		}
+		manager := &Manager{config: Config{Store: store, Liveness: node.newTracker()}}
+		manager.copyUntilSettingsChange(t.Context(), func(*copier) []*copyJob { return []*copyJob{job} })
+		require.Zero(t, passCount)
 	})
 }
