@@ -31,3 +31,8 @@ header. `TestMirrorCopiesFullLengthTagsAndLatin1Metadata` shows it.
 
 A lifecycle rule's tags were limited to 8 KiB by `Apply`, and to 4 KiB by the leader's default for a field. From cluster version 2 they
 have an object's limit. `TestLifecycleRuleMatchesTagsOfFullLength` and `TestClusterVersion1KeepsItsTagLimits` show it.
+
+A new leader thus logs a rule's tags of 4 to 8 KiB at cluster version 1, which a leader of dc80f07 refuses. That needs no gate, because only
+the leader checks field sizes, and `Apply` has the limit of 8 KiB in both releases. No other limit of a version 1 command has changed.
+`upgrade.TestTagsNearEachLimitLeaveBothReleasesWithEqualRows` sends every request that can hold tags to a leader of each release, and compares
+the members' rows.
