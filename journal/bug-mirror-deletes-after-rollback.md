@@ -43,3 +43,9 @@ Tests: `metadata.TestExpiredCheckpointIsRefusedAfterARollbackWithinATerm`,
 `mirror.TestExpiredCheckpointThatNoCoordinatorRemembersIsRefused` and `mirror.TestOneOfThreeCoordinatorsVerifiesAnExpiredCheckpoint`.
 
 Cost: a mirror can need `--resync` if a coordinator restarts while the mirror is stopped and falls behind its feed.
+
+## The model
+
+`spec/mirror` has the checkpoint's rules. The rule of dc80f07 (`WITHOUT_EXPIRY_CHECK`) and the first fix (`WITHOUT_MEMORY`) both overwrite an only
+copy. The model assumes that no whole rollback fits between a read and its check, which the visit's timeout separates by at most a minute.
+Otherwise (`ROLLBACK_BEFORE_CHECK`) a state that is later than the checkpoint can be copied after its loss, and is then not protected.
