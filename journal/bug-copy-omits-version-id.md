@@ -30,6 +30,9 @@ minio-go sets to 1 minute. Each option omits the ID, or fails a copy that succee
 
 Not tried: reserving an ID through the log at 25 s. Any write of the key before the commit would then fail the copy.
 
+The source's ID cannot be sent early either. A copy starts over if its source changes, and a retry returns the result of an earlier
+attempt, so the header could name a version that was not copied.
+
 ## Test
 
 `TestS3/TestCopyIntoASuspendedBucketNamesTheNullVersion`. `TestSlowCopyNamesItsVersion` is expected to fail.

@@ -17,5 +17,8 @@ version and the tags, and starts over after a conflict.
 **Cost.** Each Version 2 put computes a SHA-256 instead of making a lookup, and a repetition writes twice. Conflicts that last for
 5 s still give 503. At cluster version 0, which has no tags, the copy can compare only the ETag.
 
-A repetition after a change of tags gets 403, as after an overwrite. Without a token it has the same bytes as a new put, for which 200
-would have to mean that the tags were removed.
+**What is open.** A retry after an overwrite or a change of tags gets 403, although its first attempt succeeded. No fix exists. Without a
+token, three requests have the same bytes: that retry, a new put, and a new put whose `If-None-Match` boto3 has omitted. 200 without an effect is
+wrong for the second, an overwrite destroys what the third must keep, and only a refusal is safe for all. Using the signature as the token
+would acknowledge a second upload through the same URL without storing it. `TestS3/TestRetriedVersion2PutSucceedsAfterAChangeOfTags` is
+expected to fail.

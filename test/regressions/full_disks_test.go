@@ -12,6 +12,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 const fullDiskGrace = 2 * time.Minute
@@ -150,6 +151,29 @@ func TestFullCoordinatorsRefuseDeleteMarkersAndRemoveVersions(t *testing.T) {
 		removed, err := f.store.DeleteObject(t.Context(), bucket, "photo", options)
 		require.NoError(t, err)
 		require.Equal(t, marker, removed)
+	})
+}
+
+func TestFullVolumesAcceptDeleteMarkers(t *testing.T) {
+	requireDeleteMarkerWithFullDisks(t, func(f *fixture) []*clustertest.Node { return f.cluster.Volumes })
+}
+
+func TestFullCoordinatorsAcceptTheDeleteMarkerOfAnObject(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "Full coordinator disks refuse deletes that add a marker", Failure: "cluster is full: the coordinators",
+	})
+	requireDeleteMarkerWithFullDisks(t, func(f *fixture) []*clustertest.Node { return f.cluster.Coordinators })
+}
+
+func requireDeleteMarkerWithFullDisks(t *testing.T, selectNodes func(*fixture) []*clustertest.Node) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.SetVersioning(t.Context(), bucket, client.VersioningEnabled))
+		key := f.putKeys("photo/", 1, 1000)[0]
+		exhaustDisks(t, "bytes", selectNodes(f)...)
+		require.False(t, f.getReport().AcceptsPuts)
+		require.NoError(t, f.store.Delete(t.Context(), bucket, key, nil))
+		_, err := f.store.Head(t.Context(), bucket, key)
+		require.ErrorIs(t, err, client.ErrKeyNotFound)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func (s *s3Suite) TestVersion2URLCreatesButNeverReplacesOrDeletes() {
@@ -114,4 +115,15 @@ func (s *s3Suite) TestRepeatedVersion2PutRevertsNoConcurrentTags() {
 		s.NoError(err)
 		s.Equal(expected, stored.GetTags())
 	}
+}
+
+func (s *s3Suite) TestRetriedVersion2PutSucceedsAfterAChangeOfTags() {
+	knownbug.ExpectFailure(s.T(), knownbug.Bug{
+		Title:   "A retry of a Version 2 upload gets 403 once its object has changed",
+		Failure: "a Signature Version 2 URL cannot overwrite",
+	})
+	target := s.presignV2(http.MethodPut, "key", 3600)
+	s.requireStatus(200, s.sendUnsigned(http.MethodPut, target, "photo", nil))
+	s.NoError(s.store.SetTags(s.ctx, s.bucket, "key", map[string]string{"scanned": "true"}))
+	s.requireStatus(200, s.sendUnsigned(http.MethodPut, target, "photo", nil))
 }
