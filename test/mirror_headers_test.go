@@ -64,7 +64,8 @@ func TestMirrorCopiesFullLengthTagsThatXMLCannotHold(t *testing.T) {
 			tags[fmt.Sprint("\u3000", index, strings.Repeat("\U00020000", 126))] =
 				strings.Repeat("\U00020000", 248) + "%E3 +\uFFFD\uFFFF\u3000"
 		}
-		_, err := f.sourceStore.Put(t.Context(), "photos", "photo", strings.NewReader("photo"), &client.PutOptions{Tags: tags})
+		options := &client.PutOptions{Tags: tags}
+		_, err := f.sourceStore.Put(t.Context(), "photos", "photo", strings.NewReader("photo"), options)
 		require.NoError(t, err)
 
 		result := f.runOnce()

@@ -51,7 +51,8 @@ func TestGatewayListsBucketsWithoutFetchingTheirPolicies(t *testing.T) {
 		policy := `{"Version":"2012-10-17","Statement":[{"Sid":"` + strings.Repeat("s", 18_000) +
 			`","Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::photos/*"}]}`
 		require.NoError(t, f.store.SetBucketPolicy(t.Context(), bucket, []byte(policy)))
-		key, err := f.store.CreateAccessKey(t.Context(), "lister", []client.Grant{{Bucket: bucket, Actions: client.AllActions}})
+		grants := []client.Grant{{Bucket: bucket, Actions: client.AllActions}}
+		key, err := f.store.CreateAccessKey(t.Context(), "lister", grants)
 		require.NoError(t, err)
 
 		host := f.cluster.Fabric.NewHost("gateway")
