@@ -11,5 +11,7 @@ would add a round trip to every put.
 
 **Tests.** `TestClientCannotCommitWithInventedVotes` and `TestPutWithUnsignedVotesSucceedsAcrossTheRaise`.
 
+**Model.** `write.invented_votes` in `spec/`.
+
 **Cost.** Each chunk takes 9 bytes per vote, one HMAC on each volume and three on the leader; the effect on throughput was not measured.
 A put that spans the raise is staged again. Views reveal a 63-bit hash of the 128-bit key.

@@ -11,5 +11,7 @@ still omitted 16 of 40 objects, and the command exited with 0.
 
 **Tests.** The script `version2/completion_records`, and `TestEachCompletionRecordOfUploadIsRecovered`.
 
+**Model.** `spec/completion`.
+
 **Cost.** Up to 16 records per open upload, and further lines for failed completions. A record is still replaced if 16 other
 lists of parts are recorded before its completion applies.

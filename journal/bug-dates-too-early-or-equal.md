@@ -12,5 +12,7 @@ Found by independent testing of dc80f07.
 The first test replaces `TestLastModifiedIsNeverInTheFuture`. That limit protected caches from equal dates in the future
 ([dates.md](dates.md)), which the last fix now does. Never answering 304 for an equal date was rejected: it is the usual revalidation.
 
+**Model.** `spec/dates` covers the last two rows.
+
 **Cost.** A version that shares its second gets no 304 by its own date, and gets 412 for `If-Unmodified-Since` with it. ETags are
 unaffected. Until the raise, two versions whose dates were stored in the future can give a wrong 304.

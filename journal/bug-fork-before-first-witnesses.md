@@ -18,6 +18,6 @@ checkpoint, and all metadata was lost.
 with an empty disk has no configuration to compare, and was not tested beside a fork.
 
 **Tests.** `TestCopyFromBeforeTheFirstWitnessesRejoins` and `TestForkWithHigherTermAndLongerLogIsReplaced`.
-`TestForkWithLongerLogIsReplacedInAnIdleCluster` is expected to fail. The rules have no model.
+`TestForkWithLongerLogIsReplacedInAnIdleCluster` is expected to fail. `spec/fork` models the reports, but not the volume's record.
 
 **Cost.** One call per registration while a sole voter has no witnesses, and one field in a report, which earlier releases ignore.

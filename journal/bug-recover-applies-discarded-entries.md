@@ -50,5 +50,7 @@ counts them. `TestRecoveryWithoutVolumesAppliesNoDiscardedDelete` is expected to
 `TestRecoveryAsksUnregisteredVolumesAboutDiscardedPut`, `TestRecoveryPublishesNoPutThatLaterLeaderDiscarded` and
 `TestReplicasInDeletionQueueAreRecovered`.
 
+**Model.** `spec/recover`, without the probe.
+
 **Cost.** `retained recover` also copies the objects that were deleted within the deletion grace before the backup. `recover` probes the
 old cluster twice, and needs `--force` if a deposed leader's term has no recorded end. The record takes up to 25 KB on each volume.

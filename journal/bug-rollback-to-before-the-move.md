@@ -12,4 +12,6 @@ dismissed still gives no evidence until it has joined again.
 
 **Test.** `TestRollbackToBeforeTheVolumesMovedIsDetected`.
 
+**Model.** `dismissal.during_restore` in `spec/`.
+
 **Cost.** None.

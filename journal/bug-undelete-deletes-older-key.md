@@ -27,6 +27,8 @@ it has no date. The client takes no key for new if `--at` precedes its bucket.
 `client.TestUndeleteDeletesOnlyKeysThatWereProvablyAbsent`, `client.TestUndeleteKeepsAKeyThatWasErasedAndPutAgain`,
 `client.TestUndeleteKeepsAKeyOfARecreatedBucket` and `test.TestUndeleteKeepsAKeyThatARestoreHadLost`.
 
+The model is `spec/undelete`.
+
 ## Cost
 
 3 to 8 bytes per key in a versioned bucket. `--delete-newer` skips the keys that were created before the raise, and those

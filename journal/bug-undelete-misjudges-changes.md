@@ -17,6 +17,8 @@ with equal metadata are compared by SHA-256.
 
 `client.TestUndeleteYieldsToPromotionsAndChangesOfTags` and `client.TestUndeleteRestoresContentWithTheSameMD5`.
 
+The model is `spec/undelete`.
+
 ## Cost
 
 About 20 bytes in such a version. A repeated `undelete` reads both versions of each key that it has copied.

@@ -16,6 +16,8 @@ of them. For a time whose interval has been discarded, the key is reported as `s
 
 `client.TestUndeleteRestoresNoVersionThatWasPromotedOnlyLater`.
 
+The model is `spec/undelete`.
+
 ## Cost
 
 12 bytes for each promotion of a version, and 200 at most.

@@ -20,4 +20,6 @@ The secret still lets its holder act for a volume that is down, or that has not 
 **Tests.** `TestForgedMarksStopNoRequest` and `TestVolumeReportsDamageOfAnotherOnlyIfThatConfirmsIt`.
 `TestOneVolumeThatIsAheadStopsOnlyItself` forges a mark, so it now runs at version 1 with the volume's process ID.
 
+**Model.** `WITHOUT_MARK_SIGNATURE` in `spec/rollback`.
+
 **Cost.** The `mark` file has 8 more bytes, which the previous release ignores. A follower no longer relays a volume's damage report.

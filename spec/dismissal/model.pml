@@ -6,6 +6,9 @@
 
 #include "../common.pml"
 
+#ifndef RESTORED                      /* 1: the rollback returns to a restored cluster to which no volume had moved. */
+#define RESTORED 0
+#endif
 #define VOLUMES 4
 #define ALL_VOLUMES (BIT(VOLUMES) - 1)
 
@@ -17,9 +20,11 @@ byte survivors, uncontained, unmarked, running, retaining;
 /* The volumes with such a mark that run from the coordinators' start on. */
 byte early;
 bool is_detectable;
+/* The volumes that have reported such a mark since the restore, until the next dismissal. */
+byte reported;
 
 /* The logged state. */
-byte ahead, dismissed;
+byte ahead, dismissed, awaiting_move;
 bool are_rules_suspended, was_dismissed;
 
 /* The coordinators' memory. */
@@ -47,19 +52,28 @@ bool has_checked_running;
 #define MAY_GET_VOTERS(v) (!HAS_BIT(unmarked, v) || HAS_CHECKED_ALL && ahead == 0)
 #endif
 
+#ifdef WITHOUT_AWAITED_MOVE
+#define CAN_BECOME_AHEAD(v) !HAS_BIT(dismissed, v)
+#else
+#define CAN_BECOME_AHEAD(v) HAS_BIT(~dismissed | awaiting_move, v)
+#endif
+
 inline answer_heartbeat(v) {
+  reported = reported | uncontained & awaiting_move & BIT(v);
   if
   :: !HAS_BIT(uncontained, v) ->
     checked = checked | BIT(v);
     WHEN(MAY_GET_VOTERS(v), has_voters = has_voters | BIT(v))
-  :: HAS_BIT(uncontained & ~dismissed, v) -> ahead = ahead | BIT(v); are_rules_suspended = true
+  :: HAS_BIT(uncontained, v) && CAN_BECOME_AHEAD(v) ->
+    ahead = ahead | BIT(v); are_rules_suspended = true;
+    dismissed = dismissed & ~BIT(v); awaiting_move = awaiting_move & ~BIT(v)
   :: else
   fi
 }
 
 inline rejoin(v) {
   GOAL(unmarked_volume_retained, HAS_BIT(survivors & unmarked, v));
-  retaining = retaining | BIT(v);
+  retaining = retaining | BIT(v); awaiting_move = awaiting_move & ~BIT(v);
   uncontained = uncontained & ~BIT(v); unmarked = unmarked & ~BIT(v); dismissed = dismissed & ~BIT(v)
 }
 
@@ -69,7 +83,7 @@ inline dismiss_volumes() {
 #else
   dismissed = ALL_VOLUMES;
 #endif
-  ahead = 0; was_dismissed = true
+  ahead = 0; was_dismissed = true; awaiting_move = 0; reported = 0
 }
 
 #define STEP(guard, step) :: d_step { guard -> step }
@@ -83,7 +97,8 @@ inline dismiss_volumes() {
 active proctype cluster() {
   atomic {
     select (survivors : 0 .. ALL_VOLUMES); select (unmarked : 0 .. ALL_VOLUMES); select (running : 0 .. ALL_VOLUMES);
-    uncontained = survivors & ~unmarked; early = uncontained & running; is_detectable = uncontained != 0
+    uncontained = survivors & ~unmarked; early = uncontained & running; is_detectable = uncontained != 0;
+    WHEN(RESTORED, dismiss_volumes(); awaiting_move = ALL_VOLUMES; are_rules_suspended = true)
   }
   do
   VOLUME_STEPS(0) VOLUME_STEPS(1) VOLUME_STEPS(2) VOLUME_STEPS(3)
@@ -91,6 +106,7 @@ active proctype cluster() {
   /* The timeout, by which every running volume has sent a heartbeat. */
   STEP((running & ~KNOWN) == 0, has_checked_running = true)
   STEP(IS_SERVING, REQUIRE(no_old_answer, was_dismissed || COUNT_BITS(early) < 2);
+    REQUIRE(no_answer_after_two_marks, COUNT_BITS(reported) < 2);
     GOAL(served_without_late_volumes, !was_dismissed && is_detectable); GOAL(served_after_dismissal, was_dismissed))
   STEP(MAY_RUN_RULES, REQUIRE(no_old_rule, !is_detectable); GOAL(rule_ran_undetected, true))
   STEP(ahead != 0, dismiss_volumes())

@@ -107,6 +107,16 @@ inline check_mark() {
   fi
 }
 
+/* A holder of the volumes' secret reports a mark that no leader has signed. */
+inline check_invented_mark() {
+#ifdef WITHOUT_MARK_SIGNATURE
+  mark.term_id = issued_term_id + 1; mark.index = last_index;
+  check_mark()
+#else
+  skip
+#endif
+}
+
 inline rejoin() {
 #ifndef WITHOUT_RETENTION
   is_retained = has_replica;
@@ -151,6 +161,7 @@ active proctype cluster() {
   STEP(true, COPY_MARK(durable_mark, mark); is_protected = is_covered)
   STEP(true, restart_volume())
   STEP(IS_LED && HAS_ROOM && ahead_index == 0 && mark.index != 0, check_mark())
+  STEP(IS_LED && HAS_ROOM && ahead_index == 0, check_invented_mark())
   STEP(IS_LED && HAS_ROOM && ahead_index != 0 && dismissal_index == 0, append_entry(); dismissal_index = last_index)
   STEP(IS_LED && dismissal_index != 0, rejoin())
   STEP(IS_LED && has_replica && !is_retained && commit_index == 0 && MAY_CONFIRM,

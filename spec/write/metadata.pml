@@ -99,6 +99,17 @@ inline store_outcome(request) {
 #define HAS_VOTES(t) (VOTER_MASK(t) == transactions[t].volume_mask)
 #endif
 
+/* R2: the leader removes a vote without its volume's signature, so the Commit has the effect of an Abort. */
+#define CAN_INVENT_VOTE(v, t) (INVENTED_VOTES && transactions[t].state == IN_DOUBT && transactions[t].votes[v] == 0)
+inline commit_invented_vote(v, t) {
+  GOAL(invented_vote_sent, transactions[t].votes[v == 0] != 0);
+#ifdef WITHOUT_VOTE_SIGNATURE
+  transactions[t].votes[v] = DISK_POSITION(volume_rows[v].epoch, 0)
+#else
+  record_decision(t, ABORTED)
+#endif
+}
+
 #ifdef WITHOUT_FINAL_DECISION
 #define CAN_COMMIT(t) ((transactions[t].state == IN_DOUBT || transactions[t].state == ABORTED) && HAS_VOTES(t))
 #else

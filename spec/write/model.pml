@@ -10,7 +10,7 @@
 /* Goals. */
 mtype = {
   predecessor_aborted, retry_after_leader_change, overwrite, object_deleted, orphan_removed,
-  upload_completed, replica_moved, replica_repaired, commit_after_audit, lost_volume_returned
+  upload_completed, replica_moved, replica_repaired, commit_after_audit, lost_volume_returned, invented_vote_sent
 }
 
 #include "metadata.pml"
@@ -66,6 +66,7 @@ inline check_invariants() {
 
 #define REPLICA_STEPS(v, t) \
   STEP(CAN_STAGE(v, t), stage_replica(v, t)) \
+  STEP(CAN_INVENT_VOTE(v, t), commit_invented_vote(v, t)) \
   STEP(CAN_REMOVE(v, t), remove_replica(v, t))
 
 #if COPIES

@@ -27,6 +27,9 @@
 #ifndef VOLUME_RESTARTS
 #define VOLUME_RESTARTS 0
 #endif
+#ifndef INVENTED_VOTES      /* 1: a client may send votes that no volume has cast. */
+#define INVENTED_VOTES 0
+#endif
 #ifndef LOST_DECLARATIONS
 #define LOST_DECLARATIONS 0
 #endif

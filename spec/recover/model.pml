@@ -1,0 +1,51 @@
+/*
+ * A recovery from the log of a leader that may have been deposed (R17). A successor keeps a prefix of that log, and
+ * records its end on the volumes. The probe of replicas is left out, because a delete has none. Defining a WITH*
+ * macro restores an earlier rule.
+ */
+
+#include "../common.pml"
+
+#define LOG_SIZE 3
+
+/* Goals. */
+mtype = { discarded_entry_omitted, unstored_commit_kept, discarded_entry_applied_without_record }
+
+/* The survivor's log, and the part of it that a majority holds. */
+byte last_index, replicated_index, acknowledged_index, stored_commit_index;
+/* The successor keeps the entries up to term_end. */
+bool has_successor, is_end_recorded;
+byte term_end;
+
+hidden byte replayed_index;
+
+inline recover_from_survivor() {
+  if
+#ifndef WITHOUT_TERM_END
+  :: is_end_recorded -> replayed_index = term_end
+#endif
+#ifdef WITH_STOP_AT_STORED_COMMIT
+  :: has_successor && !is_end_recorded -> replayed_index = stored_commit_index
+#endif
+  :: else -> replayed_index = last_index
+  fi;
+  REQUIRE(acknowledged_write_survives, replayed_index >= acknowledged_index);
+  REQUIRE(no_discarded_write, !is_end_recorded || replayed_index <= term_end);
+  GOAL(discarded_entry_omitted, replayed_index < last_index);
+  GOAL(unstored_commit_kept, has_successor && acknowledged_index > stored_commit_index);
+  GOAL(discarded_entry_applied_without_record, has_successor && replayed_index > term_end)
+}
+
+#define STEP(guard, step) :: d_step { guard -> step }
+
+active proctype cluster() {
+  do
+  STEP(last_index < LOG_SIZE, last_index++)
+  STEP(!has_successor && replicated_index < last_index, replicated_index++)
+  STEP(acknowledged_index < replicated_index, acknowledged_index++)
+  STEP(stored_commit_index < acknowledged_index, stored_commit_index++)
+  STEP(!has_successor, has_successor = true; term_end = replicated_index)
+  STEP(has_successor, is_end_recorded = true)
+  STEP(true, recover_from_survivor())
+  od
+}
