@@ -20,8 +20,8 @@ func newStatusCommand() *cobra.Command {
 
 A cluster is healthy if every coordinator has caught up, every volume is writable
 or draining and answers at its address, and every chunk has 3 available replicas.
-Any one node may then stop, but a coordinator only if at least 3 vote. The exit
-code is 0 only if the cluster is healthy; warnings do not change it.`,
+Any one node may then stop. The exit code is 0 only if the cluster is healthy;
+warnings do not change it.`,
 		Example: `  zalstore status
   systemctl restart zalstore-coordinator@1 && zalstore status --wait 5m   # one step of a rolling restart`,
 		Args: cobra.NoArgs,

@@ -11,7 +11,6 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestDrainContinuesAfterTwoVolumesSwapAddresses(t *testing.T) {
@@ -53,8 +52,6 @@ func TestCancelledDrainOfLostVolumeDoesNotResume(t *testing.T) {
 }
 
 func TestReplacedDiskIsLostAfterCancelledDrain(t *testing.T) {
-	const failure = "the replaced disk is no longer lost"
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A cancelled drain delays a replaced disk's repair", Failure: failure})
 	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 5}, func(t *testing.T, f *fixture) {
 		node := f.cluster.Volumes[0]
 		id := f.getVolumeReport(node).ID
@@ -70,7 +67,7 @@ func TestReplacedDiskIsLostAfterCancelledDrain(t *testing.T) {
 		volume, err := routing.CallLeader(t.Context(), f.admin.Router, protocol.MethodDrainVolume,
 			&protocol.DrainVolumeRequest{VolumeId: id, Cancel: true})
 		require.NoError(t, err)
-		require.Equal(t, protocol.VolumeState_VOLUME_LOST, volume.State, failure)
+		require.Equal(t, protocol.VolumeState_VOLUME_LOST, volume.State)
 		require.False(t, volume.ResumesDrain)
 	})
 }

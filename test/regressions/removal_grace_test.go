@@ -13,7 +13,6 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestRemovalOfVolumesKeepsDeletionGrace(t *testing.T) {
@@ -69,9 +68,6 @@ func checkDownloadSurvivesRemovals(t *testing.T, deadCount int, restartsLastVolu
 }
 
 func TestRemovalBesideUnreachableVolumeWaitsForDeletionGrace(t *testing.T) {
-	const failure = "the removals did not wait"
-	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "Removals beside an unreachable volume can end a download", Failure: failure})
 	config := clustertest.Config{
 		ConfigureCoordinator: func(config *coordinator.Config) { config.DeletionGrace = 3 * time.Minute },
 	}
@@ -86,6 +82,6 @@ func TestRemovalBesideUnreachableVolumeWaitsForDeletionGrace(t *testing.T) {
 		for _, id := range f.listVolumeIDs(f.cluster.Volumes[:2]) {
 			require.NoError(t, f.admin.RemoveVolume(t.Context(), id))
 		}
-		require.GreaterOrEqual(t, time.Since(startTime), 170*time.Second, failure)
+		require.GreaterOrEqual(t, time.Since(startTime), 170*time.Second, "the removals did not wait")
 	})
 }

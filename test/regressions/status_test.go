@@ -11,6 +11,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // Every node still answers the operator, and the leader has not yet noticed that it has no majority.
@@ -75,5 +76,23 @@ func TestStatusIsUnhealthyWhileErasuresAreUnconfirmed(t *testing.T) {
 		f.cluster.Fabric.Heal()
 		time.Sleep(time.Minute)
 		require.NoError(t, f.getReport().GetError())
+	})
+}
+
+func TestClusterWithTwoVotersIsNotHealthy(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *fixture) {
+		f.waitUntilHealthy()
+		require.NoError(t, f.admin.RemoveCoordinator(t.Context(), f.findFollower().Address))
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, f.getReport().GetError(), "only 2 voting coordinators")
+	})
+}
+
+func TestClusterWithOneVoterIsNotHealthy(t *testing.T) {
+	const failure = "the cluster is healthy, although its coordinator must not stop"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "`status` exits with 0 beside a sole coordinator", Failure: failure})
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 4}, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		require.False(t, f.getReport().IsHealthy, failure)
 	})
 }

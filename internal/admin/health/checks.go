@@ -29,6 +29,7 @@ var Checks = []Check{
 
 	{SeverityProblem, describeCoordinatorsIn(StateDown), "ZalstoreNodeDown", "A coordinator fails"},
 	{SeverityProblem, describeCoordinatorsIn(StateLagging), "ZalstoreCoordinatorLagging", "A coordinator fails"},
+	{SeverityProblem, describeVoterCount(2), "ZalstoreTooFewCoordinators", "Change coordinators"},
 	{SeverityProblem, describeBrokenLinks, "ZalstoreNodesSlow", "A node is slow or not ready"},
 	{SeverityProblem, describeDifferentMetadata, "ZalstoreMetadataDiffers", "A coordinator's metadata is damaged"},
 	{SeverityProblem, describeRebuildingCoordinators, "ZalstoreMetadataRebuilding", "A coordinator's metadata is damaged"},
@@ -80,7 +81,7 @@ var Checks = []Check{
 	{SeverityWarning, describeLowInodes, "ZalstoreInodesAlmostUsedUp", "Disks fill up"},
 
 	{SeverityWarning, describeTooFewDomains, "ZalstoreTooFewFailureDomains", "Failure domains"},
-	{SeverityWarning, describeTooFewVoters, "ZalstoreTooFewCoordinators", "Change coordinators"},
+	{SeverityWarning, describeVoterCount(1), "ZalstoreTooFewCoordinators", "Change coordinators"},
 	{SeverityWarning, describeRestoredFiles, "ZalstoreCoordinatorFilesDeleted", "A coordinator fails"},
 	{SeverityWarning, describeSmallCaches, "ZalstoreMetadataCacheTooSmall", "Restart or upgrade"},
 	{SeverityWarning, describePendingRaise, "ZalstoreClusterVersionNotRaised", "Restart or upgrade"},

@@ -64,17 +64,19 @@ func describeFailedLookup(r *Report) string {
 	return "gets fail: " + r.LookupError
 }
 
-func describeTooFewVoters(r *Report) string {
-	const minVoterCount = 3
-	voterCount := 0
-	for _, coordinator := range r.Coordinators {
-		if coordinator.IsVoter {
-			voterCount++
+// describeVoterCount returns a check that fails if exactly failingCount coordinators vote.
+func describeVoterCount(failingCount int) func(*Report) string {
+	return func(r *Report) string {
+		voterCount := 0
+		for _, coordinator := range r.Coordinators {
+			if coordinator.IsVoter {
+				voterCount++
+			}
 		}
+		if voterCount != failingCount {
+			return ""
+		}
+		return fmt.Sprintf("the cluster has only %s, so the failure of one stops it",
+			english.Plural(voterCount, "voting coordinator", ""))
 	}
-	if voterCount == 0 || voterCount >= minVoterCount {
-		return ""
-	}
-	return fmt.Sprintf("the cluster has only %s, so the failure of one stops it",
-		english.Plural(voterCount, "voting coordinator", ""))
 }

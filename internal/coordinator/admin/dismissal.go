@@ -16,6 +16,9 @@ func (s *Service) DismissVolumes(
 		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"the metadata was rolled back to cluster version %d: run 'zalstore cluster-version raise' first", version)
 	}
+	if err := s.Liveness.WaitForFirstHeartbeats(ctx); err != nil {
+		return nil, err
+	}
 	var aheadIDs, otherIDs []protocol.VolumeID
 	for _, volume := range s.Store.ListVolumes() {
 		if s.isAhead(volume, s.Liveness.GetHeartbeat(volume.VolumeId)) &&

@@ -18,6 +18,9 @@ import (
 func (s *Service) PreviewMaintenance(
 	ctx context.Context, request *protocol.SetMaintenance,
 ) (*protocol.MaintenancePreview, error) {
+	if err := s.Liveness.WaitForFirstHeartbeats(ctx); err != nil {
+		return nil, err
+	}
 	volumes, stoppedIDs := s.Liveness.GetSnapshot(), map[protocol.VolumeID]bool{}
 	for _, id := range request.VolumeIds {
 		if _, err := s.findVolume(id); err != nil {

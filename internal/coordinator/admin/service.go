@@ -14,6 +14,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/statecheck"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // Service serves the administrative methods during one leader term.
@@ -25,6 +26,7 @@ type Service struct {
 	Proposer     *proposer.Proposer
 	Repair       *repair.Manager
 	Counter      *repair.Counter
+	Client       *rpc.Client
 	// ListRefusedRegistrations returns ClusterStatus.RefusedRegistrations.
 	ListRefusedRegistrations func() []string
 	// ListUncheckedVolumes returns the names of the volumes whose marks the leader has yet to check.

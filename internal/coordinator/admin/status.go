@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/zalvora/zalstore/internal/consensus"
@@ -12,7 +13,10 @@ import (
 )
 
 // GetStatus serves protocol.MethodGetStatus.
-func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.ClusterStatus, error) {
+func (s *Service) GetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.ClusterStatus, error) {
+	if err := s.Liveness.WaitForFirstHeartbeats(ctx); err != nil {
+		return nil, err
+	}
 	group, volumes := s.Node.GetStatus(), s.Liveness.GetSnapshot()
 	status := &protocol.ClusterStatus{
 		ClusterId:      group.ClusterID,
@@ -26,7 +30,8 @@ func (s *Service) GetStatus(context.Context, *protocol.Empty) (*protocol.Cluster
 		Space:          s.getSpaceStatus(volumes, group.LogTime),
 	}
 	if err := cmp.Or(s.CheckCoordinatorSpace(), volumes.CheckWritable(0)); err != nil {
-		if status.AcceptsPuts = false; protocol.GetCode(err) == protocol.Code_CLUSTER_FULL {
+		status.AcceptsPuts = false
+		if protocol.GetCode(err) == protocol.Code_CLUSTER_FULL || errors.Is(err, liveness.ErrNoVolumeOutsideMaintenance) {
 			status.PutRefusal = err.Error()
 		}
 	}

@@ -14,7 +14,7 @@ func (s *Service) DrainVolume(ctx context.Context, request *protocol.DrainVolume
 	if err := s.Liveness.WaitForFirstHeartbeats(ctx); err != nil {
 		return nil, err
 	}
-	return s.changeVolumeState(ctx, request.VolumeId, func(volume *protocol.Volume) (protocol.VolumeState, error) {
+	volume, err := s.changeVolumeState(ctx, request.VolumeId, func(volume *protocol.Volume) (protocol.VolumeState, error) {
 		switch isDraining := volume.State == protocol.VolumeState_VOLUME_DRAINING; {
 		case volume.State == protocol.VolumeState_VOLUME_REMOVED:
 			return 0, protocol.Errorf(protocol.Code_VOLUME_NOT_FOUND, "volume %d has been removed", volume.VolumeId)
@@ -28,6 +28,14 @@ func (s *Service) DrainVolume(ctx context.Context, request *protocol.DrainVolume
 			return protocol.VolumeState_VOLUME_DRAINING, cmp.Or(s.checkDrain(volume.VolumeId), s.checkDrainSpace(request))
 		}
 	})
+	if err != nil || !request.Cancel {
+		return volume, err
+	}
+	if err := s.Repair.DeclareDisplacedVolumesLost(ctx); err != nil {
+		return nil, protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN,
+			"the drain of volume %d is cancelled, but its state is unknown: %v", request.VolumeId, err)
+	}
+	return s.findVolume(request.VolumeId)
 }
 
 // typicalPutBytes is the size of the put for which a preview decides. A full volume still has space for an empty one.
@@ -68,12 +76,11 @@ func (s *Service) checkDrainSpace(request *protocol.DrainVolumeRequest) error {
 		return err
 	}
 	// The space may suffice in total, but be on too few volumes.
-	err := liveness.NewSnapshot(s.listOtherVolumes(cluster.Snapshot, request.VolumeId)).CheckPuts(
-		"writable and not full",
-		func(volume *liveness.Volume) bool {
-			return volume.IsActive() && volume.AcceptsPut(typicalPutBytes)
-		})
-	if err != nil {
+	others := s.listOtherVolumes(cluster.Snapshot, request.VolumeId)
+	for _, volume := range others {
+		volume.IsWritable = volume.IsWritable && volume.IsActive() // The health may precede the logged state.
+	}
+	if err := liveness.NewSnapshot(others).CheckWritable(typicalPutBytes); err != nil {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"the drain of volume %d would stop puts: without it, %v; add volumes, or use --force", request.VolumeId, err)
 	}
@@ -85,6 +92,7 @@ func (s *Service) RemoveVolume(ctx context.Context, request *protocol.RemoveVolu
 	if err := s.Liveness.WaitForFirstHeartbeats(ctx); err != nil {
 		return nil, err
 	}
+	unreachableIDs := s.findUnreachableVolumes(ctx, request.VolumeId)
 	return s.changeVolumeState(ctx, request.VolumeId, func(volume *protocol.Volume) (protocol.VolumeState, error) {
 		if volume.State == protocol.VolumeState_VOLUME_ACTIVE {
 			return 0, protocol.Errorf(
@@ -94,7 +102,7 @@ func (s *Service) RemoveVolume(ctx context.Context, request *protocol.RemoveVolu
 			)
 		}
 		return protocol.VolumeState_VOLUME_REMOVED,
-			cmp.Or(s.checkRetentionEnded(volume.VolumeId), s.checkGraceEnded(volume.VolumeId, request.IsWaiting))
+			cmp.Or(s.checkRetentionEnded(volume.VolumeId), s.checkGraceEnded(request, unreachableIDs))
 	})
 }
 

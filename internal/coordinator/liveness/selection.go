@@ -61,7 +61,7 @@ func (s *Snapshot) selectWritable(
 	getTier func(protocol.VolumeID) Tier,
 ) []protocol.VolumeID {
 	ids := s.selectByTier(table, owner, existing, getTier)
-	if len(ids) == 0 || !s.AreInMaintenance(ids) || !s.AreInMaintenance(existing) {
+	if len(ids) == 0 || s.IsAnyServingOutsideMaintenance(ids) || s.IsAnyServingOutsideMaintenance(existing) {
 		return ids
 	}
 	lastIndex := len(ids) - 1
@@ -73,22 +73,6 @@ func (s *Snapshot) selectWritable(
 		return TierExcluded
 	}))
 	return ids
-}
-
-// AreInMaintenance reports whether all of the volumes ids may stop at any moment.
-func (s *Snapshot) AreInMaintenance(ids []protocol.VolumeID) bool {
-	return !slices.ContainsFunc(ids, func(id protocol.VolumeID) bool { return !s.GetVolume(id).IsInMaintenance() })
-}
-
-// CheckMaintenance returns an error with Code_TOO_FEW_VOLUMES if all of a put's volumes ids are in maintenance, unless
-// every active volume is. Nothing would move such a chunk before they stop.
-func (s *Snapshot) CheckMaintenance(ids []protocol.VolumeID) error {
-	isOutside := func(volume *Volume) bool { return volume.IsActive() && !volume.IsInMaintenance() }
-	if s.AreInMaintenance(ids) && slices.ContainsFunc(s.Volumes, isOutside) {
-		return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
-			"0 volumes outside maintenance are live and writable, but a write needs 1")
-	}
-	return nil
 }
 
 // selectByTier returns the writable volumes that complete existing to 3 replicas for owner's key, or fewer if there

@@ -69,7 +69,16 @@ func newTables(volumes []*Volume) (putTable, copyTable *placement.Table) {
 // could not even after those that are down have returned, and otherwise Code_TOO_FEW_VOLUMES.
 func (s *Snapshot) CheckWritable(sizeBytes uint32) error {
 	err := s.CheckPuts("live and writable", func(volume *Volume) bool { return volume.AcceptsPut(sizeBytes) })
-	if err == nil || s.CheckPuts("active", (*Volume).IsActive) != nil {
+	if err == nil {
+		var writableIDs []protocol.VolumeID
+		for _, volume := range s.Volumes {
+			if volume.AcceptsPut(sizeBytes) {
+				writableIDs = append(writableIDs, volume.VolumeId)
+			}
+		}
+		return s.CheckMaintenance(writableIDs, sizeBytes)
+	}
+	if s.CheckPuts("active", (*Volume).IsActive) != nil {
 		return err
 	}
 	hasSpace := func(volume *Volume) bool { return volume.IsActive() && !volume.IsFullFor(sizeBytes) }

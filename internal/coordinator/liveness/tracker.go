@@ -42,6 +42,8 @@ type history struct {
 
 	loggedEpoch uint64
 	health      Health
+	// hasBeenLive means that health.IsLive has been set since this coordinator started.
+	hasBeenLive bool
 	// stateDuration is the time since health.IsLive or loggedEpoch changed.
 	stateDuration time.Duration
 	recoveryDelay time.Duration
@@ -98,7 +100,7 @@ func (h *history) updateHealth(volume *protocol.Volume) {
 	if isLive != h.health.IsLive || volume.Epoch != h.loggedEpoch {
 		h.stateDuration, h.loggedEpoch = 0, volume.Epoch
 	}
-	h.health.IsLive = isLive
+	h.health.IsLive, h.hasBeenLive = isLive, h.hasBeenLive || isLive
 	h.health.HasUnlinkedFiles = isLive && h.heartbeat.HasUnlinkedFiles
 	h.health.IsFlapping = isLive && h.recoveryDelay == maxRecoveryDelay && h.stateDuration < flapWindow
 	h.health.IsServing = isLive && !volume.NeedsAudit
@@ -257,14 +259,20 @@ func (t *Tracker) Run(ctx context.Context) {
 
 // WaitForFirstHeartbeats returns once a volume that is not live can be assumed to be down.
 func (t *Tracker) WaitForFirstHeartbeats(ctx context.Context) error {
-	isAwaited := func(volume *Volume) bool { return !volume.IsLive && !volume.IsLost() }
-	for time.Duration(t.tickCount.Load())*tickInterval < firstHeartbeatTimeout &&
-		slices.ContainsFunc(t.GetSnapshot().Volumes, isAwaited) {
+	for time.Duration(t.tickCount.Load())*tickInterval < firstHeartbeatTimeout && t.awaitsFirstHeartbeat() {
 		if !async.Sleep(ctx, tickInterval) {
 			return protocol.Errorf(protocol.Code_UNAVAILABLE, "the leader awaits the first heartbeats of the volumes")
 		}
 	}
 	return nil
+}
+
+func (t *Tracker) awaitsFirstHeartbeat() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.volumes, func(volume *protocol.Volume) bool {
+		return volume.State != protocol.VolumeState_VOLUME_LOST && !t.getHistory(volume.VolumeId).hasBeenLive
+	})
 }
 
 func (t *Tracker) advanceTime() {

@@ -29,6 +29,7 @@ func (m *Manager) declareLostVolumes(ctx context.Context) {
 	var confirmations map[protocol.VolumeID]confirmation
 	var roundTime time.Time
 	async.RunPeriodically(ctx, pollInterval, func() {
+		m.logFailure(ctx, m.DeclareDisplacedVolumesLost(ctx), "displaced volume was not declared lost")
 		candidates := m.listNearlyOverdue()
 		confirmedIDs := m.selectConfirmedDown(ctx, candidates)
 		previous, elapsed := confirmations, time.Since(roundTime)
@@ -49,6 +50,21 @@ func (m *Manager) declareLostVolumes(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// DeclareDisplacedVolumesLost logs as lost each active volume that is down while a live one has its address. The other
+// volume's registration did so too, but a drain and its cancellation have made the volume active again.
+func (m *Manager) DeclareDisplacedVolumesLost(ctx context.Context) error {
+	volumes := m.config.Liveness.GetSnapshot().Volumes
+	for _, volume := range volumes {
+		hasAddress := func(other *liveness.Volume) bool { return other.IsLive && other.Address == volume.Address }
+		if volume.IsActive() && !volume.IsLive && slices.ContainsFunc(volumes, hasAddress) {
+			if err := m.declareLost(ctx, volume); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // listNearlyOverdue returns the active volumes whose downtime is within confirmationDuration of VolumeLostTimeout.

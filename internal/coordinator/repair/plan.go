@@ -125,12 +125,29 @@ func canCopyTo(volumes *liveness.Snapshot, chunk *protocol.Chunk, step move, des
 			mayFillVolume(volumes, chunk, step, destinationID)
 	ids := placement.GetChunkVolumes(chunk)
 	after := placement.ReplaceVolume(ids, step.replica.VolumeId, destinationID)
-	// A move that can wait does not take a chunk's last replica into maintenance.
-	if canWait := step.mustGainDomain || step.destinationID != 0; canWait && volumes.AreInMaintenance(after[:]) {
+	if !volumes.IsAnyServingOutsideMaintenance(after[:]) && !mayCopyIntoMaintenance(volumes, chunk, step) {
 		return false
 	}
 	return destination.IsWritable && hasSpace && volumes.Domains.AllowsCopy(ids, step.replica.VolumeId, destinationID) &&
 		(!step.mustGainDomain || volumes.Domains.CountSpanned(after[:]) > volumes.Domains.CountSpanned(ids[:]))
+}
+
+// mayCopyIntoMaintenance reports whether step may leave chunk without a readable replica outside maintenance. Nothing
+// would move such a chunk before its volumes stop.
+func mayCopyIntoMaintenance(volumes *liveness.Snapshot, chunk *protocol.Chunk, step move) bool {
+	isReplaced := func(id protocol.VolumeID) bool { return id == step.replica.VolumeId }
+	isDown := func(id protocol.VolumeID) bool { return !volumes.GetVolume(id).IsServing }
+	switch replaced := volumes.GetVolume(step.replica.VolumeId); {
+	case step.mustGainDomain || step.destinationID != 0:
+		return false
+	case replaced.IsInMaintenance():
+		return true
+	case replaced.State == protocol.VolumeState_VOLUME_DRAINING && replaced.IsServing && !step.isDamaged:
+		return false
+	default:
+		isUrgent := step.isUrgent || slices.ContainsFunc(slices.DeleteFunc(listVolumeIDs(chunk), isReplaced), isDown)
+		return isUrgent || !volumes.HasSpaceOutsideMaintenance(chunk.Size)
+	}
 }
 
 // mayFillVolume reports whether the copy of step may use all free space of the volume destinationID: it copies the

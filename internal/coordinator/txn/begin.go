@@ -64,7 +64,7 @@ func (m *Manager) placeWrite(request *protocol.BeginRequest) (placedWrite, error
 	if len(ids) < protocol.ReplicaCount || volumes.Domains.CountSpanned(ids) < volumes.Domains.CountRequiredForPut() {
 		return placedWrite{}, cmp.Or(volumes.CheckWritable(write.Size), newTooFewVolumesError(len(ids), "writable"))
 	}
-	if err := volumes.CheckMaintenance(ids); err != nil {
+	if err := volumes.CheckMaintenance(ids, write.Size); err != nil {
 		return placedWrite{}, err
 	}
 	return placedWrite{avoided: avoided, txn: &transaction{

@@ -1,0 +1,47 @@
+package liveness
+
+import (
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// Errors of CheckMaintenance.
+var (
+	ErrNoVolumeOutsideMaintenance = protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
+		"0 volumes outside maintenance are live and writable, but a write needs 1")
+	errNoSpaceOutsideMaintenance = protocol.Errorf(protocol.Code_CLUSTER_FULL,
+		"cluster is full: 0 volumes outside maintenance are not full, but a write needs 1")
+)
+
+// IsAnyServingOutsideMaintenance reports whether a chunk on the volumes ids is readable once those in maintenance stop.
+func (s *Snapshot) IsAnyServingOutsideMaintenance(ids []protocol.VolumeID) bool {
+	return slices.ContainsFunc(ids, func(id protocol.VolumeID) bool {
+		volume := s.GetVolume(id)
+		return volume.IsServing && !volume.IsInMaintenance()
+	})
+}
+
+func (v *Volume) isActiveOutsideMaintenance() bool {
+	return v.IsActive() && !v.IsInMaintenance()
+}
+
+// HasSpaceOutsideMaintenance reports whether an active volume outside maintenance, live or not, may fit sizeBytes.
+func (s *Snapshot) HasSpaceOutsideMaintenance(sizeBytes uint32) bool {
+	return slices.ContainsFunc(s.Volumes, func(volume *Volume) bool {
+		return volume.isActiveOutsideMaintenance() && !volume.IsFullFor(sizeBytes)
+	})
+}
+
+// CheckMaintenance refuses a put of sizeBytes on the volumes ids if all of them are in maintenance, unless every active
+// volume is. Nothing would move such a chunk before they stop.
+func (s *Snapshot) CheckMaintenance(ids []protocol.VolumeID, sizeBytes uint32) error {
+	switch {
+	case s.IsAnyServingOutsideMaintenance(ids) || !slices.ContainsFunc(s.Volumes, (*Volume).isActiveOutsideMaintenance):
+		return nil
+	case s.HasSpaceOutsideMaintenance(sizeBytes):
+		return ErrNoVolumeOutsideMaintenance
+	default:
+		return errNoSpaceOutsideMaintenance
+	}
+}

@@ -1,0 +1,106 @@
+package regressions
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/volume"
+)
+
+func TestStatusReportsPutsThatMaintenanceRefuses(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 4}, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.admin.SetMaintenance(t.Context(), f.listVolumeIDs(f.cluster.Volumes[:3]), time.Hour))
+		require.True(t, f.getReport().AcceptsPuts)
+		f.cluster.Volumes[3].Kill()
+		require.ErrorIs(t, f.tryPut("refused"), client.ErrUnavailable)
+		require.False(t, f.getReport().AcceptsPuts)
+		require.Contains(t, f.describeProblems(), "puts are refused: 0 volumes outside maintenance")
+	})
+}
+
+func TestPutIsRefusedAsFullIfTheVolumesOutsideMaintenanceAreFull(t *testing.T) {
+	config := clustertest.Config{CoordinatorCount: 1, VolumeCount: 4, ConfigureVolume: func(config *volume.Config) {
+		if config.Name == "volume-4" {
+			config.CapacityBytes = 8 << 20
+		}
+	}}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.admin.SetMaintenance(t.Context(), f.listVolumeIDs(f.cluster.Volumes[:3]), time.Hour))
+		var err error
+		for index := 0; err == nil; index++ {
+			_, err = f.store.Put(t.Context(), bucket, fmt.Sprint(index), bytes.NewReader(make([]byte, 100_000)), nil)
+		}
+		require.ErrorIs(t, err, client.ErrFull)
+		require.ErrorContains(t, err, "outside maintenance")
+	})
+}
+
+func TestDrainIsRefusedIfMaintenanceWouldThenStopPuts(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 5}, func(t *testing.T, f *fixture) {
+		ids := f.listVolumeIDs(f.cluster.Volumes)
+		require.NoError(t, f.admin.SetMaintenance(t.Context(), ids[:3], time.Hour))
+		f.cluster.Volumes[4].Kill()
+		time.Sleep(time.Second)
+		require.ErrorContains(t, f.admin.SetDraining(t.Context(), ids[3], true), "would stop puts")
+	})
+}
+
+// putKeysOnFirstVolumes gives each key a replica on the first 3 volumes, and begins a maintenance of all volumes but the
+// third and the fifth.
+func (f *fixture) putKeysOnFirstVolumes(keyCount, size int) (keys []string) {
+	nodes := f.cluster.Volumes
+	killNodes(nodes[3:])
+	keys = f.putKeys("photo", keyCount, size)
+	f.startVolumes(nodes[3:])
+	require.NoError(f.t, f.admin.SetMaintenance(f.t.Context(), f.listVolumeIDs(f.listMaintainedVolumes()), time.Hour))
+	return keys
+}
+
+func (f *fixture) listMaintainedVolumes() []*clustertest.Node {
+	return []*clustertest.Node{f.cluster.Volumes[0], f.cluster.Volumes[1], f.cluster.Volumes[3]}
+}
+
+func TestDrainKeepsAReplicaOutsideMaintenance(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 4}, func(t *testing.T, f *fixture) {
+		keys, drained := f.putKeysOnFirstVolumes(5, 100), f.cluster.Volumes[2]
+		require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(drained).ID, true))
+		time.Sleep(time.Minute)
+		killNodes(f.listMaintainedVolumes())
+		require.Zero(t, f.countUnreadableKeys(keys))
+
+		startNodes(f.listMaintainedVolumes())
+		require.NoError(t, f.admin.SetMaintenance(t.Context(), f.listVolumeIDs(f.listMaintainedVolumes()), 0))
+		time.Sleep(time.Minute)
+		require.Zero(t, f.getVolumeReport(drained).ReplicaCount)
+	})
+}
+
+func TestRepairWaitsForAVolumeOutsideMaintenance(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 5}, func(t *testing.T, f *fixture) {
+		keys, dead, outside := f.putKeysOnFirstVolumes(5, 100), f.cluster.Volumes[2], f.cluster.Volumes[4]
+		dead.Kill()
+		outside.Kill()
+		time.Sleep(time.Second)
+		require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(dead).ID, true))
+		time.Sleep(10 * time.Second)
+		outside.Start()
+		time.Sleep(time.Minute)
+		killNodes(f.listMaintainedVolumes())
+		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}
+
+func TestRepairUsesVolumesInMaintenanceIfThereIsNoOther(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 4}, func(t *testing.T, f *fixture) {
+		f.putKeysOnFirstVolumes(5, 100)
+		f.cluster.Volumes[2].Kill()
+		time.Sleep(6 * time.Minute)
+		require.EqualValues(t, 5, f.getVolumeReport(f.cluster.Volumes[3]).ReplicaCount)
+	})
+}
