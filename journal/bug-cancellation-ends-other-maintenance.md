@@ -4,7 +4,7 @@ Found by independent testing of 4ac33b8. The other maintenance had begun during 
 
 **Cause.** The cancellation restored durations that were read before the prompt.
 
-**Fix.** They are read after it. A change during the second count can still be overwritten.
+**Fix.** They were first read after it. [Now nothing is restored](bug-overlapping-maintenance-commands.md).
 
 **Test.** `TestCancelledMaintenanceKeepsOneThatBeganDuringItsPrompt`.
 

@@ -4,7 +4,11 @@ Found by independent testing of fe2d984. The repair took 363 s instead of 60 s.
 
 **Cause.** The drain makes the lost volume draining, and the cancellation makes it active.
 
-**Open.** An attempt made the leader log the lost state at the cancellation. The state machine refuses that transition, so
-a fix needs a change to `Apply`.
+**Failed attempt.** The leader logged the lost state at the cancellation. The state machine refuses that transition.
 
-**Test.** `TestReplacedDiskIsLostAfterCancelledDrain` is expected to fail.
+**Fix.** The leader declares an active volume lost at once if it is down and a live volume has its address. It checks that after a
+cancellation and every 250 ms, so a change of the leader between the two commands does no harm. `Apply` is unchanged.
+
+**Test.** `TestReplacedDiskIsLostAfterCancelledDrain`.
+
+**Cost.** One more log entry. A lost volume without a successor is still down after the cancellation, until its timeout ends again.

@@ -35,6 +35,27 @@ replicas in maintenance, nothing moved them, and they were unreadable during the
 
 A put now retries a volume outside maintenance on which it has failed, and is refused while none is writable, unless every active volume
 is in maintenance. Clients repeat such a put as in any other shortage of volumes. The cost is that puts fail during a longer outage of
-all other volumes, or while those are full, until `--end`. Repair and drains still use any volume if no other can take a copy.
+all other volumes, or while those are full, until `--end`.
 
 Test: `regressions.TestPutNeedsVolumeOutsideMaintenance`.
+
+## Status hid the refusal
+
+Independent testing of b8afbfe saw `accepts_puts: true` while that rule refused every put. Only the placement applied it. It is now
+part of `CheckWritable`, which the status, the metric and the check of a drain call. If the volumes outside maintenance are full,
+the refusal is 507.
+
+Tests: `TestStatusReportsPutsThatMaintenanceRefuses`, `TestPutIsRefusedAsFullIfTheVolumesOutsideMaintenanceAreFull` and
+`TestDrainIsRefusedIfMaintenanceWouldThenStopPuts`.
+
+## Repair and drains
+
+A review found that copies still used a volume in maintenance if no other was writable at that moment, and that a copy in progress
+could commit after the count. In tests, all 5 chunks were unreadable during the planned stop.
+
+The drain of a running volume now waits instead. So does a repair, unless the chunk has one readable replica or no volume outside
+maintenance has space. The leader checks again before it commits a copy. The cost is that such a drain lasts until the maintenance ends,
+and that such a chunk keeps 2 replicas while the other volumes are down.
+
+Tests: `TestDrainKeepsAReplicaOutsideMaintenance`, `TestRepairWaitsForAVolumeOutsideMaintenance`,
+`TestRepairUsesVolumesInMaintenanceIfThereIsNoOther` and `TestCopyFromBeforeAMaintenanceKeepsAReplicaOutsideIt`.

@@ -4,6 +4,9 @@ Found by independent testing of fe2d984. The download failed 50 s into a grace o
 
 **Cause.** The wait for the grace counts a volume that sends heartbeats behind a firewall as serving.
 
-**Open.** No fix was attempted.
+**Fix.** A removal probes the other serving volumes, if its own volume has deletions within the grace, and counts those that fail as
+missing. The periodic probe would not do: its result is up to 30 s old, and a new leader has none.
 
-**Test.** `TestRemovalBesideUnreachableVolumeWaitsForDeletionGrace` is expected to fail.
+**Test.** `TestRemovalBesideUnreachableVolumeWaitsForDeletionGrace`.
+
+**Cost.** Up to 3 s per request, and one probe per volume and second while the removal waits.

@@ -7,9 +7,21 @@ Found by independent testing of 25e7191. At 50 Mbit/s, 9 of 40 chunks of 8 MiB w
 **Fix.** A volume reads 512 KiB at a time, and abandons a source only if that has answered no read for 5 s. After a batch has missed the
 leader's 15 s, that destination's window shrinks to 8 MiB, and it doubles after each fast batch. The same case took 66 s and 356 MiB.
 
-**What stays open.** One chunk must still arrive within 15 s, which takes 4.5 Mbit/s for 8 MiB. A longer timeout would delay the
-choice of another destination when one is silent. It was not tried.
-
-**Tests.** `TestRepairOfLargeChunksEndsOnASlowLink`. `TestRepairOfALargeChunkEndsAtTwoMegabitsPerSecond` is expected to fail.
-
 **Cost.** A chunk above 512 KiB takes up to 16 round trips and one more copy in memory.
+
+## A slow source, and links under 5 Mbit/s
+
+One chunk still had to arrive within 15 s. Independent testing of b8afbfe also found that one source at 10 Mbit/s now delayed a repair
+from 27 s to 144 s, because a source that made progress was never left.
+
+**Fix.** Each range may come from any source. The destination prefers another source after a read of over 250 ms, and tests the slow
+one with one read per 10 s. A read is abandoned only after 5 s without bytes from its source, or once later reads have overtaken it by
+256 MiB. Every 5 s the leader asks whether a copy is still reading, which restarts the 15 s on both nodes.
+
+**Rejected.** A timeout that grows with the size would hide a silent destination for minutes. A second read beside a slow one would
+double the traffic where the destination's own link is slow.
+
+**Tests.** `TestRepairOfLargeChunksEndsOnASlowLink`, `TestRepairOfALargeChunkEndsAtTwoMegabitsPerSecond` and
+`TestCopyLeavesASlowSourceAfterOneRange`.
+
+**Cost.** A new method, without which an earlier release keeps its 15 s. A copy can stay in doubt for minutes.

@@ -10,3 +10,5 @@ Found by independent testing of 25e7191. A volume restarted on an old disk behin
 **Test.** `TestReplicasOfUnreachableVolumeThatNeedsAuditAreCopied`.
 
 **Cost.** One probe per 30 s for each such volume.
+
+`TestReplicasOfReachableVolumeInLongAuditAreNotCopied` covers the opposite mistake, in which the refusal counts as no response.

@@ -73,7 +73,7 @@ and those already in maintenance, and refuses if not. It stops no volume.`,
 			err = admin.SetMaintenance(ctx, ids, *duration)
 		} else {
 			console.Progress.ShowMessage("counting the chunks on these volumes again")
-			result.MaintenancePreview, err = admin.BeginMaintenance(ctx, volumes, *duration)
+			result.MaintenancePreview, err = admin.BeginMaintenance(ctx, volumes, *duration, result.AcceptsPuts)
 		}
 		if err != nil {
 			return err

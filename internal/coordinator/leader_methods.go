@@ -33,6 +33,7 @@ func (c *coordinator) registerLeaderMethods() {
 	handleAdmin(c, protocol.MethodRemoveVolume, (*admin.Service).RemoveVolume)
 	handleAdmin(c, protocol.MethodPreviewMaintenance, (*admin.Service).PreviewMaintenance)
 	handleAdmin(c, protocol.MethodSetMaintenance, (*admin.Service).SetMaintenance)
+	handleAdmin(c, protocol.MethodBeginMaintenance, (*admin.Service).BeginMaintenance)
 	handleAdmin(c, protocol.MethodSetRootKey, (*admin.Service).SetRootKey)
 	handleAdmin(c, protocol.MethodRotateDataKey, (*admin.Service).RotateDataKey)
 	handleAdmin(c, protocol.MethodRecordBackup, (*admin.Service).RecordBackup)

@@ -103,7 +103,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 	})
 	leader.admin = &admin.Service{
 		Node: c.node, StateChecker: c.stateChecker, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer,
-		Repair: leader.repair, Client: c.client,
+		Repair: leader.repair, Client: c.client, Transactions: leader.transactions,
 		Counter: c.repairCounter, ListRefusedRegistrations: leader.refusals.listMessages,
 		DescribeBrokenLinks: leader.describeBrokenLinks, CollectVoterViews: leader.collectVoterViews,
 		GetSlowReason: leader.getSlowReason, ListUncheckedVolumes: c.marks.listUncheckedVolumes,

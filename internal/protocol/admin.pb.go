@@ -1034,6 +1034,112 @@ func (x *MaintenancePreview) GetAcceptsPuts() bool {
 	return false
 }
 
+type BeginMaintenanceRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Maintenance *SetMaintenance        `protobuf:"bytes,1,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// The operator has confirmed a preview in which puts continue.
+	RequiresPuts  bool `protobuf:"varint,2,opt,name=requires_puts,json=requiresPuts,proto3" json:"requires_puts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginMaintenanceRequest) Reset() {
+	*x = BeginMaintenanceRequest{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginMaintenanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginMaintenanceRequest) ProtoMessage() {}
+
+func (x *BeginMaintenanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginMaintenanceRequest.ProtoReflect.Descriptor instead.
+func (*BeginMaintenanceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BeginMaintenanceRequest) GetMaintenance() *SetMaintenance {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
+func (x *BeginMaintenanceRequest) GetRequiresPuts() bool {
+	if x != nil {
+		return x.RequiresPuts
+	}
+	return false
+}
+
+type BeginMaintenanceResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Preview *MaintenancePreview    `protobuf:"bytes,1,opt,name=preview,proto3" json:"preview,omitempty"`
+	// False if preview has refused the maintenance, which then changed nothing.
+	HasBegun      bool `protobuf:"varint,2,opt,name=has_begun,json=hasBegun,proto3" json:"has_begun,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginMaintenanceResponse) Reset() {
+	*x = BeginMaintenanceResponse{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginMaintenanceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginMaintenanceResponse) ProtoMessage() {}
+
+func (x *BeginMaintenanceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginMaintenanceResponse.ProtoReflect.Descriptor instead.
+func (*BeginMaintenanceResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BeginMaintenanceResponse) GetPreview() *MaintenancePreview {
+	if x != nil {
+		return x.Preview
+	}
+	return nil
+}
+
+func (x *BeginMaintenanceResponse) GetHasBegun() bool {
+	if x != nil {
+		return x.HasBegun
+	}
+	return false
+}
+
 type DrainVolumeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId VolumeID               `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -1047,7 +1153,7 @@ type DrainVolumeRequest struct {
 
 func (x *DrainVolumeRequest) Reset() {
 	*x = DrainVolumeRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[9]
+	mi := &file_internal_protocol_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1165,7 @@ func (x *DrainVolumeRequest) String() string {
 func (*DrainVolumeRequest) ProtoMessage() {}
 
 func (x *DrainVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[9]
+	mi := &file_internal_protocol_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1178,7 @@ func (x *DrainVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DrainVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainVolumeRequest) GetVolumeId() VolumeID {
@@ -1107,7 +1213,7 @@ type RemoveVolumeRequest struct {
 
 func (x *RemoveVolumeRequest) Reset() {
 	*x = RemoveVolumeRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[10]
+	mi := &file_internal_protocol_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1225,7 @@ func (x *RemoveVolumeRequest) String() string {
 func (*RemoveVolumeRequest) ProtoMessage() {}
 
 func (x *RemoveVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[10]
+	mi := &file_internal_protocol_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1238,7 @@ func (x *RemoveVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveVolumeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveVolumeRequest) GetVolumeId() VolumeID {
@@ -1159,7 +1265,7 @@ type SetRepairRateRequest struct {
 
 func (x *SetRepairRateRequest) Reset() {
 	*x = SetRepairRateRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	mi := &file_internal_protocol_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1277,7 @@ func (x *SetRepairRateRequest) String() string {
 func (*SetRepairRateRequest) ProtoMessage() {}
 
 func (x *SetRepairRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	mi := &file_internal_protocol_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1290,7 @@ func (x *SetRepairRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRepairRateRequest.ProtoReflect.Descriptor instead.
 func (*SetRepairRateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetRepairRateRequest) GetVolumeBytesPerSecond() uint64 {
@@ -1203,7 +1309,7 @@ type CoordinatorRequest struct {
 
 func (x *CoordinatorRequest) Reset() {
 	*x = CoordinatorRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	mi := &file_internal_protocol_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1321,7 @@ func (x *CoordinatorRequest) String() string {
 func (*CoordinatorRequest) ProtoMessage() {}
 
 func (x *CoordinatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	mi := &file_internal_protocol_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1334,7 @@ func (x *CoordinatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorRequest.ProtoReflect.Descriptor instead.
 func (*CoordinatorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CoordinatorRequest) GetAddress() string {
@@ -1247,7 +1353,7 @@ type RaiseClusterVersionRequest struct {
 
 func (x *RaiseClusterVersionRequest) Reset() {
 	*x = RaiseClusterVersionRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[13]
+	mi := &file_internal_protocol_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1365,7 @@ func (x *RaiseClusterVersionRequest) String() string {
 func (*RaiseClusterVersionRequest) ProtoMessage() {}
 
 func (x *RaiseClusterVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[13]
+	mi := &file_internal_protocol_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1378,7 @@ func (x *RaiseClusterVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaiseClusterVersionRequest) GetClusterVersion() ClusterVersion {
@@ -1294,7 +1400,7 @@ type VersionReport struct {
 
 func (x *VersionReport) Reset() {
 	*x = VersionReport{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[14]
+	mi := &file_internal_protocol_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1412,7 @@ func (x *VersionReport) String() string {
 func (*VersionReport) ProtoMessage() {}
 
 func (x *VersionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[14]
+	mi := &file_internal_protocol_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1425,7 @@ func (x *VersionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReport.ProtoReflect.Descriptor instead.
 func (*VersionReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VersionReport) GetSupportedVersion() ClusterVersion {
@@ -1350,7 +1456,7 @@ type OldCaller struct {
 
 func (x *OldCaller) Reset() {
 	*x = OldCaller{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[15]
+	mi := &file_internal_protocol_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1468,7 @@ func (x *OldCaller) String() string {
 func (*OldCaller) ProtoMessage() {}
 
 func (x *OldCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[15]
+	mi := &file_internal_protocol_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1481,7 @@ func (x *OldCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldCaller.ProtoReflect.Descriptor instead.
 func (*OldCaller) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OldCaller) GetHost() string {
@@ -1422,7 +1528,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[16]
+	mi := &file_internal_protocol_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1540,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[16]
+	mi := &file_internal_protocol_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1553,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Activity) GetRelease() string {
@@ -1521,7 +1627,7 @@ type OperationActivity struct {
 
 func (x *OperationActivity) Reset() {
 	*x = OperationActivity{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[17]
+	mi := &file_internal_protocol_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1639,7 @@ func (x *OperationActivity) String() string {
 func (*OperationActivity) ProtoMessage() {}
 
 func (x *OperationActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[17]
+	mi := &file_internal_protocol_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1652,7 @@ func (x *OperationActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationActivity.ProtoReflect.Descriptor instead.
 func (*OperationActivity) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OperationActivity) GetOperation() string {
@@ -1581,7 +1687,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a#internal/protocol/coordinator.proto\x1a\"internal/protocol/encryption.proto\x1a#internal/protocol/state_check.proto\x1a\x1dinternal/protocol/types.proto\"\x86\a\n" +
+	"\x1dinternal/protocol/admin.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a#internal/protocol/coordinator.proto\x1a\"internal/protocol/encryption.proto\x1a#internal/protocol/state_check.proto\x1a\x1dinternal/protocol/types.proto\"\x86\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1692,7 +1798,13 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"isComplete\"i\n" +
 	"\x12MaintenancePreview\x120\n" +
 	"\x06chunks\x18\x01 \x01(\v2\x18.zalstore.v1.ChunkCountsR\x06chunks\x12!\n" +
-	"\faccepts_puts\x18\x02 \x01(\bR\vacceptsPuts\"_\n" +
+	"\faccepts_puts\x18\x02 \x01(\bR\vacceptsPuts\"}\n" +
+	"\x17BeginMaintenanceRequest\x12=\n" +
+	"\vmaintenance\x18\x01 \x01(\v2\x1b.zalstore.v1.SetMaintenanceR\vmaintenance\x12#\n" +
+	"\rrequires_puts\x18\x02 \x01(\bR\frequiresPuts\"r\n" +
+	"\x18BeginMaintenanceResponse\x129\n" +
+	"\apreview\x18\x01 \x01(\v2\x1f.zalstore.v1.MaintenancePreviewR\apreview\x12\x1b\n" +
+	"\thas_begun\x18\x02 \x01(\bR\bhasBegun\"_\n" +
 	"\x12DrainVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x14\n" +
@@ -1747,7 +1859,7 @@ func file_internal_protocol_admin_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_admin_proto_rawDescData
 }
 
-var file_internal_protocol_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_protocol_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_protocol_admin_proto_goTypes = []any{
 	(*ClusterStatus)(nil),              // 0: zalstore.v1.ClusterStatus
 	(*GatewayReport)(nil),              // 1: zalstore.v1.GatewayReport
@@ -1758,42 +1870,47 @@ var file_internal_protocol_admin_proto_goTypes = []any{
 	(*RepairStatus)(nil),               // 6: zalstore.v1.RepairStatus
 	(*ChunkCounts)(nil),                // 7: zalstore.v1.ChunkCounts
 	(*MaintenancePreview)(nil),         // 8: zalstore.v1.MaintenancePreview
-	(*DrainVolumeRequest)(nil),         // 9: zalstore.v1.DrainVolumeRequest
-	(*RemoveVolumeRequest)(nil),        // 10: zalstore.v1.RemoveVolumeRequest
-	(*SetRepairRateRequest)(nil),       // 11: zalstore.v1.SetRepairRateRequest
-	(*CoordinatorRequest)(nil),         // 12: zalstore.v1.CoordinatorRequest
-	(*RaiseClusterVersionRequest)(nil), // 13: zalstore.v1.RaiseClusterVersionRequest
-	(*VersionReport)(nil),              // 14: zalstore.v1.VersionReport
-	(*OldCaller)(nil),                  // 15: zalstore.v1.OldCaller
-	(*Activity)(nil),                   // 16: zalstore.v1.Activity
-	(*OperationActivity)(nil),          // 17: zalstore.v1.OperationActivity
-	(*EncryptionStatus)(nil),           // 18: zalstore.v1.EncryptionStatus
-	(*StateCheck)(nil),                 // 19: zalstore.v1.StateCheck
-	(*Volume)(nil),                     // 20: zalstore.v1.Volume
-	(*Heartbeat)(nil),                  // 21: zalstore.v1.Heartbeat
-	(*FileSystemUsage)(nil),            // 22: zalstore.v1.FileSystemUsage
+	(*BeginMaintenanceRequest)(nil),    // 9: zalstore.v1.BeginMaintenanceRequest
+	(*BeginMaintenanceResponse)(nil),   // 10: zalstore.v1.BeginMaintenanceResponse
+	(*DrainVolumeRequest)(nil),         // 11: zalstore.v1.DrainVolumeRequest
+	(*RemoveVolumeRequest)(nil),        // 12: zalstore.v1.RemoveVolumeRequest
+	(*SetRepairRateRequest)(nil),       // 13: zalstore.v1.SetRepairRateRequest
+	(*CoordinatorRequest)(nil),         // 14: zalstore.v1.CoordinatorRequest
+	(*RaiseClusterVersionRequest)(nil), // 15: zalstore.v1.RaiseClusterVersionRequest
+	(*VersionReport)(nil),              // 16: zalstore.v1.VersionReport
+	(*OldCaller)(nil),                  // 17: zalstore.v1.OldCaller
+	(*Activity)(nil),                   // 18: zalstore.v1.Activity
+	(*OperationActivity)(nil),          // 19: zalstore.v1.OperationActivity
+	(*EncryptionStatus)(nil),           // 20: zalstore.v1.EncryptionStatus
+	(*StateCheck)(nil),                 // 21: zalstore.v1.StateCheck
+	(*Volume)(nil),                     // 22: zalstore.v1.Volume
+	(*Heartbeat)(nil),                  // 23: zalstore.v1.Heartbeat
+	(*SetMaintenance)(nil),             // 24: zalstore.v1.SetMaintenance
+	(*FileSystemUsage)(nil),            // 25: zalstore.v1.FileSystemUsage
 }
 var file_internal_protocol_admin_proto_depIdxs = []int32{
 	4,  // 0: zalstore.v1.ClusterStatus.coordinators:type_name -> zalstore.v1.CoordinatorStatus
 	5,  // 1: zalstore.v1.ClusterStatus.volumes:type_name -> zalstore.v1.VolumeStatus
 	6,  // 2: zalstore.v1.ClusterStatus.repair:type_name -> zalstore.v1.RepairStatus
 	3,  // 3: zalstore.v1.ClusterStatus.space:type_name -> zalstore.v1.SpaceStatus
-	18, // 4: zalstore.v1.ClusterStatus.encryption:type_name -> zalstore.v1.EncryptionStatus
+	20, // 4: zalstore.v1.ClusterStatus.encryption:type_name -> zalstore.v1.EncryptionStatus
 	2,  // 5: zalstore.v1.ClusterStatus.gateways:type_name -> zalstore.v1.GatewayStatus
 	1,  // 6: zalstore.v1.GatewayStatus.report:type_name -> zalstore.v1.GatewayReport
-	19, // 7: zalstore.v1.CoordinatorStatus.state_check:type_name -> zalstore.v1.StateCheck
-	20, // 8: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
-	21, // 9: zalstore.v1.VolumeStatus.heartbeat:type_name -> zalstore.v1.Heartbeat
+	21, // 7: zalstore.v1.CoordinatorStatus.state_check:type_name -> zalstore.v1.StateCheck
+	22, // 8: zalstore.v1.VolumeStatus.volume:type_name -> zalstore.v1.Volume
+	23, // 9: zalstore.v1.VolumeStatus.heartbeat:type_name -> zalstore.v1.Heartbeat
 	7,  // 10: zalstore.v1.RepairStatus.chunks:type_name -> zalstore.v1.ChunkCounts
 	7,  // 11: zalstore.v1.MaintenancePreview.chunks:type_name -> zalstore.v1.ChunkCounts
-	15, // 12: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
-	17, // 13: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
-	22, // 14: zalstore.v1.Activity.file_system:type_name -> zalstore.v1.FileSystemUsage
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	24, // 12: zalstore.v1.BeginMaintenanceRequest.maintenance:type_name -> zalstore.v1.SetMaintenance
+	8,  // 13: zalstore.v1.BeginMaintenanceResponse.preview:type_name -> zalstore.v1.MaintenancePreview
+	17, // 14: zalstore.v1.VersionReport.old_callers:type_name -> zalstore.v1.OldCaller
+	19, // 15: zalstore.v1.Activity.operations:type_name -> zalstore.v1.OperationActivity
+	25, // 16: zalstore.v1.Activity.file_system:type_name -> zalstore.v1.FileSystemUsage
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_admin_proto_init() }
@@ -1801,6 +1918,7 @@ func file_internal_protocol_admin_proto_init() {
 	if File_internal_protocol_admin_proto != nil {
 		return
 	}
+	file_internal_protocol_commands_proto_init()
 	file_internal_protocol_coordinator_proto_init()
 	file_internal_protocol_encryption_proto_init()
 	file_internal_protocol_state_check_proto_init()
@@ -1811,7 +1929,7 @@ func file_internal_protocol_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_admin_proto_rawDesc), len(file_internal_protocol_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

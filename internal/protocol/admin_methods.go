@@ -17,6 +17,9 @@ var (
 		90, "PreviewMaintenance", rpc.Control, rpc.TrustedToCoordinator)
 	MethodSetMaintenance = rpc.NewMethod[SetMaintenance, Empty](
 		91, "SetMaintenance", rpc.Control, rpc.TrustedToCoordinator)
+	// MethodBeginMaintenance is MethodPreviewMaintenance and, if that passes, MethodSetMaintenance as one operation.
+	MethodBeginMaintenance = rpc.NewMethod[BeginMaintenanceRequest, BeginMaintenanceResponse](
+		150, "BeginMaintenance", rpc.Control, rpc.TrustedToCoordinator)
 	// MethodAddCoordinator returns once the coordinator, which must be running, has caught up and votes.
 	MethodAddCoordinator = rpc.NewMethod[CoordinatorRequest, Empty](
 		70, "AddCoordinator", rpc.Control, rpc.TrustedToCoordinator)

@@ -60,4 +60,6 @@ var (
 		42, "ListReplicas", rpc.Control, rpc.TrustedToVolume)
 	MethodReadOwners = rpc.NewMethod[ReadOwnersRequest, ReadOwnersResponse](
 		43, "ReadOwners", rpc.Control, rpc.TrustedToVolume)
+	MethodExtendCopies = rpc.NewMethod[ExtendCopiesRequest, ExtendCopiesResponse](
+		48, "ExtendCopies", rpc.Control, rpc.TrustedToVolume)
 )

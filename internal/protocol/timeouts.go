@@ -61,8 +61,10 @@ const (
 	// StagedReplicaDeadline is the promised time within which a staged replica is published or freed.
 	StagedReplicaDeadline = 5 * time.Minute
 	// CopyTimeout bounds the time in which a destination must read, stage and vote on one batch of copies.
+	// MethodExtendCopies restarts it.
 	CopyTimeout = 15 * time.Second
-	// CopyStepTimeout bounds the destination's wait for memory, and the silence of each source.
+	// CopyStepTimeout bounds the destination's wait for memory, and the silence of each source. It is also the interval
+	// of MethodExtendCopies.
 	CopyStepTimeout = 5 * time.Second
 )
 

@@ -713,6 +713,111 @@ func (x *CopyRequest) GetMayFillVolume() bool {
 	return false
 }
 
+// ExtendCopiesRequest restarts CopyTimeout for those of the copies that are still reading their sources.
+type ExtendCopiesRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId      ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	VolumeId       VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	TransactionIds []TransactionID        `protobuf:"fixed64,3,rep,packed,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ExtendCopiesRequest) Reset() {
+	*x = ExtendCopiesRequest{}
+	mi := &file_internal_protocol_volume_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendCopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendCopiesRequest) ProtoMessage() {}
+
+func (x *ExtendCopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_volume_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendCopiesRequest.ProtoReflect.Descriptor instead.
+func (*ExtendCopiesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ExtendCopiesRequest) GetClusterId() ClusterID {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ExtendCopiesRequest) GetVolumeId() VolumeID {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *ExtendCopiesRequest) GetTransactionIds() []TransactionID {
+	if x != nil {
+		return x.TransactionIds
+	}
+	return nil
+}
+
+type ExtendCopiesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsAnyReading  bool                   `protobuf:"varint,1,opt,name=is_any_reading,json=isAnyReading,proto3" json:"is_any_reading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendCopiesResponse) Reset() {
+	*x = ExtendCopiesResponse{}
+	mi := &file_internal_protocol_volume_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendCopiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendCopiesResponse) ProtoMessage() {}
+
+func (x *ExtendCopiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_volume_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendCopiesResponse.ProtoReflect.Descriptor instead.
+func (*ExtendCopiesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ExtendCopiesResponse) GetIsAnyReading() bool {
+	if x != nil {
+		return x.IsAnyReading
+	}
+	return false
+}
+
 // CheckReplicasRequest is served during an audit too.
 type CheckReplicasRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -729,7 +834,7 @@ type CheckReplicasRequest struct {
 
 func (x *CheckReplicasRequest) Reset() {
 	*x = CheckReplicasRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[10]
+	mi := &file_internal_protocol_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +846,7 @@ func (x *CheckReplicasRequest) String() string {
 func (*CheckReplicasRequest) ProtoMessage() {}
 
 func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[10]
+	mi := &file_internal_protocol_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +859,7 @@ func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckReplicasRequest) GetClusterId() ClusterID {
@@ -805,7 +910,7 @@ type CheckReplicasResponse struct {
 
 func (x *CheckReplicasResponse) Reset() {
 	*x = CheckReplicasResponse{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[11]
+	mi := &file_internal_protocol_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +922,7 @@ func (x *CheckReplicasResponse) String() string {
 func (*CheckReplicasResponse) ProtoMessage() {}
 
 func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[11]
+	mi := &file_internal_protocol_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +935,7 @@ func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CheckReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckReplicasResponse) GetEpoch() uint64 {
@@ -868,7 +973,7 @@ type ListReplicasRequest struct {
 
 func (x *ListReplicasRequest) Reset() {
 	*x = ListReplicasRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[12]
+	mi := &file_internal_protocol_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +985,7 @@ func (x *ListReplicasRequest) String() string {
 func (*ListReplicasRequest) ProtoMessage() {}
 
 func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[12]
+	mi := &file_internal_protocol_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +998,7 @@ func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListReplicasRequest) GetClusterId() ClusterID {
@@ -944,7 +1049,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[13]
+	mi := &file_internal_protocol_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1061,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[13]
+	mi := &file_internal_protocol_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1074,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListReplicasResponse) GetTransactionIds() []TransactionID {
@@ -1026,7 +1131,7 @@ type ReadOwnersRequest struct {
 
 func (x *ReadOwnersRequest) Reset() {
 	*x = ReadOwnersRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[14]
+	mi := &file_internal_protocol_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1143,7 @@ func (x *ReadOwnersRequest) String() string {
 func (*ReadOwnersRequest) ProtoMessage() {}
 
 func (x *ReadOwnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[14]
+	mi := &file_internal_protocol_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1156,7 @@ func (x *ReadOwnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOwnersRequest.ProtoReflect.Descriptor instead.
 func (*ReadOwnersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadOwnersRequest) GetClusterId() ClusterID {
@@ -1087,7 +1192,7 @@ type ReadOwnersResponse struct {
 
 func (x *ReadOwnersResponse) Reset() {
 	*x = ReadOwnersResponse{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[15]
+	mi := &file_internal_protocol_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1204,7 @@ func (x *ReadOwnersResponse) String() string {
 func (*ReadOwnersResponse) ProtoMessage() {}
 
 func (x *ReadOwnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[15]
+	mi := &file_internal_protocol_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1217,7 @@ func (x *ReadOwnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOwnersResponse.ProtoReflect.Descriptor instead.
 func (*ReadOwnersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadOwnersResponse) GetReplicas() []*OwnedReplica {
@@ -1140,7 +1245,7 @@ type EndRetentionRequest struct {
 
 func (x *EndRetentionRequest) Reset() {
 	*x = EndRetentionRequest{}
-	mi := &file_internal_protocol_volume_proto_msgTypes[16]
+	mi := &file_internal_protocol_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1257,7 @@ func (x *EndRetentionRequest) String() string {
 func (*EndRetentionRequest) ProtoMessage() {}
 
 func (x *EndRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_volume_proto_msgTypes[16]
+	mi := &file_internal_protocol_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1270,7 @@ func (x *EndRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRetentionRequest.ProtoReflect.Descriptor instead.
 func (*EndRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EndRetentionRequest) GetClusterId() ClusterID {
@@ -1249,7 +1354,14 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x121\n" +
 	"\asources\x18\x03 \x03(\v2\x17.zalstore.v1.CopySourceR\asources\x12#\n" +
 	"\ris_ciphertext\x18( \x01(\bR\fisCiphertext\x12&\n" +
-	"\x0fmay_fill_volume\x18\x1e \x01(\bR\rmayFillVolume\"\xbf\x01\n" +
+	"\x0fmay_fill_volume\x18\x1e \x01(\bR\rmayFillVolume\"z\n" +
+	"\x13ExtendCopiesRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12'\n" +
+	"\x0ftransaction_ids\x18\x03 \x03(\x06R\x0etransactionIds\"<\n" +
+	"\x14ExtendCopiesResponse\x12$\n" +
+	"\x0eis_any_reading\x18\x01 \x01(\bR\fisAnyReading\"\xbf\x01\n" +
 	"\x14CheckReplicasRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1306,7 +1418,7 @@ func file_internal_protocol_volume_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_volume_proto_rawDescData
 }
 
-var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_protocol_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_volume_proto_goTypes = []any{
 	(*StageRequest)(nil),          // 0: zalstore.v1.StageRequest
 	(*ReadRequest)(nil),           // 1: zalstore.v1.ReadRequest
@@ -1318,36 +1430,38 @@ var file_internal_protocol_volume_proto_goTypes = []any{
 	(*QueueRange)(nil),            // 7: zalstore.v1.QueueRange
 	(*CopySource)(nil),            // 8: zalstore.v1.CopySource
 	(*CopyRequest)(nil),           // 9: zalstore.v1.CopyRequest
-	(*CheckReplicasRequest)(nil),  // 10: zalstore.v1.CheckReplicasRequest
-	(*CheckReplicasResponse)(nil), // 11: zalstore.v1.CheckReplicasResponse
-	(*ListReplicasRequest)(nil),   // 12: zalstore.v1.ListReplicasRequest
-	(*ListReplicasResponse)(nil),  // 13: zalstore.v1.ListReplicasResponse
-	(*ReadOwnersRequest)(nil),     // 14: zalstore.v1.ReadOwnersRequest
-	(*ReadOwnersResponse)(nil),    // 15: zalstore.v1.ReadOwnersResponse
-	(*EndRetentionRequest)(nil),   // 16: zalstore.v1.EndRetentionRequest
-	nil,                           // 17: zalstore.v1.PollVotesResponse.VotesEntry
-	nil,                           // 18: zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	nil,                           // 19: zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
-	(*Owner)(nil),                 // 20: zalstore.v1.Owner
-	(*Mark)(nil),                  // 21: zalstore.v1.Mark
-	(*Replica)(nil),               // 22: zalstore.v1.Replica
-	(*RecordedVolume)(nil),        // 23: zalstore.v1.RecordedVolume
-	(*OwnedReplica)(nil),          // 24: zalstore.v1.OwnedReplica
-	(*Vote)(nil),                  // 25: zalstore.v1.Vote
+	(*ExtendCopiesRequest)(nil),   // 10: zalstore.v1.ExtendCopiesRequest
+	(*ExtendCopiesResponse)(nil),  // 11: zalstore.v1.ExtendCopiesResponse
+	(*CheckReplicasRequest)(nil),  // 12: zalstore.v1.CheckReplicasRequest
+	(*CheckReplicasResponse)(nil), // 13: zalstore.v1.CheckReplicasResponse
+	(*ListReplicasRequest)(nil),   // 14: zalstore.v1.ListReplicasRequest
+	(*ListReplicasResponse)(nil),  // 15: zalstore.v1.ListReplicasResponse
+	(*ReadOwnersRequest)(nil),     // 16: zalstore.v1.ReadOwnersRequest
+	(*ReadOwnersResponse)(nil),    // 17: zalstore.v1.ReadOwnersResponse
+	(*EndRetentionRequest)(nil),   // 18: zalstore.v1.EndRetentionRequest
+	nil,                           // 19: zalstore.v1.PollVotesResponse.VotesEntry
+	nil,                           // 20: zalstore.v1.ListReplicasResponse.RetainedSizesEntry
+	nil,                           // 21: zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
+	(*Owner)(nil),                 // 22: zalstore.v1.Owner
+	(*Mark)(nil),                  // 23: zalstore.v1.Mark
+	(*Replica)(nil),               // 24: zalstore.v1.Replica
+	(*RecordedVolume)(nil),        // 25: zalstore.v1.RecordedVolume
+	(*OwnedReplica)(nil),          // 26: zalstore.v1.OwnedReplica
+	(*Vote)(nil),                  // 27: zalstore.v1.Vote
 }
 var file_internal_protocol_volume_proto_depIdxs = []int32{
-	20, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
-	17, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
-	21, // 2: zalstore.v1.DecisionsRequest.mark:type_name -> zalstore.v1.Mark
+	22, // 0: zalstore.v1.StageRequest.owner:type_name -> zalstore.v1.Owner
+	19, // 1: zalstore.v1.PollVotesResponse.votes:type_name -> zalstore.v1.PollVotesResponse.VotesEntry
+	23, // 2: zalstore.v1.DecisionsRequest.mark:type_name -> zalstore.v1.Mark
 	7,  // 3: zalstore.v1.DeleteReplicasRequest.queue_ranges:type_name -> zalstore.v1.QueueRange
-	22, // 4: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
+	24, // 4: zalstore.v1.CopySource.replica:type_name -> zalstore.v1.Replica
 	0,  // 5: zalstore.v1.CopyRequest.stage:type_name -> zalstore.v1.StageRequest
 	8,  // 6: zalstore.v1.CopyRequest.sources:type_name -> zalstore.v1.CopySource
-	18, // 7: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
-	23, // 8: zalstore.v1.ListReplicasResponse.recorded_volumes:type_name -> zalstore.v1.RecordedVolume
-	24, // 9: zalstore.v1.ReadOwnersResponse.replicas:type_name -> zalstore.v1.OwnedReplica
-	19, // 10: zalstore.v1.ReadOwnersResponse.chunk_checksums:type_name -> zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
-	25, // 11: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
+	20, // 7: zalstore.v1.ListReplicasResponse.retained_sizes:type_name -> zalstore.v1.ListReplicasResponse.RetainedSizesEntry
+	25, // 8: zalstore.v1.ListReplicasResponse.recorded_volumes:type_name -> zalstore.v1.RecordedVolume
+	26, // 9: zalstore.v1.ReadOwnersResponse.replicas:type_name -> zalstore.v1.OwnedReplica
+	21, // 10: zalstore.v1.ReadOwnersResponse.chunk_checksums:type_name -> zalstore.v1.ReadOwnersResponse.ChunkChecksumsEntry
+	27, // 11: zalstore.v1.PollVotesResponse.VotesEntry.value:type_name -> zalstore.v1.Vote
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -1368,7 +1482,7 @@ func file_internal_protocol_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_volume_proto_rawDesc), len(file_internal_protocol_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,14 +2,13 @@ package volume
 
 import (
 	"context"
-	"errors"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/routing"
 )
 
 // maxCopyBytes bounds the payload that the copies in progress hold in memory.
@@ -42,7 +41,7 @@ func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) 
 	}
 	defer v.copyBytes.Release(int64(request.Size))
 
-	payload, err := v.readFirstIntactSource(ctx, request)
+	payload, err := v.readCopy(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -72,23 +71,31 @@ func (v *volume) stageCopy(
 	}
 }
 
-func (v *volume) readFirstIntactSource(ctx context.Context, request *protocol.CopyRequest) (*buffer.Buffer, error) {
-	ctx, cancel := context.WithTimeout(ctx, protocol.CopyTimeout)
+// readCopy gives up once the leader has not extended the copy for protocol.CopyTimeout.
+func (v *volume) readCopy(ctx context.Context, request *protocol.CopyRequest) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var failures error
-	for _, source := range request.Sources {
-		payload, err := v.readSource(ctx, request, source)
-		if err == nil {
-			return payload, nil
-		}
-		failures = errors.Join(failures, err)
-		if code := protocol.GetCode(err); code == protocol.Code_REPLICA_CORRUPT || code == protocol.Code_REPLICA_NOT_FOUND {
-			routing.NotifyLeader(v.router, protocol.MethodReportDamage, &protocol.MarkDamaged{
-				VolumeId: source.Replica.GetVolumeId(),
-				Replicas: []*protocol.OwnedReplica{{TransactionId: source.Replica.GetTransactionId(), Owner: request.Stage.Owner}},
-			})
+	timeout := time.AfterFunc(protocol.CopyTimeout, cancel)
+	defer timeout.Stop()
+	v.copyTimeouts.Store(request.Stage.TransactionId, timeout)
+	defer v.copyTimeouts.CompareAndDelete(request.Stage.TransactionId, timeout)
+	reader := &copyReader{volume: v, request: request, sources: slices.Clone(request.Sources)}
+	return reader.readChunk(ctx)
+}
+
+func (v *volume) handleExtendCopies(
+	_ context.Context, request *protocol.ExtendCopiesRequest,
+) (*protocol.ExtendCopiesResponse, error) {
+	if _, err := v.admitRequest(request, accessVote); err != nil {
+		return nil, err
+	}
+	response := &protocol.ExtendCopiesResponse{}
+	for _, id := range request.TransactionIds {
+		value, _ := v.copyTimeouts.Load(id)
+		if timeout, isReading := value.(*time.Timer); isReading && timeout.Stop() {
+			timeout.Reset(protocol.CopyTimeout)
+			response.IsAnyReading = true
 		}
 	}
-	// A source's code is not passed on, because the caller would attribute it to this volume.
-	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "no source of the copy is readable: %v", failures)
+	return response, nil
 }

@@ -2,27 +2,43 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// copyRangeBytes bounds one read from a source, so that a slow link shows progress within protocol.CopyStepTimeout.
-const copyRangeBytes = 8 * protocol.BlockBytes
+const (
+	// copyRangeBytes bounds one read from a source, and so what a copy reads from a slow source before it changes.
+	copyRangeBytes = 8 * protocol.BlockBytes
+	// minSourceProgressBytes exceeds the pongs that a source with a hung disk sends in protocol.CopyStepTimeout.
+	minSourceProgressBytes = 1 << 10
+	sourceCheckInterval    = time.Second
+)
 
-// readSource also sets request.Stage.Seal, which the checksum of the chunk has verified.
-func (v *volume) readSource(
-	ctx context.Context, request *protocol.CopyRequest, source *protocol.CopySource,
-) (*buffer.Buffer, error) {
-	if request.Size <= copyRangeBytes {
-		return v.readSourceRange(ctx, request, source, 0)
+// copyReader reads one chunk in ranges. Each is verified by itself, so it may come from any source.
+type copyReader struct {
+	volume  *volume
+	request *protocol.CopyRequest
+	// sources omits the replicas that this copy has found damaged.
+	sources  []*protocol.CopySource
+	failures error
+}
+
+// readChunk also sets request.Stage.Seal, which the checksum of the chunk has verified.
+func (r *copyReader) readChunk(ctx context.Context) (*buffer.Buffer, error) {
+	if r.request.Size <= copyRangeBytes {
+		return r.readRange(ctx, 0)
 	}
-	payload := buffer.Get(int(request.Size))
+	payload := buffer.Get(int(r.request.Size))
 	for offset := 0; offset < payload.Len(); offset += copyRangeBytes {
-		blocks, err := v.readSourceRange(ctx, request, source, offset)
+		blocks, err := r.readRange(ctx, offset)
 		if err != nil {
 			payload.Release()
 			return nil, err
@@ -33,6 +49,35 @@ func (v *volume) readSource(
 	return payload, nil
 }
 
+// readRange tries each source at most once.
+func (r *copyReader) readRange(ctx context.Context, offset int) (*buffer.Buffer, error) {
+	v := r.volume
+	for untried := slices.Clone(r.sources); len(untried) > 0; {
+		source, startTime := v.slowSources.selectSource(untried), time.Now()
+		blocks, err := v.readSourceRange(ctx, r.request, source, offset)
+		if err == nil {
+			v.slowSources.recordRead(source.Address, time.Since(startTime))
+			return blocks, nil
+		}
+		if r.failures = errors.Join(r.failures, err); ctx.Err() != nil {
+			break
+		}
+		isFailed := func(other *protocol.CopySource) bool { return other == source }
+		untried = slices.DeleteFunc(untried, isFailed)
+		if code := protocol.GetCode(err); code != protocol.Code_REPLICA_CORRUPT && code != protocol.Code_REPLICA_NOT_FOUND {
+			v.slowSources.recordRead(source.Address, failedRangeDuration)
+			continue
+		}
+		r.sources = slices.DeleteFunc(r.sources, isFailed)
+		routing.NotifyLeader(v.router, protocol.MethodReportDamage, &protocol.MarkDamaged{
+			VolumeId: source.Replica.GetVolumeId(),
+			Replicas: []*protocol.OwnedReplica{{TransactionId: source.Replica.GetTransactionId(), Owner: r.request.Stage.Owner}},
+		})
+	}
+	// A source's code is not passed on, because the caller would attribute it to this volume.
+	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "no source of the copy is readable: %v", r.failures)
+}
+
 // readSourceRange returns up to copyRangeBytes verified bytes from offset on.
 func (v *volume) readSourceRange(
 	ctx context.Context, request *protocol.CopyRequest, source *protocol.CopySource, offset int,
@@ -40,7 +85,7 @@ func (v *volume) readSourceRange(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		v.waitUntilSourceStalls(ctx, source.Address)
+		waitUntilReadStalls(ctx, v.rpcClient.GetPeer(source.Address))
 		cancel()
 	}()
 	read := &protocol.ReadRequest{
@@ -60,7 +105,6 @@ func (v *volume) readSourceRange(
 		}
 		return nil, err
 	}
-	v.sourceReplyTimes.Store(source.Address, time.Now())
 	err = protocol.VerifyBlocks(request.Stage.Checksum, response.BlockChecksums, int(read.FirstBlock), payload.Bytes())
 	if err == nil && payload.Len() != byteCount {
 		err = protocol.Errorf(protocol.Code_REPLICA_CORRUPT, "source %s returned %d bytes, expected %d",
@@ -74,12 +118,19 @@ func (v *volume) readSourceRange(
 	return payload, nil
 }
 
-// waitUntilSourceStalls returns when ctx is done, or when address has answered no read for protocol.CopyStepTimeout.
-// A read may take longer while it is queued behind those of other copies.
-func (v *volume) waitUntilSourceStalls(ctx context.Context, address string) {
-	for delay := protocol.CopyStepTimeout; delay > 0 && async.Sleep(ctx, delay); {
-		value, _ := v.sourceReplyTimes.Load(address)
-		replyTime, _ := value.(time.Time)
-		delay = time.Until(replyTime.Add(protocol.CopyStepTimeout))
+// waitUntilReadStalls returns when ctx is done, when source has sent no data for protocol.CopyStepTimeout, or when it
+// has sent more than can be queued before a read that starts now.
+func waitUntilReadStalls(ctx context.Context, source rpc.Peer) {
+	var totalBytes, progressBytes uint64
+	var silence time.Duration
+	for previousCount := source.CountReceivedBytes(); async.Sleep(ctx, sourceCheckInterval); {
+		count := source.CountReceivedBytes()
+		totalBytes, previousCount = totalBytes+count-min(count, previousCount), count
+		if silence += sourceCheckInterval; totalBytes-progressBytes >= minSourceProgressBytes {
+			progressBytes, silence = totalBytes, 0
+		}
+		if silence >= protocol.CopyStepTimeout || totalBytes > 2*maxCopyBytes {
+			return
+		}
 	}
 }

@@ -90,8 +90,9 @@ type volume struct {
 	heartbeatExchanges chan heartbeatExchange
 	readJobs           chan func()
 	copyBytes          *semaphore.Weighted
-	// sourceReplyTimes maps the address of each source of copies to the time.Time of its last reply.
-	sourceReplyTimes sync.Map
+	// copyTimeouts maps the transaction ID of each copy that is reading its sources to the *time.Timer that ends it.
+	copyTimeouts sync.Map
+	slowSources  slowSources
 	// stagedAge is updated by runResolver.
 	stagedAge            stagedAgeMonitor
 	confirmationFailures failureStreak
@@ -218,6 +219,7 @@ func (v *volume) addHandlers(server *rpc.Server) {
 	protocol.MethodPollVotes.Handle(server, v.handlePollVotes)
 	protocol.MethodDeleteReplicas.Handle(server, v.handleDeleteReplicas)
 	protocol.MethodCopy.Handle(server, v.handleCopy)
+	protocol.MethodExtendCopies.Handle(server, v.handleExtendCopies)
 	protocol.MethodCheckReplicas.Handle(server, v.handleCheckReplicas)
 	protocol.MethodListReplicas.Handle(server, v.handleListReplicas)
 	protocol.MethodReadOwners.Handle(server, v.handleReadOwners)

@@ -56,8 +56,12 @@ func TestErasureFollowsAChangeOfVoters(t *testing.T) {
 	}}
 	runWithCluster(t, config, func(t *testing.T, f *fixture) {
 		keys := f.putKeys("photo/", 10, 1000)
-		for _, node := range f.cluster.Coordinators[1:] {
-			f.waitUntilHealthy()
+		f.waitUntilHealthy()
+		for index, node := range f.cluster.Coordinators[1:] {
+			if index > 0 {
+				require.Equal(t, []string{"the cluster has only 2 voting coordinators, so the failure of one stops it"},
+					f.getReport().Problems)
+			}
 			require.NoError(t, f.admin.RemoveCoordinator(t.Context(), node.Address))
 			node.Kill()
 			remainingCount := len(keys) - 5

@@ -51,17 +51,19 @@ func TestDrainIsRefusedIfMaintenanceWouldThenStopPuts(t *testing.T) {
 	})
 }
 
-// putKeysOnFirstVolumes gives each key a replica on the first 3 volumes, and begins a maintenance of all volumes but the
-// third and the fifth.
+// putKeysOnFirstVolumes gives each key its replicas on the first 3 volumes.
 func (f *fixture) putKeysOnFirstVolumes(keyCount, size int) (keys []string) {
-	nodes := f.cluster.Volumes
-	killNodes(nodes[3:])
+	killNodes(f.cluster.Volumes[3:])
 	keys = f.putKeys("photo", keyCount, size)
-	f.startVolumes(nodes[3:])
-	require.NoError(f.t, f.admin.SetMaintenance(f.t.Context(), f.listVolumeIDs(f.listMaintainedVolumes()), time.Hour))
+	f.startVolumes(f.cluster.Volumes[3:])
 	return keys
 }
 
+func (f *fixture) setMaintenance(duration time.Duration) {
+	require.NoError(f.t, f.admin.SetMaintenance(f.t.Context(), f.listVolumeIDs(f.listMaintainedVolumes()), duration))
+}
+
+// listMaintainedVolumes returns 2 of the volumes of putKeysOnFirstVolumes, and an empty one.
 func (f *fixture) listMaintainedVolumes() []*clustertest.Node {
 	return []*clustertest.Node{f.cluster.Volumes[0], f.cluster.Volumes[1], f.cluster.Volumes[3]}
 }
@@ -69,13 +71,14 @@ func (f *fixture) listMaintainedVolumes() []*clustertest.Node {
 func TestDrainKeepsAReplicaOutsideMaintenance(t *testing.T) {
 	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 4}, func(t *testing.T, f *fixture) {
 		keys, drained := f.putKeysOnFirstVolumes(5, 100), f.cluster.Volumes[2]
+		f.setMaintenance(time.Hour)
 		require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(drained).ID, true))
 		time.Sleep(time.Minute)
 		killNodes(f.listMaintainedVolumes())
 		require.Zero(t, f.countUnreadableKeys(keys))
 
 		startNodes(f.listMaintainedVolumes())
-		require.NoError(t, f.admin.SetMaintenance(t.Context(), f.listVolumeIDs(f.listMaintainedVolumes()), 0))
+		f.setMaintenance(0)
 		time.Sleep(time.Minute)
 		require.Zero(t, f.getVolumeReport(drained).ReplicaCount)
 	})
@@ -84,6 +87,7 @@ func TestDrainKeepsAReplicaOutsideMaintenance(t *testing.T) {
 func TestRepairWaitsForAVolumeOutsideMaintenance(t *testing.T) {
 	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 5}, func(t *testing.T, f *fixture) {
 		keys, dead, outside := f.putKeysOnFirstVolumes(5, 100), f.cluster.Volumes[2], f.cluster.Volumes[4]
+		f.setMaintenance(time.Hour)
 		dead.Kill()
 		outside.Kill()
 		time.Sleep(time.Second)
@@ -99,6 +103,7 @@ func TestRepairWaitsForAVolumeOutsideMaintenance(t *testing.T) {
 func TestRepairUsesVolumesInMaintenanceIfThereIsNoOther(t *testing.T) {
 	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 4}, func(t *testing.T, f *fixture) {
 		f.putKeysOnFirstVolumes(5, 100)
+		f.setMaintenance(time.Hour)
 		f.cluster.Volumes[2].Kill()
 		time.Sleep(6 * time.Minute)
 		require.EqualValues(t, 5, f.getVolumeReport(f.cluster.Volumes[3]).ReplicaCount)

@@ -49,13 +49,13 @@ func TestMaintenanceCountsThePutsBeforeItsConfirmation(t *testing.T) {
 		for _, node := range nodes {
 			volumes = append(volumes, f.getVolumeReport(node))
 		}
-		_, err = f.admin.BeginMaintenance(t.Context(), volumes, time.Hour)
+		_, err = f.admin.BeginMaintenance(t.Context(), volumes, time.Hour, false)
 		require.ErrorContains(t, err, "would have no readable replica")
 		for _, node := range nodes {
 			require.Zero(t, f.getVolumeReport(node).MaintenanceSeconds)
 		}
 
-		_, err = f.admin.BeginMaintenance(t.Context(), volumes[:2], time.Hour)
+		_, err = f.admin.BeginMaintenance(t.Context(), volumes[:2], time.Hour, false)
 		require.NoError(t, err)
 		for _, node := range nodes[:2] {
 			require.NotZero(t, f.getVolumeReport(node).MaintenanceSeconds)
@@ -75,7 +75,7 @@ func TestMaintenanceCountsAPutThatIsInDoubt(t *testing.T) {
 		defer put.Wait()
 		put.Go(func() { f.putKeys("photo", 1, 100) })
 		time.Sleep(50 * time.Millisecond)
-		_, err := f.admin.BeginMaintenance(t.Context(), volumes, time.Hour)
+		_, err := f.admin.BeginMaintenance(t.Context(), volumes, time.Hour, false)
 		require.ErrorContains(t, err, "1 chunk would have no readable replica")
 	})
 }
@@ -85,7 +85,7 @@ func TestCancelledMaintenanceKeepsOneThatBeganDuringItsPrompt(t *testing.T) {
 		f.putKeys("photo", 1, 100)
 		volumes := f.getReport().Volumes
 		require.NoError(t, f.admin.SetMaintenance(t.Context(), f.listVolumeIDs(f.cluster.Volumes[:1]), 2*time.Hour))
-		_, err := f.admin.BeginMaintenance(t.Context(), volumes, time.Hour)
+		_, err := f.admin.BeginMaintenance(t.Context(), volumes, time.Hour, false)
 		require.ErrorContains(t, err, "the maintenance was cancelled")
 		require.InDelta(t, 7200, f.getVolumeReport(f.cluster.Volumes[0]).MaintenanceSeconds, 60)
 	})

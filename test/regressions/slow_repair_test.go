@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
@@ -20,10 +20,33 @@ func TestRepairOfLargeChunksEndsOnASlowLink(t *testing.T) {
 }
 
 func TestRepairOfALargeChunkEndsAtTwoMegabitsPerSecond(t *testing.T) {
-	const failure = "the chunk was not copied"
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "Repair needs about 5 Mbit/s per receiving volume", Failure: failure})
 	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
-		require.Zero(t, f.countUnrepairedKeys(1, 250_000), failure)
+		require.Zero(t, f.countUnrepairedKeys(1, 250_000))
+		require.Zero(t, f.getReport().Repair.FailedCopyCount)
+	})
+}
+
+func TestCopyLeavesASlowSourceAfterOneRange(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		key, nodes := f.putKeys("video/", 1, protocol.MaxChunkBytes)[0], f.cluster.Volumes
+		lookup, err := routing.CallAny(t.Context(), f.admin.Router, protocol.MethodLookup,
+			&protocol.LookupRequest{Bucket: bucket, Key: key, SupportedVersion: protocol.SupportedClusterVersion})
+		require.NoError(t, err)
+		chunk, ids := lookup.Chunks[0], f.listVolumeIDs(nodes)
+		request := &protocol.CopyRequest{Size: chunk.Size, Stage: &protocol.StageRequest{
+			ClusterId: f.getReport().RawClusterID, VolumeId: ids[2], TransactionId: chunk.Replicas[0].TransactionId + 1,
+			Owner: &protocol.Owner{Bucket: bucket, Key: key}, Checksum: chunk.Checksum,
+		}}
+		for index, node := range nodes[:2] {
+			replica := &protocol.Replica{VolumeId: ids[index], TransactionId: chunk.Replicas[0].TransactionId}
+			request.Sources = append(request.Sources, &protocol.CopySource{Address: node.Address, Replica: replica})
+		}
+		f.cluster.Fabric.SetImpairment(nodes[0].Name, rpctest.Impairment{BytesPerSecond: 1 << 20})
+
+		startTime := time.Now()
+		_, err = protocol.MethodCopy.Call(t.Context(), f.admin.RPC.GetPeer(nodes[2].Address), request)
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), 2*time.Second, "the first source alone takes 8 s")
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -48,7 +49,11 @@ func (c *Client) PreviewMaintenance(ctx context.Context, ids []protocol.VolumeID
 	if err != nil {
 		return nil, err
 	}
-	return &MaintenancePreview{Chunks: health.NewChunkCounts(preview.Chunks), AcceptsPuts: preview.AcceptsPuts}, nil
+	return newMaintenancePreview(preview), nil
+}
+
+func newMaintenancePreview(preview *protocol.MaintenancePreview) *MaintenancePreview {
+	return &MaintenancePreview{Chunks: health.NewChunkCounts(preview.GetChunks()), AcceptsPuts: preview.GetAcceptsPuts()}
 }
 
 // SetMaintenance exempts the volumes ids from repair for duration, which is at most protocol.MaxMaintenanceDuration. A
@@ -59,50 +64,39 @@ func (c *Client) SetMaintenance(ctx context.Context, ids []protocol.VolumeID, du
 	return err
 }
 
-// BeginMaintenance is SetMaintenance followed by a preview, which is final because placement then avoids the volumes.
-// Unless that preview IsReadable, it fails and restores the maintenance that volumes had at the call.
+// BeginMaintenance is SetMaintenance after a preview that no put, copy or other maintenance can outdate. It fails and
+// changes nothing unless that preview IsReadable and, if requiresPuts is set, AcceptsPuts.
 func (c *Client) BeginMaintenance(
-	ctx context.Context, volumes []health.VolumeReport, duration time.Duration,
+	ctx context.Context, volumes []health.VolumeReport, duration time.Duration, requiresPuts bool,
 ) (*MaintenancePreview, error) {
-	status, err := c.GetLeaderStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	secondsByID := map[protocol.VolumeID]int64{}
-	for _, volume := range status.Volumes {
-		secondsByID[volume.Volume.VolumeId] = health.NewVolumeReport(volume).MaintenanceSeconds
-	}
-	var ids []protocol.VolumeID
-	idsByPreviousDuration := map[time.Duration][]protocol.VolumeID{}
+	maintenance := &protocol.SetMaintenance{DurationSeconds: uint32(duration / time.Second)}
 	for _, volume := range volumes {
-		previous := time.Duration(secondsByID[volume.ID]) * time.Second
-		ids, idsByPreviousDuration[previous] = append(ids, volume.ID), append(idsByPreviousDuration[previous], volume.ID)
+		maintenance.VolumeIds = append(maintenance.VolumeIds, volume.ID)
 	}
-	if err := c.SetMaintenance(ctx, ids, duration); err != nil {
-		return nil, err
+	response, err := routing.CallLeader(ctx, c.Router, protocol.MethodBeginMaintenance,
+		&protocol.BeginMaintenanceRequest{Maintenance: maintenance, RequiresPuts: requiresPuts})
+	if protocol.GetCode(err) == protocol.Code_INTERNAL && strings.Contains(err.Error(), "does not serve method") {
+		response, err = c.beginMaintenanceOnOldLeader(ctx, maintenance, requiresPuts)
 	}
-	preview, err := c.verifyMaintenance(ctx, ids)
-	if err == nil {
-		return preview, nil
+	if err != nil {
+		return nil, fmt.Errorf("the maintenance is not confirmed, so do not stop the volumes: %w", err)
 	}
-	for previous, group := range idsByPreviousDuration {
-		if undoErr := c.SetMaintenance(context.WithoutCancel(ctx), group, previous); undoErr != nil {
-			// The class of either error, such as "had no effect", does not describe the call.
-			return nil, fmt.Errorf("the volumes may be in maintenance, but must not be stopped: %s",
-				errors.Join(err, undoErr).Error())
-		}
+	preview := newMaintenancePreview(response.Preview)
+	if !response.HasBegun {
+		return nil, errors.New("the maintenance was cancelled, so do not stop the volumes: " +
+			"the cluster has changed since the preview:\n" + preview.Describe())
 	}
-	return nil, fmt.Errorf("the maintenance was cancelled, so do not stop the volumes: %w", err)
+	return preview, nil
 }
 
-func (c *Client) verifyMaintenance(ctx context.Context, ids []protocol.VolumeID) (*MaintenancePreview, error) {
-	// This command changes nothing, but applies after the Prepare of each put that was placed before the maintenance.
-	if err := c.SetMaintenance(ctx, nil, 0); err != nil {
-		return nil, err
+// beginMaintenanceOnOldLeader is not atomic, because the placement of an earlier release ignores maintenance.
+func (c *Client) beginMaintenanceOnOldLeader(
+	ctx context.Context, maintenance *protocol.SetMaintenance, requiresPuts bool,
+) (*protocol.BeginMaintenanceResponse, error) {
+	preview, err := routing.CallLeader(ctx, c.Router, protocol.MethodPreviewMaintenance, maintenance)
+	response := &protocol.BeginMaintenanceResponse{Preview: preview, HasBegun: err == nil && preview.AllowsMaintenance(requiresPuts)}
+	if response.HasBegun {
+		_, err = routing.CallLeader(ctx, c.Router, protocol.MethodSetMaintenance, maintenance)
 	}
-	preview, err := c.PreviewMaintenance(ctx, ids)
-	if err == nil && !preview.IsReadable() {
-		err = errors.New("the cluster has changed since the preview:\n" + preview.Describe())
-	}
-	return preview, err
+	return response, err
 }

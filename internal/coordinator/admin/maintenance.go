@@ -95,3 +95,30 @@ func (s *Service) SetMaintenance(ctx context.Context, request *protocol.SetMaint
 	_, err := s.Proposer.Apply(ctx, command)
 	return &protocol.Empty{}, err
 }
+
+// BeginMaintenance serves protocol.MethodBeginMaintenance. Its preview is final, because placement and the previews of
+// concurrent calls already count the volumes as in maintenance. Only this term can log the result.
+func (s *Service) BeginMaintenance(
+	ctx context.Context, request *protocol.BeginMaintenanceRequest,
+) (*protocol.BeginMaintenanceResponse, error) {
+	if request.Maintenance == nil {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "request has no maintenance")
+	}
+	defer s.Liveness.AddPendingMaintenance(request.Maintenance.VolumeIds)()
+	// This command changes nothing, but applies after the Prepare of each put that was placed before the line above.
+	s.Transactions.WaitForPrepares()
+	if _, err := s.SetMaintenance(ctx, &protocol.SetMaintenance{}); err != nil {
+		return nil, err
+	}
+	preview, err := s.PreviewMaintenance(ctx, request.Maintenance)
+	if err != nil {
+		return nil, err
+	}
+	response := &protocol.BeginMaintenanceResponse{
+		Preview: preview, HasBegun: preview.AllowsMaintenance(request.RequiresPuts),
+	}
+	if response.HasBegun {
+		_, err = s.SetMaintenance(ctx, request.Maintenance)
+	}
+	return response, err
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/coordinator/statecheck"
+	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -26,6 +27,7 @@ type Service struct {
 	Proposer     *proposer.Proposer
 	Repair       *repair.Manager
 	Counter      *repair.Counter
+	Transactions *txn.Manager
 	Client       *rpc.Client
 	// ListRefusedRegistrations returns ClusterStatus.RefusedRegistrations.
 	ListRefusedRegistrations func() []string

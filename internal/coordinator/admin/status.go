@@ -65,7 +65,7 @@ func (s *Service) GetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.C
 	for _, volume := range volumes.Volumes {
 		volumeStatus := s.getVolumeStatus(volume, group.Witnesses)
 		volumeStatus.ReplicaCount += inDoubtCounts[volume.VolumeId]
-		if volume.IsInMaintenance() && !volume.IsReplaced {
+		if volume.MaintenanceEndLogTime != 0 && !volume.IsReplaced {
 			volumeStatus.MaintenanceMillis = max(volume.MaintenanceEndLogTime-group.LogTime, 1)
 		}
 		status.Volumes = append(status.Volumes, volumeStatus)

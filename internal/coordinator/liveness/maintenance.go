@@ -36,12 +36,27 @@ func (s *Snapshot) HasSpaceOutsideMaintenance(sizeBytes uint32) bool {
 // CheckMaintenance refuses a put of sizeBytes on the volumes ids if all of them are in maintenance, unless every active
 // volume is. Nothing would move such a chunk before they stop.
 func (s *Snapshot) CheckMaintenance(ids []protocol.VolumeID, sizeBytes uint32) error {
+	isOutside := func(id protocol.VolumeID) bool { return !s.GetVolume(id).IsInMaintenance() }
 	switch {
-	case s.IsAnyServingOutsideMaintenance(ids) || !slices.ContainsFunc(s.Volumes, (*Volume).isActiveOutsideMaintenance):
+	case slices.ContainsFunc(ids, isOutside) || !slices.ContainsFunc(s.Volumes, (*Volume).isActiveOutsideMaintenance):
 		return nil
 	case s.HasSpaceOutsideMaintenance(sizeBytes):
 		return ErrNoVolumeOutsideMaintenance
 	default:
 		return errNoSpaceOutsideMaintenance
 	}
+}
+
+// AddPendingMaintenance makes the volumes ids count as in maintenance on this coordinator, until release is called.
+func (t *Tracker) AddPendingMaintenance(ids []protocol.VolumeID) (release func()) {
+	addCount := func(count int) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		for _, id := range ids {
+			t.getHistory(id).health.pendingMaintenanceCount += count
+		}
+		t.publishSnapshot()
+	}
+	addCount(1)
+	return func() { addCount(-1) }
 }

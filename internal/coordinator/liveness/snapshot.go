@@ -31,6 +31,8 @@ type Health struct {
 	// volume's return have been judged.
 	SlowReason string
 	IsReadLast bool
+	// pendingMaintenanceCount is the number of unreleased calls of Tracker.AddPendingMaintenance for the volume.
+	pendingMaintenanceCount int
 }
 
 // Volume is a volume's logged state and its health.
@@ -129,9 +131,9 @@ func (v *Volume) IsLost() bool {
 	return v.State == protocol.VolumeState_VOLUME_LOST
 }
 
-// IsInMaintenance reports whether an operator has exempted the volume from repair.
+// IsInMaintenance reports whether an operator has exempted the volume from repair, or is about to.
 func (v *Volume) IsInMaintenance() bool {
-	return v.MaintenanceEndLogTime != 0
+	return v.MaintenanceEndLogTime != 0 || v.pendingMaintenanceCount > 0
 }
 
 // VoterView is what another voter reports of the volumes that it knows.

@@ -138,6 +138,12 @@ func (p *pipeline) startTask(ctx context.Context, task chunkTask) {
 		if destination := selectDestination(task.volumes, task.owner, task.chunk, step); destination != nil {
 			job := txn.Copy{Owner: task.owner, Chunk: task.chunk, Replaces: step.replica, Sources: sources}
 			job.MayFillVolume = mayFillVolume(task.volumes, task.chunk, step, destination.VolumeId)
+			job.CheckCommit = func() error {
+				if !isAllowedInMaintenance(p.config.Liveness.GetSnapshot(), task.chunk, step, destination.VolumeId) {
+					return errors.New("the chunk would have no readable replica outside maintenance")
+				}
+				return nil
+			}
 			task.isLastResort = p.isSuspected(destination)
 			p.addCopy(ctx, destination.VolumeId, task, job)
 			return

@@ -125,16 +125,22 @@ func canCopyTo(volumes *liveness.Snapshot, chunk *protocol.Chunk, step move, des
 			mayFillVolume(volumes, chunk, step, destinationID)
 	ids := placement.GetChunkVolumes(chunk)
 	after := placement.ReplaceVolume(ids, step.replica.VolumeId, destinationID)
-	if !volumes.IsAnyServingOutsideMaintenance(after[:]) && !mayCopyIntoMaintenance(volumes, chunk, step) {
+	if !isAllowedInMaintenance(volumes, chunk, step, destinationID) {
 		return false
 	}
 	return destination.IsWritable && hasSpace && volumes.Domains.AllowsCopy(ids, step.replica.VolumeId, destinationID) &&
 		(!step.mustGainDomain || volumes.Domains.CountSpanned(after[:]) > volumes.Domains.CountSpanned(ids[:]))
 }
 
-// mayCopyIntoMaintenance reports whether step may leave chunk without a readable replica outside maintenance. Nothing
-// would move such a chunk before its volumes stop.
-func mayCopyIntoMaintenance(volumes *liveness.Snapshot, chunk *protocol.Chunk, step move) bool {
+// isAllowedInMaintenance reports whether chunk keeps a readable replica outside maintenance after the copy of step to
+// destinationID, or may do without one. Nothing would move such a chunk before its volumes stop.
+func isAllowedInMaintenance(
+	volumes *liveness.Snapshot, chunk *protocol.Chunk, step move, destinationID protocol.VolumeID,
+) bool {
+	after := placement.ReplaceVolume(placement.GetChunkVolumes(chunk), step.replica.VolumeId, destinationID)
+	if !volumes.GetVolume(destinationID).IsInMaintenance() || volumes.IsAnyServingOutsideMaintenance(after[:]) {
+		return true
+	}
 	isReplaced := func(id protocol.VolumeID) bool { return id == step.replica.VolumeId }
 	isDown := func(id protocol.VolumeID) bool { return !volumes.GetVolume(id).IsServing }
 	switch replaced := volumes.GetVolume(step.replica.VolumeId); {

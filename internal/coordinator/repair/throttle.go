@@ -22,7 +22,7 @@ const (
 	maxIncomingCopies = 128
 	// maxWindowShift leaves room for one chunk of protocol.MaxChunkBytes.
 	maxWindowShift = 3
-	// A batch that ends within fastBatchDuration would also meet protocol.CopyTimeout in a window of twice the size.
+	// A batch that ends within fastBatchDuration would end within protocol.CopyTimeout in a window of twice the size.
 	fastBatchDuration = protocol.CopyTimeout * 2 / 5
 )
 

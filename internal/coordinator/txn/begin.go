@@ -64,9 +64,6 @@ func (m *Manager) placeWrite(request *protocol.BeginRequest) (placedWrite, error
 	if len(ids) < protocol.ReplicaCount || volumes.Domains.CountSpanned(ids) < volumes.Domains.CountRequiredForPut() {
 		return placedWrite{}, cmp.Or(volumes.CheckWritable(write.Size), newTooFewVolumesError(len(ids), "writable"))
 	}
-	if err := volumes.CheckMaintenance(ids, write.Size); err != nil {
-		return placedWrite{}, err
-	}
 	return placedWrite{avoided: avoided, txn: &transaction{
 		prepare:      &protocol.Prepare{Write: write, VolumeIds: ids},
 		beginTime:    time.Now(),
@@ -78,6 +75,10 @@ func (m *Manager) placeWrite(request *protocol.BeginRequest) (placedWrite, error
 func (m *Manager) prepareWrite(placed placedWrite) (*protocol.BeginResponse, error) {
 	prepare, volumes := placed.txn.prepare, placed.avoided.volumes
 	m.replaceSaturatedVolumes(prepare, volumes, placed.avoided)
+	// A maintenance may have begun since the placement.
+	if err := m.config.GetVolumes().CheckMaintenance(prepare.VolumeIds, prepare.Write.Size); err != nil {
+		return nil, err
+	}
 	if err := m.admitWrite(prepare); err != nil {
 		return nil, err
 	}
@@ -87,6 +88,12 @@ func (m *Manager) prepareWrite(placed placedWrite) (*protocol.BeginResponse, err
 	response := m.newBeginResponse(prepare, volumes)
 	response.IrreplaceableVolumeIds = placed.avoided.listIrreplaceable(prepare.VolumeIds)
 	return response, nil
+}
+
+// WaitForPrepares returns once each write that has passed the check of an earlier snapshot has proposed its Prepare.
+func (m *Manager) WaitForPrepares() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 }
 
 // replaceSaturatedVolumes moves prepare off the volumes that cannot admit it, unless it would then span fewer failure

@@ -3,7 +3,9 @@ package txn
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -19,6 +21,8 @@ type Copy struct {
 	Sources []*protocol.CopySource
 	// MayFillVolume is that of protocol.CopyRequest.
 	MayFillVolume bool
+	// CheckCommit, if not nil, is called after the vote. Its error aborts the copy.
+	CheckCommit func() error
 }
 
 // errCopyOfLeader refuses a client's decision, whose votes nobody verifies. A commit would free the replaced replica.
@@ -71,9 +75,22 @@ func (m *Manager) RunCopies(ctx context.Context, destination *protocol.VolumeRou
 func (m *Manager) stageCopies(
 	ctx context.Context, destination *protocol.VolumeRoute, copies []Copy, transactions []transaction, prepareErrs []error,
 ) ([]*protocol.Vote, []error) {
-	ctx, cancel := context.WithTimeout(ctx, protocol.CopyTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timeout := time.AfterFunc(protocol.CopyTimeout, cancel)
+	defer timeout.Stop()
 	peer := m.config.Client.GetPeer(destination.Address)
+	extension := &protocol.ExtendCopiesRequest{ClusterId: m.config.ClusterID, VolumeId: destination.VolumeId}
+	for index := range transactions {
+		extension.TransactionIds = append(extension.TransactionIds, transactions[index].prepare.TransactionId)
+	}
+	stopExtending := async.StartPeriodic(ctx, protocol.CopyStepTimeout, func(ctx context.Context) {
+		// A volume of an earlier release does not serve the method, and keeps the timeout.
+		if response, err := protocol.MethodExtendCopies.Call(ctx, peer, extension); err == nil && response.IsAnyReading {
+			timeout.Reset(protocol.CopyTimeout)
+		}
+	})
+	defer stopExtending()
 	votes, calls := make([]*protocol.Vote, len(copies)), make([]rpc.Call, len(copies))
 	errs := runStep(ctx, prepareErrs, func(index int, finish func(error)) {
 		request := m.newCopyRequest(transactions[index].prepare, copies[index])
@@ -83,6 +100,9 @@ func (m *Manager) stageCopies(
 		})
 	})
 	for index, err := range errs {
+		if err == nil && copies[index].CheckCommit != nil {
+			err = copies[index].CheckCommit()
+		}
 		if err != nil && prepareErrs[index] == nil {
 			id := transactions[index].prepare.TransactionId
 			calls[index].Cancel()
