@@ -94,7 +94,9 @@ func (c *Client) beginMaintenanceOnOldLeader(
 	ctx context.Context, maintenance *protocol.SetMaintenance, requiresPuts bool,
 ) (*protocol.BeginMaintenanceResponse, error) {
 	preview, err := routing.CallLeader(ctx, c.Router, protocol.MethodPreviewMaintenance, maintenance)
-	response := &protocol.BeginMaintenanceResponse{Preview: preview, HasBegun: err == nil && preview.AllowsMaintenance(requiresPuts)}
+	response := &protocol.BeginMaintenanceResponse{
+		Preview: preview, HasBegun: err == nil && preview.AllowsMaintenance(requiresPuts),
+	}
 	if response.HasBegun {
 		_, err = routing.CallLeader(ctx, c.Router, protocol.MethodSetMaintenance, maintenance)
 	}
