@@ -17,7 +17,15 @@ func (c *coordinator) isSilent() bool {
 
 // isSilentSince reports whether isSilent has been true without interruption since referenceTime.
 func (c *coordinator) isSilentSince(referenceTime time.Time) bool {
-	startTime := c.silenceStart.Load()
+	return isOverdueAt(c.silenceStart.Load(), referenceTime)
+}
+
+// isRelaySilentSince is isSilentSince for the leader's views through c, which may itself answer.
+func (c *coordinator) isRelaySilentSince(referenceTime time.Time) bool {
+	return isOverdueAt(c.relaySilenceStart.Load(), referenceTime)
+}
+
+func isOverdueAt(startTime *time.Time, referenceTime time.Time) bool {
 	return startTime != nil && referenceTime.Sub(*startTime) >= protocol.ElectionTimeout
 }
 
@@ -33,9 +41,11 @@ func (r *Router) startRelayPoll(follower *coordinator) {
 func (r *Router) startRelayRequest(follower *coordinator, callback func(*protocol.View, error)) rpc.Call {
 	known, requestTime := r.volumes.Load(), time.Now()
 	request := &protocol.ViewRequest{VolumesVersion: known.version, RequestsRelay: true}
+	follower.relaySilenceStart.CompareAndSwap(nil, &requestTime)
 	return protocol.MethodGetView.Start(r.GetCoordinatorPeer(follower.address), request, nil,
 		func(view *protocol.View, _ *buffer.Buffer, err error) {
 			if err == nil && view.IsRelayed {
+				follower.relaySilenceStart.Store(nil)
 				r.observeRelayedView(follower, view, known.applyView(view), requestTime)
 			} else if err == nil {
 				err = protocol.NewNotLeaderError()
@@ -56,7 +66,7 @@ func (r *Router) observeRelayedView(
 		return
 	}
 	r.volumes.Store(volumes)
-	if relay := r.leader.Load().relay; relay == nil || relay.isSilent() {
+	if relay := r.leader.Load().relay; relay == nil || relay.isRelaySilentSince(requestTime) {
 		r.setLeader(&leaderState{
 			term: view.Term, address: view.LeaderAddress, peer: r.getMemberPeer(follower.address), relay: follower,
 		})

@@ -67,9 +67,11 @@ type coordinator struct {
 	isPolling, isRelayPolling atomic.Bool
 	// silenceStart is the start of the first poll since the last one that succeeded, or nil.
 	silenceStart atomic.Pointer[time.Time]
-	address      string
-	health       *retry.Health
-	isConfigured bool
+	// relaySilenceStart is the same for requests for the leader's view.
+	relaySilenceStart atomic.Pointer[time.Time]
+	address           string
+	health            *retry.Health
+	isConfigured      bool
 	// pendingReadCount is the number of unfinished reads that went to this coordinator first.
 	pendingReadCount atomic.Int64
 	// pollError is the result of the last poll. Router.mutex guards it.

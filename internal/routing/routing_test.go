@@ -29,6 +29,8 @@ type fakeGroup struct {
 	viewRequestCount atomic.Int64
 	// isRelaying makes the followers answer on behalf of the leader.
 	isRelaying atomic.Bool
+	// cutOffAddress, if not nil, names a follower that answers polls but does not reach the leader.
+	cutOffAddress atomic.Pointer[string]
 }
 
 func runWithGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
@@ -55,15 +57,22 @@ func (g *fakeGroup) setLeader(term uint64, address string, logTime int64) {
 
 func (g *fakeGroup) startCoordinator(t *testing.T, address string) {
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
+	isCutOff := func() bool {
+		cutOffAddress := g.cutOffAddress.Load()
+		return cutOffAddress != nil && *cutOffAddress == address
+	}
 	protocol.MethodGetView.Handle(server, func(_ context.Context, request *protocol.ViewRequest) (*protocol.View, error) {
 		g.viewRequestCount.Add(1)
 		view := g.view.Load().CloneVT()
-		view.IsRelayed = request.RequestsRelay && g.isRelaying.Load()
+		view.IsRelayed = request.RequestsRelay && g.isRelaying.Load() && !isCutOff()
 		return view, nil
 	})
 	protocol.MethodMutate.Handle(server, func(context.Context, *protocol.Mutation) (*protocol.Outcome, error) {
 		if g.view.Load().LeaderAddress != address && !g.isRelaying.Load() {
 			return nil, protocol.NewNotLeaderError()
+		}
+		if isCutOff() {
+			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "call was not sent")
 		}
 		if len(g.failures) > 0 {
 			return nil, <-g.failures
