@@ -1,16 +1,33 @@
 # A coordinator that ran through a rollback of the others gave wrong answers
 
-Found by independent testing of 25e7191, and the lifecycle rules by earlier reviews and checks.
+Found by independent testing of 25e7191, and the lifecycle rules by earlier reviews and checks. Independent testing of the first fix found
+that it missed equal terms.
 
 **Symptom.** After `volume dismiss`, 22% to 37% of the gets returned an overwritten version. As a voter, that coordinator acknowledged
-entries that it did not store. Its completed check of the marks also let the others run a lifecycle rule that had been removed.
+entries that it did not store, and could win an election, after which a correct follower exited. Its completed check of the marks also let
+the others run a lifecycle rule that had been removed. `coordinator add` waited for it without end.
 
 **Cause.** etcd/raft acknowledges entries below its commit index without comparing them. `inheritMarkCheck` compared only the leader's address.
+The first fix compared terms, but a dismissal raises the term to that of the last put + 1, which the discarded history often has too.
 
-**Fix.** A follower exits if a leader's entry contradicts the term of its applied ones, and a leader ignores an acknowledgment beyond its log.
-A rebuild was rejected, because that directory may have the only later metadata. The check is inherited only from a voter with the same
-term ID. Terms cannot separate two histories that have reached the same term; that case was not reproduced.
+**Fix.** Raft messages, reports, read rounds and unconfirmed lookups carry the sender's applied index and the random ID of its term. The
+member with the higher index can always compare the two, and tells the other.
 
-**Test.** `TestCoordinatorThatRanThroughRollbackOfTheOthersStops` and `TestRevertedCoordinatorsDoNotInheritMarkCheckOfOneThatKeptRunning`.
+- Members of different histories ignore each other, and `coordinator add` refuses one.
+- A member exits only if most voters have another history. A rebuild was rejected, because that directory may have the only later metadata.
+- A member whose state precedes the divergence copies nothing while both histories answer. In a test, an empty one had copied the discarded history.
+- A leader that was reverted with its memory keeps its term ID. It shows by lacking an entry of its own term that a member has applied.
+- The comparison of terms remains for earlier releases, and now covers snapshot messages.
+- The check of the marks is inherited only from a voter with the same term ID.
 
-**Cost.** An operator must empty that coordinator, or recover from it.
+**Failed attempt.** The first draft also ignored a [fork without witnesses](bug-fork-before-first-witnesses.md). The others then no longer
+adopted its term, so it never found a log that was ahead of its own.
+
+**What stays open.** If a leader that was reverted with its memory passes the survivor's index within the same term, both marks are equal in
+everything that they hold. That needs a hash of the log in the state, and its earlier values after compaction, which was not attempted.
+
+**Tests.** `test/regressions/diverged_history_test.go`, `TestCoordinatorThatRanThroughRollbackOfTheOthersStops`,
+`TestRoundConfirmsNoRowOfAnotherHistory`, `TestRevertedCoordinatorsDoNotInheritMarkCheckOfOneThatKeptRunning` and `spec/divergence`.
+
+**Cost.** An operator must empty that coordinator, or recover from it. About 20 bytes per Raft message and reply to a round, and 10 per
+unconfirmed lookup, in fields that earlier releases ignore. Their effect on speed was not measured.

@@ -10,8 +10,11 @@ and `status` was healthy.
 **Fix.** From cluster version 2, the dismissal by a restore covers no mark of the new cluster. A volume that `volume dismiss` has
 dismissed still gives no evidence until it has joined again.
 
-**Test.** `TestRollbackToBeforeTheVolumesMovedIsDetected`.
+Independent testing of that fix found that the old metadata was still served until the first heartbeats. The check of the marks skipped
+volumes that await their move, and no witnesses delay the start of a restored cluster. It now waits for one volume, unless all are lost.
 
-**Model.** `dismissal.during_restore` in `spec/`.
+**Tests.** `TestRollbackToBeforeTheVolumesMovedIsDetected` and `TestRollbackToBeforeTheMoveIsNotServedWhileVolumesAreDown`.
 
-**Cost.** None.
+**Model.** `dismissal.during_restore` in `spec/`, without the wait for one volume.
+
+**Cost.** A restored cluster refuses requests until its first volume has moved.

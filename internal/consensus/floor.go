@@ -40,8 +40,8 @@ func (f *floor) addReports(received reports) {
 func (j *joiner) reachFloor(ctx context.Context, active configurations, firstReports reports) (uint64, error) {
 	// One round is not enough: an entry can move to a member that has replied from one that then loses its disk.
 	received, _ := j.requestReports(ctx, active.listMembers(), 0, quorum.QueryTimeout, nil)
-	j.removeForeignReports(received)
 	clearForkedReports(active, received)
+	j.removeForeignReports(received)
 	j.removeStalledReports(firstReports)
 	j.removeStalledReports(received)
 	state := j.log.GetState()
@@ -193,6 +193,7 @@ func (j *joiner) fenceTerms(ctx context.Context, active configurations, term uin
 	if !ok {
 		return newRetryableError("most of the coordinators %q did not record term %d", active.listMembers(), term)
 	}
+	clearForkedReports(active, received)
 	floor := floor{position: outcome.Position}
 	floor.addReports(received)
 	return j.reachPosition(ctx, active, received, floor.position)

@@ -2,7 +2,10 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/quorum"
@@ -10,6 +13,10 @@ import (
 
 // A sole voter without witnesses has nobody to ask whether its disk is an old copy (R16), so it can fork the log. Such
 // a fork registers no volume, is no source for the later voters, and is replaced by their checkpoint.
+
+// ErrForkedLog is the error of Run for such a fork. The caller rebuilds the node as it does for ErrDamagedDirectory,
+// although the log names no other voter.
+var ErrForkedLog = errors.New("the log has forked from an old copy")
 
 // getUnwitnessedConfiguration returns the value of Report.UnwitnessedConfiguration.
 func (n *Node) getUnwitnessedConfiguration() (latest *consensuspb.Configuration) {
@@ -53,8 +60,37 @@ func clearForkedReports(active configurations, received reports) {
 		if old := report.UnwitnessedConfiguration; old != nil && len(active) > 0 &&
 			len(active.getApplied().Voters) > 1 && old.Index < active.getApplied().Index {
 			report.Last, report.IsLeader, report.HasJoined = &consensuspb.Position{}, false, false
+			report.Mark, report.HasDiverged = nil, false
 		}
 	}
+}
+
+// removeForkedSources applies to a node without state, which has no configuration for clearForkedReports. It treats a
+// member as unreachable if its unwitnessed log does not list the node.
+func (j *joiner) removeForkedSources(received reports) {
+	if j.applier.getState().index == 0 {
+		maps.DeleteFunc(received, func(_ string, report *consensuspb.Report) bool {
+			return report.UnwitnessedConfiguration != nil && !isMember(report.UnwitnessedConfiguration, j.config.Address)
+		})
+	}
+}
+
+// checkOwnFork returns ErrForkedLog if the local log contradicts that of a leader with more voters or with witnesses.
+func (j *joiner) checkOwnFork(received reports) error {
+	if !j.MayHaveForked() {
+		return nil
+	}
+	for address, report := range received {
+		// This needs no marks: a leader whose term is not outdated has every applied entry of its own history.
+		lacksAppliedEntry := report.Term >= j.log.GetState().Term &&
+			report.GetLast().GetIndex() < j.applier.getState().index
+		isOwnLeader := report.IsLeader && report.GetCluster().GetClusterId() == j.getClusterID() &&
+			report.UnwitnessedConfiguration == nil && slices.Contains(report.Members, j.config.Address)
+		if isOwnLeader && (lacksAppliedEntry || j.isFromOtherHistory(report)) {
+			return fmt.Errorf("%w: the leader %s has another history", ErrForkedLog, address)
+		}
+	}
+	return nil
 }
 
 // replaceForkedLog installs the checkpoint of another leader if the local log may have forked, because applied entries

@@ -178,13 +178,17 @@ func (j *joiner) findCluster(ctx context.Context) (reports, error) {
 	if sender := j.lastSender.Load(); sender != nil {
 		j.addresses = mergeAddresses(j.addresses, []string{*sender})
 	}
+	mark := j.getMark()
 	var received reports
 	received, j.reportError = j.requestReports(ctx, j.addresses, 0, quorum.QueryTimeout, nil)
 	if err := j.resolveCluster(received); err != nil {
 		return nil, err
 	}
-	j.removeForeignReports(received)
 	clearForkedReports(active, received)
+	if err := cmp.Or(j.checkOwnFork(received), j.checkMajorityHistory(active, mark, received)); err != nil {
+		return nil, err
+	}
+	j.removeForeignReports(received)
 	members := active.listMembers()
 	for _, report := range received {
 		members = mergeAddresses(members, report.Members)
@@ -193,5 +197,6 @@ func (j *joiner) findCluster(ctx context.Context) (reports, error) {
 	if !slices.Contains(members, j.config.Address) {
 		return nil, errNotMember
 	}
-	return received, nil
+	j.removeForkedSources(received)
+	return received, j.checkSourceHistories(ctx, received)
 }

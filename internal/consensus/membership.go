@@ -72,7 +72,8 @@ func (n *Node) addLearner(
 func (n *Node) checkNewMember(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, quorum.QueryTimeout)
 	defer cancel()
-	report, err := consensuspb.MethodReport.Call(ctx, n.config.Client.GetPeer(address), &consensuspb.ReportRequest{})
+	request := &consensuspb.ReportRequest{ClusterId: n.getClusterID(), Sender: n.config.Address, Mark: n.getMark()}
+	report, err := consensuspb.MethodReport.Call(ctx, n.config.Client.GetPeer(address), request)
 	if refusal, ok := errors.AsType[*rpc.WrongPeerError](err); ok {
 		return fmt.Errorf("%w: coordinator %s: %s", ErrChangeRefused, address, refusal.Error())
 	} else if err != nil {
@@ -81,6 +82,11 @@ func (n *Node) checkNewMember(ctx context.Context, address string) error {
 	if clusterID := report.GetCluster().GetClusterId(); report.Term > 0 && clusterID != n.getClusterID() {
 		return fmt.Errorf("%w: coordinator %s belongs to cluster %016x, not to %016x",
 			ErrChangeRefused, address, clusterID, n.getClusterID())
+	}
+	// A fork without witnesses replaces its log by itself.
+	if n.isFromOtherHistory(report) && report.UnwitnessedConfiguration == nil {
+		return fmt.Errorf("%w: coordinator %s has a history that was rolled back; start it with an empty data directory",
+			ErrChangeRefused, address)
 	}
 	return checkMemberVersion(address, report.SupportedVersion, n.GetStatus().ClusterVersion)
 }

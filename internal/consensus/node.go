@@ -86,8 +86,8 @@ func Open(config Config) (node *Node, err error) {
 	node.metrics = newMetrics(node)
 	node.reads = readindex.NewService(readindex.Config{
 		Address: config.Address, Client: config.Client, GetClusterID: stored.getClusterID,
-		MaxMemberCount: maxMemberCount,
-		RoundSeconds:   node.metrics.readRoundSeconds, WaitSeconds: node.metrics.readWaitSeconds,
+		MaxMemberCount: maxMemberCount, GetMark: node.getMark,
+		RoundSeconds: node.metrics.readRoundSeconds, WaitSeconds: node.metrics.readWaitSeconds,
 	})
 	node.reads.Serve(config.Server)
 	node.source.serve(config.Server)

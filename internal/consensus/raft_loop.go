@@ -51,6 +51,9 @@ type raftLoop struct {
 	encodingBuffer []byte
 	// tickCommitIndex is the commit index at the previous tick. Whatever has reached it counts as caught up.
 	tickCommitIndex uint64
+	// divergedMembers holds the IDs of the members whose last message had the mark of another history.
+	divergedMembers      map[uint64]bool
+	isComparingHistories bool
 
 	appends  appendPipeline
 	applies  applyPipeline
@@ -71,7 +74,7 @@ func (n *Node) runRaftLoop(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &raftLoop{
-		node: n, id: getMemberID(n.config.Address), addresses: map[uint64]string{},
+		node: n, id: getMemberID(n.config.Address), addresses: map[uint64]string{}, divergedMembers: map[uint64]bool{},
 		ctx: ctx, completions: make(chan func() error),
 	}
 	if err := n.storeLock.run(ctx, r.loadState); err != nil {
@@ -132,7 +135,9 @@ func (r *raftLoop) runLoop() error {
 		case incoming := <-r.node.inbox:
 			r.receiveMessage(incoming)
 		case reply := <-r.node.reads.GetReplies():
-			r.reads.ReceiveReply(reply)
+			if !r.node.contradictsMark(reply.State.Mark) {
+				r.reads.ReceiveReply(reply)
+			}
 		case complete := <-r.completions:
 			r.stop(complete())
 		case action := <-r.node.actions:

@@ -77,6 +77,10 @@ func (j *joiner) replaceDamagedState(ctx context.Context) error {
 	for _, report := range received {
 		j.addresses = mergeAddresses(j.addresses, report.Members)
 	}
+	j.removeForkedSources(received)
+	if err := j.checkSourceHistories(ctx, received); err != nil {
+		return err
+	}
 	for _, source := range preferFollowers(slices.Sorted(maps.Keys(received)), received) {
 		if err = j.copyCheckpoint(ctx, source); !isRetryable(err) {
 			break

@@ -19,12 +19,18 @@ type reports = map[string]*consensuspb.Report
 
 func (n *Node) handleReport(ctx context.Context, request *consensuspb.ReportRequest) (*consensuspb.Report, error) {
 	n.noteSender(request.ClusterId, request.Sender)
-	if request.ClusterId != 0 && request.ClusterId == n.getClusterID() {
+	// The mark is read first, so the sender can compare it unless this member could compare that of the request.
+	mark := n.getMark()
+	isSameCluster := request.ClusterId != 0 && request.ClusterId == n.getClusterID()
+	hasDiverged := isSameCluster && n.contradictsMark(request.Mark)
+	if isSameCluster && !hasDiverged {
 		if err := n.RaiseTerm(ctx, protocol.LimitTerm(n.log.GetState().Term, request.MinTerm)); err != nil {
 			return nil, err
 		}
 	}
-	return n.newReport(), nil
+	report := n.newReport()
+	report.Mark, report.HasDiverged = mark, hasDiverged
+	return report, nil
 }
 
 func (n *Node) newReport() *consensuspb.Report {
@@ -85,7 +91,9 @@ func (n *Node) RaiseTerm(ctx context.Context, term uint64) error {
 func (n *Node) requestReports(
 	ctx context.Context, addresses []string, minTerm uint64, timeout time.Duration, isEnough func(reports) bool,
 ) (reports, error) {
-	request := &consensuspb.ReportRequest{ClusterId: n.getClusterID(), MinTerm: minTerm, Sender: n.config.Address}
+	request := &consensuspb.ReportRequest{
+		ClusterId: n.getClusterID(), MinTerm: minTerm, Sender: n.config.Address, Mark: n.getMark(),
+	}
 	start := func(address string, callback func(*consensuspb.Report, *buffer.Buffer, error)) rpc.Call {
 		checkSender := func(report *consensuspb.Report, payload *buffer.Buffer, err error) {
 			// One member must not count for two. A member that supports only cluster version 0 names no address.
@@ -99,11 +107,11 @@ func (n *Node) requestReports(
 	return quorum.Gather(ctx, timeout, removeAddress(addresses, n.config.Address), start, isEnough)
 }
 
-// removeForeignReports deletes the reports of other clusters' members. It keeps those of empty members.
+// removeForeignReports deletes the reports of other clusters and histories. It keeps those of empty members.
 func (n *Node) removeForeignReports(received reports) {
 	maps.DeleteFunc(received, func(_ string, report *consensuspb.Report) bool {
 		clusterID := report.GetCluster().GetClusterId()
-		return clusterID != 0 && clusterID != n.getClusterID()
+		return clusterID != 0 && clusterID != n.getClusterID() || n.isFromOtherHistory(report)
 	})
 }
 

@@ -24,6 +24,8 @@ type incomingMessage struct {
 	reading          clocks.Reading
 	correction       clocks.Correction
 	message          *raftpb.Message
+	mark             *consensuspb.AppliedMark
+	hasDiverged      bool
 }
 
 // handleRaftMessage drops what it cannot queue, which Raft tolerates.
@@ -46,6 +48,7 @@ func (n *Node) handleRaftMessage(
 	}
 	async.TrySend(n.inbox, incomingMessage{
 		sender: request.Sender, supportedVersion: request.SupportedVersion, message: message,
+		mark: request.Mark, hasDiverged: request.HasDiverged,
 		reading: clocks.Reading{
 			UnixMillis: request.UnixMs, ReferenceOffset: request.ReferenceOffsetMs,
 			IsOldRelease: request.SupportedVersion < protocol.ClusterVersion2,
@@ -67,7 +70,7 @@ func (n *Node) IgnoreLeaders(addresses []string) {
 
 func (r *raftLoop) receiveMessage(incoming incomingMessage) {
 	message := incoming.message
-	if message.GetTo() != r.id {
+	if message.GetTo() != r.id || !r.admitHistory(incoming) {
 		return
 	}
 	if term := protocol.LimitTerm(r.state.term, message.GetTerm()); term < message.GetTerm() {
@@ -107,23 +110,25 @@ func (r *raftLoop) receiveMessage(incoming incomingMessage) {
 }
 
 // checkSameHistory returns a permanent error if a leader's message contradicts the applied entries, as after a rollback
-// of the other members (R20). etcd/raft would acknowledge entries below its commit index without comparing them. The
-// node does not rebuild, because it may hold the only copy of the later history.
+// of the other members (R20). etcd/raft would acknowledge entries below its commit index without comparing them. This
+// covers a leader that sends no mark.
 func (r *raftLoop) checkSameHistory(message *raftpb.Message) error {
-	if message.GetType() != raftpb.MsgApp {
+	index, term := message.GetIndex(), message.GetLogTerm()
+	if snapshot := message.GetSnapshot().GetMetadata(); message.GetType() == raftpb.MsgSnap {
+		index, term = snapshot.GetIndex(), snapshot.GetTerm()
+	} else if message.GetType() != raftpb.MsgApp {
 		return nil
 	}
 	applied := r.node.applier.getState()
-	index, term := message.GetIndex(), message.GetLogTerm()
 	for _, entry := range message.GetEntries() {
 		if entry.GetIndex() <= applied.index {
 			index, term = entry.GetIndex(), entry.GetTerm()
 		}
 	}
 	if index < applied.index && term > applied.term || index == applied.index && term != applied.term {
-		return fmt.Errorf("the other coordinators were rolled back: the leader's entry %d has term %d, but this "+
-			"coordinator has applied entry %d of term %d; run 'zalstore recover' on its data directory, or start it "+
-			"with an empty one", index, term, applied.index, applied.term)
+		return newRollbackError(fmt.Sprintf(
+			"the leader's entry %d has term %d, but this coordinator has applied entry %d of term %d",
+			index, term, applied.index, applied.term))
 	}
 	return nil
 }
@@ -162,6 +167,7 @@ func (r *raftLoop) sendMessage(message *raftpb.Message) {
 	config := &r.node.config
 	request := &consensuspb.RaftMessage{
 		ClusterId: r.node.getClusterID(), Sender: config.Address, SupportedVersion: config.Versions.getSupported(),
+		Mark: r.node.getMark(), HasDiverged: r.divergedMembers[message.GetTo()],
 	}
 	r.attachClocks(request, message)
 	encoded, err := proto.MarshalOptions{}.MarshalAppend(r.encodingBuffer[:0], message)

@@ -225,6 +225,10 @@ func (c *coordinator) checkReadiness(ctx context.Context) error {
 	if err := c.node.WaitForRead(ctx); err != nil {
 		return fmt.Errorf("cannot serve linearizable reads: %w", err)
 	}
+	// A deployment may start the volumes only once the coordinators are ready.
+	if c.marks.awaitsFirstVolume.Load() {
+		return nil
+	}
 	return c.checkMarksAreKnown()
 }
 

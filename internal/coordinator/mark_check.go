@@ -25,6 +25,9 @@ type markCheck struct {
 	hasCheckedRunning atomic.Bool
 	// hasCheckedAll extends that to the volumes that were down. Whatever destroys data without a request waits for it.
 	hasCheckedAll atomic.Bool
+	// awaitsFirstVolume applies to a sole voter without witnesses and to a restored cluster, which start without any
+	// volume. Only a volume can tell that their state is an old copy.
+	awaitsFirstVolume atomic.Bool
 	// uncheckedNames holds the volumes for which hasCheckedAll waits.
 	uncheckedNames atomic.Pointer[[]string]
 }
@@ -75,9 +78,16 @@ func (c *coordinator) checkMarks(
 	}
 	hasUnloggedMark := len(mayBeAhead) > 0
 	var uncheckedNames []string
-	areAllLost := true
+	areAllLost, lacksWitnesses := true, c.node.MayHaveForked()
 	for _, volume := range c.liveness.GetSnapshot().Volumes {
-		if isChecked[volume.VolumeId] || volume.IsReplaced || !volume.CanBecomeAhead() || volume.AwaitsMove {
+		if isChecked[volume.VolumeId] || volume.IsReplaced || !volume.CanBecomeAhead() {
+			continue
+		}
+		if volume.AwaitsMove {
+			lacksWitnesses = lacksWitnesses || !volume.IsLost()
+			if awaitsSilent && !volume.IsLost() {
+				mayBeAhead[volume.VolumeId], areAllLost = true, false
+			}
 			continue
 		}
 		uncheckedNames = append(uncheckedNames, volume.Name)
@@ -88,7 +98,9 @@ func (c *coordinator) checkMarks(
 		}
 	}
 	c.marks.uncheckedNames.Store(&uncheckedNames)
+	c.marks.awaitsFirstVolume.Store(lacksWitnesses && len(isChecked) == 0)
 	switch count := uint64(len(mayBeAhead)); {
+	case c.marks.awaitsFirstVolume.Load():
 	// The cluster must do without as many lost or drained volumes as its fault bound allows.
 	case areAllLost && len(uncheckedNames) < protocol.ReplicaCount && !hasUnloggedMark:
 		c.marks.setComplete()

@@ -69,6 +69,9 @@ func (c *coordinator) handleLookups(duration prometheus.Observer) {
 				return
 			}
 			response.ValidIndex, response.ValidTerm = position.Index, position.Term
+			if mark := c.store.GetAppliedMark(); mark.GetTerm() == position.Term {
+				response.ValidTermId = mark.GetTermId()
+			}
 			response.ClusterId = c.node.GetClusterID()
 			reply.Send(response, nil)
 			duration.Observe(time.Since(arrivalTime).Seconds())

@@ -38,14 +38,15 @@ func (c *coordinator) getPath(names ...string) string {
 // prepareRebuild takes the error that has stopped the coordinator. If that is damage which a copy from another member
 // repairs, it records so on disk and returns errRebuildPrepared. Otherwise it returns cause.
 func (c *coordinator) prepareRebuild(cause error) error {
+	isForked := errors.Is(cause, consensus.ErrForkedLog)
 	if failure := c.store.GetFailure(); errors.Is(failure, metadata.ErrDamaged) || c.findRepairableFile(failure) != "" {
 		cause = failure
-	} else if strings.HasPrefix(c.findRepairableFile(cause), c.getPath(ConsensusDirectoryName)) {
+	} else if isForked || strings.HasPrefix(c.findRepairableFile(cause), c.getPath(ConsensusDirectoryName)) {
 		cause = fmt.Errorf("%w: %w", consensus.ErrDamagedDirectory, cause)
 	} else if !errors.Is(cause, consensus.ErrStateBehindLog) && !errors.Is(cause, consensus.ErrDamagedDirectory) {
 		return cause
 	}
-	if c.isOnlyVoter() {
+	if c.isOnlyVoter() && !isForked {
 		return fmt.Errorf("%w; there is no other coordinator to copy from, so restore a backup", cause)
 	}
 	// The store is invalidated first, so that a crash never leaves a member that has lost its log unaware of that.

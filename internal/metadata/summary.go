@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/metadata/state"
@@ -35,6 +36,7 @@ type summary struct {
 	// These fields are read by every request, without the mutex.
 	versionedBuckets atomic.Pointer[state.BucketSet]
 	aheadCount       atomic.Uint64
+	appliedMark      atomic.Pointer[consensuspb.AppliedMark]
 }
 
 func newSummary(loaded *state.Change) *summary {
@@ -51,6 +53,7 @@ func (s *summary) update(change *state.Change) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state, s.endedTerms, s.version0Terms = change.State, change.EndedTerms, change.Version0Terms
+	s.appliedMark.Store(newAppliedMark(change))
 	if s.versionedBuckets.Load() != change.VersionedBuckets {
 		s.versionedBuckets.Store(change.VersionedBuckets)
 	}

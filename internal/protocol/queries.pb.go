@@ -190,9 +190,11 @@ type LookupResponse struct {
 	DeleteMarker *Object `protobuf:"bytes,9,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
 	// If valid_index is not 0, no round has confirmed the response. It reflects the entries of the sender's log, committed
 	// or not, up to that index, whose entry has valid_term.
-	ValidIndex    uint64    `protobuf:"varint,20,opt,name=valid_index,json=validIndex,proto3" json:"valid_index,omitempty"`
-	ValidTerm     uint64    `protobuf:"varint,21,opt,name=valid_term,json=validTerm,proto3" json:"valid_term,omitempty"`
-	ClusterId     ClusterID `protobuf:"fixed64,22,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ValidIndex uint64    `protobuf:"varint,20,opt,name=valid_index,json=validIndex,proto3" json:"valid_index,omitempty"`
+	ValidTerm  uint64    `protobuf:"varint,21,opt,name=valid_term,json=validTerm,proto3" json:"valid_term,omitempty"`
+	ClusterId  ClusterID `protobuf:"fixed64,22,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The ID of valid_term, or 0 if the coordinator has not applied it (R20).
+	ValidTermId   uint64 `protobuf:"fixed64,23,opt,name=valid_term_id,json=validTermId,proto3" json:"valid_term_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *LookupResponse) GetValidTerm() uint64 {
 func (x *LookupResponse) GetClusterId() ClusterID {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *LookupResponse) GetValidTermId() uint64 {
+	if x != nil {
+		return x.ValidTermId
 	}
 	return 0
 }
@@ -1545,7 +1554,7 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\v \x01(\tR\tversionId\x122\n" +
 	"\x15accepts_delete_marker\x18\f \x01(\bR\x13acceptsDeleteMarker\x12/\n" +
-	"\x13accepts_unconfirmed\x18\x14 \x01(\bR\x12acceptsUnconfirmed\"\xf5\x03\n" +
+	"\x13accepts_unconfirmed\x18\x14 \x01(\bR\x12acceptsUnconfirmed\"\x99\x04\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\x06object\x18\x01 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12!\n" +
 	"\frange_offset\x18\x02 \x01(\x04R\vrangeOffset\x12!\n" +
@@ -1561,7 +1570,8 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\n" +
 	"valid_term\x18\x15 \x01(\x04R\tvalidTerm\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x16 \x01(\x06R\tclusterId\"\xfb\x03\n" +
+	"cluster_id\x18\x16 \x01(\x06R\tclusterId\x12\"\n" +
+	"\rvalid_term_id\x18\x17 \x01(\x06R\vvalidTermId\"\xfb\x03\n" +
 	"\x05Query\x127\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\v2\x16.zalstore.v1.GetBucketH\x00R\tgetBucket\x12=\n" +

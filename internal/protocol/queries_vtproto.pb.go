@@ -65,6 +65,7 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 	r.ValidIndex = m.ValidIndex
 	r.ValidTerm = m.ValidTerm
 	r.ClusterId = m.ClusterId
+	r.ValidTermId = m.ValidTermId
 	if rhs := m.Chunks; rhs != nil {
 		tmpContainer := make([]*Chunk, len(rhs))
 		for k, v := range rhs {
@@ -667,6 +668,9 @@ func (this *LookupResponse) EqualVT(that *LookupResponse) bool {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.ValidTermId != that.ValidTermId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1592,6 +1596,14 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ValidTermId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ValidTermId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb9
 	}
 	if m.ClusterId != 0 {
 		i -= 8
@@ -3034,6 +3046,9 @@ func (m *LookupResponse) SizeVT() (n int) {
 	if m.ClusterId != 0 {
 		n += 10
 	}
+	if m.ValidTermId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4206,6 +4221,16 @@ func (m *LookupResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClusterId = ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 23:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidTermId", wireType)
+			}
+			m.ValidTermId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ValidTermId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -186,7 +186,8 @@ func (round *Round) Confirm(ctx context.Context, response *protocol.LookupRespon
 			return false
 		}
 	}
-	return round.leader != nil && response.ClusterId == round.clusterID &&
+	mark := consensuspb.AppliedMark{Term: response.ValidTerm, TermId: response.ValidTermId}
+	return round.leader != nil && response.ClusterId == round.clusterID && !mark.ConflictsWith(round.leader.Mark) &&
 		response.ValidTerm == round.leader.Term && response.ValidIndex >= round.leader.CommitIndex
 }
 

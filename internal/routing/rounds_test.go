@@ -69,6 +69,20 @@ func TestRoundConfirmsOnlyRowsThatReachItsCommitIndex(t *testing.T) {
 	})
 }
 
+func TestRoundConfirmsNoRowOfAnotherHistory(t *testing.T) {
+	runWithLeader(t, protocol.ClusterVersion1, func(t *testing.T, f *roundFixture) {
+		state := f.state.Load().CloneVT()
+		state.Mark = &consensuspb.AppliedMark{Term: 3, TermId: 11, Index: 100}
+		f.state.Store(state)
+		round, row := f.router.JoinRound(), newUnconfirmedRow(7, 3, 101)
+		// An earlier release sends term ID 0.
+		for termID, isConfirmed := range map[uint64]bool{0: true, 11: true, 13: false} {
+			row.ValidTermId = termID
+			require.Equal(t, isConfirmed, round.Confirm(t.Context(), row), "term ID %d", termID)
+		}
+	})
+}
+
 func TestLookupsShareTheNextRoundButNeverOneInFlight(t *testing.T) {
 	runWithLeader(t, protocol.ClusterVersion1, func(t *testing.T, f *roundFixture) {
 		first := f.router.JoinRound()

@@ -8,33 +8,75 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestCopyFromBeforeTheFirstWitnessesRejoins(t *testing.T) {
-	requireUnwitnessedCopyRejoins(t, 0, 0)
+	requireUnwitnessedCopyRejoins(t, forkScenario{})
 }
 
 func TestForkWithHigherTermAndLongerLogIsReplaced(t *testing.T) {
-	requireUnwitnessedCopyRejoins(t, 60, 200)
+	requireUnwitnessedCopyRejoins(t, forkScenario{termCount: 60, laterPutCount: 200})
 }
 
 func TestForkWithLongerLogIsReplacedInAnIdleCluster(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "A coordinator on a copy from before the first witnesses can rejoin late", Failure: "has not rejoined",
-	})
-	requireUnwitnessedCopyRejoins(t, 60, 0)
+	requireUnwitnessedCopyRejoins(t, forkScenario{termCount: 60})
 }
 
-// requireUnwitnessedCopyRejoins lets the old copy lead alone for forkTermCount terms before the volumes start.
-func requireUnwitnessedCopyRejoins(t *testing.T, forkTermCount, laterPutCount int) {
+func TestEmptyCoordinatorDoesNotCopyRunningFork(t *testing.T) {
+	requireUnwitnessedCopyRejoins(t, forkScenario{termCount: 60, hasEmptyDisk: true})
+}
+
+func TestEmptyCoordinatorDoesNotCopyForkWithoutTermIDs(t *testing.T) {
+	requireUnwitnessedCopyRejoins(t, forkScenario{
+		termCount: 60, hasEmptyDisk: true, version: new(protocol.ClusterVersion0),
+	})
+}
+
+func TestCopyFromBeforeTheFirstVolumeAnswersNoRequest(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		first := f.cluster.Coordinators[0]
+		nodes := slices.Concat(f.cluster.Coordinators, f.cluster.Volumes)
+		killNodes(nodes)
+		for _, node := range nodes {
+			node.FS = disktest.New()
+		}
+		first.Start()
+		time.Sleep(5 * time.Second)
+		oldDisk := first.FS.(*disktest.FS).Crash(nil)
+		startNodes(f.cluster.Volumes)
+		time.Sleep(5 * time.Second)
+		f.store = f.connectClient("second-client", 0)
+		require.NoError(t, f.store.CreateBucket(t.Context(), bucket))
+		key := f.putKeys("photo/", 1, 1000)[0]
+		killNodes(nodes)
+
+		first.FS = oldDisk
+		first.Start()
+		time.Sleep(10 * time.Second)
+		_, err := f.readKey(key)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.Error(t, f.store.CreateBucket(t.Context(), "forked"))
+	})
+}
+
+type forkScenario struct {
+	// The old copy leads alone for termCount terms before the volumes start.
+	termCount, laterPutCount int
+	// hasEmptyDisk applies to one of the later voters.
+	hasEmptyDisk bool
+	version      *protocol.ClusterVersion
+}
+
+func requireUnwitnessedCopyRejoins(t *testing.T, scenario forkScenario) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := clustertest.StartForTest(t, clustertest.Config{
-			CoordinatorCount: 1, VolumeCount: 4,
+			CoordinatorCount: 1, VolumeCount: 4, InitialVersion: scenario.version,
 			ConfigureCoordinator: func(config *coordinator.Config) { config.LogRetentionBytes = 256 },
 		})
 		nodes := slices.Concat(cluster.Coordinators, cluster.Volumes)
@@ -66,7 +108,7 @@ func requireUnwitnessedCopyRejoins(t *testing.T, forkTermCount, laterPutCount in
 
 		cluster.CoordinatorAddresses = append(cluster.CoordinatorAddresses, laterAddresses...)
 		first.FS = oldDisk
-		for range forkTermCount {
+		for range scenario.termCount {
 			first.Start()
 			time.Sleep(4 * time.Second)
 			require.NoError(t, first.Stop())
@@ -76,10 +118,13 @@ func requireUnwitnessedCopyRejoins(t *testing.T, forkTermCount, laterPutCount in
 			node.Start()
 			time.Sleep(5 * time.Second)
 		}
+		if scenario.hasEmptyDisk {
+			cluster.Coordinators[2].FS = disktest.New()
+		}
 		startNodes(cluster.Coordinators[1:])
 		time.Sleep(20 * time.Second)
 		require.Zero(t, f.countUnreadableKeys(keys))
-		f.putKeys("later/", laterPutCount, 1000)
+		f.putKeys("later/", scenario.laterPutCount, 1000)
 		time.Sleep(20 * time.Second)
 		require.Empty(t, f.describeProblems(), "the coordinator has not rejoined")
 	})

@@ -10,7 +10,6 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // A leader that is reverted with its memory continues its term. A volume that stays away while the leader uses the lost
@@ -53,6 +52,30 @@ func TestMarkOfRevertedLeaderIsNotContainedAfterItsIndexIsUsedAgain(t *testing.T
 	}
 }
 
+func TestMarkAboveTheIssuedOneIsNotContainedBeforeALimitIsLogged(t *testing.T) {
+	runWithStores(t, func(t *testing.T, f storeFixture) {
+		time.Sleep(5 * time.Second)
+		leader, _ := f.splitCoordinators()
+		survivor, store := f.cluster.Volumes[0], f.getStore(leader)
+		id, clusterID := f.getVolumeReport(survivor).ID, f.getRaftReport(leader).Cluster.ClusterId
+		survivor.Kill()
+		time.Sleep(10 * time.Millisecond)
+		require.NoError(t, f.store.CreateBucket(t.Context(), "meanwhile"))
+		time.Sleep(10 * time.Millisecond)
+		_, mark := store.CheckMark(nil)
+		mark.ClusterId = clusterID
+		require.Zero(t, store.GetVolume(id).MarkLimit)
+
+		_, err := protocol.MethodHeartbeat.Call(t.Context(), f.admin.RPC.GetPeer(leader.Address), &protocol.Heartbeat{
+			ClusterId: clusterID, VolumeId: id, SupportedVersion: protocol.SupportedClusterVersion,
+			Mark: mark, MarkSignature: store.SignMark(id, mark),
+		})
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.True(t, f.getVolumeReport(survivor).IsAhead)
+	})
+}
+
 func TestMarkLimitRejectsNeitherReturningVolumeNorMarkOfAnother(t *testing.T) {
 	runWithStores(t, func(t *testing.T, f storeFixture) {
 		time.Sleep(5 * time.Second)
@@ -84,11 +107,6 @@ func TestMarkLimitRejectsNeitherReturningVolumeNorMarkOfAnother(t *testing.T) {
 }
 
 func TestCoordinatorThatRanThroughRollbackOfTheOthersStops(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title:   "A coordinator that runs through a rollback of the others can serve stale reads",
-		Failure: "An error is expected but got nil",
-		IsRace:  true,
-	})
 	for name, laterKeyCount := range map[string]int{"longer log": 1, "shorter log": 60} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *fixture) {
@@ -111,7 +129,7 @@ func TestCoordinatorThatRanThroughRollbackOfTheOthersStops(t *testing.T) {
 				}
 				f.cluster.Fabric.Heal()
 				time.Sleep(20 * time.Second)
-				require.ErrorContains(t, running.Stop(), "the other coordinators were rolled back")
+				require.ErrorContains(t, running.Stop(), rollbackExitMessage)
 				require.Zero(t, f.countUnreadableKeys(f.putKeys("last/", 3, rollbackKeyBytes)))
 			})
 		})

@@ -15,6 +15,14 @@ import (
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
 
+func (f *fixture) sendRaftMessage(clusterID protocol.ClusterID, sender, receiver string, message *raftpb.Message) {
+	message.From, message.To = new(xxh3.HashString(sender)>>1+1), new(xxh3.HashString(receiver)>>1+1)
+	encoded, err := proto.Marshal(message)
+	require.NoError(f.t, err)
+	request := &consensuspb.RaftMessage{ClusterId: clusterID, Message: encoded}
+	require.NoError(f.t, consensuspb.MethodRaft.Send(f.admin.RPC.GetPeer(receiver), request, nil))
+}
+
 // A term above MaxTerm stopped every coordinator at every start.
 func TestNoConsensusMessageExhaustsTheTerms(t *testing.T) {
 	for name, sendLastTerm := range map[string]func(*fixture, *protocol.ClusterStatus){
@@ -23,14 +31,9 @@ func TestNoConsensusMessageExhaustsTheTerms(t *testing.T) {
 			_, _ = consensuspb.MethodReport.Call(f.t.Context(), f.admin.RPC.GetPeer(status.LeaderAddress), request)
 		},
 		"raft": func(f *fixture, status *protocol.ClusterStatus) {
-			encoded, err := proto.Marshal(&raftpb.Message{
+			f.sendRaftMessage(status.ClusterId, f.findFollowerAddress(status), status.LeaderAddress, &raftpb.Message{
 				Type: raftpb.MsgHeartbeatResp.Enum(), Term: new(uint64(protocol.MaxTerm)),
-				From: new(xxh3.HashString(f.findFollowerAddress(status))>>1 + 1),
-				To:   new(xxh3.HashString(status.LeaderAddress)>>1 + 1),
 			})
-			require.NoError(f.t, err)
-			request := &consensuspb.RaftMessage{ClusterId: status.ClusterId, Message: encoded}
-			require.NoError(f.t, consensuspb.MethodRaft.Send(f.admin.RPC.GetPeer(status.LeaderAddress), request, nil))
 		},
 		"witness": func(f *fixture, _ *protocol.ClusterStatus) {
 			for _, node := range f.cluster.Volumes {

@@ -75,6 +75,68 @@ func (x *Position) GetIndex() uint64 {
 	return 0
 }
 
+// AppliedMark names an entry that a member has applied, by the random ID of its term (R20). Earlier releases send none.
+type AppliedMark struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TermId uint64                 `protobuf:"fixed64,1,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	Index  uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// 0 if the term has ended.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppliedMark) Reset() {
+	*x = AppliedMark{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedMark) ProtoMessage() {}
+
+func (x *AppliedMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedMark.ProtoReflect.Descriptor instead.
+func (*AppliedMark) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AppliedMark) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+func (x *AppliedMark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AppliedMark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Cluster is fixed at formation.
 type Cluster struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -89,7 +151,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[1]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -101,7 +163,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[1]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -114,7 +176,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{1}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Cluster) GetClusterId() protocol.ClusterID {
@@ -149,7 +211,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +223,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +236,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Identity) GetCluster() *Cluster {
@@ -203,7 +265,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +277,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +290,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Witness) GetVolumeId() protocol.VolumeID {
@@ -270,7 +332,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +344,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +357,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Configuration) GetIndex() uint64 {
@@ -353,7 +415,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +427,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +440,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupState) GetVersion() uint32 {
@@ -417,7 +479,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +491,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +504,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 type RaftMessage struct {
@@ -458,15 +520,18 @@ type RaftMessage struct {
 	// The sender's clocks.Reading.ReferenceOffset (R27).
 	ReferenceOffsetMs *int64 `protobuf:"zigzag64,9,opt,name=reference_offset_ms,json=referenceOffsetMs,proto3,oneof" json:"reference_offset_ms,omitempty"`
 	// The clocks.Correction for the receiver.
-	IsTimeAgreed     bool  `protobuf:"varint,7,opt,name=is_time_agreed,json=isTimeAgreed,proto3" json:"is_time_agreed,omitempty"`
-	ReceiverOffsetMs int64 `protobuf:"zigzag64,8,opt,name=receiver_offset_ms,json=receiverOffsetMs,proto3" json:"receiver_offset_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	IsTimeAgreed     bool         `protobuf:"varint,7,opt,name=is_time_agreed,json=isTimeAgreed,proto3" json:"is_time_agreed,omitempty"`
+	ReceiverOffsetMs int64        `protobuf:"zigzag64,8,opt,name=receiver_offset_ms,json=receiverOffsetMs,proto3" json:"receiver_offset_ms,omitempty"`
+	Mark             *AppliedMark `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The receiver's last message had the mark of another history.
+	HasDiverged   bool `protobuf:"varint,11,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +543,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +556,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftMessage) GetClusterId() protocol.ClusterID {
@@ -550,20 +615,35 @@ func (x *RaftMessage) GetReceiverOffsetMs() int64 {
 	return 0
 }
 
+func (x *RaftMessage) GetMark() *AppliedMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetHasDiverged() bool {
+	if x != nil {
+		return x.HasDiverged
+	}
+	return false
+}
+
 type ReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the sender has no cluster yet.
 	ClusterId protocol.ClusterID `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// A member of the same cluster durably raises its term to min_term before it reports.
-	MinTerm       uint64 `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
-	Sender        string `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	MinTerm       uint64       `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
+	Sender        string       `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	Mark          *AppliedMark `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +655,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +668,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportRequest) GetClusterId() protocol.ClusterID {
@@ -610,6 +690,13 @@ func (x *ReportRequest) GetSender() string {
 		return x.Sender
 	}
 	return ""
+}
+
+func (x *ReportRequest) GetMark() *AppliedMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
 }
 
 // Report is a member's contribution to another member's floor (R16).
@@ -638,13 +725,16 @@ type Report struct {
 	IsDiskAsserted bool `protobuf:"varint,12,opt,name=is_disk_asserted,json=isDiskAsserted,proto3" json:"is_disk_asserted,omitempty"`
 	// The latest configuration, if each active one has a single voter and no witnesses. Such a log may have forked.
 	UnwitnessedConfiguration *Configuration `protobuf:"bytes,13,opt,name=unwitnessed_configuration,json=unwitnessedConfiguration,proto3" json:"unwitnessed_configuration,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	Mark                     *AppliedMark   `protobuf:"bytes,14,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The request had the mark of another history.
+	HasDiverged   bool `protobuf:"varint,15,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +746,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +759,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetCluster() *Cluster {
@@ -763,6 +853,20 @@ func (x *Report) GetUnwitnessedConfiguration() *Configuration {
 	return nil
 }
 
+func (x *Report) GetMark() *AppliedMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *Report) GetHasDiverged() bool {
+	if x != nil {
+		return x.HasDiverged
+	}
+	return false
+}
+
 // Diagnosis is what an operator needs to know of a member whose cluster elects no leader or commits nothing.
 type Diagnosis struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -783,7 +887,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +899,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +912,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Diagnosis) GetReport() *Report {
@@ -875,7 +979,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +991,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1004,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Waiver) GetStartId() uint64 {
@@ -937,7 +1041,7 @@ type FetchEntriesRequest struct {
 
 func (x *FetchEntriesRequest) Reset() {
 	*x = FetchEntriesRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1053,7 @@ func (x *FetchEntriesRequest) String() string {
 func (*FetchEntriesRequest) ProtoMessage() {}
 
 func (x *FetchEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1066,7 @@ func (x *FetchEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchEntriesRequest.ProtoReflect.Descriptor instead.
 func (*FetchEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchEntriesRequest) GetClusterId() protocol.ClusterID {
@@ -999,7 +1103,7 @@ type FetchEntriesResponse struct {
 
 func (x *FetchEntriesResponse) Reset() {
 	*x = FetchEntriesResponse{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1115,7 @@ func (x *FetchEntriesResponse) String() string {
 func (*FetchEntriesResponse) ProtoMessage() {}
 
 func (x *FetchEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1128,7 @@ func (x *FetchEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchEntriesResponse.ProtoReflect.Descriptor instead.
 func (*FetchEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchEntriesResponse) GetIsCompacted() bool {
@@ -1061,7 +1165,7 @@ type OpenCheckpointRequest struct {
 
 func (x *OpenCheckpointRequest) Reset() {
 	*x = OpenCheckpointRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1177,7 @@ func (x *OpenCheckpointRequest) String() string {
 func (*OpenCheckpointRequest) ProtoMessage() {}
 
 func (x *OpenCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1190,7 @@ func (x *OpenCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*OpenCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenCheckpointRequest) GetClusterId() protocol.ClusterID {
@@ -1120,7 +1224,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1236,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1249,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -1173,7 +1277,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1289,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1302,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -1235,7 +1339,7 @@ type ReadCheckpointRequest struct {
 
 func (x *ReadCheckpointRequest) Reset() {
 	*x = ReadCheckpointRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1351,7 @@ func (x *ReadCheckpointRequest) String() string {
 func (*ReadCheckpointRequest) ProtoMessage() {}
 
 func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1364,7 @@ func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadCheckpointRequest) GetCheckpointId() uint64 {
@@ -1302,7 +1406,7 @@ type ReadCheckpointResponse struct {
 
 func (x *ReadCheckpointResponse) Reset() {
 	*x = ReadCheckpointResponse{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1418,7 @@ func (x *ReadCheckpointResponse) String() string {
 func (*ReadCheckpointResponse) ProtoMessage() {}
 
 func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1431,7 @@ func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadCheckpointResponse) GetChecksum() uint64 {
@@ -1346,7 +1450,7 @@ type EnrollWitnessRequest struct {
 
 func (x *EnrollWitnessRequest) Reset() {
 	*x = EnrollWitnessRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1462,7 @@ func (x *EnrollWitnessRequest) String() string {
 func (*EnrollWitnessRequest) ProtoMessage() {}
 
 func (x *EnrollWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1475,7 @@ func (x *EnrollWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollWitnessRequest.ProtoReflect.Descriptor instead.
 func (*EnrollWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EnrollWitnessRequest) GetClusterId() protocol.ClusterID {
@@ -1395,7 +1499,7 @@ type WitnessRegister struct {
 
 func (x *WitnessRegister) Reset() {
 	*x = WitnessRegister{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1511,7 @@ func (x *WitnessRegister) String() string {
 func (*WitnessRegister) ProtoMessage() {}
 
 func (x *WitnessRegister) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1524,7 @@ func (x *WitnessRegister) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRegister.ProtoReflect.Descriptor instead.
 func (*WitnessRegister) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WitnessRegister) GetRegisterId() uint64 {
@@ -1465,7 +1569,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1581,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1594,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadIndexRequest) GetClusterId() protocol.ClusterID {
@@ -1533,7 +1637,7 @@ type ReadIndexReply struct {
 
 func (x *ReadIndexReply) Reset() {
 	*x = ReadIndexReply{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1649,7 @@ func (x *ReadIndexReply) String() string {
 func (*ReadIndexReply) ProtoMessage() {}
 
 func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1662,7 @@ func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
 func (*ReadIndexReply) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadIndexReply) GetNonce() uint64 {
@@ -1590,14 +1694,16 @@ type MemberState struct {
 	CommitIndex uint64   `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	VoterIds    []uint64 `protobuf:"fixed64,4,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
 	// If above commit_index, the end of entries that the leader has long failed to commit.
-	OverdueIndex  uint64 `protobuf:"varint,5,opt,name=overdue_index,json=overdueIndex,proto3" json:"overdue_index,omitempty"`
+	OverdueIndex uint64 `protobuf:"varint,5,opt,name=overdue_index,json=overdueIndex,proto3" json:"overdue_index,omitempty"`
+	// Set by followers too.
+	Mark          *AppliedMark `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1715,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1728,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MemberState) GetMemberId() uint64 {
@@ -1660,6 +1766,13 @@ func (x *MemberState) GetOverdueIndex() uint64 {
 	return 0
 }
 
+func (x *MemberState) GetMark() *AppliedMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 var File_internal_consensus_consensuspb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
@@ -1667,7 +1780,11 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	".internal/consensus/consensuspb/consensus.proto\x12\x15zalstore.consensus.v1\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x89\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"P\n" +
+	"\vAppliedMark\x12\x17\n" +
+	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x89\x01\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
@@ -1695,7 +1812,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\rconfiguration\x18\x02 \x01(\v2$.zalstore.consensus.v1.ConfigurationR\rconfiguration\x12\x19\n" +
 	"\blog_time\x18\x03 \x01(\x03R\alogTime\x12'\n" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\a\n" +
-	"\x05Empty\"\xcb\x02\n" +
+	"\x05Empty\"\xa6\x03\n" +
 	"\vRaftMessage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
@@ -1705,13 +1822,17 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\aunix_ms\x18\x05 \x01(\x10R\x06unixMs\x123\n" +
 	"\x13reference_offset_ms\x18\t \x01(\x12H\x00R\x11referenceOffsetMs\x88\x01\x01\x12$\n" +
 	"\x0eis_time_agreed\x18\a \x01(\bR\fisTimeAgreed\x12,\n" +
-	"\x12receiver_offset_ms\x18\b \x01(\x12R\x10receiverOffsetMsB\x16\n" +
-	"\x14_reference_offset_msJ\x04\b\x06\x10\a\"a\n" +
+	"\x12receiver_offset_ms\x18\b \x01(\x12R\x10receiverOffsetMs\x126\n" +
+	"\x04mark\x18\n" +
+	" \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04mark\x12!\n" +
+	"\fhas_diverged\x18\v \x01(\bR\vhasDivergedB\x16\n" +
+	"\x14_reference_offset_msJ\x04\b\x06\x10\a\"\x99\x01\n" +
 	"\rReportRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x12\x16\n" +
-	"\x06sender\x18\x03 \x01(\tR\x06sender\"\x9f\x04\n" +
+	"\x06sender\x18\x03 \x01(\tR\x06sender\x126\n" +
+	"\x04mark\x18\x04 \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04mark\"\xfa\x04\n" +
 	"\x06Report\x128\n" +
 	"\acluster\x18\x01 \x01(\v2\x1e.zalstore.consensus.v1.ClusterR\acluster\x12*\n" +
 	"\x11volume_cluster_id\x18\x02 \x01(\x06R\x0fvolumeClusterId\x12\x12\n" +
@@ -1727,7 +1848,9 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"has_joined\x18\v \x01(\bR\thasJoined\x12(\n" +
 	"\x10is_disk_asserted\x18\f \x01(\bR\x0eisDiskAsserted\x12a\n" +
-	"\x19unwitnessed_configuration\x18\r \x01(\v2$.zalstore.consensus.v1.ConfigurationR\x18unwitnessedConfiguration\"\xf0\x02\n" +
+	"\x19unwitnessed_configuration\x18\r \x01(\v2$.zalstore.consensus.v1.ConfigurationR\x18unwitnessedConfiguration\x126\n" +
+	"\x04mark\x18\x0e \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04mark\x12!\n" +
+	"\fhas_diverged\x18\x0f \x01(\bR\vhasDiverged\"\xf0\x02\n" +
 	"\tDiagnosis\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.zalstore.consensus.v1.ReportR\x06report\x12L\n" +
 	"\x0econfigurations\x18\x02 \x03(\v2$.zalstore.consensus.v1.ConfigurationR\x0econfigurations\x12K\n" +
@@ -1791,13 +1914,14 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x0eReadIndexReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x128\n" +
-	"\x05state\x18\x03 \x01(\v2\".zalstore.consensus.v1.MemberStateR\x05state\"\xa3\x01\n" +
+	"\x05state\x18\x03 \x01(\v2\".zalstore.consensus.v1.MemberStateR\x05state\"\xdb\x01\n" +
 	"\vMemberState\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x06R\bvoterIds\x12#\n" +
-	"\roverdue_index\x18\x05 \x01(\x04R\foverdueIndexB<Z:github.com/zalvora/zalstore/internal/consensus/consensuspbb\x06proto3"
+	"\roverdue_index\x18\x05 \x01(\x04R\foverdueIndex\x126\n" +
+	"\x04mark\x18\x06 \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04markB<Z:github.com/zalvora/zalstore/internal/consensus/consensuspbb\x06proto3"
 
 var (
 	file_internal_consensus_consensuspb_consensus_proto_rawDescOnce sync.Once
@@ -1811,54 +1935,59 @@ func file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Position)(nil),               // 0: zalstore.consensus.v1.Position
-	(*Cluster)(nil),                // 1: zalstore.consensus.v1.Cluster
-	(*Identity)(nil),               // 2: zalstore.consensus.v1.Identity
-	(*Witness)(nil),                // 3: zalstore.consensus.v1.Witness
-	(*Configuration)(nil),          // 4: zalstore.consensus.v1.Configuration
-	(*GroupState)(nil),             // 5: zalstore.consensus.v1.GroupState
-	(*Empty)(nil),                  // 6: zalstore.consensus.v1.Empty
-	(*RaftMessage)(nil),            // 7: zalstore.consensus.v1.RaftMessage
-	(*ReportRequest)(nil),          // 8: zalstore.consensus.v1.ReportRequest
-	(*Report)(nil),                 // 9: zalstore.consensus.v1.Report
-	(*Diagnosis)(nil),              // 10: zalstore.consensus.v1.Diagnosis
-	(*Waiver)(nil),                 // 11: zalstore.consensus.v1.Waiver
-	(*FetchEntriesRequest)(nil),    // 12: zalstore.consensus.v1.FetchEntriesRequest
-	(*FetchEntriesResponse)(nil),   // 13: zalstore.consensus.v1.FetchEntriesResponse
-	(*OpenCheckpointRequest)(nil),  // 14: zalstore.consensus.v1.OpenCheckpointRequest
-	(*CheckpointFile)(nil),         // 15: zalstore.consensus.v1.CheckpointFile
-	(*Checkpoint)(nil),             // 16: zalstore.consensus.v1.Checkpoint
-	(*ReadCheckpointRequest)(nil),  // 17: zalstore.consensus.v1.ReadCheckpointRequest
-	(*ReadCheckpointResponse)(nil), // 18: zalstore.consensus.v1.ReadCheckpointResponse
-	(*EnrollWitnessRequest)(nil),   // 19: zalstore.consensus.v1.EnrollWitnessRequest
-	(*WitnessRegister)(nil),        // 20: zalstore.consensus.v1.WitnessRegister
-	(*ReadIndexRequest)(nil),       // 21: zalstore.consensus.v1.ReadIndexRequest
-	(*ReadIndexReply)(nil),         // 22: zalstore.consensus.v1.ReadIndexReply
-	(*MemberState)(nil),            // 23: zalstore.consensus.v1.MemberState
+	(*AppliedMark)(nil),            // 1: zalstore.consensus.v1.AppliedMark
+	(*Cluster)(nil),                // 2: zalstore.consensus.v1.Cluster
+	(*Identity)(nil),               // 3: zalstore.consensus.v1.Identity
+	(*Witness)(nil),                // 4: zalstore.consensus.v1.Witness
+	(*Configuration)(nil),          // 5: zalstore.consensus.v1.Configuration
+	(*GroupState)(nil),             // 6: zalstore.consensus.v1.GroupState
+	(*Empty)(nil),                  // 7: zalstore.consensus.v1.Empty
+	(*RaftMessage)(nil),            // 8: zalstore.consensus.v1.RaftMessage
+	(*ReportRequest)(nil),          // 9: zalstore.consensus.v1.ReportRequest
+	(*Report)(nil),                 // 10: zalstore.consensus.v1.Report
+	(*Diagnosis)(nil),              // 11: zalstore.consensus.v1.Diagnosis
+	(*Waiver)(nil),                 // 12: zalstore.consensus.v1.Waiver
+	(*FetchEntriesRequest)(nil),    // 13: zalstore.consensus.v1.FetchEntriesRequest
+	(*FetchEntriesResponse)(nil),   // 14: zalstore.consensus.v1.FetchEntriesResponse
+	(*OpenCheckpointRequest)(nil),  // 15: zalstore.consensus.v1.OpenCheckpointRequest
+	(*CheckpointFile)(nil),         // 16: zalstore.consensus.v1.CheckpointFile
+	(*Checkpoint)(nil),             // 17: zalstore.consensus.v1.Checkpoint
+	(*ReadCheckpointRequest)(nil),  // 18: zalstore.consensus.v1.ReadCheckpointRequest
+	(*ReadCheckpointResponse)(nil), // 19: zalstore.consensus.v1.ReadCheckpointResponse
+	(*EnrollWitnessRequest)(nil),   // 20: zalstore.consensus.v1.EnrollWitnessRequest
+	(*WitnessRegister)(nil),        // 21: zalstore.consensus.v1.WitnessRegister
+	(*ReadIndexRequest)(nil),       // 22: zalstore.consensus.v1.ReadIndexRequest
+	(*ReadIndexReply)(nil),         // 23: zalstore.consensus.v1.ReadIndexReply
+	(*MemberState)(nil),            // 24: zalstore.consensus.v1.MemberState
 }
 var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
-	1,  // 0: zalstore.consensus.v1.Identity.cluster:type_name -> zalstore.consensus.v1.Cluster
-	3,  // 1: zalstore.consensus.v1.Configuration.witnesses:type_name -> zalstore.consensus.v1.Witness
-	4,  // 2: zalstore.consensus.v1.GroupState.configuration:type_name -> zalstore.consensus.v1.Configuration
-	1,  // 3: zalstore.consensus.v1.Report.cluster:type_name -> zalstore.consensus.v1.Cluster
-	0,  // 4: zalstore.consensus.v1.Report.last:type_name -> zalstore.consensus.v1.Position
-	4,  // 5: zalstore.consensus.v1.Report.unwitnessed_configuration:type_name -> zalstore.consensus.v1.Configuration
-	9,  // 6: zalstore.consensus.v1.Diagnosis.report:type_name -> zalstore.consensus.v1.Report
-	4,  // 7: zalstore.consensus.v1.Diagnosis.configurations:type_name -> zalstore.consensus.v1.Configuration
-	3,  // 8: zalstore.consensus.v1.Diagnosis.missing_witnesses:type_name -> zalstore.consensus.v1.Witness
-	0,  // 9: zalstore.consensus.v1.FetchEntriesRequest.previous:type_name -> zalstore.consensus.v1.Position
-	0,  // 10: zalstore.consensus.v1.FetchEntriesResponse.last:type_name -> zalstore.consensus.v1.Position
-	0,  // 11: zalstore.consensus.v1.Checkpoint.applied:type_name -> zalstore.consensus.v1.Position
-	15, // 12: zalstore.consensus.v1.Checkpoint.files:type_name -> zalstore.consensus.v1.CheckpointFile
-	0,  // 13: zalstore.consensus.v1.WitnessRegister.position:type_name -> zalstore.consensus.v1.Position
-	23, // 14: zalstore.consensus.v1.ReadIndexReply.state:type_name -> zalstore.consensus.v1.MemberState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 0: zalstore.consensus.v1.Identity.cluster:type_name -> zalstore.consensus.v1.Cluster
+	4,  // 1: zalstore.consensus.v1.Configuration.witnesses:type_name -> zalstore.consensus.v1.Witness
+	5,  // 2: zalstore.consensus.v1.GroupState.configuration:type_name -> zalstore.consensus.v1.Configuration
+	1,  // 3: zalstore.consensus.v1.RaftMessage.mark:type_name -> zalstore.consensus.v1.AppliedMark
+	1,  // 4: zalstore.consensus.v1.ReportRequest.mark:type_name -> zalstore.consensus.v1.AppliedMark
+	2,  // 5: zalstore.consensus.v1.Report.cluster:type_name -> zalstore.consensus.v1.Cluster
+	0,  // 6: zalstore.consensus.v1.Report.last:type_name -> zalstore.consensus.v1.Position
+	5,  // 7: zalstore.consensus.v1.Report.unwitnessed_configuration:type_name -> zalstore.consensus.v1.Configuration
+	1,  // 8: zalstore.consensus.v1.Report.mark:type_name -> zalstore.consensus.v1.AppliedMark
+	10, // 9: zalstore.consensus.v1.Diagnosis.report:type_name -> zalstore.consensus.v1.Report
+	5,  // 10: zalstore.consensus.v1.Diagnosis.configurations:type_name -> zalstore.consensus.v1.Configuration
+	4,  // 11: zalstore.consensus.v1.Diagnosis.missing_witnesses:type_name -> zalstore.consensus.v1.Witness
+	0,  // 12: zalstore.consensus.v1.FetchEntriesRequest.previous:type_name -> zalstore.consensus.v1.Position
+	0,  // 13: zalstore.consensus.v1.FetchEntriesResponse.last:type_name -> zalstore.consensus.v1.Position
+	0,  // 14: zalstore.consensus.v1.Checkpoint.applied:type_name -> zalstore.consensus.v1.Position
+	16, // 15: zalstore.consensus.v1.Checkpoint.files:type_name -> zalstore.consensus.v1.CheckpointFile
+	0,  // 16: zalstore.consensus.v1.WitnessRegister.position:type_name -> zalstore.consensus.v1.Position
+	24, // 17: zalstore.consensus.v1.ReadIndexReply.state:type_name -> zalstore.consensus.v1.MemberState
+	1,  // 18: zalstore.consensus.v1.MemberState.mark:type_name -> zalstore.consensus.v1.AppliedMark
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_consensuspb_consensus_proto_init() }
@@ -1866,14 +1995,14 @@ func file_internal_consensus_consensuspb_consensus_proto_init() {
 	if File_internal_consensus_consensuspb_consensus_proto != nil {
 		return
 	}
-	file_internal_consensus_consensuspb_consensus_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_consensus_consensuspb_consensus_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,7 @@ func FindConfirmedLeader(states []*consensuspb.MemberState) *consensuspb.MemberS
 	for _, leader := range states {
 		isInLeaderTerm := func(voterID uint64) bool {
 			return slices.ContainsFunc(states, func(state *consensuspb.MemberState) bool {
-				return state.MemberId == voterID && state.Term == leader.Term
+				return state.MemberId == voterID && state.Term == leader.Term && !state.Mark.ConflictsWith(leader.Mark)
 			})
 		}
 		if HoldsForMajority(leader.VoterIds, isInLeaderTerm) {

@@ -12,7 +12,9 @@ import (
 
 func newTestRounds(appliedIndex uint64) *Rounds {
 	durations := prometheus.NewHistogram(prometheus.HistogramOpts{})
-	return NewService(Config{RoundSeconds: durations, WaitSeconds: durations}).NewRounds(appliedIndex, nil)
+	config := Config{RoundSeconds: durations, WaitSeconds: durations}
+	config.GetMark = func() *consensuspb.AppliedMark { return nil }
+	return NewService(config).NewRounds(appliedIndex, nil)
 }
 
 func TestReadIndexNeedsAMajorityOfVotersInTheLeadersTerm(t *testing.T) {

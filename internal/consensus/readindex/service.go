@@ -26,6 +26,8 @@ type Config struct {
 	Client         *rpc.Client
 	GetClusterID   func() protocol.ClusterID
 	MaxMemberCount int
+	// GetMark returns the mark of the applied state, or nil.
+	GetMark func() *consensuspb.AppliedMark
 	// RoundSeconds observes the duration of each round, and WaitSeconds the time from its end until its last read runs.
 	RoundSeconds, WaitSeconds prometheus.Observer
 }
@@ -77,12 +79,23 @@ func (s *Service) GetReplies() <-chan *consensuspb.ReadIndexReply {
 	return s.replies
 }
 
+// getMarkedState is getState for another process, which may have another history (R20).
+func (s *Service) getMarkedState() *consensuspb.MemberState {
+	// The mark is read first, so its index does not exceed a leader's commit index.
+	mark := s.config.GetMark()
+	state := s.getState().CloneVT()
+	if state != nil {
+		state.Mark = mark
+	}
+	return state
+}
+
 // handleRequest replies without the Raft loop. A member that has not joined stays silent (R16).
 func (s *Service) handleRequest(
 	_ context.Context, request *consensuspb.ReadIndexRequest, _ *buffer.Buffer, reply rpc.Reply[*consensuspb.Empty],
 ) {
 	defer reply.Send(nil, nil)
-	if state := s.getState(); state != nil && request.ClusterId == s.config.GetClusterID() {
+	if state := s.getMarkedState(); state != nil && request.ClusterId == s.config.GetClusterID() {
 		response := &consensuspb.ReadIndexReply{Nonce: request.Nonce, Sequence: request.Sequence, State: state}
 		_ = consensuspb.MethodReadIndexReply.Send(s.config.Client.GetPeer(request.Sender), response, nil)
 	}
@@ -102,7 +115,7 @@ func (s *Service) handleStateRequest(
 	_ context.Context, _ *consensuspb.Empty, payload *buffer.Buffer, reply rpc.Reply[*consensuspb.MemberState],
 ) {
 	payload.Release()
-	if state := s.getState(); state != nil {
+	if state := s.getMarkedState(); state != nil {
 		reply.Send(state, nil)
 	} else {
 		reply.Fail(errJoining)

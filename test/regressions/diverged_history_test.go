@@ -1,0 +1,214 @@
+package regressions
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
+)
+
+const rollbackExitMessage = "the other coordinators were rolled back"
+
+func (f *fixture) getRaftReport(node *clustertest.Node) *consensuspb.Report {
+	report, err := consensuspb.MethodReport.Call(
+		f.t.Context(), f.admin.RPC.GetPeer(node.Address), &consensuspb.ReportRequest{})
+	require.NoError(f.t, err)
+	return report
+}
+
+func (f *fixture) electUntilTerm(term uint64) {
+	for {
+		leader, _ := f.splitCoordinators()
+		if currentTerm := f.getRaftReport(leader).Term; currentTerm >= term {
+			require.Equal(f.t, term, currentTerm)
+			return
+		}
+		require.NoError(f.t, f.admin.TransferLeadership(f.t.Context(), ""))
+		time.Sleep(2 * time.Second)
+	}
+}
+
+func (f *fixture) putKeysInSeparateEntries(prefix string, count int) {
+	for range count {
+		f.putKeys(prefix, 1, rollbackKeyBytes)
+		time.Sleep(time.Second)
+	}
+}
+
+// divergeInEqualTerm isolates survivor, and rolls the other coordinators back. Both histories end in the same term.
+func (f *fixture) divergeInEqualTerm(isLeader bool, laterKeyCount int) (survivor *clustertest.Node) {
+	const commonTerm = 16
+	r := f.prepareRollback()
+	f.putKeysInSeparateEntries("lost/", 40)
+	f.electUntilTerm(commonTerm)
+	survivor, followers := f.splitCoordinators()
+	if !isLeader {
+		survivor = followers[0]
+	}
+	delete(r.disks, survivor)
+	f.cluster.Fabric.Isolate(survivor.Name)
+	r.revertNodes()
+	time.Sleep(10 * time.Second)
+	r.dismissAheadVolumes()
+	time.Sleep(10 * time.Second)
+	f.electUntilTerm(commonTerm)
+	f.putKeysInSeparateEntries("later/", laterKeyCount)
+	return survivor
+}
+
+func TestCoordinatorWithOtherHistoryOfEqualTermStops(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterKeyCount         int
+		isLeader, isRestarted bool
+	}{
+		"longer log":             {laterKeyCount: 1},
+		"shorter log":            {laterKeyCount: 60},
+		"leader":                 {laterKeyCount: 1, isLeader: true},
+		"restarted, longer log":  {laterKeyCount: 1, isRestarted: true},
+		"restarted, shorter log": {laterKeyCount: 60, isRestarted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *fixture) {
+				survivor := f.divergeInEqualTerm(test.isLeader, test.laterKeyCount)
+				if test.isRestarted {
+					survivor.Kill()
+					survivor.Start()
+				}
+				f.cluster.Fabric.Heal()
+				time.Sleep(20 * time.Second)
+				require.ErrorContains(t, survivor.Stop(), rollbackExitMessage)
+				require.Zero(t, f.countUnreadableKeys(f.putKeys("last/", 3, rollbackKeyBytes)))
+			})
+		})
+	}
+}
+
+func TestEmptyCoordinatorCopiesNeitherOfTwoHistories(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *fixture) {
+		survivor := f.divergeInEqualTerm(false, 1)
+		keys := f.putKeys("acknowledged/", 3, rollbackKeyBytes)
+		leader, followers := f.splitCoordinators()
+		empty := followers[0]
+		if empty == survivor {
+			empty = followers[1]
+		}
+		empty.Kill()
+		f.cluster.Fabric.Heal()
+		time.Sleep(10 * time.Second)
+		empty.FS = disktest.New()
+		empty.Start()
+		time.Sleep(20 * time.Second)
+		require.Zero(t, f.getRaftReport(empty).Last.GetIndex())
+		require.NotZero(t, f.getRaftReport(leader).Last.GetIndex())
+
+		survivor.Kill()
+		survivor.FS = disktest.New()
+		survivor.Start()
+		time.Sleep(20 * time.Second)
+		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}
+
+func TestAddingCoordinatorWithOtherHistoryIsRefused(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *fixture) {
+		survivor := f.divergeInEqualTerm(false, 1)
+		require.NoError(t, f.admin.RemoveCoordinator(t.Context(), survivor.Address))
+		leader, _ := f.splitCoordinators()
+		// The survivor exits once it reaches most voters, so it is connected only to the leader.
+		for _, node := range f.cluster.Coordinators {
+			if node != leader && node != survivor {
+				f.cluster.Fabric.Block(survivor.Name, node.Name)
+			}
+		}
+		f.cluster.Fabric.Reconnect(survivor.Name)
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, f.addCoordinator(survivor.Address), "has a history that was rolled back")
+	})
+}
+
+// requireExitAfterMemoryRevert gives a follower committed entries of the current term that no other voter has, as if
+// those had been reverted with their memory.
+func requireExitAfterMemoryRevert(t *testing.T, lostEntryCount uint64, laterKeyCount int) {
+	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		leader, followers := f.splitCoordinators()
+		survivor := followers[0]
+		f.cluster.Fabric.Block(leader.Name, survivor.Name)
+		time.Sleep(time.Second)
+		last := f.getRaftReport(survivor).Last
+		message := &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), Term: &last.Term, LogTerm: &last.Term, Index: &last.Index,
+			Commit: new(last.Index + lostEntryCount),
+		}
+		for offset := range lostEntryCount {
+			message.Entries = append(message.Entries, &raftpb.Entry{Term: &last.Term, Index: new(last.Index + offset + 1)})
+		}
+		f.sendRaftMessage(f.getRaftReport(leader).Cluster.ClusterId, leader.Address, survivor.Address, message)
+		f.putKeysInSeparateEntries("later/", laterKeyCount)
+		f.cluster.Fabric.Heal()
+		time.Sleep(20 * time.Second)
+		require.ErrorContains(t, survivor.Stop(), rollbackExitMessage)
+		require.Zero(t, f.countUnreadableKeys(f.putKeys("last/", 3, rollbackKeyBytes)))
+	})
+}
+
+func TestCoordinatorWithEntriesThatItsRevertedLeaderLacksStops(t *testing.T) {
+	requireExitAfterMemoryRevert(t, 1000, 1)
+}
+
+func TestCoordinatorWithEntriesThatItsRevertedLeaderHasReplacedStops(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title:   "A coordinator can miss that the others were reverted with their memory",
+		Failure: "An error is expected but got nil",
+	})
+	requireExitAfterMemoryRevert(t, 5, 20)
+}
+
+func TestLeaderIgnoresAcknowledgmentBeyondItsLog(t *testing.T) {
+	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		leader, followers := f.splitCoordinators()
+		killNodes(followers)
+		report := f.getRaftReport(leader)
+		f.sendRaftMessage(report.Cluster.ClusterId, followers[0].Address, leader.Address, &raftpb.Message{
+			Type: raftpb.MsgAppResp.Enum(), Term: &report.Term, Index: new(report.Last.Index + 1000),
+		})
+		time.Sleep(10 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		require.Error(t, f.store.CreateBucket(ctx, "unreplicated"), "the leader has committed without a follower")
+	})
+}
+
+func TestRollbackToBeforeTheMoveIsNotServedWhileVolumesAreDown(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *restoreFixture) {
+		f.putKeys("old/", 1, rollbackKeyBytes)
+		path, _ := f.createBackup()
+		f.restoreCoordinators(path)
+		r := &rollback{fixture: f.fixture, disks: map[*clustertest.Node]*disktest.FS{}}
+		for _, node := range f.cluster.Coordinators {
+			r.disks[node] = node.FS.(*disktest.FS).Crash(nil)
+		}
+		f.moveVolumes(f.cluster.Volumes...)
+		key := f.putKeys("new/", 1, rollbackKeyBytes)[0]
+		time.Sleep(5 * time.Second)
+		for _, node := range f.cluster.Volumes {
+			node.Kill()
+		}
+		r.revertNodes()
+		for _, node := range f.cluster.Volumes {
+			time.Sleep(10 * time.Second)
+			_, err := f.readKey(key)
+			require.ErrorIs(t, err, client.ErrUnavailable)
+			node.Start()
+		}
+	})
+}
