@@ -153,7 +153,7 @@
 //     unreachable. The models in spec/ state the exact bound.
 //   - With a coordinator and most witnesses down, nothing commits until one of them returns or an operator resumes
 //     service. Until the first witnesses are logged, a start needs every coordinator.
-//   - A fence stops a majority that keeps running only once it reaches the witnesses.
+//   - A majority that keeps running answers reads until it reaches its fenced witnesses.
 //   - Only a member that is in Raft repairs a truncated log. One that is still joining stops, and rebuilds at its next
 //     start.
 //   - Nothing holds the content of the store's tables and manifest. If they are truncated in place, the member rebuilds

@@ -32,28 +32,17 @@ func (n *Node) SetWitnesses(ctx context.Context, witnesses []Witness) error {
 
 // enrollWitnesses finds the ID of each witness's register, which it creates if necessary.
 func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*consensuspb.Witness, error) {
-	if !n.GetStatus().IsLeader {
-		return nil, ErrNotLeader
-	}
-	// Enrolling would undo the fence of a successor, which this read detects.
-	outcome := n.witnesses.Read(ctx, configurations{n.getAppliedConfiguration()}, 0)
-	if n.witnesses.IsSuperseded() {
-		return nil, errSuperseded
-	}
-	registerIDs := map[Witness]uint64{}
-	for _, current := range n.getAppliedConfiguration().Witnesses {
-		registerIDs[Witness{VolumeID: current.VolumeId, Address: current.Address}] = current.RegisterId
-	}
 	var addresses []string
 	for _, witness := range witnesses {
 		addresses = mergeAddresses(addresses, []string{witness.Address})
 	}
-	if n.getWaiver() != nil {
-		outcome = witness.Outcome{} // The operator has given up the missing witnesses.
-	}
-	registers, err := n.witnesses.EnrollUnlessFenced(ctx, outcome, addresses)
+	registers, err := n.enrollRegisters(ctx, addresses)
 	if err != nil {
 		return nil, err
+	}
+	registerIDs := map[Witness]uint64{}
+	for _, current := range n.getAppliedConfiguration().Witnesses {
+		registerIDs[Witness{VolumeID: current.VolumeId, Address: current.Address}] = current.RegisterId
 	}
 	var enrolled []*consensuspb.Witness
 	for _, witness := range witnesses {
@@ -74,6 +63,37 @@ func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*con
 		return nil, fmt.Errorf("only %d of the witnesses %q are reachable", len(registers), addresses)
 	}
 	return enrolled, nil
+}
+
+// enrollRegisters returns those registers at addresses that it has enrolled. It fails if a restore may have replaced
+// the cluster.
+func (n *Node) enrollRegisters(
+	ctx context.Context, addresses []string,
+) (map[string]*consensuspb.WitnessRegister, error) {
+	if !n.GetStatus().IsLeader {
+		return nil, ErrNotLeader
+	}
+	// Enrolling would undo the fence of a successor, which this read detects.
+	outcome := n.witnesses.Read(ctx, configurations{n.getAppliedConfiguration()}, 0)
+	if n.witnesses.IsSuperseded() {
+		return nil, errSuperseded
+	}
+	if n.getWaiver() != nil {
+		outcome = witness.Outcome{} // The operator has given up the missing witnesses.
+	}
+	return n.witnesses.EnrollUnlessFenced(ctx, outcome, addresses)
+}
+
+// EnrollFencedVolumes enrolls the registers at addresses in this cluster again, if the witnesses show that the restore
+// which fenced them has failed. Only the leader accepts it.
+func (n *Node) EnrollFencedVolumes(ctx context.Context, addresses []string) error {
+	_, err := n.enrollRegisters(ctx, addresses)
+	return err
+}
+
+// HasUnfencedVolume reports whether a volume at one of addresses answers with a register of no other cluster.
+func (n *Node) HasUnfencedVolume(ctx context.Context, addresses []string) bool {
+	return n.witnesses.HasUnfencedRegister(ctx, addresses)
 }
 
 // GetWitnessFailure reports whether the volume at address has recently failed to answer this node as a witness or as a

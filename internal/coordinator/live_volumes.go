@@ -27,20 +27,30 @@ const (
 	liveRoundRelayDelay = 100 * time.Millisecond
 )
 
+// liveRoundWaiter is a mutation that waits for a round.
+type liveRoundWaiter struct {
+	// needsOneVolume makes checkUnfenced decide if the round fails.
+	needsOneVolume bool
+	callback       proposer.Callback
+	propose        func()
+}
+
 // liveRounds lets concurrent mutations share a round of calls to volumes.
 type liveRounds struct {
 	mutex     sync.Mutex
 	isRunning bool
 	// waiters get the result of the next round.
-	waiters []func(error)
+	waiters []liveRoundWaiter
 	// responderIDs answered the last round, and are asked first. Only the running round uses it.
 	responderIDs []protocol.VolumeID
 }
 
 // checkLiveVolumes calls propose unless mutation writes an object and fewer than protocol.ReplicaCount volumes answer a
-// call that begins after now. A heartbeat only shows that a volume was live earlier. It does not block.
+// call that begins after now. A heartbeat only shows that a volume was live earlier. A change of buckets or access
+// keys needs one unfenced volume, once the cluster has witnesses. It does not block.
 func (l *leadership) checkLiveVolumes(mutation *protocol.Mutation, callback proposer.Callback, propose func()) {
-	if _, writesObject := state.GetWrittenName(mutation); !writesObject {
+	needsOneVolume := changesBucketOrAccessKey(mutation) && len(l.node.GetStatus().Witnesses) > 0
+	if _, writesObject := state.GetWrittenName(mutation); !writesObject && !needsOneVolume {
 		propose()
 		return
 	}
@@ -51,13 +61,7 @@ func (l *leadership) checkLiveVolumes(mutation *protocol.Mutation, callback prop
 		callback(nil, protocol.Errorf(protocol.Code_OVERLOADED, "%d mutations wait for volumes", len(rounds.waiters)))
 		return
 	}
-	rounds.waiters = append(rounds.waiters, func(err error) {
-		if err != nil {
-			callback(nil, err)
-		} else {
-			propose()
-		}
-	})
+	rounds.waiters = append(rounds.waiters, liveRoundWaiter{needsOneVolume, callback, propose})
 	if !rounds.isRunning {
 		rounds.isRunning = true
 		l.goroutines.Go(l.runLiveRounds)
@@ -65,7 +69,7 @@ func (l *leadership) checkLiveVolumes(mutation *protocol.Mutation, callback prop
 }
 
 // takeWaiters ends the rounds if it returns none.
-func (r *liveRounds) takeWaiters() (waiters []func(error)) {
+func (r *liveRounds) takeWaiters() (waiters []liveRoundWaiter) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	waiters, r.waiters, r.isRunning = r.waiters, nil, len(r.waiters) > 0
@@ -74,9 +78,17 @@ func (r *liveRounds) takeWaiters() (waiters []func(error)) {
 
 func (l *leadership) runLiveRounds() {
 	for waiters := l.liveRounds.takeWaiters(); len(waiters) > 0; waiters = l.liveRounds.takeWaiters() {
-		err := l.runLiveRound()
+		roundError, checkUnfenced := l.runLiveRound(), sync.OnceValue(l.checkUnfenced)
 		for _, waiter := range waiters {
-			waiter(err)
+			err := roundError
+			if err != nil && waiter.needsOneVolume {
+				err = checkUnfenced()
+			}
+			if err != nil {
+				waiter.callback(nil, err)
+			} else {
+				waiter.propose()
+			}
 		}
 	}
 }

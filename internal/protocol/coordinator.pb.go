@@ -1062,7 +1062,9 @@ type Heartbeat struct {
 	// The volume's mark file was missing or damaged, and the volume has had no mark since.
 	HasLostMark bool `protobuf:"varint,51,opt,name=has_lost_mark,json=hasLostMark,proto3" json:"has_lost_mark,omitempty"`
 	// The advertised address, which the log has only after the registration.
-	Address       string `protobuf:"bytes,52,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,52,opt,name=address,proto3" json:"address,omitempty"`
+	// Another cluster has enrolled the volume's witness register, so the volume casts no vote (R17).
+	IsFenced      bool `protobuf:"varint,90,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1300,13 @@ func (x *Heartbeat) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Heartbeat) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -1620,7 +1629,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
-	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xdc\b\n" +
+	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xf9\b\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12\x1d\n" +
 	"\n" +
@@ -1658,7 +1667,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x0eunready_reason\x18( \x01(\tR\runreadyReason\x12%\n" +
 	"\x0emark_signature\x182 \x01(\x06R\rmarkSignature\x12\"\n" +
 	"\rhas_lost_mark\x183 \x01(\bR\vhasLostMark\x12\x18\n" +
-	"\aaddress\x184 \x01(\tR\aaddress\"\x88\x03\n" +
+	"\aaddress\x184 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tis_fenced\x18Z \x01(\bR\bisFenced\"\x88\x03\n" +
 	"\x11HeartbeatResponse\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.zalstore.v1.ViewR\x04view\x12+\n" +
 	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12%\n" +

@@ -385,6 +385,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.MarkSignature = m.MarkSignature
 	r.HasLostMark = m.HasLostMark
 	r.Address = m.Address
+	r.IsFenced = m.IsFenced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1046,6 +1047,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.Release != that.Release {
+		return false
+	}
+	if this.IsFenced != that.IsFenced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2177,6 +2181,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFenced {
+		i--
+		if m.IsFenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Release) > 0 {
 		i -= len(m.Release)
 		copy(dAtA[i:], m.Release)
@@ -3102,6 +3118,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	l = len(m.Release)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsFenced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6126,6 +6145,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Release = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

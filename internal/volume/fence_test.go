@@ -10,7 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-func TestFencedVolumeVotesOnlyIfItsLeaderContinues(t *testing.T) {
+func TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain(t *testing.T) {
 	const restoredClusterID = testClusterID + 1
 	runWithVolume(t, func(t *testing.T, coordinator *fakeCoordinator, v *testVolume) {
 		coordinator.withState(func(state *coordinatorState) { state.clusterID = restoredClusterID })
@@ -26,8 +26,12 @@ func TestFencedVolumeVotesOnlyIfItsLeaderContinues(t *testing.T) {
 			_, err = protocol.MethodPollVotes.Call(t.Context(), v.peer,
 				&protocol.PollVotesRequest{ClusterId: testClusterID, VolumeId: 1})
 			requireCode(t, protocol.Code_UNAVAILABLE, err)
-			time.Sleep(4 * time.Second)
+			time.Sleep(time.Minute)
 		}
+		require.True(t, coordinator.getLastHeartbeat().IsFenced)
+		_, err = consensuspb.MethodEnrollWitness.Call(t.Context(), v.peer,
+			&consensuspb.EnrollWitnessRequest{ClusterId: testClusterID})
+		require.NoError(t, err)
 		v.mustStage(1)
 	})
 }

@@ -96,7 +96,7 @@ func (v *volume) startHeartbeats(
 	hasRetentionFile := v.hasRetentionFile.Load() // setRetention stores it last.
 	isRetaining := v.getLastRetainedID() != 0
 	heartbeat := &protocol.Heartbeat{
-		Mark: mark, MarkSignature: signature, HasLostMark: history.isLost,
+		Mark: mark, MarkSignature: signature, HasLostMark: history.isLost, IsFenced: v.isFenced(),
 		Sequence: v.heartbeatSequence.Add(1), Address: v.config.AdvertiseAddress,
 		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Epoch: current.epoch,
 		SupportedVersion: protocol.SupportedClusterVersion, Release: v.config.Release,
@@ -134,7 +134,7 @@ func (v *volume) observeHeartbeatReply(reply heartbeatReply, latestView *protoco
 		v.router.BindCluster(current.ClusterID)
 	}
 	v.router.ObserveView(view)
-	v.recordLeaderContact()
+	v.leaderHeardTime.Store(new(time.Now()))
 	if view.ClusterVersion > protocol.ClusterVersion0 {
 		v.isClusterRaised.Store(true)
 	}

@@ -21,6 +21,8 @@ func (v *volume) checkReadiness() error {
 		return fmt.Errorf("a disk operation has not completed for %v", protocol.HungDiskTimeout)
 	case !heardTime.IsZero() && time.Since(heardTime) >= failureLogInterval:
 		return fmt.Errorf("no coordinator with a leader has answered a heartbeat for %v", failureLogInterval)
+	case v.isFenced():
+		return v.newFenceError()
 	default:
 		return v.status.Load().checkAccess(accessVote)
 	}

@@ -104,7 +104,7 @@ func (v *volume) admitRequest(request addressedRequest, required access) (*chunk
 		return nil, protocol.Errorf(protocol.Code_WRONG_VOLUME, "request is for volume %d, but this is volume %d",
 			request.GetVolumeId(), current.VolumeID)
 	case required == accessVote && v.isFenced():
-		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "a restore has fenced volume %d", current.VolumeID)
+		return nil, v.newFenceError()
 	default:
 		return v.store.Load(), current.checkAccess(required)
 	}

@@ -1,7 +1,7 @@
 package regressions
 
 import (
-	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -80,16 +80,7 @@ func TestRecoveryWithoutVolumesAppliesNoDiscardedDelete(t *testing.T) {
 		knownbug.Bug{Title: "A forced `recover` can apply a write that had failed", Failure: failure})
 	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
 		keys := f.putKeys("photo/", 1, 100)
-		leader, followers := f.splitCoordinators(f.getReport().Leader)
-		killNodes(followers)
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-		defer cancel()
-		require.Error(t, f.store.Delete(ctx, bucket, keys[0], nil))
-		leader.Kill()
-		startNodes(followers)
-		time.Sleep(time.Minute)
-		require.Zero(t, f.countUnreadableKeys(keys))
-
+		leader := f.discardDelete(keys[0])
 		oldDirectory := f.keepOnlySurvivor(leader)
 		killNodes(f.cluster.Volumes)
 		config := f.newRecoveryConfig(leader)
@@ -141,23 +132,97 @@ func TestFencedLeaderWithoutWitnessesDoesNotUndoFence(t *testing.T) {
 }
 
 func TestFencedLeaderWithoutWitnessesChangesNoBucket(t *testing.T) {
-	const failure = "the fenced cluster created a bucket"
-	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "Fenced coordinators acknowledge writes until they reach the witnesses", Failure: failure})
-	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
-		f.restoreBesideIsolatedCoordinators()
-		require.Error(t, f.store.CreateBucket(t.Context(), "videos"), failure)
-	})
+	for name, config := range map[string]clustertest.Config{"isolated": {VolumeCount: 3}, "connected": {VolumeCount: 10}} {
+		t.Run(name, func(t *testing.T) {
+			runWithRestorableCluster(t, config, func(t *testing.T, f *restoreFixture) {
+				f.restoreBesideIsolatedCoordinators()
+				for range 2 {
+					require.ErrorIs(t, f.store.CreateBucket(t.Context(), "videos"), client.ErrUnavailable)
+					require.ErrorIs(t, f.store.DeleteBucket(t.Context(), bucket), client.ErrUnavailable)
+					time.Sleep(20 * time.Second)
+				}
+			})
+		})
+	}
 }
 
 func TestFencedLeaderWithoutWitnessesAcknowledgesNoPut(t *testing.T) {
-	const failure = "the fenced cluster acknowledged a put"
-	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "Fenced coordinators acknowledge writes until they reach the witnesses", Failure: failure})
 	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 10}, func(t *testing.T, f *restoreFixture) {
 		f.restoreBesideIsolatedCoordinators()
 		time.Sleep(20 * time.Second)
 		_, err := f.store.Put(t.Context(), bucket, "photo", strings.NewReader("content"), nil)
+		require.Error(t, err)
+	})
+}
+
+func TestFencedLeaderWithoutWitnessesAnswersNoRead(t *testing.T) {
+	const failure = "the fenced cluster answered a read"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "Fenced coordinators answer reads until they reach the witnesses", Failure: failure})
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		f.restoreBesideIsolatedCoordinators()
+		_, err := f.store.List(t.Context(), bucket, nil)
 		require.Error(t, err, failure)
+	})
+}
+
+func TestBucketChangeNeedsOnlyOneVolume(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 10}, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second)
+		killNodes(f.cluster.Volumes[1:])
+		require.NoError(t, f.store.CreateBucket(t.Context(), "videos"))
+	})
+}
+
+// failRestore leaves the volumes that are no witnesses fenced, and cut off from the coordinators.
+func (f *restoreFixture) failRestore() {
+	time.Sleep(3 * time.Second)
+	path, _ := f.createBackup()
+	hostNames := []string{"operator"}
+	for _, volume := range f.getReport().Volumes {
+		if !volume.IsWitness {
+			hostNames = append(hostNames, volume.Name)
+		}
+	}
+	for _, name := range hostNames {
+		for _, node := range f.cluster.Coordinators {
+			f.cluster.Fabric.Block(name, node.Name)
+			f.cluster.Fabric.Block(node.Name, name)
+		}
+	}
+	time.Sleep(5 * time.Second)
+	require.ErrorContains(f.t, f.restoreAtOtherAddress(path), "only 0 of 5 witnesses were fenced")
+}
+
+func (f *fixture) requireWitnessesReplaced(lostWitnesses []*clustertest.Node) {
+	time.Sleep(time.Minute)
+	for _, node := range lostWitnesses {
+		require.False(f.t, f.getVolumeReport(node).IsWitness, "%s is still a witness", node.Name)
+	}
+	require.Zero(f.t, f.countUnreadableKeys(f.putKeys("photo/", 20, 100)))
+}
+
+func TestWitnessesAreReplacedAfterFailedRestore(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 10}, func(t *testing.T, f *restoreFixture) {
+		f.failRestore()
+		f.cluster.Fabric.Heal()
+		time.Sleep(20 * time.Second)
+		lostWitnesses := f.listWitnessMajority()
+		killNodes(lostWitnesses)
+		f.requireWitnessesReplaced(lostWitnesses)
+	})
+}
+
+func TestResumeEndsFenceOfFailedRestore(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 10}, func(t *testing.T, f *restoreFixture) {
+		time.Sleep(3 * time.Second)
+		lostWitnesses := f.listWitnessMajority()
+		f.failRestore()
+		killNodes(lostWitnesses)
+		f.cluster.Fabric.Heal()
+		time.Sleep(20 * time.Second)
+		require.Contains(t, fmt.Sprint(f.getReport().Warnings), "a restore has fenced")
+		f.resumeService(false)
+		f.requireWitnessesReplaced(lostWitnesses)
 	})
 }

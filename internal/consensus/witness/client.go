@@ -219,10 +219,7 @@ func (c *Client) EnrollUnlessFenced(
 	if !outcome.mayBeSuperseded {
 		return c.Enroll(ctx, addresses), nil
 	}
-	start := func(address string, onReply callback) rpc.Call {
-		return consensuspb.MethodUpdateWitness.Start(c.rpc.GetPeer(address), &consensuspb.WitnessRegister{}, nil, onReply)
-	}
-	registers, _ := quorum.Gather(ctx, quorum.SyncTimeout, addresses, start, nil)
+	registers, _ := quorum.Gather(ctx, quorum.SyncTimeout, addresses, c.startRegisterRead, nil)
 	isForeign := func(address string) bool { return c.isForeign(registers[address]) }
 	if outcome.hasForeignRegister || slices.ContainsFunc(addresses, isForeign) {
 		return nil, fmt.Errorf("a restore has fenced volumes, and only the missing witnesses know whether it has "+
@@ -230,4 +227,22 @@ func (c *Client) EnrollUnlessFenced(
 	}
 	isSilent := func(address string) bool { return registers[address] == nil }
 	return c.enrollSubset(ctx, addresses, slices.DeleteFunc(slices.Clone(addresses), isSilent)), nil
+}
+
+// HasUnfencedRegister reports whether a volume at one of addresses answers with a register of no other cluster.
+func (c *Client) HasUnfencedRegister(ctx context.Context, addresses []string) bool {
+	hasUnfenced := func(registers map[string]*consensuspb.WitnessRegister) bool {
+		for _, register := range registers {
+			if !c.isForeign(register) {
+				return true
+			}
+		}
+		return false
+	}
+	registers, _ := quorum.Gather(ctx, quorum.QueryTimeout, addresses, c.startRegisterRead, hasUnfenced)
+	return hasUnfenced(registers)
+}
+
+func (c *Client) startRegisterRead(address string, onReply callback) rpc.Call {
+	return consensuspb.MethodUpdateWitness.Start(c.rpc.GetPeer(address), &consensuspb.WitnessRegister{}, nil, onReply)
 }
