@@ -1,10 +1,13 @@
-# A restore can leave an unreadable chunk that `fsck` does not name
+# A restore left an unreadable chunk that `fsck` did not name
 
 Found by independent testing of fe2d984. `status --wait` failed while `fsck` succeeded.
 
-**Cause.** The backup has the record of a failed completion, which a later completion erased. The inventory omits the records
+**Cause.** The backup has the record of a failed completion, which a later completion erased. The inventory omitted the records
 of open uploads.
 
-**Open.** No fix was attempted. No content is lost.
+**Fix.** The inventory lists them as part 0, and `fsck` names the upload to abort. They count as no content, so they neither make a key
+lost nor block `retained release`. Freeing such a row automatically was rejected, because it would change `Apply`.
 
-**Test.** `TestRestoreLeavesNoUnreadableRecordOfOpenUpload` is expected to fail.
+**Test.** `TestUnreadableRecordOfOpenUploadIsReported`.
+
+**Cost.** `status` reports the chunk until the upload is aborted or expires.

@@ -94,7 +94,7 @@ func (r *reader) listOpenParts(page *inventoryPage, request *protocol.ListInvent
 	start := schema.MakeUploadListingKey(bucketID, after.GetKey(), after.GetUploadId())
 	for key := range r.scanWithReads(schema.MakeUploadListingPrefix(bucketID, request.Prefix), start) {
 		name, uploadID := schema.ParseUploadListingKey(key), schema.ParseLastUint64(key)
-		// Part 0 has no content. Its entry bounds the uploads that one page reads.
+		// Part 0 has only completion records. Its entry also bounds the uploads that one page reads.
 		partIDs := []uint64{0}
 		for part := range schema.ScanParts(r, uploadID, 1, protocol.MaxPartCount) {
 			if part.IsFinished {
@@ -148,9 +148,6 @@ func (r *reader) scanWithReads(prefix, start []byte) iter.Seq2[[]byte, []byte] {
 
 func (r *reader) getPartEntry(owner *protocol.Owner) *protocol.InventoryEntry {
 	entry := &protocol.InventoryEntry{Owner: owner, PartNumber: schema.GetPartNumber(owner.PartId)}
-	if owner.IsCompletionRecord() {
-		return entry
-	}
 	for key, value := range schema.ScanPrefix(r, schema.MakeChunkPrefix(owner.UploadId, owner.PartId)) {
 		chunk, _ := schema.DecodeChunk(r, key, value)
 		entry.Chunks = append(entry.Chunks, chunk.ToOwnedMessage(key))

@@ -7,14 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/fsck"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
-func TestRestoreLeavesNoUnreadableRecordOfOpenUpload(t *testing.T) {
-	const failure = "the erased record counts as an unreadable chunk"
-	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "A restore can leave an unreadable chunk that `fsck` does not name", Failure: failure})
+func TestUnreadableRecordOfOpenUploadIsReported(t *testing.T) {
 	runWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *restoreFixture) {
 		upload := f.createUpload("video")
 		parts := []client.Part{f.putPart(upload, 1, []byte("first")), f.putPart(upload, 2, []byte("second"))}
@@ -28,6 +26,19 @@ func TestRestoreLeavesNoUnreadableRecordOfOpenUpload(t *testing.T) {
 		f.restoreCluster(path)
 		f.recoverWrites()
 		time.Sleep(time.Minute)
-		require.Zero(t, f.getReport().Repair.Chunks.UnreadableCount, failure)
+		require.EqualValues(t, 1, f.getReport().Repair.Chunks.UnreadableCount)
+
+		result, err := fsck.CheckCluster(t.Context(), f.admin, fsck.Options{OnProgress: ignoreProgress})
+		require.NoError(t, err)
+		require.Len(t, result.Problems, protocol.ReplicaCount)
+		require.Equal(t, upload.ID, result.Problems[0].UploadID)
+		require.Contains(t, result.Problems[0].Detail, "it is no content")
+		require.Equal(t, 2, result.OpenPartCount)
+		require.Zero(t, result.UnreadableChunkCount)
+		require.NoError(t, f.previewRelease().CheckRelease(true))
+
+		require.NoError(t, f.store.AbortUpload(t.Context(), upload))
+		time.Sleep(time.Minute)
+		require.Zero(t, f.getReport().Repair.Chunks.UnreadableCount)
 	})
 }

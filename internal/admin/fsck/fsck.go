@@ -120,7 +120,7 @@ func (c *checker) checkEntries(ctx context.Context, entries []*protocol.Inventor
 				result.addObject(report)
 				finalReports = append(finalReports, report)
 			}
-			if c.underreplicatedKeys != nil && slices.ContainsFunc(report.Chunks, isUnderreplicated) {
+			if c.underreplicatedKeys != nil && slices.ContainsFunc(report.listContentChunks(), isUnderreplicated) {
 				c.underreplicatedKeys[objectName{report.entry.Owner.Bucket, report.entry.Owner.Key}] = true
 			}
 			for _, chunk := range listEntryChunks(report.entry) {

@@ -121,6 +121,14 @@ func (r *ObjectReport) isPart() bool {
 	return r.entry.Object == nil
 }
 
+// listContentChunks omits the completion records of an open upload, which are the chunks of its part 0.
+func (r *ObjectReport) listContentChunks() []ChunkReport {
+	if r.entry.Owner.IsCompletionRecord() {
+		return nil
+	}
+	return r.Chunks
+}
+
 func (c ChunkReport) getAvailability() Availability {
 	availability := AvailabilityLost
 	for _, replica := range c.Replicas {
@@ -150,7 +158,7 @@ func (r *ObjectReport) summarizeHealth(mayBeRetained bool) {
 	for _, chunk := range r.listChunks() {
 		r.IsHealthy = r.IsHealthy && chunk.countIntactVolumes() >= protocol.ReplicaCount
 	}
-	for _, chunk := range r.Chunks {
+	for _, chunk := range r.listContentChunks() {
 		availability := r.getChunkAvailability(chunk)
 		if availability != AvailabilityReadable && r.Availability != AvailabilityLost {
 			r.Availability = availability
@@ -191,7 +199,7 @@ func (r *ObjectReport) listChunks() []ChunkReport {
 
 // formatChunkIndex names an element of listChunks.
 func (r *ObjectReport) formatChunkIndex(index int) string {
-	if index == len(r.Chunks) {
+	if index >= len(r.listContentChunks()) {
 		return "completion-record"
 	}
 	return strconv.Itoa(index)

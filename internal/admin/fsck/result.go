@@ -58,7 +58,7 @@ type Result struct {
 	NoncurrentCount int    `json:"noncurrent_version_count"`
 	NoncurrentBytes uint64 `json:"noncurrent_version_bytes"`
 	// OpenPartCount is the number of finished parts of open multipart uploads. ChunkCount includes their chunks,
-	// and the completion records of objects.
+	// and the completion records.
 	OpenPartCount int `json:"open_part_count"`
 	// StoredReplicaCount is the number of replicas that the search for orphans found on the volumes.
 	StoredReplicaCount int `json:"stored_replica_count"`
@@ -94,6 +94,7 @@ func (r *Result) addProblem(problem Problem) {
 
 func (r *Result) addObject(report *ObjectReport) {
 	switch {
+	case report.entry.Owner.IsCompletionRecord():
 	case report.isPart():
 		r.OpenPartCount++
 	case report.getVersion().IsNoncurrent:
@@ -134,6 +135,8 @@ func (r *Result) addChunkProblems(report *ObjectReport, chunkIndex int) {
 	}
 	switch availability := report.getChunkAvailability(chunk); {
 	case availability == AvailabilityReadable:
+	case owner.IsCompletionRecord():
+		problem.Detail += "; it is no content, and completing or aborting the upload frees it"
 	case chunkIndex == len(report.Chunks):
 		r.unreadableRecordCount++
 		problem.Detail += "; it is no content, and a copy of the key onto itself replaces it"
@@ -145,8 +148,10 @@ func (r *Result) addChunkProblems(report *ObjectReport, chunkIndex int) {
 	}
 	if report.isPart() {
 		problem.UploadID = protocol.FormatUploadID(owner.UploadId)
-		problem.Detail = fmt.Sprintf("part %d of open upload %s: %s",
-			report.entry.PartNumber, problem.UploadID, problem.Detail)
+		problem.Detail = fmt.Sprintf("open upload %s: %s", problem.UploadID, problem.Detail)
+		if !owner.IsCompletionRecord() {
+			problem.Detail = fmt.Sprintf("part %d of %s", report.entry.PartNumber, problem.Detail)
+		}
 	}
 	for _, replica := range chunk.Replicas {
 		if replica.Health != HealthOK {
