@@ -7,11 +7,11 @@ were down. They kept acknowledging puts after those witnesses had returned, and 
 
 **Fix.** While most witnesses are silent or belong to another cluster, the leader first reads the registers of the candidates. It enrolls
 nothing if one of those or of the witnesses belongs to another cluster, unless `coordinator resume` is in force. It therefore stops
-once most witnesses are back. [Until then it serves](bug-paused-coordinators-write-after-fence.md).
+once most witnesses are back. [Until then it answers reads](bug-paused-coordinators-write-after-fence.md).
 
 **Failed attempt.** The first fix still sent enrollments to the silent witnesses, which a healed link then delivered. The leader now
 enrolls only registers that it has read.
 
-**Test.** `TestFencedLeaderWithoutWitnessesDoesNotUndoFence`.
+**Test.** `TestFencedLeaderWithoutWitnessesDoesNotUndoFence` and `spec/fence`.
 
-**Cost.** After an abandoned restore, a cluster may not replace a lost majority of its witnesses by itself.
+**Cost.** A failed restore [blocked the replacement of witnesses](bug-failed-restore-blocks-witnesses.md).

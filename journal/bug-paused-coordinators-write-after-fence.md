@@ -5,15 +5,23 @@ acknowledged 8 of 30 puts and deletes, in each of 4 runs.
 
 **Cause.** A commit needs no witness while every voter runs, so the leader saw the fence only at its next refresh, up to 1 s later.
 
-**Fix.** A volume whose register belongs to another cluster casts no vote and answers no poll, which stops puts, deletes and changes of
-tags. It resumes once it has heard its own leader for 10 s without a gap, because a failed restore must not disable it for good. A fenced
-leader stops long before that if it reaches most witnesses, as the preview says.
+**First fix.** A volume whose register belongs to another cluster casts no vote and answers no poll, which stops puts, deletes and changes of
+tags. It resumed once it had heard its own leader for 10 s, because a failed restore must not disable it for good. A leader that was cut off
+from most witnesses therefore wrote objects again after 10 s, and it could change buckets and access keys at once.
 
-**Open.** Until then it can change buckets and access keys, which need no volume. If it reaches other volumes but not most witnesses,
-those vote again after 10 s. No fix was attempted. To that leader, fenced witnesses look like lost ones, so requiring them for every
-commit would keep a cluster from replacing a lost majority of them. `TestFencedLeaderWithoutWitnessesChangesNoBucket` and
-`TestFencedLeaderWithoutWitnessesAcknowledgesNoPut` are expected to fail.
+**Second fix.** A volume stays fenced until its leader [enrolls it again](bug-failed-restore-blocks-witnesses.md), which needs the witnesses'
+proof that the restore failed. A change of buckets or access keys waits for the round of calls that deletes use. If that fails, one volume
+with an unfenced register suffices, because a restore reports a fence only after it has enrolled every volume. Requiring most witnesses
+instead would have kept a cluster from replacing them.
 
-**Test.** `TestFencedVolumeVotesOnlyIfItsLeaderContinues`.
+**Open.** Such a leader still answers reads, and starts or aborts uploads, which it cannot complete. To a leader that reaches no volume, a
+fence looks like an outage of all volumes, so the only remedy is to refuse every read during such an outage. That needs a call to a volume in
+each round of reads, or a lease that `restore` waits for. Neither was attempted. `TestFencedLeaderWithoutWitnessesAnswersNoRead` is expected to
+fail. A leader that is paused between its read of the witnesses and its enrollments, for a whole restore, can also undo the fence. That comes
+from reading the code, and `spec/fence` makes the two one step.
 
-**Cost.** After a restore that was abandoned, the volumes that it had enrolled take no writes for 10 s after each loss of contact.
+**Tests.** `TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain`, `TestFencedLeaderWithoutWitnessesChangesNoBucket`,
+`TestFencedLeaderWithoutWitnessesAcknowledgesNoPut`, `TestBucketChangeNeedsOnlyOneVolume` and `spec/fence`.
+
+**Cost.** Changes of buckets and access keys, including revocations, take a round trip to volumes, and are refused while no volume answers.
+After a failed restore, an upgraded volume takes no writes until a leader of this release has enrolled it.

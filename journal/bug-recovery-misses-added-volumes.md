@@ -17,8 +17,11 @@ while all others were down stayed unknown.
 instead was rejected, because a new leader would have to prove the record again, perhaps while its holders are down.
 
 **Open.** A disk also joins if the only volumes that answer run an earlier release, cannot write the record, or are new disks at logged
-addresses. Refusing those would keep a full cluster from growing, and one that has lost every disk from getting new ones. The remaining
-disks then have the same state as if no volume had been added, so no recovery can tell.
+addresses. A volume that has recorded it can also return to an older disk. No recovery can tell: take one history in which the backup's volumes
+stop and nothing else happens, and one in which further volumes then join, take a write and stop. The backup and every disk that the recovery
+reaches are equal in both, and it must succeed in the first. Only refusing the join would help, and not against an older disk. That would keep a
+full cluster from growing, and one that has lost every disk from getting new ones (`TestAllDisksCanBeReplacedAtOnce`).
+`TestRecoveryFailsWithoutVolumesThatOnlyAnAbsentDiskHasRecorded` is expected to fail.
 
 **Tests.** `TestRecoveryFailsWithoutVolumesThatWereAddedAfterBackup`, `TestNewVolumeJoinsOnlyOnceAnotherHasRecordedIt`,
 `TestAllDisksCanBeReplacedAtOnce` and `TestDisasterRecovery`.
