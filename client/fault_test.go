@@ -265,7 +265,7 @@ func TestFailedSyncOfAVolumeLeavesTheOutcomeUnknown(t *testing.T) {
 	})
 }
 
-// Without a follower and without most witnesses, the leader keeps its leadership but commits nothing (R17).
+// Without a follower and half of the witnesses, the leader keeps its leadership but commits nothing (R17).
 func TestWritesEndWhileTheLeaderCannotCommit(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		time.Sleep(time.Minute)
@@ -278,7 +278,7 @@ func TestWritesEndWhileTheLeaderCannotCommit(t *testing.T) {
 		})
 		isolateNode(store, store.findFollowers()[0])
 		for _, node := range store.cluster.Volumes {
-			if slices.ContainsFunc(witnesses[:len(witnesses)/2+1], func(witness health.VolumeReport) bool {
+			if slices.ContainsFunc(witnesses[:(len(witnesses)+1)/2], func(witness health.VolumeReport) bool {
 				return witness.Address == node.Address
 			}) {
 				isolateNode(store, node)

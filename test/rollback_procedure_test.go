@@ -79,7 +79,7 @@ func TestStatusSaysWhyRevertedCoordinatorsDoNotJoin(t *testing.T) {
 }
 
 func TestDismissPreviewsTheVolumesThatAreAhead(t *testing.T) {
-	cluster := startCluster(t, testcluster.Options{VolumeCount: 7})
+	cluster := startCluster(t, testcluster.Options{VolumeCount: 8})
 	contents := putObjects(t, cluster, 3)
 	require.Equal(t, "No volume is ahead\n", cluster.MustRun("volume", "dismiss"))
 	// The witnesses are reverted too, since they would keep the coordinators from joining.

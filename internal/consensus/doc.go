@@ -73,9 +73,9 @@
 // The leader uses the smallest set that keeps its majority after the loss of any failure domain and one more volume. It
 // replaces a witness that has been down, or has not answered its calls, for 30 s.
 //
-// With 5 or more domains there are 5 witnesses, with 4 domains 7, and with 3 domains 9, spread evenly. With fewer
-// domains or too few volumes there are 5, or all in a cluster of 3 or 4 volumes. An even set of 6, 8 or 12 is preferred
-// if it takes at most half of the volumes.
+// With 6 or more domains there are 6 witnesses, with 4 or 5 domains 8, and with 3 domains 12, spread evenly. With fewer
+// volumes there are 5, 7 or 9 if that survives the same losses. Otherwise there are 6, or 5 if one of several domains
+// would hold half of them, and 3 or 4 in a smaller cluster.
 //
 // # Resuming without the witnesses
 //

@@ -103,7 +103,7 @@ func selectWitnesses(
 		}
 	}
 	ordered := orderWitnessCandidates(candidates)
-	ordered = ordered[:getWitnessCount(ordered, len(volumes.Volumes))]
+	ordered = ordered[:getWitnessCount(ordered)]
 	isNew := func(candidate *witnessCandidate) bool { return candidate.rank == rankNewWitness }
 	if len(ordered) == len(current) && !slices.ContainsFunc(ordered, isNew) {
 		return nil
@@ -136,12 +136,10 @@ func orderWitnessCandidates(candidates []*witnessCandidate) (ordered []*witnessC
 // getWitnessCount returns the length of the shortest prefix of ordered that keeps its majority after the loss of any
 // failure domain and of one more volume (R17). If none does, a longer prefix would only cost more writes.
 //
-// Two majorities of an even set share 2 witnesses, so such a set also tolerates one with an old disk. It is used if it
-// takes at most half of the cluster's volumeCount volumes.
-func getWitnessCount(ordered []*witnessCandidate, volumeCount int) int {
-	maxEvenCount := min(len(ordered), volumeCount/2)
-	for _, bounds := range [][2]int{{fullWitnessCount + 1, maxEvenCount}, {fullWitnessCount, len(ordered)}} {
-		for count := bounds[0]; count <= bounds[1]; count += 2 {
+// Two majorities of an even set share 2 witnesses, so such a set also tolerates one with an old disk.
+func getWitnessCount(ordered []*witnessCandidate) int {
+	for _, minCount := range []int{fullWitnessCount + 1, fullWitnessCount} {
+		for count := minCount; count <= len(ordered); count += 2 {
 			// No domain has more witnesses than that of the last one.
 			if lostCount := ordered[count-1].domainUseCount + 2; count-lostCount > count/2 {
 				return count
@@ -154,7 +152,7 @@ func getWitnessCount(ordered []*witnessCandidate, volumeCount int) int {
 		return count-lostCount > count/2 || lostCount == count
 	}
 	switch {
-	case maxEvenCount > fullWitnessCount && allowsEvenCount(fullWitnessCount+1):
+	case len(ordered) > fullWitnessCount && allowsEvenCount(fullWitnessCount+1):
 		return fullWitnessCount + 1
 	case len(ordered) >= fullWitnessCount:
 		return fullWitnessCount

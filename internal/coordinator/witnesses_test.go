@@ -25,10 +25,10 @@ func TestSelectWitnesses(t *testing.T) {
 		"too few volumes":     {volumes: "a b"},
 		"small cluster":       {volumes: "a b c d", expected: ids{1, 2, 3, 4}},
 		"smallest cluster":    {volumes: "a b c", expected: ids{1, 2, 3}},
-		"grown cluster":       {volumes: "a b c d e f", current: ids{4, 5, 6}, expected: ids{1, 2, 4, 5, 6}},
+		"grown cluster":       {volumes: "a b c d e f", current: ids{4, 5, 6}, expected: ids{1, 2, 3, 4, 5, 6}},
 		"new failure domains": {volumes: "a a a a a b b c", current: ids{1, 2, 3, 4, 5}, expected: ids{1, 2, 6, 7, 8}},
 		"brief outage": {
-			volumes: "a:down b:flapping c a b c", downDuration: 29 * time.Second, current: ids{1, 2, 3, 4, 5},
+			volumes: "a:down b:flapping c a b c a", downDuration: 29 * time.Second, current: ids{1, 2, 3, 4, 5, 6},
 		},
 		"long outage": {
 			volumes: "a:down b c a b c", downDuration: 30 * time.Second, current: ids{1, 2, 3, 4, 5},
@@ -37,11 +37,11 @@ func TestSelectWitnesses(t *testing.T) {
 		"lost or draining": {
 			volumes: "a:lost b:draining c d e", current: ids{1, 2, 3, 4, 5}, expected: ids{3, 4, 5},
 		},
-		"5 domains":               {volumes: "a a b b c c d d e e", expected: ids{1, 3, 5, 7, 9}},
-		"4 domains":               {volumes: "a a b b c c d d d", expected: ids{1, 2, 3, 4, 5, 6, 7}},
+		"5 domains":               {volumes: "a a b b c c d d e e", expected: ids{1, 2, 3, 4, 5, 6, 7, 9}},
+		"4 domains":               {volumes: "a a b b c c d d d", expected: ids{1, 2, 3, 4, 5, 6, 7, 8}},
 		"3 domains":               {volumes: "a a a a b b b c c c", expected: ids{1, 2, 3, 5, 6, 7, 8, 9, 10}},
 		"2 domains":               {volumes: "a a a a a b b b b b", expected: ids{1, 2, 3, 6, 7}},
-		"uneven domains":          {volumes: "a a a a a a b b c d", expected: ids{1, 2, 7, 9, 10}},
+		"uneven domains":          {volumes: "a a a a a a b b c d", expected: ids{1, 2, 7, 8, 9, 10}},
 		"12 volumes in 6 domains": {volumes: strings.Repeat("a b c d e f ", 2), expected: ids{1, 2, 3, 4, 5, 6}},
 		"12 volumes in 2 domains": {volumes: strings.Repeat("a b ", 6), expected: ids{1, 2, 3, 4, 5}},
 		"12 volumes in 1 domain":  {volumes: strings.Repeat("a ", 12), expected: ids{1, 2, 3, 4, 5, 6}},
@@ -53,7 +53,7 @@ func TestSelectWitnesses(t *testing.T) {
 			volumes: strings.Repeat("a b c ", 8), expected: ids{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12},
 		},
 		"fewer suffice": {
-			volumes: "a a b b c c d e", current: ids{1, 2, 3, 4, 5, 6, 7}, expected: ids{1, 3, 5, 7, 8},
+			volumes: "a a b b c c d e f", current: ids{1, 2, 3, 4, 5, 6, 7}, expected: ids{1, 3, 5, 7, 8, 9},
 		},
 		"briefly hung witness": {
 			volumes: "a b c d", downDuration: 29 * time.Second, failing: ids{1}, current: ids{1, 2, 3, 4},

@@ -85,7 +85,7 @@ var oneDomainConfig = clustertest.Config{VolumeCount: 3, ConfigureVolume: func(c
 }}
 
 func TestRestoreFencesWitnessesThatNoReachedVolumeHasRecorded(t *testing.T) {
-	runWithCluster(t, clustertest.Config{VolumeCount: 6}, func(t *testing.T, f *fixture) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 7}, func(t *testing.T, f *fixture) {
 		path, _ := (&restoreFixture{fixture: f}).createBackup()
 		volumes := f.getReport().Volumes
 		recorderAddress := volumes[slices.IndexFunc(volumes, func(volume health.VolumeReport) bool {

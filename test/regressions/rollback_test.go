@@ -20,7 +20,7 @@ import (
 const (
 	rollbackKeyBytes = 1000
 	// Of rollbackVolumeCount volumes, survivorCount are no witnesses.
-	rollbackVolumeCount, survivorCount = 9, 4
+	rollbackVolumeCount, survivorCount = 10, 4
 )
 
 // rollback returns the coordinators to earlier disks, together with the witnesses, which would keep them from starting

@@ -40,7 +40,7 @@ func (f *fixture) listWitnessMajority() (nodes []*clustertest.Node) {
 			witnessCount++
 		}
 	}
-	for _, groupSize := range []int{3, 2, 1} {
+	for _, groupSize := range []int{4, 3, 2, 1} {
 		for _, group := range witnessesByDomain {
 			if len(group) == groupSize {
 				nodes = append(nodes, group...)
