@@ -11,6 +11,10 @@ later replicas counted as dead. A volume that was reverted with its memory by th
 
 - Each batch of commits that the leader sends to a volume carries a mark that covers them. The volume takes it if it is of the term of
   its present mark, which it then implies.
+- Those batches follow the client's answer by about 50 ms. Until then, the volume is in the same state as after a crash that lost the
+  `Prepare`, when it must free the replica. From cluster version 2, the leader therefore holds the answer until the put's volumes have
+  synced a mark. A write without replicas waits for 2 of 3 volumes, preferably no witnesses. Concurrent writes share a call, and a volume
+  that lacks the term's first mark sends a heartbeat for it.
 - The leader asks each volume once more for every replica, 2 to 4 s after its commit, and marks the missing ones as damaged. A later
   revert spans a heartbeat. An election within those seconds skips the check. Comparing a vote's position with that at its `Prepare`
   is not exact, as [rollback-mark.md](rollback-mark.md) had assumed: writes that are in flight advance the position too.
@@ -21,16 +25,31 @@ later replicas counted as dead. A volume that was reverted with its memory by th
 
 **What stays open.** Both need a rollback of all coordinators and most witnesses.
 
-- Commits reach a volume about 50 ms after the client's answer, and count only from the term's first heartbeat. Until then, the volume
-  is in the same state as after a crash that lost the `Prepare`, when it must free the replica within 5 minutes. Only a second sync
-  on the volumes before every answer could separate the two; that was not built.
+- A write is acknowledged without the mark of a volume that fails or takes over 0.2 s. It has committed by then, so waiting would only
+  leave its client without a result for as long as one volume is down. A retry that gets a stored outcome from `Begin` does not wait either.
 - A leader that is reverted with its memory gives marks for up to 2 s, until it finds the surviving volumes silent. Lost entries are
   hidden if it has used all their indexes again by then (`TestMarkOfLostEntryIsNotContainedInTheSameTerm`). Until a survivor returns, it
   is in the same state as a leader whose volumes are down, so it serves the old metadata and runs the old rules.
 
-**Tests.** `TestRollbackBetweenTwoHeartbeatsErasesNothing` and `TestReplicaThatVanishesSoonAfterItsCommitIsMarkedDamaged`.
+**Tests.** `TestRollbackBeforeThePublicationErasesNothing`, `TestRollbackWithPowerLossOfSurvivorsErasesNothing`,
+`TestRollbackOfLastDeleteIsDetected` and `WITHOUT_MARK_SYNC` in `spec/rollback` cover the second sync. The other parts have
+`TestRollbackBetweenTwoHeartbeatsErasesNothing` and `TestReplicaThatVanishesSoonAfterItsCommitIsMarkedDamaged`.
 `spec/revert` and `TestMarkOfRevertedLeaderIsNotContainedAfterItsIndexIsUsedAgain` cover the limit. That test signs the lost mark itself;
 no process was reverted with its memory.
 
 **Cost.** One more call per volume every 2 s under load, and the leader keeps the owners of 4 s of commits. Two log entries per outage of a
 volume, whose mark advances one heartbeat later. None of it was measured.
+
+## Cost of the second sync
+
+A first version, which covered only puts, ran alternately with its parent for 5 s each, on a machine that was busy with other work.
+
+| | without | with |
+|---|---|---|
+| puts of 4 KB per second, with 6 volumes on one disk and 128 in flight | 5,571; 6,883; 7,039 | 3,206; 5,179; 4,181 |
+| their p99, ms | 47; 35; 36 | 98; 46; 54 |
+| commits per second of 25,000 offered, with 300 stub volumes (`TestCoordinatorCost`) | 24,968; 14,382; 24,753 | 26,100; 12,209; 24,987 |
+| the leader's CPU time per put in those runs, µs | 76; 75; 61 | 207; 137; 180 |
+
+Other work starved the second pair. Stubs answer at once, so their calls are rarely shared. At 25,000 puts per second the leader thus
+needs up to 5.2 cores instead of 1.9. The peak load was not repeated on separate machines, where those of the volumes had 24% idle time.

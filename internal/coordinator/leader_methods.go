@@ -110,7 +110,17 @@ func (l *leadership) serveBegin(request *protocol.BeginRequest, reply rpc.Reply[
 
 func (l *leadership) serveCommit(commit *protocol.Commit, reply rpc.Reply[*protocol.Outcome]) {
 	l.removeUnsignedVotes(commit)
-	l.transactions.Commit(commit, func(outcome *protocol.Outcome, err error) { sendReply(reply, outcome, err) })
+	volumeIDs := make([]protocol.VolumeID, 0, protocol.ReplicaCount)
+	for _, vote := range commit.Votes[:min(len(commit.Votes), protocol.ReplicaCount)] {
+		volumeIDs = append(volumeIDs, vote.VolumeId)
+	}
+	l.transactions.Commit(commit, func(outcome *protocol.Outcome, err error) {
+		if !l.needsMarkSync(outcome, err) {
+			sendReply(reply, outcome, err)
+			return
+		}
+		l.syncMarks(volumeIDs, len(volumeIDs), func() { reply.Send(outcome, nil) })
+	})
 }
 
 func (l *leadership) serveAbort(abort *protocol.Abort, reply rpc.Reply[*protocol.Empty]) {
@@ -155,8 +165,15 @@ func (l *leadership) servePositionedMutation(
 func (l *leadership) newMutationCallback(reply rpc.Reply[*protocol.Outcome]) proposer.Callback {
 	arrivalTime := time.Now()
 	return func(outcome *protocol.Outcome, err error) {
-		sendReply(reply, outcome, err)
-		l.mutationDuration.Observe(time.Since(arrivalTime).Seconds())
+		acknowledge := func() {
+			sendReply(reply, outcome, err)
+			l.mutationDuration.Observe(time.Since(arrivalTime).Seconds())
+		}
+		if l.needsMarkSync(outcome, err) {
+			l.syncMarks(l.selectMarkVolumes(), protocol.RollbackVolumeCount, acknowledge)
+		} else {
+			acknowledge()
+		}
 	}
 }
 

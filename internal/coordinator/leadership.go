@@ -36,6 +36,7 @@ type leadership struct {
 	refusals       refusalLog
 	liveRounds     liveRounds
 	issuedMarks    *issuedMarks
+	markSyncs      markSyncs
 	// fullDisksError is nil unless commits need a voter whose disk is full.
 	fullDisksError atomic.Pointer[error]
 }

@@ -60,6 +60,8 @@ var (
 		42, "ListReplicas", rpc.Control, rpc.TrustedToVolume)
 	MethodReadOwners = rpc.NewMethod[ReadOwnersRequest, ReadOwnersResponse](
 		43, "ReadOwners", rpc.Control, rpc.TrustedToVolume)
+	// MethodSyncMark returns once the request's mark is durable (R20). It needs cluster version 2.
+	MethodSyncMark     = rpc.NewMethod[DecisionsRequest, Empty](47, "SyncMark", rpc.Control, rpc.TrustedToVolume)
 	MethodExtendCopies = rpc.NewMethod[ExtendCopiesRequest, ExtendCopiesResponse](
 		48, "ExtendCopies", rpc.Control, rpc.TrustedToVolume)
 )

@@ -13,7 +13,7 @@
 //   - Term ID: Each leader logs a random ID for its term. The metadata keeps the last index of each ID.
 //   - Mark: Each volume stores a cluster ID, a term ID and an applied index. It sends this mark with every heartbeat
 //     and every request to confirm an erasure. A coordinator whose state does not contain it gives no newer mark and
-//     confirms nothing.
+//     confirms nothing. From cluster version 2, the leader has a mark synced before it acknowledges a write.
 //   - Ahead: The leader logs a mark that it does not contain. If the state still lacks it when that command applies,
 //     the volume is ahead: it frees nothing and casts no vote. With 2 such volumes, the cluster frees nothing and
 //     refuses requests.

@@ -5,11 +5,19 @@ import (
 	"errors"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// handleSyncMark waits for a heartbeat's reply for markPollCount times markPollInterval.
+const (
+	markPollInterval = 10 * time.Millisecond
+	markPollCount    = 20
 )
 
 var markFile = stateFile[storedMark]{name: "mark", formatVersion: 1, optionalBytes: 8}
@@ -120,6 +128,33 @@ func (v *volume) writeMark(ctx context.Context) error {
 		v.durableMark = next
 	}
 	return err
+}
+
+// handleSyncMark returns once the mark of request, or a later one of its term, is durable. It requests a heartbeat for
+// the first mark of a term, because the leader must check the previous one.
+func (v *volume) handleSyncMark(ctx context.Context, request *protocol.DecisionsRequest) (*protocol.Empty, error) {
+	if _, err := v.admitRequest(request, accessMaintain); err != nil {
+		return nil, err
+	}
+	for pollCount := range markPollCount {
+		history := v.history.Load()
+		history.observeCommits(request)
+		if mark, _ := history.getLatestMark(); mark.GetTermId() == request.Mark.GetTermId() &&
+			mark.GetIndex() >= request.Mark.GetIndex() {
+			return &protocol.Empty{}, v.writeMark(ctx)
+		}
+		if history.isLost {
+			break // It gets no mark until the leader has checked those of all other volumes.
+		}
+		if pollCount == 0 {
+			v.heartbeatRequests.Notify()
+		}
+		if !async.Sleep(ctx, markPollInterval) {
+			break
+		}
+	}
+	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "the volume has no mark of term ID %016x",
+		request.Mark.GetTermId())
 }
 
 // forgetHistory lets a dismissed volume follow metadata that lacks what the volume has seen. That metadata calls the

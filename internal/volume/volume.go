@@ -216,6 +216,7 @@ func (v *volume) addHandlers(server *rpc.Server) {
 	protocol.MethodStage.HandleInline(server, v.handleStage)
 	protocol.MethodRead.HandleInline(server, v.handleRead)
 	protocol.MethodApplyDecisions.HandleInline(server, v.handleApplyDecisions)
+	protocol.MethodSyncMark.Handle(server, v.handleSyncMark)
 	protocol.MethodPollVotes.Handle(server, v.handlePollVotes)
 	protocol.MethodDeleteReplicas.Handle(server, v.handleDeleteReplicas)
 	protocol.MethodCopy.Handle(server, v.handleCopy)

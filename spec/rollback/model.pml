@@ -10,7 +10,7 @@
 #endif
 
 /* Goals. */
-mtype = { rollback_detected, reused_index_detected, garbage_erased, rejoined, mark_survived_election }
+mtype = { rollback_detected, reused_index_detected, garbage_erased, rejoined, mark_survived_election, put_acknowledged }
 
 /* For each index, the ID of its term, or 0 before the leader has logged one. */
 byte term_ids[LOG_SIZE + 1];
@@ -24,7 +24,7 @@ byte commit_index, ahead_index, dismissal_index;
 typedef Mark { byte term_id, index }
 Mark mark, durable_mark;
 Mark sent_mark, offered_mark;         /* One heartbeat whose reply is in transit. */
-bool has_replica, is_covered, is_protected, is_retained;
+bool has_replica, is_covered, is_protected, is_retained, is_acknowledged;
 
 #define IS_EQUAL(first, second) (first.term_id == second.term_id && first.index == second.index)
 #define COPY_MARK(to, from) to.term_id = from.term_id; to.index = from.index
@@ -89,11 +89,25 @@ inline receive_reply() {
   CLEAR_MARK(sent_mark); CLEAR_MARK(offered_mark)
 }
 
-/* A heartbeat whose reply overtakes the one in transit. */
+/* A heartbeat whose reply overtakes the one in transit, or a mark that the leader sends. */
 inline exchange_heartbeat() {
   mark.term_id = open_term_id; mark.index = last_index;
   is_covered = is_covered || commit_index != 0
 }
+
+/* The leader sends a mark without having checked the present one, so the volume takes only one of the same term. */
+#ifdef WITHOUT_EQUAL_TERM_ID
+#define TAKES_SENT_MARK (open_term_id != 0 && last_index > mark.index)
+#else
+#define TAKES_SENT_MARK (open_term_id != 0 && last_index > mark.index && mark.term_id == open_term_id)
+#endif
+
+/* The timeout of this wait is left out. */
+#ifdef WITHOUT_MARK_SYNC
+#define MAY_ACKNOWLEDGE (commit_index != 0)
+#else
+#define MAY_ACKNOWLEDGE (commit_index != 0 && is_protected)
+#endif
 
 inline check_mark() {
   append_entry();
@@ -158,6 +172,8 @@ active proctype cluster() {
   STEP(IS_LED && offered_mark.index == 0, answer_heartbeat())
   STEP(offered_mark.index != 0, receive_reply())
   STEP(IS_LED && open_term_id != 0 && CONTAINS(mark), exchange_heartbeat())
+  STEP(IS_LED && TAKES_SENT_MARK, exchange_heartbeat())
+  STEP(IS_LED && MAY_ACKNOWLEDGE, GOAL(put_acknowledged, true); is_acknowledged = true)
   STEP(true, COPY_MARK(durable_mark, mark); is_protected = is_covered)
   STEP(true, restart_volume())
   STEP(IS_LED && HAS_ROOM && ahead_index == 0 && mark.index != 0, check_mark())
@@ -165,6 +181,7 @@ active proctype cluster() {
   STEP(IS_LED && HAS_ROOM && ahead_index != 0 && dismissal_index == 0, append_entry(); dismissal_index = last_index)
   STEP(IS_LED && dismissal_index != 0, rejoin())
   STEP(IS_LED && has_replica && !is_retained && commit_index == 0 && MAY_CONFIRM,
-    REQUIRE(covered_replica_survives, !is_covered); GOAL(garbage_erased, true); has_replica = false)
+    REQUIRE(covered_replica_survives, !is_covered); REQUIRE(acknowledged_replica_survives, !is_acknowledged);
+    GOAL(garbage_erased, true); has_replica = false)
   od
 }

@@ -8,28 +8,34 @@ import (
 
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
-// requireShortRollbackErasesNothing takes a snapshot, puts keys, and reverts to the snapshot after delay.
-func requireShortRollbackErasesNothing(t *testing.T, delay time.Duration) {
+// requireRollbackOfWriteIsDetected takes a snapshot, calls write, and at once reverts to the snapshot.
+func (r *rollback) requireRollbackOfWriteIsDetected(write func()) {
+	for node := range r.disks {
+		r.disks[node] = node.FS.(*disktest.FS).Crash(nil)
+	}
+	write()
+	for node := range r.disks {
+		r.cluster.Fabric.Isolate(node.Name)
+	}
+	r.revertNodes()
+	r.cluster.Fabric.Heal()
+	time.Sleep(time.Minute)
+	require.NotEmpty(r.t, r.getReport().ListAheadVolumes(), "the rollback was not detected")
+}
+
+// requireShortRollbackErasesNothing puts keys, calls afterPuts, and reverts to a snapshot from before the puts.
+func requireShortRollbackErasesNothing(t *testing.T, afterPuts func(*rollback)) {
 	runWithCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *fixture) {
 		r := f.prepareRollback()
 		f.putKeys("old/", 20, rollbackKeyBytes)
 		initialBytes := r.countSurvivingBytes()
 		r.waitForHeartbeat()
-		for node := range r.disks {
-			r.disks[node] = node.FS.(*disktest.FS).Crash(nil)
-		}
-		f.putKeys("new/", 20, rollbackKeyBytes)
-		time.Sleep(delay)
-		for node := range r.disks {
-			f.cluster.Fabric.Isolate(node.Name)
-		}
-		r.revertNodes()
-		f.cluster.Fabric.Heal()
-		time.Sleep(time.Minute)
-		require.NotEmpty(t, f.getReport().ListAheadVolumes(), "the rollback was not detected")
+		r.requireRollbackOfWriteIsDetected(func() {
+			f.putKeys("new/", 20, rollbackKeyBytes)
+			afterPuts(r)
+		})
 		require.Greater(t, r.countSurvivingBytes(), initialBytes)
 	})
 }
@@ -48,12 +54,42 @@ func (r *rollback) waitForHeartbeat() {
 }
 
 func TestRollbackBetweenTwoHeartbeatsErasesNothing(t *testing.T) {
-	requireShortRollbackErasesNothing(t, 100*time.Millisecond)
+	requireShortRollbackErasesNothing(t, func(*rollback) { time.Sleep(100 * time.Millisecond) })
 }
 
 func TestRollbackBeforeThePublicationErasesNothing(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Some rollbacks of all coordinators go unnoticed", Failure: "the rollback was not detected",
+	requireShortRollbackErasesNothing(t, func(*rollback) {})
+}
+
+func TestRollbackWithPowerLossOfSurvivorsErasesNothing(t *testing.T) {
+	requireShortRollbackErasesNothing(t, func(r *rollback) {
+		for node := range r.disks {
+			r.cluster.Fabric.Isolate(node.Name)
+		}
+		for _, node := range r.survivors {
+			crashedDisk := node.FS.(*disktest.FS).Crash(nil)
+			node.Kill()
+			node.FS = crashedDisk
+			node.Start()
+		}
 	})
-	requireShortRollbackErasesNothing(t, 0)
+}
+
+func TestRollbackOfLastDeleteIsDetected(t *testing.T) {
+	for name, transfersLeadership := range map[string]bool{"same term": false, "new term": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{VolumeCount: rollbackVolumeCount}, func(t *testing.T, f *fixture) {
+				r := f.prepareRollback()
+				keys := f.putKeys("old/", 1, rollbackKeyBytes)
+				_, followers := f.splitCoordinators()
+				r.waitForHeartbeat()
+				if transfersLeadership {
+					require.NoError(t, f.admin.TransferLeadership(t.Context(), followers[0].Address))
+				}
+				r.requireRollbackOfWriteIsDetected(func() {
+					require.NoError(t, f.store.Delete(t.Context(), bucket, keys[0], nil))
+				})
+			})
+		})
+	}
 }

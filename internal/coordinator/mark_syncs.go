@@ -1,0 +1,116 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// markSyncTimeout bounds the delay that a failed volume adds to an acknowledgment. The write has committed by then, so
+// it is acknowledged without that volume's mark.
+const markSyncTimeout = 200 * time.Millisecond
+
+// markSyncs lets concurrent writes share a call of protocol.MethodSyncMark to each volume (R20).
+type markSyncs struct {
+	mutex sync.Mutex
+	// waiters get the result of the next call. A volume is a key while runMarkSyncs runs for it.
+	waiters map[protocol.VolumeID][]func(isDurable bool)
+}
+
+func (l *leadership) needsMarkSync(outcome *protocol.Outcome, err error) bool {
+	return err == nil && outcome.Code == protocol.Code_OK && l.proposer.GetClusterVersion() >= protocol.ClusterVersion2
+}
+
+// selectMarkVolumes returns the volumes for a write without replicas. Witnesses come last, because a rollback is served
+// only if it includes them.
+func (l *leadership) selectMarkVolumes() []protocol.VolumeID {
+	witnesses := l.node.GetStatus().Witnesses
+	var selected, fallbacks []protocol.VolumeID
+	for _, volume := range l.liveness.GetSnapshot().Volumes {
+		isSame := func(witness consensus.Witness) bool { return witness.VolumeID == volume.VolumeId }
+		switch {
+		case !volume.IsLive || !volume.IsServing:
+		case !volume.IsPreferred || slices.ContainsFunc(witnesses, isSame):
+			fallbacks = append(fallbacks, volume.VolumeId)
+		default:
+			if selected = append(selected, volume.VolumeId); len(selected) == protocol.ReplicaCount {
+				return selected
+			}
+		}
+	}
+	selected = append(selected, fallbacks...)
+	return selected[:min(len(selected), protocol.ReplicaCount)]
+}
+
+// syncMarks calls done once requiredCount of volumeIDs have stored a mark of the applied state, or all of their calls
+// have ended. It does not block.
+func (l *leadership) syncMarks(volumeIDs []protocol.VolumeID, requiredCount int, done func()) {
+	if len(volumeIDs) == 0 {
+		done()
+		return
+	}
+	var durableCount, endedCount atomic.Int64
+	var once sync.Once
+	countResult := func(isDurable bool) {
+		hasEnough := isDurable && durableCount.Add(1) >= int64(requiredCount)
+		if hasEnough || endedCount.Add(1) == int64(len(volumeIDs)) {
+			once.Do(done)
+		}
+	}
+	syncs := &l.markSyncs
+	syncs.mutex.Lock()
+	defer syncs.mutex.Unlock()
+	if syncs.waiters == nil {
+		syncs.waiters = map[protocol.VolumeID][]func(bool){}
+	}
+	for _, id := range volumeIDs {
+		if _, isRunning := syncs.waiters[id]; !isRunning {
+			l.goroutines.Go(func() { l.runMarkSyncs(id) })
+		}
+		syncs.waiters[id] = append(syncs.waiters[id], countResult)
+	}
+}
+
+// takeWaiters ends the calls to the volume if it returns none and isLast is set.
+func (s *markSyncs) takeWaiters(id protocol.VolumeID, isLast bool) []func(bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	waiters := s.waiters[id]
+	if s.waiters[id] = nil; len(waiters) == 0 && isLast {
+		delete(s.waiters, id)
+	}
+	return waiters
+}
+
+func (l *leadership) runMarkSyncs(id protocol.VolumeID) {
+	for waiters := l.markSyncs.takeWaiters(id, true); len(waiters) > 0; waiters = l.markSyncs.takeWaiters(id, true) {
+		isDurable := l.syncMark(id)
+		if !isDurable {
+			// The later waiters would otherwise wait for a second timeout.
+			waiters = append(waiters, l.markSyncs.takeWaiters(id, false)...)
+		}
+		for _, waiter := range waiters {
+			waiter(isDurable)
+		}
+	}
+}
+
+func (l *leadership) syncMark(id protocol.VolumeID) (isDurable bool) {
+	volume := l.liveness.GetSnapshot().GetVolume(id)
+	if !volume.IsLive {
+		return false
+	}
+	request := &protocol.DecisionsRequest{ClusterId: l.clusterID, VolumeId: id}
+	if request.Mark, request.MarkSignature = l.issueMark(id); request.Mark == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), markSyncTimeout)
+	defer cancel()
+	_, err := protocol.MethodSyncMark.Call(ctx, l.client.GetPeer(volume.Address), request)
+	return err == nil
+}
