@@ -16,7 +16,7 @@ requests were then refused, and the warning about a refusal was a blocking write
 
 ## Coordinators and volumes
 
-**Found by** a review of that fix, and by independent testing of 6dda650c. Both wrote their records directly, so a node whose standard error was a
+**Found by** a review of that fix, and by independent testing of 270f05e4. Both wrote their records directly, so a node whose standard error was a
 full pipe stopped at its next record, such as that of an election. A gateway's change of readiness did the same to the refresh of its access keys.
 
 **Fix.** Every node's log passes through a bounded buffer. A caller waits up to 100 ms for its record, so that the records before a crash

@@ -1,6 +1,6 @@
 # A client kept a relay that had lost the leader
 
-**Found by** independent testing of 6dda650c. dc80f07 has it too.
+**Found by** independent testing of 270f05e4. dc80f07 has it too.
 
 **Symptom.** A gateway reached the leader through a follower, whose own link to the leader then failed. One put got 503 after 11 s and the next
 took 6 s, although the other follower reached every node.
