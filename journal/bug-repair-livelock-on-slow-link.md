@@ -18,10 +18,15 @@ from 27 s to 144 s, because a source that made progress was never left.
 one with one read per 10 s. A read is abandoned only after 5 s without bytes from its source, or once later reads have overtaken it by
 256 MiB. Every 5 s the leader asks whether a copy is still reading, which restarts the 15 s on both nodes.
 
+That ended the repair at 2 Mbit/s, but 94 copies of 100 chunks failed first, because the many connections starved each other until they
+were closed. A volume now requests only 1 MiB more than it has received in the last second. That left 5 failures, so it also
+repeats a range up to 4 times after a broken connection.
+
 **Rejected.** A timeout that grows with the size would hide a silent destination for minutes. A second read beside a slow one would
 double the traffic where the destination's own link is slow.
 
-**Tests.** `TestRepairOfLargeChunksEndsOnASlowLink`, `TestRepairOfALargeChunkEndsAtTwoMegabitsPerSecond` and
-`TestCopyLeavesASlowSourceAfterOneRange`.
+**Tests.** `TestRepairOfLargeChunksEndsOnASlowLink`, `TestRepairOfALargeChunkEndsAtTwoMegabitsPerSecond`,
+`TestConcurrentCopiesDoNotFailOnASlowLink`, `TestCopyContinuesAfterItsConnectionsBreak` and `TestCopyLeavesASlowSourceAfterOneRange`.
 
-**Cost.** A new method, without which an earlier release keeps its 15 s. A copy can stay in doubt for minutes.
+**Cost.** A new method, without which an earlier release keeps its 15 s. A copy can stay in doubt for minutes. Reads from a
+hung source can delay a volume's other copies by 5 s.

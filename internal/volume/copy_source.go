@@ -20,7 +20,11 @@ const (
 	// minSourceProgressBytes exceeds the pongs that a source with a hung disk sends in protocol.CopyStepTimeout.
 	minSourceProgressBytes = 1 << 10
 	sourceCheckInterval    = time.Second
+	// maxRangeRetryCount bounds the repeated reads of one range. A congested link can starve a connection until it closes.
+	maxRangeRetryCount = 4
 )
+
+var errSourceStalled = errors.New("timed out")
 
 // copyReader reads one chunk in ranges. Each is verified by itself, so it may come from any source.
 type copyReader struct {
@@ -49,10 +53,14 @@ func (r *copyReader) readChunk(ctx context.Context) (*buffer.Buffer, error) {
 	return payload, nil
 }
 
-// readRange tries each source at most once.
-func (r *copyReader) readRange(ctx context.Context, offset int) (*buffer.Buffer, error) {
-	v := r.volume
-	for untried := slices.Clone(r.sources); len(untried) > 0; {
+// readRange tries each source once, and again after a broken connection.
+func (r *copyReader) readRange(ctx context.Context, offset int) (_ *buffer.Buffer, err error) {
+	v, byteCount := r.volume, min(int(r.request.Size)-offset, copyRangeBytes)
+	if err := v.readWindow.acquireBytes(ctx, byteCount); err != nil {
+		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "copy waited for other reads at offset %d: %v", offset, err)
+	}
+	defer func() { v.readWindow.releaseBytes(byteCount, err == nil) }()
+	for untried, retryCount := slices.Clone(r.sources), 0; len(untried) > 0; {
 		source, startTime := v.slowSources.selectSource(untried), time.Now()
 		blocks, err := v.readSourceRange(ctx, r.request, source, offset)
 		if err == nil {
@@ -63,7 +71,12 @@ func (r *copyReader) readRange(ctx context.Context, offset int) (*buffer.Buffer,
 			break
 		}
 		isFailed := func(other *protocol.CopySource) bool { return other == source }
-		untried = slices.DeleteFunc(untried, isFailed)
+		isBroken := protocol.GetCode(err) == protocol.Code_OUTCOME_UNKNOWN && !errors.Is(err, errSourceStalled)
+		if isBroken && retryCount < maxRangeRetryCount {
+			retryCount++
+		} else {
+			untried = slices.DeleteFunc(untried, isFailed)
+		}
 		if code := protocol.GetCode(err); code != protocol.Code_REPLICA_CORRUPT && code != protocol.Code_REPLICA_NOT_FOUND {
 			v.slowSources.recordRead(source.Address, failedRangeDuration)
 			continue
@@ -101,7 +114,7 @@ func (v *volume) readSourceRange(
 	response, payload, err := protocol.MethodRead.CallWithPayload(ctx, peer, read, nil)
 	if err != nil {
 		if ctx.Err() != nil {
-			err = fmt.Errorf("source %s timed out at offset %d: %w", source.Address, offset, err)
+			err = fmt.Errorf("source %s %w at offset %d: %w", source.Address, errSourceStalled, offset, err)
 		}
 		return nil, err
 	}

@@ -93,6 +93,7 @@ type volume struct {
 	// copyTimeouts maps the transaction ID of each copy that is reading its sources to the *time.Timer that ends it.
 	copyTimeouts sync.Map
 	slowSources  slowSources
+	readWindow   *readWindow
 	// stagedAge is updated by runResolver.
 	stagedAge            stagedAgeMonitor
 	confirmationFailures failureStreak
@@ -195,6 +196,7 @@ func newVolume(config Config, stored storedState, probe *disk.Probe) *volume {
 		heartbeatExchanges: make(chan heartbeatExchange, maxQueuedHeartbeatReplies),
 		readJobs:           make(chan func(), maxQueuedReads),
 		copyBytes:          semaphore.NewWeighted(maxCopyBytes),
+		readWindow:         newReadWindow(),
 	}
 	v.linkedContext, v.markUnlinked = context.WithCancel(context.Background())
 	v.isSharedSecretRetired.Store(stored.isRaised || stored.rootKeyHash != 0)

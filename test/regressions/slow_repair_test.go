@@ -26,6 +26,32 @@ func TestRepairOfALargeChunkEndsAtTwoMegabitsPerSecond(t *testing.T) {
 	})
 }
 
+func TestConcurrentCopiesDoNotFailOnASlowLink(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		require.Zero(t, f.countUnrepairedKeys(4, 500_000))
+		require.Zero(t, f.getReport().Repair.FailedCopyCount)
+	})
+}
+
+func TestCopyContinuesAfterItsConnectionsBreak(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		f.putKeys("video/", 1, protocol.MaxChunkBytes)
+		node, source := f.cluster.Volumes[0], f.cluster.Volumes[1]
+		node.Kill()
+		f.cluster.Volumes[2].Kill()
+		node.FS = disktest.New()
+		f.cluster.Fabric.SetImpairment(source.Name, rpctest.Impairment{BytesPerSecond: 500_000})
+		node.Start()
+		time.Sleep(10 * time.Second)
+		require.Zero(t, f.getReport().Repair.CopiedCount)
+		f.cluster.Fabric.ResetConnections(source.Name)
+		time.Sleep(time.Minute)
+		repair := f.getReport().Repair
+		require.EqualValues(t, 1, repair.CopiedCount)
+		require.Zero(t, repair.FailedCopyCount)
+	})
+}
+
 func TestCopyLeavesASlowSourceAfterOneRange(t *testing.T) {
 	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}, func(t *testing.T, f *fixture) {
 		key, nodes := f.putKeys("video/", 1, protocol.MaxChunkBytes)[0], f.cluster.Volumes

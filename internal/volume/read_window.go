@@ -1,0 +1,80 @@
+package volume
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	minReadWindowBytes = 2 * copyRangeBytes
+	// readWindowDecay is the time constant of readWindow.recentBytes.
+	readWindowDecay = time.Second
+)
+
+// readWindow limits the bytes that copies have requested from their sources to about what arrives in readWindowDecay.
+// More reads would share a slow link among so many connections that some stall and are closed.
+type readWindow struct {
+	// admissionLock lets one read at a time wait for released.
+	admissionLock *semaphore.Weighted
+	released      chan struct{}
+
+	mutex        sync.Mutex
+	pendingBytes int
+	// recentBytes is the decaying sum of the received bytes at updateTime.
+	recentBytes float64
+	updateTime  time.Time
+}
+
+func newReadWindow() *readWindow {
+	return &readWindow{admissionLock: semaphore.NewWeighted(1), released: make(chan struct{}, 1)}
+}
+
+// acquireBytes admits reads in the order of their calls. byteCount is at most minReadWindowBytes.
+func (w *readWindow) acquireBytes(ctx context.Context, byteCount int) error {
+	if err := w.admissionLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.admissionLock.Release(1)
+	for !w.tryAcquireBytes(byteCount) {
+		select {
+		case <-w.released:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (w *readWindow) tryAcquireBytes(byteCount int) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.decayRecentBytes(); w.pendingBytes+byteCount > minReadWindowBytes+int(w.recentBytes) {
+		return false
+	}
+	w.pendingBytes += byteCount
+	return true
+}
+
+func (w *readWindow) releaseBytes(byteCount int, wereReceived bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pendingBytes -= byteCount
+	if w.decayRecentBytes(); wereReceived {
+		w.recentBytes += float64(byteCount)
+	}
+	select {
+	case w.released <- struct{}{}:
+	default:
+	}
+}
+
+// decayRecentBytes requires the mutex.
+func (w *readWindow) decayRecentBytes() {
+	now := time.Now()
+	w.recentBytes *= math.Exp(-now.Sub(w.updateTime).Seconds() / readWindowDecay.Seconds())
+	w.updateTime = now
+}
