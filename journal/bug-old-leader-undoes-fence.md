@@ -12,6 +12,11 @@ once most witnesses are back. [Until then it answers reads](bug-paused-coordinat
 **Failed attempt.** The first fix still sent enrollments to the silent witnesses, which a healed link then delivered. The leader now
 enrolls only registers that it has read.
 
-**Test.** `TestFencedLeaderWithoutWitnessesDoesNotUndoFence` and `spec/fence`.
+**Incomplete fix.** Writing `spec/fence` showed that the read and the enrollments are separate steps. While a witness is silent, they are 0.5 s
+apart, every 5 s. Coordinators that were paused there undid the fence when they resumed, in 2 of 17 runs with separate processes. These
+enrollments now fail at a register of another cluster. Only the [enrollment of volumes that report a fence](bug-failed-restore-blocks-witnesses.md)
+takes such a register. So the same pause would have to fall into the second after a failed restore, and span a successful one.
+
+**Tests.** `TestFencedLeaderWithoutWitnessesDoesNotUndoFence`, `TestRenewalOfRegistersKeepsFence` and `spec/fence`.
 
 **Cost.** A failed restore [blocked the replacement of witnesses](bug-failed-restore-blocks-witnesses.md).

@@ -17,8 +17,7 @@ instead would have kept a cluster from replacing them.
 **Open.** Such a leader still answers reads, and starts or aborts uploads, which it cannot complete. To a leader that reaches no volume, a
 fence looks like an outage of all volumes, so the only remedy is to refuse every read during such an outage. That needs a call to a volume in
 each round of reads, or a lease that `restore` waits for. Neither was attempted. `TestFencedLeaderWithoutWitnessesAnswersNoRead` is expected to
-fail. A leader that is paused between its read of the witnesses and its enrollments, for a whole restore, can also undo the fence. That comes
-from reading the code, and `spec/fence` makes the two one step.
+fail.
 
 **Tests.** `TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain`, `TestFencedLeaderWithoutWitnessesChangesNoBucket`,
 `TestFencedLeaderWithoutWitnessesAcknowledgesNoPut`, `TestBucketChangeNeedsOnlyOneVolume` and `spec/fence`.

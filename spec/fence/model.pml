@@ -1,7 +1,8 @@
 /*
  * The fence of a restore beside an old leader that keeps running (R17). Each step reaches any subset of the volumes. A
  * restore that has enrolled every volume has succeeded, and any other has failed. Defining a WITHOUT_* macro removes one
- * rule.
+ * rule. The read before an enrollment of fenced volumes is one step with it, which leaves out a failed restore that
+ * a successful one follows during a pause of the leader.
  */
 
 #include "../common.pml"
@@ -73,16 +74,20 @@ active proctype cluster() {
   :: atomic {
       select (candidates : 0 .. ALL_VOLUMES);
       if
-      :: COUNT_BITS(candidates) != WITNESS_COUNT || (candidates & ~witnesses & ~reachable) != 0 ||
-         2 * COUNT_BITS(candidates & reachable) <= WITNESS_COUNT
-      :: else ->
-        if
-        :: MAY_ENROLL(candidates) ->
-          GOAL(witnesses_replaced_after_failed_restore, has_failed && !HAS_UNFENCED_MAJORITY);
-          enroll_volumes(candidates);
-          witnesses = candidates
-        :: else -> GOAL(enrollment_refused, true)
-        fi
+      :: COUNT_BITS(candidates) != WITNESS_COUNT -> candidates = 0
+      :: else -> WHEN(!MAY_ENROLL(candidates), GOAL(enrollment_refused, true); candidates = 0)
+      fi
+    }
+  /* The leader may be paused between its read of the witnesses and these enrollments. */
+  :: d_step { candidates != 0 ->
+#ifdef WITHOUT_CONDITIONAL_ENROLLMENT
+      enroll_volumes(candidates);
+#endif
+      if
+      :: (candidates & ~witnesses & ~UNFENCED) == 0 && 2 * COUNT_BITS(candidates & UNFENCED) > WITNESS_COUNT ->
+        GOAL(witnesses_replaced_after_failed_restore, has_failed && !HAS_UNFENCED_MAJORITY);
+        witnesses = candidates
+      :: else
       fi;
       candidates = 0
     }

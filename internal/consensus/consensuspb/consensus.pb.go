@@ -1442,8 +1442,10 @@ func (x *ReadCheckpointResponse) GetChecksum() uint64 {
 }
 
 type EnrollWitnessRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The call fails if another cluster has the register. Earlier releases ignore this.
+	KeepsFence    bool `protobuf:"varint,2,opt,name=keeps_fence,json=keepsFence,proto3" json:"keeps_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,6 +1485,13 @@ func (x *EnrollWitnessRequest) GetClusterId() protocol.ClusterID {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *EnrollWitnessRequest) GetKeepsFence() bool {
+	if x != nil {
+		return x.KeepsFence
+	}
+	return false
 }
 
 // WitnessRegister is the state of a witness (R17), and also the request to advance it.
@@ -1894,10 +1903,12 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"is_renewal\x18\x04 \x01(\bR\tisRenewal\"4\n" +
 	"\x16ReadCheckpointResponse\x12\x1a\n" +
-	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\"5\n" +
+	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\"V\n" +
 	"\x14EnrollWitnessRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xa2\x01\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
+	"\vkeeps_fence\x18\x02 \x01(\bR\n" +
+	"keepsFence\"\xa2\x01\n" +
 	"\x0fWitnessRegister\x12\x1f\n" +
 	"\vregister_id\x18\x01 \x01(\x06R\n" +
 	"registerId\x12\x12\n" +

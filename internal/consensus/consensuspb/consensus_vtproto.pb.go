@@ -483,6 +483,7 @@ func (m *EnrollWitnessRequest) CloneVT() *EnrollWitnessRequest {
 	}
 	r := new(EnrollWitnessRequest)
 	r.ClusterId = m.ClusterId
+	r.KeepsFence = m.KeepsFence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1241,6 +1242,9 @@ func (this *EnrollWitnessRequest) EqualVT(that *EnrollWitnessRequest) bool {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.KeepsFence != that.KeepsFence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2682,6 +2686,16 @@ func (m *EnrollWitnessRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsFence {
+		i--
+		if m.KeepsFence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.ClusterId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
@@ -3436,6 +3450,9 @@ func (m *EnrollWitnessRequest) SizeVT() (n int) {
 	_ = l
 	if m.ClusterId != 0 {
 		n += 9
+	}
+	if m.KeepsFence {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6466,6 +6483,26 @@ func (m *EnrollWitnessRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = protocol.ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsFence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsFence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

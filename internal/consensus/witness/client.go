@@ -195,12 +195,14 @@ func FormatList(witnesses []*consensuspb.Witness) string {
 
 // Enroll returns those registers of the volumes at addresses that now belong to the client's cluster, by address.
 func (c *Client) Enroll(ctx context.Context, addresses []string) map[string]*consensuspb.WitnessRegister {
-	return c.enrollSubset(ctx, addresses, addresses)
+	return c.enrollSubset(ctx, addresses, addresses, false)
 }
 
 // enrollSubset calls only subset, and records the rest of addresses as failed.
-func (c *Client) enrollSubset(ctx context.Context, addresses, subset []string) map[string]*consensuspb.WitnessRegister {
-	request := &consensuspb.EnrollWitnessRequest{ClusterId: c.getClusterID()}
+func (c *Client) enrollSubset(
+	ctx context.Context, addresses, subset []string, keepsFence bool,
+) map[string]*consensuspb.WitnessRegister {
+	request := &consensuspb.EnrollWitnessRequest{ClusterId: c.getClusterID(), KeepsFence: keepsFence}
 	start := func(address string, onReply callback) rpc.Call {
 		return consensuspb.MethodEnrollWitness.Start(c.rpc.GetPeer(address), request, nil, onReply)
 	}
@@ -213,11 +215,12 @@ func (c *Client) enrollSubset(ctx context.Context, addresses, subset []string) m
 
 // EnrollUnlessFenced is Enroll after a Read with outcome. If that cannot exclude the fence of a restore, it enrolls
 // only registers that it has read, and fails if one of those or of the witnesses belongs to another cluster.
+// keepsFence omits the registers of other clusters, because a restore may have run since that Read.
 func (c *Client) EnrollUnlessFenced(
-	ctx context.Context, outcome Outcome, addresses []string,
+	ctx context.Context, outcome Outcome, addresses []string, keepsFence bool,
 ) (map[string]*consensuspb.WitnessRegister, error) {
 	if !outcome.mayBeSuperseded {
-		return c.Enroll(ctx, addresses), nil
+		return c.enrollSubset(ctx, addresses, addresses, keepsFence), nil
 	}
 	registers, _ := quorum.Gather(ctx, quorum.SyncTimeout, addresses, c.startRegisterRead, nil)
 	isForeign := func(address string) bool { return c.isForeign(registers[address]) }
@@ -226,7 +229,7 @@ func (c *Client) EnrollUnlessFenced(
 			"replaced this cluster: %s", FormatList(outcome.Missing))
 	}
 	isSilent := func(address string) bool { return registers[address] == nil }
-	return c.enrollSubset(ctx, addresses, slices.DeleteFunc(slices.Clone(addresses), isSilent)), nil
+	return c.enrollSubset(ctx, addresses, slices.DeleteFunc(slices.Clone(addresses), isSilent), keepsFence), nil
 }
 
 // HasUnfencedRegister reports whether a volume at one of addresses answers with a register of no other cluster.

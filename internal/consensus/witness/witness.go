@@ -106,6 +106,9 @@ func (w *Witness) Serve(server *rpc.Server) {
 				}
 			}
 			w.enqueueRequest(request{reply: reply, mutate: func(state *register) error {
+				if message.KeepsFence && state.clusterID != 0 && state.clusterID != message.ClusterId {
+					return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the register belongs to cluster %016x", state.clusterID)
+				}
 				state.enroll(message.ClusterId)
 				return nil
 			}})
