@@ -191,7 +191,7 @@ func (f *restoreFixture) failRestore() {
 		}
 	}
 	time.Sleep(5 * time.Second)
-	require.ErrorContains(f.t, f.restoreAtOtherAddress(path), "only 0 of 5 witnesses were fenced")
+	require.ErrorContains(f.t, f.restoreAtOtherAddress(path), "only 0 of 6 witnesses were fenced")
 }
 
 func (f *fixture) requireWitnessesReplaced(lostWitnesses []*clustertest.Node) {
