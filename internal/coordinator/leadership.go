@@ -55,6 +55,7 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 		leader.transactions.Run, leader.repair.Run, leader.maintainWitnesses, leader.runExpiry, leader.runLeadershipChecks,
 		leader.probeVolumes, leader.runLifecycleRules, leader.logTermID, leader.watchFullVoters,
 		leader.watchSlowCoordinators, leader.runByteCounts, leader.watchVolumeShortage, leader.limitSilentVolumes,
+		leader.enrollFencedVolumes,
 	} {
 		c.goroutines.Go(func() { runTask(ctx) })
 	}

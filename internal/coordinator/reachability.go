@@ -20,7 +20,6 @@ const (
 
 // probeVolumes finds the volumes that send heartbeats but do not answer the leader.
 func (l *leadership) probeVolumes(ctx context.Context) {
-	l.goroutines.Go(func() { l.enrollFencedVolumes(ctx) })
 	defer l.repairCounter.SetUnreachableVolumes(nil)
 	async.RunPeriodically(ctx, volumeProbeInterval, func() {
 		volumes, addresses := l.liveness.GetSnapshot(), map[protocol.VolumeID]string{}
