@@ -6,7 +6,6 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -93,14 +92,7 @@ func (h *handler) deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	contexts := r.newDeleteContexts(document.Entries, bucket.Versioning)
-	results := make([]client.DeleteResult, len(document.Entries))
-	entryErrors, err := runDeletes(r.ctx, len(results), func(index int) error {
-		return r.accessKey.share.runBulkDelete(r.ctx, func() (err error) {
-			results[index], err = h.deleteEntry(contexts[index], r, document.Entries[index])
-			return err
-		})
-	})
+	results, entryErrors, err := h.deleteEntries(r, document.Entries, bucket.Versioning)
 	if err != nil {
 		return err
 	}
@@ -121,22 +113,77 @@ func (h *handler) deleteObjects(r *request) error {
 	return r.sendResult("DeleteResult", result)
 }
 
-// newDeleteContexts returns the context of each entry. Under one token, the deletes of a key and of its null version
-// are one mutation, which is right only without versioning.
-func (r *request) newDeleteContexts(entries []deleteEntry, versioning client.Versioning) []context.Context {
-	hasNullEntry := map[string]bool{}
-	for _, entry := range entries {
-		if entry.VersionID != nil && client.VersionID(*entry.VersionID) == client.NullVersionID {
-			hasNullEntry[entry.Key] = true
+// deleteEntries returns a result and an error for each entry. Under one token, the deletes of a key and of its null
+// version are one mutation, which is right only without versioning. The one that runs first stores that mutation's
+// result, from which a retry learns whether the first attempt has used a second token.
+func (h *handler) deleteEntries(
+	r *request, entries []deleteEntry, versioning client.Versioning,
+) ([]client.DeleteResult, []error, error) {
+	results, entryErrors := make([]client.DeleteResult, len(entries)), make([]error, len(entries))
+	isVersioned := versioning != client.VersioningOff
+	predecessors := findDeletePredecessors(entries, isVersioned)
+	var phases [2][]int
+	for index := range entries {
+		if _, hasPredecessor := predecessors[index]; hasPredecessor {
+			phases[1] = append(phases[1], index)
+		} else {
+			phases[0] = append(phases[0], index)
 		}
 	}
-	contexts := slices.Repeat([]context.Context{r.ctx}, len(entries))
+	for phase, indexes := range phases {
+		phaseErrors, err := runDeletes(r.ctx, len(indexes), func(position int) error {
+			ctx, index := r.ctx, indexes[position]
+			if predecessor := predecessors[index]; phase == 1 && isVersioned &&
+				(entryErrors[predecessor] != nil || results[predecessor].VersionID == client.NullVersionID) {
+				ctx = r.withIdempotencyToken("/marker")
+			}
+			return r.accessKey.share.runBulkDelete(r.ctx, func() (err error) {
+				results[index], err = h.deleteEntry(ctx, r, entries[index])
+				return err
+			})
+		})
+		if err != nil && phase == 1 {
+			return nil, nil, newPartialDeleteError(err)
+		} else if err != nil {
+			return nil, nil, err
+		}
+		for position, index := range indexes {
+			entryErrors[index] = phaseErrors[position]
+		}
+	}
+	return results, entryErrors, nil
+}
+
+// findDeletePredecessors maps an entry's index to that of the entry that must precede it. Of a key and its null version
+// with equal conditions, the null version comes first only if isVersioned.
+func findDeletePredecessors(entries []deleteEntry, isVersioned bool) map[int]int {
+	type target struct {
+		key, etag     string
+		isNullVersion bool
+	}
+	targets, indexByTarget := map[int]target{}, map[target]int{}
 	for index, entry := range entries {
-		if versioning != client.VersioningOff && entry.VersionID == nil && hasNullEntry[entry.Key] {
-			contexts[index] = r.withIdempotencyToken("/marker")
+		if entry.VersionID == nil || client.VersionID(*entry.VersionID) == client.NullVersionID {
+			current := target{key: entry.Key, isNullVersion: entry.VersionID != nil}
+			if entry.ETag != nil {
+				current.etag, _ = parseExpectedETag(*entry.ETag) // deleteEntry reports the error.
+			}
+			targets[index], indexByTarget[current] = current, index
 		}
 	}
-	return contexts
+	predecessors := map[int]int{}
+	for index, current := range targets {
+		predecessor, exists := indexByTarget[target{current.key, current.etag, isVersioned}]
+		if exists && current.isNullVersion != isVersioned {
+			predecessors[index] = predecessor
+		}
+	}
+	return predecessors
+}
+
+// newPartialDeleteError hides the code of cause, such as an overload, which would claim that the request had no effect.
+func newPartialDeleteError(cause error) error {
+	return fmt.Errorf("%w for some of the keys: %s", client.ErrOutcomeUnknown, cause.Error())
 }
 
 // runDeletes returns one error or nil for each entry. A server error fails the whole request instead, because
@@ -165,8 +212,7 @@ func runDeletes(ctx context.Context, entryCount int, runDelete func(index int) e
 	}
 	err := group.Wait()
 	if err != nil && mayHaveDeleted.Load() {
-		// The error of one key, such as an overload, would claim that the request had no effect.
-		err = fmt.Errorf("%w for some of the keys: %s", client.ErrOutcomeUnknown, err.Error())
+		err = newPartialDeleteError(err)
 	}
 	return entryErrors, err
 }

@@ -1,6 +1,7 @@
 package s3_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -261,5 +262,27 @@ func (s *s3Suite) TestDeleteObjectsDeletesAKeyAndItsNullVersionOnce() {
 		listing := s.sendSigned("GET", "?versions", "", nil).body
 		s.Equal(1, strings.Count(listing, "<DeleteMarker>"))
 		s.NotContains(listing, "<Version>")
+	}
+}
+
+func (s *s3Suite) TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterVersioningIsEnabled() {
+	const keyEntry = "<Object><Key>%s</Key></Object>"
+	const nullEntry = "<Object><Key>%s</Key><VersionId>null</VersionId>%s</Object>"
+	keys := []string{"key-first", "null-first", "conditional"}
+	document := "<Delete>" + fmt.Sprintf(keyEntry+nullEntry, keys[0], keys[0], "") +
+		fmt.Sprintf(nullEntry+keyEntry, keys[1], "", keys[1]) +
+		fmt.Sprintf(nullEntry+keyEntry, keys[2], "<ETag>"+computeETag([]byte("old"))+"</ETag>", keys[2]) + "</Delete>"
+	putAndDelete := func(content string) {
+		for _, key := range keys {
+			s.requireStatus(200, s.sendSigned("PUT", key, content, nil))
+		}
+		s.requireStatus(200, s.sendSigned("POST", "?delete", document, headers{"Amz-Sdk-Invocation-Id": s.bucket}))
+	}
+	putAndDelete("old")
+	s.Empty(s.listV2(listQuery{pageSize: 1000}))
+	s.setVersioning("Enabled")
+	putAndDelete("new")
+	for _, key := range keys {
+		s.requireContent(key, []byte("new"))
 	}
 }
