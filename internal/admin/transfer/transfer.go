@@ -11,11 +11,17 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/base/async"
 )
+
+// interruptDelay separates the end of a pipe from the commit. Ctrl-C also ends the pipe's writer, possibly before this
+// process has handled its own signal.
+const interruptDelay = 100 * time.Millisecond
 
 // StartProgress returns a writer that receives a copy of the transferred bytes. totalBytes is 0 if unknown.
 type StartProgress func(totalBytes int64) io.Writer
@@ -46,6 +52,9 @@ func Upload(
 	progress := startProgress(options.Size)
 	go func() {
 		_, err := io.CopyBuffer(pipe, io.TeeReader(file, progress), make([]byte, 1<<20))
+		if err == nil && !info.Mode().IsRegular() && !async.Sleep(ctx, interruptDelay) {
+			err = context.Cause(ctx)
+		}
 		pipe.CloseWithError(err)
 	}()
 	return store.Put(ctx, bucket, key, body, &options)
