@@ -75,9 +75,24 @@ func TestChunksWithoutASourceAreNotMarkedAndTheirScansBackOff(t *testing.T) {
 		require.Equal(t, 4, passCount, "the pauses are 1, 2, 4 and 8 s")
 		require.GreaterOrEqual(t, progressCount, int(10*time.Second/pollInterval)-1, "it must run in every round")
 
-		ctx, cancel = context.WithTimeout(t.Context(), 3*time.Second)
+		ctx, cancel = context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		c.superviseCopies(ctx)
+		passCounts := map[int]int{}
+		c.copyUntilSettingsChange(ctx, func(c *copier) []*copyJob {
+			jobs := c.listCopyJobs()
+			for index, job := range jobs {
+				runPass := job.runPass
+				job.runPass = func(ctx context.Context, getWork func() *copyWork) bool {
+					passCounts[index]++
+					return runPass(ctx, getWork)
+				}
+			}
+			return jobs
+		})
+		require.NotEmpty(t, passCounts)
+		for index, count := range passCounts {
+			require.Equal(t, 4, count, "passes of job %d", index)
+		}
 		require.Zero(t, s.CountDamaged())
 		require.Equal(t, s.GetReplicaCount(1), c.findLostWork().backlog)
 	})
