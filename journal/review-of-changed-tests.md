@@ -1,0 +1,54 @@
+# Review of the tests that changed after dc80f07
+
+A test that is itself wrong must be replaced with one as strict, and someone other than its author must check that. This review covers
+every removed line in the tests, scripts and checks of dc80f07, and the later tests that were renamed or removed. "Mutation" means that
+the product was broken on purpose and the test was run. The other verdicts come from reading.
+
+## Tests that were wrong
+
+| test | change | why | verdict |
+|---|---|---|---|
+| `TestChunksWithOneReplicaAreRepairedFirstAfterOldDisksReturn` | Reverts the volumes with IDs 1 and 2. | Its precondition needs over 10 shared chunks, and the 36 pairs of IDs shared 10 to 32. | As strict. The final assertion held for all 36 pairs, and fails under mutation. |
+| `scripts/simulate` | Only required events fail with a count of 0. | It took every metric of 0 for a missing event. | As strict. A required event with a count of 0, or none, still counts as missing. |
+| `TestVolumeStopsWhileARepeatedCopyWaitsForAReadWorker` | `BlockCount` is 1, and the deadline 0.5 s instead of 1 s. | The deadline fell on the end of a read, and most reads waited for reply space. | Stricter. It fails under mutation only with `BlockCount`. |
+| `checkDownloadSurvivesRemovals` | Reads at 55 s of a grace of 60 s, while the removals wait. | It read after the removals, which now return when the grace has ended. | Stricter. All 4 cases fail under mutation. |
+| `TestVerifiedBackupCanBeRestored` | Pauses compactions. | One could rewrite the damaged block. | As strict. |
+| `TestUnknownVersionsAreRefused`, `TestWrongNodeExecutesNothingAndIsLeft`, `stopAfterFlush` | The setup no longer races. | [bug-intermittent-unit-tests.md](bug-intermittent-unit-tests.md) | As strict. |
+| `history.Recorder.CheckExpiry` | Also waits for versions with a stored tag. | One could expire between two final reads. | Stricter. |
+| `history.checkKey` | First tries without unobserved puts of unknown outcome. | The full search timed out. | As strict, since no effect is a legal outcome. The history that timed out was never decided. |
+| `TestArbitraryInputIsAnswered` | Skips commands of a later cluster version. | The proposer refuses them with the same check. | As strict. |
+
+## Tests that followed a fix
+
+| test | change | why | verdict |
+|---|---|---|---|
+| `TestChunksWithoutASourceKeepNoScanRunning` | Became `TestChunksWithoutASourceAreNotMarkedAndTheirScansBackOff`. | It required marks on intact replicas. | **Was weaker**: it passed when the job for second copies rescanned without pause. It now counts every job's passes, and fails then. |
+| `TestLastModifiedIsNeverInTheFuture` | Became `TestLastModifiedIgnoresTheGatewaysClock`. | It required that one slow clock lowers a date. | As strict. `Last-Modified` can now be later than that gateway's `Date`. |
+| `TestPowerLossOfAllNodes` | A group resumes with 1 witness of 3. | A restore now fences all 3. | As strict. It still requires a refusal with none. |
+| `TestServiceResumesAfterLossOfLeaderAndWitnessMajority` | Its 4 volumes are in 3 racks. | In 4 racks they need no operator, which a new test shows. | As strict. |
+| `TestSelectWitnesses`, `TestWritesEndWhileTheLeaderCannotCommit`, the tests of rollbacks | Even sets, and one more volume. | They need as many volumes outside the larger set. | As strict. |
+| `TestOneVolumeThatIsAheadStopsOnlyItself`, `TestAheadVolumeCannotVoteUntilItIsDismissedAndMoves` | The mark is signed, and every volume moves. | New rules for marks. | As strict. |
+| `TestVersionsSurviveBackupAndRestore`, `TestRestoreErasesNothingAndReportsLostKeys`, `TestRestoreProcedureRecoversLaterWrites`, `TestBackupOfPreviousReleaseRestoresAtVersion0` | Pass `--force`. | The commands now refuse without it, as the changelog says. | As strict. Each first requires a refusal, and keeps its checks of the data. |
+| `TestReinstatementUndoesNoLaterWrite` | Forces the reinstatement. | Otherwise it is refused for another reason. | Stricter. |
+| `TestVersionsSurviveTheDrainOfAllTheirVolumes` | A short deletion grace. | The third removal waits for it. | As strict. |
+| `TestErasureFollowsAChangeOfVoters` | Expects one problem with 2 voters. | `status` now reports it. | As strict. The list is exact. |
+| `verifyArchive` | 9 retained replicas instead of 3. | `fsck` also counts the queued ones. | As strict. |
+| `checkVolumesAreEmpty` in the simulation | Releases a volume that retains after bit rot. | A volume without its identity now starts and retains. | Looser for those disks alone. The volume must still end empty. |
+| `TestScripts` | 3 files have a variant for cluster version 2. | Its output differs. | As strict. The earlier files still run at version 1. |
+| The tests of slow copies in `gateway` | Durations follow `keepaliveInterval`. | It grew. | As strict. A new test bounds the interval. |
+| `TestLatin1HeaderIsStoredAsUTF8`, `TestInvalidTagsChangeNothing`, `TestInvalidLifecycleRulesChangeNothing` | Other expected answers. | They required a changed header, the refusal of a valid tag, and another error code. | As strict. |
+| `TestSeparationCopiesOnlyToGainADomain`, `TestGatewayDirectoryIsBoundedAndExpires`, the tests of version numbers, `.ci/test-races` | Follow the code, or split a run. | | As strict. |
+| `TestRestoreLeavesNoUnreadableRecordOfOpenUpload`, an expected failure | Became `TestUnreadableRecordOfOpenUploadIsReported`. | `fsck` now names the upload. | **Weaker**: it requires the unreadable chunk that it used to reject. No content is affected ([cost](bug-lost-record-of-open-upload.md)). |
+| `TestExpiredCheckpointShowsARollbackWithinATerm`, `TestPutsBeforeTheConfirmationOfMaintenanceStayReadable`, both expected failures | Require a refusal. | The fixes refuse. | As strict. |
+| The 7 other expected failures that were renamed or removed | | Their bugs were fixed or narrowed. | Each has a successor. |
+
+## Tests that had been weakened before dc80f07
+
+| test | change | why | verdict |
+|---|---|---|---|
+| `TestSlowClusterRefusesASustainedBacklogButNoClosedLoop` | 2,048 connections again. | | Restored. |
+| The restore after term exhaustion | `TestRestoreRecoversAClusterWhoseTermsAreExhausted` | | Restored. |
+| Every kind of file meets every damage | `scripts/simulate` sums its batches. | | Restored. CI runs the 2,000 seeds that it needs. |
+| Lookups with an unapplied log at a start | `TestRestartedMemberHasNoValidPositionUntilItsLogIsApplied` | | Covered. It fails under mutation. |
+| The commit gate's unapplied voters | `TestUnanimousIndexCountsTheVotersOfEveryActiveConfiguration` | | **Covered only the function**, not its caller. `TestPromotionWithoutWitnessesCommitsOnlyOnceTheNewVoterHoldsIt` was added, and fails under mutation. |
+| `TestPowerLossOfAllNodes`, the simulation's `resumeIfBlocked`, `TestServiceResumesAfterLossOfLeaderAndWitnessMajority` | The first needs 1 witness instead of 2, and the second runs `coordinator resume` only for a sole coordinator. The third still runs it. | [bug-small-cluster-needs-operator.md](bug-small-cluster-needs-operator.md) | **Partly restored.** The known issue named only clusters of 3 or 4 volumes, and now names the others too. |
