@@ -33,7 +33,7 @@ Tests: `regressions.TestMaintenanceCountsThePutsBeforeItsConfirmation` and `regr
 Independent testing of 4ac33b8 paused or restarted all volumes outside the maintenance for 3 s. The 16 puts of that period got all
 replicas in maintenance, nothing moved them, and they were unreadable during the planned stop.
 
-A put now retries a volume outside maintenance on which it has failed, and is refused while none is writable, unless every active volume
+A put now retries a volume outside maintenance on which it has failed, and is refused while none is writable, unless every volume
 is in maintenance. Clients repeat such a put as in any other shortage of volumes. The cost is that puts fail during a longer outage of
 all other volumes, or while those are full, until `--end`.
 
@@ -59,3 +59,14 @@ and that such a chunk keeps 2 replicas while the other volumes are down.
 
 Tests: `TestDrainKeepsAReplicaOutsideMaintenance`, `TestRepairWaitsForAVolumeOutsideMaintenance`,
 `TestRepairUsesVolumesInMaintenanceIfThereIsNoOther` and `TestCopyFromBeforeAMaintenanceKeepsAReplicaOutsideIt`.
+
+## Puts after the other volumes were lost
+
+Independent testing of 6dda650 kept the other rack down beyond the lost timeout. Puts were then accepted, and were unreadable during the
+planned stop, because only active volumes counted as outside. Every volume counts now, unless another disk has replaced it. The cost is
+that a lost or drained volume must be removed, or put into maintenance too, before the others alone take puts, and that draining the last
+volume outside needs `--force`.
+
+Repair still copies into maintenance once every volume outside is lost. A third replica matters more than reads during the stop.
+
+Test: `TestPutIsRefusedWhileTheVolumeOutsideMaintenanceIsLost`.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
@@ -14,6 +15,9 @@ import (
 
 // announcementRetryDelay follows a failed call. Every call to a volume of an earlier release fails.
 const announcementRetryDelay = 2 * time.Second
+
+// downAnnouncementInterval is the time between two calls to a volume that is down and may not know the voters.
+const downAnnouncementInterval = 5 * time.Second
 
 // maxRecordedTermCount bounds the ended terms in a membership. A recovery from a survivor that has missed more
 // elections cannot tell where its term ended, and must be forced.
@@ -33,6 +37,8 @@ type membershipAnnouncer struct {
 	announcements map[protocol.VolumeID]announcement
 	// latest is the last membership that differed from its predecessor.
 	latest *protocol.Membership
+	// nextDownAnnouncementTime is when announceVotersToDownVolumes may next call.
+	nextDownAnnouncementTime time.Time
 }
 
 // newMembership returns what the volumes record. nextWitnesses, unless nil, is about to be proposed.
@@ -66,6 +72,9 @@ func (a *membershipAnnouncer) announceMembership(
 		membership = a.latest
 	}
 	a.latest = membership
+	if !isFirst {
+		a.announceVotersToDownVolumes(volumes)
+	}
 	var outdated []*liveness.Volume
 	for _, volume := range volumes {
 		last := a.announcements[volume.VolumeId]
@@ -84,5 +93,23 @@ func (a *membershipAnnouncer) announceMembership(
 			sent.retryTime = time.Now().Add(announcementRetryDelay)
 		}
 		a.announcements[volume.VolumeId] = sent
+	}
+}
+
+// announceVotersToDownVolumes sends the latest membership without waiting. Such a volume may be running, and send its
+// heartbeats only to coordinators that have been replaced.
+func (a *membershipAnnouncer) announceVotersToDownVolumes(volumes []*liveness.Volume) {
+	if time.Now().Before(a.nextDownAnnouncementTime) {
+		return
+	}
+	a.nextDownAnnouncementTime = time.Now().Add(downAnnouncementInterval)
+	for _, volume := range volumes {
+		last := a.announcements[volume.VolumeId]
+		knowsVoters := last.retryTime.IsZero() &&
+			slices.Equal(last.membership.GetApplied().GetVoterAddresses(), a.latest.GetApplied().GetVoterAddresses())
+		if !volume.IsLive && !volume.IsReplaced && !knowsVoters {
+			protocol.MethodRecordMembership.Start(a.client.GetPeer(volume.Address), a.latest, nil,
+				func(*protocol.Empty, *buffer.Buffer, error) {})
+		}
 	}
 }

@@ -76,6 +76,11 @@ func getHeartbeatDelay() time.Duration {
 
 func (v *volume) listCoordinators(view *protocol.View) []string {
 	addresses := slices.Concat(v.config.Coordinators, view.CoordinatorAddresses)
+	// All of those may have been replaced. Before its registration, the volume may be moving to another cluster.
+	if current, membership := v.status.Load(), v.membership.Load(); current.epoch != 0 &&
+		membership.GetClusterId() == current.ClusterID && time.Since(*v.leaderHeardTime.Load()) > protocol.HeartbeatTimeout {
+		addresses = append(addresses, membership.GetApplied().GetVoterAddresses()...)
+	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/admin/health"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/volume"
 )
@@ -72,7 +73,8 @@ func TestDrainKeepsAReplicaOutsideMaintenance(t *testing.T) {
 	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 4}, func(t *testing.T, f *fixture) {
 		keys, drained := f.putKeysOnFirstVolumes(5, 100), f.cluster.Volumes[2]
 		f.setMaintenance(time.Hour)
-		require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(drained).ID, true))
+		require.ErrorContains(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(drained).ID, true), "would stop puts")
+		require.NoError(t, f.admin.ForceDrain(t.Context(), f.getVolumeReport(drained).ID))
 		time.Sleep(time.Minute)
 		killNodes(f.listMaintainedVolumes())
 		require.Zero(t, f.countUnreadableKeys(keys))
@@ -107,5 +109,16 @@ func TestRepairUsesVolumesInMaintenanceIfThereIsNoOther(t *testing.T) {
 		f.cluster.Volumes[2].Kill()
 		time.Sleep(6 * time.Minute)
 		require.EqualValues(t, 5, f.getVolumeReport(f.cluster.Volumes[3]).ReplicaCount)
+	})
+}
+
+func TestPutIsRefusedWhileTheVolumeOutsideMaintenanceIsLost(t *testing.T) {
+	runWithCluster(t, configureEarlyLoss(4), func(t *testing.T, f *fixture) {
+		f.setMaintenance(time.Hour)
+		outside := f.cluster.Volumes[2]
+		outside.Kill()
+		time.Sleep(20 * time.Second)
+		require.Equal(t, health.StateLost, f.getVolumeReport(outside).State)
+		require.ErrorContains(t, f.tryPut("refused"), "0 volumes outside maintenance are live")
 	})
 }

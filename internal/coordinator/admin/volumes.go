@@ -80,7 +80,11 @@ func (s *Service) checkDrainSpace(request *protocol.DrainVolumeRequest) error {
 	for _, volume := range others {
 		volume.IsWritable = volume.IsWritable && volume.IsActive() // The health may precede the logged state.
 	}
-	if err := liveness.NewSnapshot(others).CheckWritable(typicalPutBytes); err != nil {
+	drained := cluster.GetVolume(request.VolumeId).CloneVT()
+	drained.State = protocol.VolumeState_VOLUME_DRAINING
+	after := append(others, &liveness.Volume{Volume: drained})
+	slices.SortFunc(after, func(a, b *liveness.Volume) int { return cmp.Compare(a.VolumeId, b.VolumeId) })
+	if err := liveness.NewSnapshot(after).CheckWritable(typicalPutBytes); err != nil {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"the drain of volume %d would stop puts: without it, %v; add volumes, or use --force", request.VolumeId, err)
 	}

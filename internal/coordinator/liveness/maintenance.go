@@ -33,17 +33,18 @@ func (s *Snapshot) HasSpaceOutsideMaintenance(sizeBytes uint32) bool {
 	})
 }
 
-// CheckMaintenance refuses a put of sizeBytes on the volumes ids if all of them are in maintenance, unless every active
-// volume is. Nothing would move such a chunk before they stop.
+// CheckMaintenance refuses a put of sizeBytes on the volumes ids if all of them are in maintenance, unless every volume
+// is that has not been replaced. Nothing would move such a chunk before they stop.
 func (s *Snapshot) CheckMaintenance(ids []protocol.VolumeID, sizeBytes uint32) error {
-	isOutside := func(id protocol.VolumeID) bool { return !s.GetVolume(id).IsInMaintenance() }
+	isOutside := func(volume *Volume) bool { return !volume.IsInMaintenance() && !volume.IsReplaced }
+	isSelectedOutside := func(id protocol.VolumeID) bool { return isOutside(s.GetVolume(id)) }
 	switch {
-	case slices.ContainsFunc(ids, isOutside) || !slices.ContainsFunc(s.Volumes, (*Volume).isActiveOutsideMaintenance):
+	case slices.ContainsFunc(ids, isSelectedOutside) || !slices.ContainsFunc(s.Volumes, isOutside):
 		return nil
-	case s.HasSpaceOutsideMaintenance(sizeBytes):
-		return ErrNoVolumeOutsideMaintenance
-	default:
+	case slices.ContainsFunc(s.Volumes, (*Volume).isActiveOutsideMaintenance) && !s.HasSpaceOutsideMaintenance(sizeBytes):
 		return errNoSpaceOutsideMaintenance
+	default:
+		return ErrNoVolumeOutsideMaintenance
 	}
 }
 

@@ -205,7 +205,7 @@ func (p *pipeline) waitUntilSealed(batch *copyBatch) {
 
 func (p *pipeline) runBatch(ctx context.Context, batch *copyBatch) {
 	p.waitUntilSealed(batch)
-	err := p.throttle.runCopies(ctx, batch.destinationID, batch.copies, func() error {
+	err := p.throttle.runCopies(ctx, batch.destinationID, batch.copies, p.reason == secondCopyReason, func() error {
 		p.runCurrentCopies(ctx, batch)
 		return nil
 	})

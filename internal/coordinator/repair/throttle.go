@@ -16,8 +16,8 @@ import (
 const (
 	// minCopyCostBytes is charged for a smaller chunk, so that the rate also bounds disk operations and log entries.
 	minCopyCostBytes = 32 << 10
-	// A volume receives at most windowBytes at a time, a quarter of what the transaction manager admits for it, in at
-	// most maxIncomingCopies copies.
+	// A copyWindow admits at most windowBytes at a time, a quarter of what the transaction manager admits for a volume,
+	// in at most maxIncomingCopies copies.
 	windowBytes       = 64 << 20
 	maxIncomingCopies = 128
 	// maxWindowShift leaves room for one chunk of protocol.MaxChunkBytes.
@@ -26,28 +26,40 @@ const (
 	fastBatchDuration = protocol.CopyTimeout * 2 / 5
 )
 
-type volumeLimits struct {
-	incomingWindow *semaphore.Weighted
-	incomingBytes  *rate.Limiter
-	outgoingBytes  *rate.Limiter
-	// windowShift is the number of times that the window has been halved for a slow link.
-	windowShift atomic.Int32
-	// admissionLock lets one batch at a time wait for incomingWindow, so that the others use a current windowShift.
+// copyWindow admits batches in the order of their arrival.
+type copyWindow struct {
+	weights *semaphore.Weighted
+	// admissionLock lets one batch at a time wait for weights, so that the others use a current windowShift.
 	admissionLock *semaphore.Weighted
 }
 
-// acquireWindow returns the weight that copies hold in incomingWindow, and the windowShift that it is based on.
-func (l *volumeLimits) acquireWindow(ctx context.Context, copies []txn.Copy) (weight int64, shift int32, err error) {
-	if err := l.admissionLock.Acquire(ctx, 1); err != nil {
+func newCopyWindow() copyWindow {
+	return copyWindow{weights: semaphore.NewWeighted(windowBytes), admissionLock: semaphore.NewWeighted(1)}
+}
+
+type volumeLimits struct {
+	// The copies of chunks with one readable replica use urgentWindow, so that they wait behind no other pass.
+	incomingWindow, urgentWindow copyWindow
+	incomingBytes                *rate.Limiter
+	outgoingBytes                *rate.Limiter
+	// windowShift is the number of times that the windows have been halved for a slow link.
+	windowShift atomic.Int32
+}
+
+// acquireWindow returns the weight that copies hold in window, and the windowShift that it is based on.
+func (l *volumeLimits) acquireWindow(
+	ctx context.Context, window copyWindow, copies []txn.Copy,
+) (weight int64, shift int32, err error) {
+	if err := window.admissionLock.Acquire(ctx, 1); err != nil {
 		return 0, 0, err
 	}
-	defer l.admissionLock.Release(1)
+	defer window.admissionLock.Release(1)
 	shift = l.windowShift.Load()
 	for _, job := range copies {
 		weight += max(int64(job.Chunk.Size)<<shift, windowBytes/maxIncomingCopies)
 	}
 	weight = min(weight, windowBytes)
-	return weight, shift, l.incomingWindow.Acquire(ctx, weight)
+	return weight, shift, window.weights.Acquire(ctx, weight)
 }
 
 // resizeWindow takes the duration of a batch that was admitted at shift.
@@ -87,8 +99,8 @@ func (t *throttle) getLimits(id protocol.VolumeID) *volumeLimits {
 		// A burst of a tenth of a second absorbs timer granularity without a visible spike of traffic.
 		burstBytes := int(min(t.bytesPerSecond/10, protocol.MaxChunkBytes))
 		t.limits[id] = &volumeLimits{
-			admissionLock:  semaphore.NewWeighted(1),
-			incomingWindow: semaphore.NewWeighted(windowBytes),
+			incomingWindow: newCopyWindow(),
+			urgentWindow:   newCopyWindow(),
 			incomingBytes:  rate.NewLimiter(rate.Limit(t.bytesPerSecond), burstBytes),
 			outgoingBytes:  rate.NewLimiter(rate.Limit(t.bytesPerSecond), burstBytes),
 		}
@@ -105,14 +117,19 @@ func (t *throttle) runCopies(
 	ctx context.Context,
 	destinationID protocol.VolumeID,
 	copies []txn.Copy,
+	isUrgent bool,
 	run func() error,
 ) error {
 	destination := t.getLimits(destinationID)
-	weight, shift, err := destination.acquireWindow(ctx, copies)
+	window := destination.incomingWindow
+	if isUrgent {
+		window = destination.urgentWindow
+	}
+	weight, shift, err := destination.acquireWindow(ctx, window, copies)
 	if err != nil {
 		return err
 	}
-	defer destination.incomingWindow.Release(weight)
+	defer window.weights.Release(weight)
 	for _, job := range copies {
 		source := t.getLimits(job.Sources[0].Replica.VolumeId)
 		costBytes := computeCostBytes(job)

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -42,6 +43,7 @@ func TestThrottleLimitsEachVolume(t *testing.T) {
 							t.Context(),
 							index%test.destinationCount,
 							[]txn.Copy{job},
+							false,
 							func() error { return nil },
 						)
 					})
@@ -51,4 +53,25 @@ func TestThrottleLimitsEachVolume(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUrgentCopyOvertakesTheQueuedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getSlowdown := func() float64 { return 1 }
+		limits := newThrottle(8<<20, getSlowdown, getSlowdown)
+		runCopy := func(isUrgent bool) error {
+			source := &protocol.CopySource{Replica: &protocol.Replica{VolumeId: 1}}
+			job := txn.Copy{Chunk: &protocol.Chunk{Size: protocol.MaxChunkBytes}, Sources: []*protocol.CopySource{source}}
+			return limits.runCopies(t.Context(), 2, []txn.Copy{job}, isUrgent, func() error { return nil })
+		}
+		var copies errgroup.Group
+		for range 200 {
+			copies.Go(func() error { return runCopy(false) })
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		require.NoError(t, runCopy(true))
+		assert.Less(t, time.Since(startTime), 20*time.Second, "the queued copies take 200 s")
+		require.NoError(t, copies.Wait())
+	})
 }
