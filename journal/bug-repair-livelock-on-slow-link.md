@@ -22,6 +22,9 @@ That ended the repair at 2 Mbit/s, but 94 copies of 100 chunks failed first, bec
 were closed. A volume now requests only 1 MiB more than it has received in the last second. That left 5 failures, so it also
 repeats a range up to 4 times after a broken connection.
 
+No copy then failed at 2, 1 and 0.5 Mbit/s. At 0.5 Mbit/s with a queue of 2.4 s, one failed because the leader's connection was silent for
+4 s, and the chunk was not copied within 420 s. The leader's probes timed out on that link too.
+
 **Rejected.** A timeout that grows with the size would hide a silent destination for minutes. A second read beside a slow one would
 double the traffic where the destination's own link is slow.
 

@@ -1,6 +1,7 @@
 # A volume that missed the replacement of all coordinators stayed down
 
 Found by independent testing of 6dda650. A paused volume later sent its heartbeats only to the removed addresses.
+So did all volumes after a sole voter was replaced right after its restart, because the command's check took them for down.
 
 **Cause.** It learned coordinators only from its configuration and from replies to heartbeats. The leader sent the membership only
 to live volumes.
