@@ -82,7 +82,7 @@ func (s *Service) checkDrainSpace(request *protocol.DrainVolumeRequest) error {
 	}
 	drained := cluster.GetVolume(request.VolumeId).CloneVT()
 	drained.State = protocol.VolumeState_VOLUME_DRAINING
-	after := append(others, &liveness.Volume{Volume: drained})
+	after := slices.Concat(others, []*liveness.Volume{{Volume: drained}})
 	slices.SortFunc(after, func(a, b *liveness.Volume) int { return cmp.Compare(a.VolumeId, b.VolumeId) })
 	if err := liveness.NewSnapshot(after).CheckWritable(typicalPutBytes); err != nil {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
