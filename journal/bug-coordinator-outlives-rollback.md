@@ -17,6 +17,7 @@ member with the higher index can always compare the two, and tells the other.
 - A member exits only if most voters have another history. A rebuild was rejected, because that directory may have the only later metadata.
 - A member whose state precedes the divergence copies nothing while both histories answer. In a test, an empty one had copied the discarded history.
 - A leader that was reverted with its memory keeps its term ID. It shows by lacking an entry of its own term that a member has applied.
+- The comparison of rows (R19) outvotes a member only if it has the majority's history. It had won the race with the exit in 2 of 10 runs.
 - The comparison of terms remains for earlier releases, and now covers snapshot messages.
 - The check of the marks is inherited only from a voter with the same term ID.
 

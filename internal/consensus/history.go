@@ -58,6 +58,16 @@ func (n *Node) checkMajorityHistory(active configurations, mark *consensuspb.App
 		n.applier.getState().getPosition().Describe()))
 }
 
+// HasMajorityHistory reports whether most voters answer, and may have this node's history.
+func (n *Node) HasMajorityHistory(ctx context.Context) bool {
+	active := n.membership.Load().configurations
+	received, _ := n.requestReports(ctx, active.listMembers(), 0, quorum.QueryTimeout, nil)
+	n.removeForeignReports(received)
+	return active.holdsForVoterMajorities(func(address string) bool {
+		return address == n.config.Address || received[address] != nil
+	})
+}
+
 func newRollbackError(evidence string) error {
 	return fmt.Errorf("the other coordinators were rolled back: %s; run 'zalstore recover' on its data directory, "+
 		"or start it with an empty one", evidence)

@@ -34,6 +34,8 @@ type Checker struct {
 	Store     *metadata.Store
 	GetStatus func() consensus.Status
 	Client    *rpc.Client
+	// HasMajorityHistory is that method of consensus.Node.
+	HasMajorityHistory func(context.Context) bool
 	// FindEvidence reports whether the data directory holds the files of an earlier rebuild. It may wait for the disk.
 	FindEvidence func() bool
 	Logger       *slog.Logger
@@ -59,7 +61,7 @@ func (c *Checker) Run(ctx context.Context) {
 		latest := c.runRound(ctx)
 		c.lastRound.Store(latest)
 		c.recordMatchedTerm(latest)
-		if err := c.actOnRound(latest); err != nil {
+		if err := c.actOnRound(ctx, latest); err != nil {
 			c.Logger.Error("the result of a state comparison was not recorded", "error", err)
 		}
 	})
@@ -126,7 +128,7 @@ func (c *Checker) runRound(ctx context.Context) *round {
 	return latest
 }
 
-func (c *Checker) actOnRound(latest *round) error {
+func (c *Checker) actOnRound(ctx context.Context, latest *round) error {
 	for _, other := range latest.others {
 		c.noteDifference(latest.own, other)
 	}
@@ -134,6 +136,10 @@ func (c *Checker) actOnRound(latest *round) error {
 		return nil
 	}
 	if evidence := latest.findMajorityAgainst(); evidence != nil {
+		// A state that the others' rollback has left behind is no damage. Its member exits and keeps it (R20).
+		if !c.HasMajorityHistory(ctx) {
+			return nil
+		}
 		return c.Store.MarkOutvoted(latest.own, evidence)
 	}
 	if !latest.own.IsVerified && latest.isVerified() {
