@@ -128,7 +128,8 @@ func (b *putBody) prepareOutcome(ctx context.Context) error {
 		return nil
 	}
 	if b.chunkCount == 1 && time.Since(renewer.startTime) < outcomeRenewalInterval {
-		version, err := renewer.client.router.GetClusterVersion(ctx)
+		// The steps below are correct at every version, so an outdated one suffices.
+		version, err := renewer.client.router.GetClusterVersion(ctx, protocol.ClusterVersion0)
 		if err != nil || version >= protocol.ClusterVersion1 {
 			return err
 		}

@@ -52,7 +52,7 @@ func (c *Client) confirmPublicLookup(ctx context.Context, response *protocol.Loo
 	case err == nil && !response.IsPublic, code == protocol.Code_BUCKET_NOT_FOUND:
 		return errUnconfirmedPolicy
 	case code == protocol.Code_KEY_NOT_FOUND:
-		if version, err := c.router.GetClusterVersion(ctx); err != nil {
+		if version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion1); err != nil {
 			return err
 		} else if version < protocol.ClusterVersion1 {
 			return errUnconfirmedPolicy

@@ -50,7 +50,7 @@ func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
 // DeleteUnversionedBucket is [Client.DeleteBucket] that fails with [ErrBucketVersioned] unless versioning is off. From
 // cluster version 2, that check is atomic with the deletion.
 func (c *Client) DeleteUnversionedBucket(ctx context.Context, bucket string) error {
-	version, err := c.router.GetClusterVersion(ctx)
+	version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion2)
 	if err != nil {
 		return exportError(err)
 	}

@@ -10,12 +10,7 @@ import (
 // writeCompletionRecord stores on the volumes which parts a completion is about to publish, so that the object can be
 // recovered after a restore of older metadata. It makes nothing visible.
 func (c *Client) writeCompletionRecord(ctx context.Context, upload *protocol.Upload, parts []*protocol.Part) error {
-	version, err := c.router.GetClusterVersion(ctx)
-	if err == nil && version < protocol.ClusterVersion1 { // The cached version may precede a raise.
-		var view *protocol.View
-		view, err = c.router.FetchLeaderView(ctx)
-		version = view.GetClusterVersion()
-	}
+	version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion1)
 	if err != nil || version < protocol.ClusterVersion1 {
 		return protocol.WithoutEffect(err)
 	}

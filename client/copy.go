@@ -176,7 +176,7 @@ func (j *objectCopy) newCondition(ctx context.Context, source *Object) (*protoco
 	if !j.replacesSource {
 		return condition, nil
 	}
-	switch clusterVersion, err := j.client.router.GetClusterVersion(ctx); {
+	switch clusterVersion, err := j.client.router.GetClusterVersion(ctx, protocol.ClusterVersion1); {
 	case err != nil:
 		return nil, err
 	case clusterVersion >= protocol.ClusterVersion1 && source.version != 0:

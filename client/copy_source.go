@@ -66,7 +66,8 @@ func (c *Client) withSourceVersion(ctx context.Context, id VersionID) (context.C
 	if id == "" || getIdempotencyToken(ctx) == "" {
 		return ctx, nil
 	}
-	if version, err := c.router.GetClusterVersion(ctx); err != nil || version < protocol.ClusterVersion2 {
+	version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion2)
+	if err != nil || version < protocol.ClusterVersion2 {
 		return ctx, err
 	}
 	return context.WithValue(ctx, sourceVersionKey{}, string(id)), nil

@@ -79,7 +79,7 @@ func (c *Client) newDeleteMutation(
 	}
 	condition, namesVersion := encodeCondition(options.Condition), false
 	if options.VersionID != "" {
-		namesVersion, err = c.supportsVersionRequests(ctx, bucket)
+		namesVersion, err = c.supportsVersionRequests(ctx)
 	}
 	switch {
 	case err != nil:

@@ -43,7 +43,7 @@ func (c *Client) DeleteAllVersions(
 	group, listingContext := errgroup.WithContext(ctx)
 	group.SetLimit(bulkConcurrency)
 	job := versionDeletion{DeleteAllVersionsOptions: getOptions(options), client: c, bucket: bucket, group: group}
-	job.supportsVersions = sync.OnceValues(func() (bool, error) { return c.supportsVersionRequests(ctx, bucket) })
+	job.supportsVersions = sync.OnceValues(func() (bool, error) { return c.supportsVersionRequests(ctx) })
 	listingErr := job.startDeletes(WithIdempotencyToken(ctx, ""), listingContext, key)
 	err := cmp.Or(group.Wait(), listingErr)
 	return job.counts, err

@@ -58,7 +58,7 @@ func (c *Client) ListVersions(
 	if err := selection.validate(); err != nil {
 		return VersionsPage{}, err
 	}
-	if isSupported, err := c.supportsVersionRequests(ctx, bucket); err != nil {
+	if isSupported, err := c.supportsVersionRequests(ctx); err != nil {
 		return VersionsPage{}, err
 	} else if !isSupported {
 		return c.listNullVersions(ctx, bucket, selection.ListOptions)

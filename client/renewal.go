@@ -137,7 +137,7 @@ func (c *Client) renewOutcome(ctx context.Context, requestID []byte, holdStart t
 		return nil, err
 	}
 	commit := &protocol.Commit{Request: request}
-	if version, err := c.router.GetClusterVersion(ctx); err != nil {
+	if version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion1); err != nil {
 		return nil, err
 	} else if version >= protocol.ClusterVersion1 && !holdStart.IsZero() {
 		// Log time runs no faster than this clock, so the estimate is not too late.

@@ -111,7 +111,7 @@ func (c *Client) encodeTaggedHeaders(ctx context.Context, headers, tags map[stri
 	if err == nil || headers[protocol.TagsHeader] == "" {
 		return encoded, err
 	}
-	version, err := c.router.GetClusterVersion(ctx)
+	version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion2)
 	if err != nil {
 		return nil, exportError(err)
 	}

@@ -103,11 +103,7 @@ func (c *Client) SetVersioning(ctx context.Context, bucket string, versioning Ve
 }
 
 // supportsVersionRequests is false at cluster version 0, where every key has only its null version (R18).
-func (c *Client) supportsVersionRequests(ctx context.Context, bucket string) (bool, error) {
-	if version, err := c.router.GetClusterVersion(ctx); err != nil || version >= protocol.ClusterVersion1 {
-		return err == nil, exportError(err)
-	}
-	// The cached cluster version may precede the raise.
-	info, err := c.GetBucket(ctx, bucket)
-	return info.Versioning != VersioningOff, err
+func (c *Client) supportsVersionRequests(ctx context.Context) (bool, error) {
+	version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion1)
+	return err == nil && version >= protocol.ClusterVersion1, exportError(err)
 }

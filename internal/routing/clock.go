@@ -32,14 +32,17 @@ func (s *clockSample) isFresh() bool {
 // calls the leader only if it has no recent sample. An inaccurate estimate affects no guarantee.
 func (r *Router) GetLogTime(ctx context.Context) (int64, error) {
 	if sample := r.clock.Load(); sample.isFresh() {
-		age := time.Since(sample.localTime)
-		if age >= sampleRefreshAge {
-			r.RequestViews()
-		}
-		return sample.logTime + age.Milliseconds(), nil
+		r.refreshSample(sample)
+		return sample.logTime + time.Since(sample.localTime).Milliseconds(), nil
 	}
 	view, err := r.FetchLeaderView(ctx)
 	return view.GetLogTime(), err
+}
+
+func (r *Router) refreshSample(sample *clockSample) {
+	if time.Since(sample.localTime) >= sampleRefreshAge {
+		r.RequestViews()
+	}
 }
 
 // FetchLeaderView returns a view that the leader created after the call began.
@@ -55,10 +58,17 @@ func (r *Router) FetchLeaderView(ctx context.Context) (*protocol.View, error) {
 		})
 }
 
-// GetClusterVersion returns the version that a leader reported within maxSampleAge (R18).
-func (r *Router) GetClusterVersion(ctx context.Context) (protocol.ClusterVersion, error) {
-	_, err := r.GetLogTime(ctx)
-	return r.getKnownClusterVersion(), protocol.WithoutEffect(err)
+// GetClusterVersion returns the version that a leader reported within maxSampleAge (R18). A cached version may precede
+// a raise, so one below expectedVersion is returned only if the leader reported it after the call began.
+func (r *Router) GetClusterVersion(
+	ctx context.Context, expectedVersion protocol.ClusterVersion,
+) (protocol.ClusterVersion, error) {
+	if sample := r.clock.Load(); sample.isFresh() && sample.clusterVersion >= expectedVersion {
+		r.refreshSample(sample)
+		return sample.clusterVersion, nil
+	}
+	view, err := r.FetchLeaderView(ctx)
+	return view.GetClusterVersion(), protocol.WithoutEffect(err)
 }
 
 func (r *Router) getKnownClusterVersion() protocol.ClusterVersion {
