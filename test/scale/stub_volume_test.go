@@ -83,6 +83,10 @@ func (v *stubVolume) addHandlers(server *rpc.Server) {
 		func(_ context.Context, _ *protocol.DecisionsRequest, _ *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
 			reply.Send(&protocol.Empty{}, nil)
 		})
+	protocol.MethodSyncMark.HandleInline(server,
+		func(_ context.Context, _ *protocol.DecisionsRequest, _ *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
+			reply.Send(&protocol.Empty{}, nil)
+		})
 	protocol.MethodCopy.HandleInline(server,
 		func(_ context.Context, request *protocol.CopyRequest, _ *buffer.Buffer, reply rpc.Reply[*protocol.Vote]) {
 			v.copiedCount.Add(1)
