@@ -13,7 +13,13 @@ A volume of the previous release cannot identify itself, so any answer of one is
 The first version compared disks, and independent testing showed that a clone with the same address still took over. The leader now
 compares processes, also after any recent refusal at that address. The process that answers there displaces a clone that came first.
 
-**Tests.** `TestDuplicateAddressDoesNotDisplaceSilentVolume`, `TestCloneWithTheSameAddressDoesNotDisplaceSilentVolume` and
+That fix caused an outage, which independent testing found. A volume that restarted just after losing its link to the leader conflicted with
+its own last heartbeat. The refusal made its address contested, and the leader could not dial it, which renewed the refusal. A disk at its own
+address is now admitted without an answer unless its refusals have lasted 4 s, which no such heartbeat does. A clone can therefore displace an
+original that falls silent within the clone's first 4 s, until the original answers again.
+
+**Tests.** `TestVolumesRegisterAfterRestartWhileCutOffFromTheLeader`,
+`TestDuplicateAddressDoesNotDisplaceSilentVolume`, `TestCloneWithTheSameAddressDoesNotDisplaceSilentVolume` and
 `TestVolumeDisplacesCloneThatHasRegisteredWithItsAddress`.
 
 **Cost.** A replacement disk registers only once the leader can dial it.

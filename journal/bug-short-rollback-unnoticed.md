@@ -53,3 +53,13 @@ A first version, which covered only puts, ran alternately with its parent for 5 
 
 Other work starved the second pair. Stubs answer at once, so their calls are rarely shared. At 25,000 puts per second the leader thus
 needs up to 5.2 cores instead of 1.9. The peak load was not repeated on separate machines, where those of the volumes had 24% idle time.
+
+The final version ran alternately with its parent in the same way, without an error:
+
+| | without | with |
+|---|---|---|
+| puts of 4 KB per second | 10,029; 5,205; 7,831 | 5,516; 5,258; 5,113 |
+| operations per second with 60% such puts and 40% deletes | 11,356; 6,836; 9,895 | 5,174; 6,044; 5,398 |
+| p50 of 200 puts of photos per second, ms | 10.3; 11.8; 9.1 | 19.2; 12.5; 15.2 |
+| commits per second with stub volumes, while other work starved both | 18,155; 12,141; 14,921 | 12,742; 10,063; 9,001 |
+| the leader's CPU time per put in those runs, µs | 72; 73; 71 | 143; 130; 138 |

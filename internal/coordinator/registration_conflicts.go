@@ -119,6 +119,9 @@ func (l *leadership) admitContestedRegistration(request *protocol.RegisterVolume
 	if err := l.admitRegistration(request, ownsAddress); err != nil || ownsAddress || isEarlierRelease {
 		return err
 	}
+	if report == nil && !l.takesOverAddress(request) && !l.refusals.isListed(request.Address) {
+		return nil // A conflict this short was with the last heartbeat of the volume's previous process.
+	}
 	err := protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 		"%q advertises %q, the address of another volume, and does not answer there", request.Name, request.Address)
 	l.refusals.add(request.Address, err, minReportedConflictDuration)
@@ -134,6 +137,10 @@ type refusalLog struct {
 type refusal struct {
 	message              string
 	reportTime, lastTime time.Time
+}
+
+func (r refusal) isListed() bool {
+	return !r.lastTime.Before(r.reportTime)
 }
 
 // add records a refusal, which is listed once it has been repeated for reportDelay.
@@ -162,6 +169,13 @@ func (r *refusalLog) hasAddress(address string) bool {
 	return isKnown
 }
 
+func (r *refusalLog) isListed(address string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	entry, isKnown := r.refusals[address]
+	return isKnown && entry.isListed()
+}
+
 func (r *refusalLog) remove(address string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -178,7 +192,7 @@ func (r *refusalLog) listMessages() (messages []string) {
 	defer r.mutex.Unlock()
 	r.removeExpired()
 	for _, entry := range r.refusals {
-		if !entry.lastTime.Before(entry.reportTime) {
+		if entry.isListed() {
 			messages = append(messages, entry.message)
 		}
 	}

@@ -103,3 +103,22 @@ func TestVolumeDisplacesCloneThatHasRegisteredWithItsAddress(t *testing.T) {
 		original.Start()
 	})
 }
+
+func TestVolumesRegisterAfterRestartWhileCutOffFromTheLeader(t *testing.T) {
+	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		keys := f.putKeys("old/", 5, 100)
+		leader, _ := f.splitCoordinators()
+		for _, node := range f.cluster.Volumes {
+			f.cluster.Fabric.Block(node.Name, leader.Name)
+			f.cluster.Fabric.Block(leader.Name, node.Name)
+		}
+		for _, node := range f.cluster.Volumes {
+			require.NoError(t, node.Stop()) // Kill would reset the blocked connections too.
+			node.Start()
+		}
+		time.Sleep(30 * time.Second)
+		require.Zero(t, f.countUnreadableKeys(keys))
+		f.putKeys("new/", 5, 100)
+	})
+}
