@@ -146,8 +146,10 @@ type Config struct {
 	GetWallTime, GetMonotonicTime func() time.Time
 	// LogRetentionBytes is the minimum size of the log that is kept for lagging members. 0 means 512 MiB.
 	LogRetentionBytes int64
-	Logger            *slog.Logger
-	Registerer        prometheus.Registerer
+	// IsDiskFull keeps the log at its size while it returns true. It may be nil.
+	IsDiskFull func() bool
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Witness is a volume that holds a copy of the witness register (R17).

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -28,9 +29,9 @@ func (s *catchUpSource) runCompaction(ctx context.Context) error {
 func (s *catchUpSource) compactLog() error {
 	s.log.CheckSegmentSizes()
 	stateMachine, retentionBytes := s.config.StateMachine, s.config.LogRetentionBytes
-	flushedIndex := stateMachine.GetFlushedIndex()
+	flushedIndex, limitBytes := stateMachine.GetFlushedIndex(), s.updateLogLimit()
 	if flushedIndex < s.applier.getState().index &&
-		s.log.GetBytesAfter(flushedIndex) > retentionBytes/flushesPerRetention {
+		s.log.GetBytesAfter(flushedIndex) > min(retentionBytes/flushesPerRetention, limitBytes) {
 		if err := stateMachine.Flush(); err != nil {
 			return fmt.Errorf("flush the state machine: %w", err)
 		}
@@ -54,5 +55,20 @@ func (s *catchUpSource) compactLog() error {
 			}
 		}
 	}
-	return s.log.Compact(maxIndex, max(retentionBytes, stateMachine.GetStateBytes()/stateBytesPerLogByte))
+	return s.log.Compact(maxIndex, min(max(retentionBytes, stateMachine.GetStateBytes()/stateBytesPerLogByte), limitBytes))
+}
+
+// updateLogLimit returns the size beyond which the log would use the space that deletes and restarts need. A much smaller
+// log would make lagging members copy a checkpoint, for which their disks may lack the space.
+func (s *catchUpSource) updateLogLimit() int64 {
+	if s.config.IsDiskFull == nil || !s.config.IsDiskFull() {
+		s.fullLogBytes = 0
+		return math.MaxInt64
+	}
+	if s.fullLogBytes == 0 {
+		// The next segment then reuses the file of the oldest.
+		segmentBytes := s.config.LogRetentionBytes / segmentsPerRetention
+		s.fullLogBytes = max(s.log.GetBytesAfter(0)-segmentBytes, segmentBytes)
+	}
+	return s.fullLogBytes
 }

@@ -18,6 +18,8 @@ type catchUpSource struct {
 	*storage
 	isNonVoting func() bool
 	checkpoints checkpointLease
+	// fullLogBytes limits the log since the disk became full, or is 0. Only runCompaction uses it.
+	fullLogBytes int64
 }
 
 func (s *catchUpSource) serve(server *rpc.Server) {

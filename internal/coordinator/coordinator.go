@@ -169,6 +169,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		GetWallTime:       c.config.GetWallTime,
 		GetMonotonicTime:  c.config.GetMonotonicTime,
 		LogRetentionBytes: c.config.LogRetentionBytes,
+		IsDiskFull:        c.config.diskSpace.isFull.Load,
 		Logger:            c.config.Logger,
 		Registerer:        c.config.Registerer,
 	})

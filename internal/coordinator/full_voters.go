@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -32,8 +33,9 @@ func (l *leadership) watchFullVoters(ctx context.Context) {
 				"cluster is full: the coordinators %s lack disk space or inodes", strings.Join(fullAddresses, ", "))))
 			return
 		}
-		if l.fullDisksError.Store(nil); isLeaderFull {
-			l.transferLeadership(ctx, otherAddresses[0], "disk is full")
+		l.fullDisksError.Store(nil)
+		if index := slices.IndexFunc(otherAddresses, l.canTakeOver); isLeaderFull && index >= 0 {
+			l.transferLeadership(ctx, otherAddresses[index], "disk is full")
 		}
 	})
 }
@@ -58,6 +60,10 @@ func (l *leadership) checkSpaceFor(message rpc.Message) error {
 		case *protocol.Mutation_CreateBucket, *protocol.Mutation_PutEmptyObject, *protocol.Mutation_CreateUpload,
 			*protocol.Mutation_BeginPart:
 			return l.checkCoordinatorSpace()
+		case *protocol.Mutation_SetObjectTags:
+			if message.GetSetObjectTags().GetTags() != "" {
+				return l.checkCoordinatorSpace()
+			}
 		case *protocol.Mutation_DeleteObject:
 			condition := message.GetDeleteObject().GetCondition()
 			canSucceed := !condition.GetIfAbsent() || condition.GetIfMatch() == ""

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 )
 
@@ -91,9 +92,17 @@ func (l *leadership) findBestVoter(ctx context.Context, getScore func(*liveness.
 	views, _ := l.collectVoterViews(ctx)
 	bestScore := 0
 	for _, view := range views {
-		if score := getScore(view); score > bestScore {
+		if score := getScore(view); score > bestScore && l.canTakeOver(view.Address) {
 			bestAddress, bestScore = view.Address, score
 		}
 	}
 	return bestAddress
+}
+
+// canTakeOver reports whether the voter at address answers in Raft. One that cannot dial the leader still answers
+// its calls.
+func (l *leadership) canTakeOver(address string) bool {
+	return slices.ContainsFunc(l.node.GetStatus().Members, func(member consensus.Member) bool {
+		return member.Address == address && member.IsResponsive
+	})
 }

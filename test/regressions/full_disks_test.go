@@ -2,6 +2,7 @@ package regressions
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -112,6 +113,37 @@ func TestFullDisksRefusePutsAndServeGetsDeletesAndRestarts(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLogOfFullCoordinatorsDoesNotGrow(t *testing.T) {
+	config := clustertest.Config{
+		VolumeCount: 3, ConfigureCoordinator: func(config *coordinator.Config) { config.LogRetentionBytes = 2 << 20 },
+	}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		exhaustDisks(t, "bytes", f.cluster.Coordinators...)
+		countLogFiles := func(node *clustertest.Node) int {
+			names, err := node.FS.List(filepath.Join(node.DataDirectory, coordinator.ConsensusDirectoryName, "log"))
+			require.NoError(t, err)
+			return len(names)
+		}
+		for index := range 600 { // These fill 9 segments.
+			require.NoError(t, f.store.Delete(t.Context(), bucket, fmt.Sprintf("%01000d", index), nil))
+			time.Sleep(20 * time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		for _, node := range f.cluster.Coordinators {
+			require.LessOrEqual(t, countLogFiles(node), 2)
+		}
+	})
+}
+
+func TestFullCoordinatorsRefuseTagsAndRemoveThem(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		key := f.putKeys("photo/", 1, 100)[0]
+		exhaustDisks(t, "bytes", f.cluster.Coordinators...)
+		require.ErrorIs(t, f.store.SetTags(t.Context(), bucket, key, map[string]string{"album": "a"}), client.ErrFull)
+		require.NoError(t, f.store.SetTags(t.Context(), bucket, key, nil))
+	})
 }
 
 func TestLeaderWithFullDiskHandsOverAndPutsContinue(t *testing.T) {

@@ -89,6 +89,23 @@ func TestLeaderThatIsCutFromMostVolumesGivesWayAndMovesNothing(t *testing.T) {
 	})
 }
 
+func TestLeaderGivesWayOnlyToVoterThatReachesIt(t *testing.T) {
+	for index, name := range []string{"first follower", "second follower"} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+				time.Sleep(3 * time.Second)
+				leader, followers := f.splitCoordinators()
+				for _, node := range append(slices.Clone(f.cluster.Volumes), followers[index]) {
+					f.cluster.Fabric.BlockDials(node.Name, leader.Name)
+				}
+				f.cluster.Fabric.ResetConnections(leader.Name)
+				time.Sleep(20 * time.Second)
+				f.putKeys("photo/", 1, 100)
+			})
+		})
+	}
+}
+
 // Each coordinator misses another volume, so no transfer helps.
 func TestVolumeThatOnlyTheLeaderMissesIsNotLost(t *testing.T) {
 	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {

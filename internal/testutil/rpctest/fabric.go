@@ -26,24 +26,26 @@ type link struct {
 // Fabric connects named hosts. Like TCP, it delivers each connection's bytes in order: a blocked link holds them
 // until it is unblocked, and only a reset loses them.
 type Fabric struct {
-	mutex       sync.Mutex
-	listeners   map[string]*listener
-	pipes       map[*pipe]struct{}
-	blocked     map[link]bool
-	delays      map[link]time.Duration
-	redirects   map[string]string
-	impairments map[string]*impairment
+	mutex        sync.Mutex
+	listeners    map[string]*listener
+	pipes        map[*pipe]struct{}
+	blocked      map[link]bool
+	blockedDials map[link]bool
+	delays       map[link]time.Duration
+	redirects    map[string]string
+	impairments  map[string]*impairment
 }
 
 // NewFabric returns a fabric without faults or delays.
 func NewFabric() *Fabric {
 	return &Fabric{
-		listeners:   map[string]*listener{},
-		pipes:       map[*pipe]struct{}{},
-		blocked:     map[link]bool{},
-		delays:      map[link]time.Duration{},
-		redirects:   map[string]string{},
-		impairments: map[string]*impairment{},
+		listeners:    map[string]*listener{},
+		pipes:        map[*pipe]struct{}{},
+		blocked:      map[link]bool{},
+		blockedDials: map[link]bool{},
+		delays:       map[link]time.Duration{},
+		redirects:    map[string]string{},
+		impairments:  map[string]*impairment{},
 	}
 }
 
@@ -55,6 +57,11 @@ func (f *Fabric) Block(from, to string) {
 // Unblock reverts the Block call with the same arguments.
 func (f *Fabric) Unblock(from, to string) {
 	f.updateLinks(func() { delete(f.blocked, link{from, to}) })
+}
+
+// BlockDials makes the later dials from host from to host to wait for good, as an inbound firewall rule does.
+func (f *Fabric) BlockDials(from, to string) {
+	f.updateLinks(func() { f.blockedDials[link{from, to}] = true })
 }
 
 // Isolate blocks all traffic from and to host.
@@ -191,7 +198,7 @@ func (h *Host) tryDial(address string) (*connection, error) {
 	}
 	isOutboundBlocked, _ := h.fabric.getLinkState(h.name, listener.host.name)
 	isInboundBlocked, _ := h.fabric.getLinkState(listener.host.name, h.name)
-	if isOutboundBlocked || isInboundBlocked {
+	if isOutboundBlocked || isInboundBlocked || h.fabric.blockedDials[link{h.name, listener.host.name}] {
 		return nil, nil
 	}
 	outbound, inbound := newPipe(h, listener.host), newPipe(listener.host, h)

@@ -1,0 +1,18 @@
+# Full coordinators used up their reserve and could not restart
+
+Found by independent testing, also in dc80f07. With 3 full disks of 512 MiB, 10,300 bulk deletes or about 15,000 changes of tags
+made a majority exit, and every restart failed.
+
+**Cause.** The log always grew to its retention of 512 MiB, which the margin of a young coordinator does not cover. Tags were accepted, although
+they add metadata without a bound.
+
+**Fix.** While its disk is full, a coordinator flushes and compacts so that its log stays one segment below the size that it had. Setting tags
+is refused like a put, and removing them is not. Dropping the whole log was rejected, because a lagging member would then need space for a checkpoint.
+
+**Failed attempt.** Keeping the log at exactly its size still ran out of space. A new segment is created before the oldest is freed, and that took
+the margin of 32 MiB.
+
+**Tests.** `TestLogOfFullCoordinatorsDoesNotGrow` and `TestFullCoordinatorsRefuseTagsAndRemoveThem`.
+
+**Cost.** Full coordinators refuse new tags, and keep less log for lagging members. The log still needs 2 segments of 16 MiB, and the outcomes of
+deletes need space until they expire, so a disk of a few hundred MiB can still run out.
