@@ -137,6 +137,17 @@ func TestLogOfFullCoordinatorsDoesNotGrow(t *testing.T) {
 	})
 }
 
+func TestFullCoordinatorsWithSmallDisksSurviveManyDeletes(t *testing.T) {
+	const failure = "the deletes have used up the reserve"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "Many deletes can stop full coordinators with small disks", Failure: failure})
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		exhaustDisks(t, "bytes", f.cluster.Coordinators...)
+		for index := range 5000 {
+			require.NoError(t, f.store.Delete(t.Context(), bucket, fmt.Sprintf("%01000d", index), nil), failure)
+		}
+	})
+}
+
 func TestFullCoordinatorsRefuseTagsAndRemoveThem(t *testing.T) {
 	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
 		key := f.putKeys("photo/", 1, 100)[0]
