@@ -17,5 +17,6 @@ the margin of 32 MiB.
 **Cost.** Full coordinators refuse new tags, and keep less log for lagging members.
 
 **Open.** The log still needs 2 segments of 16 MiB, and the outcomes of deletes need space until they expire. The disks of 512 MiB now ran out after
-over 20,000 bulk deletes, with 33 MiB of log and 20 MiB of metadata. Refusing deletes near the end of the reserve was not attempted: they are what frees
+over 20,000 bulk deletes, with 33 MiB of log and 20 MiB of metadata. Disks of 1 GiB passed all 30,000, and failed without the fix.
+Refusing deletes near the end of the reserve was not attempted: they are what frees
 metadata, so the refusal could become permanent. `TestFullCoordinatorsWithSmallDisksSurviveManyDeletes` is expected to fail.

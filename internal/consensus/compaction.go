@@ -58,8 +58,8 @@ func (s *catchUpSource) compactLog() error {
 	return s.log.Compact(maxIndex, min(max(retentionBytes, stateMachine.GetStateBytes()/stateBytesPerLogByte), limitBytes))
 }
 
-// updateLogLimit returns the size beyond which the log would use the space that deletes and restarts need. A much smaller
-// log would make lagging members copy a checkpoint, for which their disks may lack the space.
+// updateLogLimit returns the size beyond which the log would use the space that deletes and restarts need. A much
+// smaller log would make lagging members copy a checkpoint, for which their disks may lack the space.
 func (s *catchUpSource) updateLogLimit() int64 {
 	if s.config.IsDiskFull == nil || !s.config.IsDiskFull() {
 		s.fullLogBytes = 0

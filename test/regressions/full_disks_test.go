@@ -139,7 +139,8 @@ func TestLogOfFullCoordinatorsDoesNotGrow(t *testing.T) {
 
 func TestFullCoordinatorsWithSmallDisksSurviveManyDeletes(t *testing.T) {
 	const failure = "the deletes have used up the reserve"
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "Many deletes can stop full coordinators with small disks", Failure: failure})
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "Many deletes can stop full coordinators with small disks", Failure: failure})
 	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
 		exhaustDisks(t, "bytes", f.cluster.Coordinators...)
 		for index := range 5000 {
