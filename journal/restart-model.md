@@ -71,6 +71,5 @@ Run once with hash compaction (`-DHC4`), which can miss states with a small prob
   came from reading the code, and is not modelled.
 - **Formation can need a restart.** If the founder is wiped during formation and picks a second ID while another member
   acts on reports from before the wipe, that member enters Raft with the first ID and stays there. No second cluster
-  forms and no data exists yet, so this was left, and `spec/formation` restarts the members in that case.
-  Two attempts to reproduce it in the code failed. `reachFloor` asks every member again after the ID is recorded, which the
-  model omits, so a founder that is wiped after its reply should find that ID.
+  forms and no data exists yet, so this was left at first.
+  It was fixed later ([bug-wiped-founder-stops-formation.md](bug-wiped-founder-stops-formation.md)).

@@ -48,6 +48,12 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 	floor := floor{term: state.Term, position: getLastPosition(state)}
 	floor.addReports(firstReports)
 	floor.addReports(received)
+	for address, report := range received {
+		// A founder that has been wiped since firstReports may pick another ID, which a node in Raft would not adopt.
+		if floor.term == 0 && report.GetCluster().GetClusterId() == 0 {
+			return 0, newRetryableError("coordinator %s has lost the ID of the cluster that is being formed", address)
+		}
+	}
 
 	voters := j.countVoters(active, firstReports, received)
 	if !voters.hasAll {

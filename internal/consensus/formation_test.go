@@ -1,14 +1,19 @@
 package consensus_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 )
 
@@ -19,6 +24,32 @@ func TestFormationWaitsForEveryMember(t *testing.T) {
 		require.Zero(t, c.members[0].getNode().GetStatus().ClusterID)
 		c.start(c.members[2])
 		c.waitForConvergence()
+	})
+}
+
+// startScriptedMember makes m report each of clusterIDs once, and the last one from then on.
+func (c *cluster) startScriptedMember(m *member, clusterIDs ...protocol.ClusterID) {
+	var reportCount atomic.Int64
+	c.startProcess(&m.process, func(_ *rpc.Client, server *rpc.Server) func(context.Context) error {
+		consensuspb.MethodReport.Handle(server,
+			func(context.Context, *consensuspb.ReportRequest) (*consensuspb.Report, error) {
+				clusterID := clusterIDs[min(int(reportCount.Add(1)), len(clusterIDs))-1]
+				return &consensuspb.Report{Cluster: &consensuspb.Cluster{ClusterId: clusterID, InitialMembers: m.peers}}, nil
+			})
+		return func(ctx context.Context) error {
+			<-ctx.Done()
+			return nil
+		}
+	})
+}
+
+func TestMemberAdoptsSecondIDOfFounderThatWasWipedDuringFormation(t *testing.T) {
+	runWithStoppedCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.startScriptedMember(c.members[0], 1, 0, 2)
+		c.startScriptedMember(c.members[2], 1, 1, 2)
+		c.start(c.members[1])
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, 2, c.members[1].getNode().GetStatus().ClusterID)
 	})
 }
 

@@ -25,6 +25,7 @@ mtype = { formed_after_crash, formed_after_founder_wipe, empty_node_rejoined, re
 typedef Node {
   byte cluster_id;                    /* Durable. */
   bool is_bound;                      /* Durable: its Raft term is above 0. */
+  bool is_confirming;                 /* It is in the second round of reports. */
   bool is_in_raft;
   byte reports[2]                     /* From the next node and the one after it. */
 }
@@ -60,6 +61,14 @@ inline end_round(node) {
 #define IS_ID_RECORDED(n) (AGREES(n, FIRST(n)) && AGREES(n, SECOND(n)))
 #endif
 
+#if defined(WITHOUT_RECORDED_ID)
+#define CONFIRMS(n, report) true
+#elif defined(WITHOUT_CONFIRMED_ID)
+#define CONFIRMS(n, report) (AGREES(n, report) || REPORTED_ID(report) == 0)
+#else
+#define CONFIRMS(n, report) AGREES(n, report)
+#endif
+
 #ifdef WITHOUT_VOLUME_CHECK
 #define HEARS_VOLUME false
 #else
@@ -86,10 +95,13 @@ inline resolve_cluster(n) {
     nodes[n].cluster_id = REPORTED_ID((REPORTS_BOUND(FIRST(n)) -> FIRST(n) : SECOND(n)));
     nodes[n].is_bound = true;
     nodes[n].is_in_raft = true
+  :: !nodes[n].is_bound && !REPORTS_BOUND(FIRST(n) | SECOND(n)) && nodes[n].is_confirming ->
+    nodes[n].is_in_raft = HAS_ALL_REPORTS(n) && CONFIRMS(n, FIRST(n)) && CONFIRMS(n, SECOND(n));
+    nodes[n].is_confirming = false
   :: else ->
     GOAL(refused_by_volume, HAS_ALL_REPORTS(n) && HEARS_VOLUME);
     WHEN(HAS_ALL_REPORTS(n) && !HEARS_VOLUME,
-      select_cluster(n); nodes[n].is_in_raft = nodes[n].cluster_id != 0 && IS_ID_RECORDED(n))
+      select_cluster(n); nodes[n].is_confirming = nodes[n].cluster_id != 0 && IS_ID_RECORDED(n))
   fi;
   end_round(n)
 }
@@ -111,17 +123,13 @@ inline elect_leader(n) {
 
 inline restart_node(n, is_wiped) {
   WHEN(is_wiped, nodes[n].cluster_id = 0; nodes[n].is_bound = false);
-  nodes[n].is_in_raft = false;
+  nodes[n].is_in_raft = false; nodes[n].is_confirming = false;
   end_round(n)
 }
 
-/*
- * From this state, fault-free rounds must bring every node into one cluster. If a wiped founder has
- * picked a second ID, a node that entered Raft with the first one needs a restart.
- */
+/* From this state, fault-free rounds must bring every node into one cluster. */
 inline check_formation_resumes() {
-  for (k : 0 .. NODES - 1) { WHEN(last_id > 1, restart_node(k, false)) }
-  for (k : 0 .. 3 * NODES - 1) {
+  for (k : 0 .. 6 * NODES - 1) {
     actor = k % NODES;
     WHEN(!nodes[actor].is_in_raft,
       request_report(actor, 0); request_report(actor, 1); resolve_cluster(actor))
@@ -150,6 +158,8 @@ active proctype environment() {
   STEP(elected_cluster_id != 0, volume_cluster_id = elected_cluster_id)
   STEP(volume_cluster_id != 0,
     for (k : 0 .. NODES - 1) { restart_node(k, true) } are_all_wiped = true)
+#ifndef WITHOUT_RECORDED_ID           /* Its search would end at a hang before it finds two clusters. */
   STEP(!are_all_wiped && wipe_count <= NODES / 2, check_formation_resumes())
+#endif
   od
 }
