@@ -10,6 +10,9 @@ completed restore.
 **Fix.** A volume reports its fence in its heartbeats. Every second, the leader enrolls such volumes again if its witnesses prove that no
 restore has succeeded. Earlier releases ignore the field.
 
+**Mistake.** The new task logged `superseded` up to 1 s before the leader stopped answering reads, which failed
+`TestSupersededCoordinatorsServeNothing` in most runs. It now makes the leader stop at once, and only the stop is logged.
+
 **Tests.** `TestWitnessesAreReplacedAfterFailedRestore`, `TestResumeEndsFenceOfFailedRestore` and `spec/fence`.
 
 **Cost.** If most witnesses are lost before the leader has reached the fenced volumes, it cannot tell whether the restore succeeded, and

@@ -85,10 +85,18 @@ func (n *Node) enrollRegisters(
 }
 
 // EnrollFencedVolumes enrolls the registers at addresses in this cluster again, if the witnesses show that the restore
-// which fenced them has failed. Only the leader accepts it.
+// which fenced them has failed. If they show that it has succeeded, the leader stops. Only the leader accepts it.
 func (n *Node) EnrollFencedVolumes(ctx context.Context, addresses []string) error {
 	_, err := n.enrollRegisters(ctx, addresses, false)
-	return err
+	if !n.witnesses.IsSuperseded() {
+		return err
+	}
+	// The next write to the witnesses ends the term. Only then may the node report that it is superseded.
+	return n.callLeader(ctx, func(l *leaderState) error {
+		l.gate.idleTicks = witnessRefreshTicks
+		l.refreshWitnesses()
+		return nil
+	})
 }
 
 // HasUnfencedVolume reports whether a volume at one of addresses answers with a register of no other cluster.
