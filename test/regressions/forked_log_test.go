@@ -64,7 +64,13 @@ func TestCopyFromBeforeTheFirstVolumeAnswersNoRequest(t *testing.T) {
 	})
 }
 
+func TestPartitionedForkTakesNoVolumeFromTheRunningMajority(t *testing.T) {
+	requireUnwitnessedCopyRejoins(t, forkScenario{termCount: 4, laterPutCount: 3, isPartitioned: true})
+}
+
 type forkScenario struct {
+	// isPartitioned keeps the other nodes running, and isolates the old copy while it leads alone.
+	isPartitioned bool
 	// The old copy leads alone for termCount terms before the volumes start.
 	termCount, laterPutCount int
 	// hasEmptyDisk applies to one of the later voters.
@@ -104,7 +110,12 @@ func requireUnwitnessedCopyRejoins(t *testing.T, scenario forkScenario) {
 		require.NoError(t, f.store.CreateBucket(t.Context(), bucket))
 		keys := f.putKeys("photo/", 3, 1000)
 		time.Sleep(2 * time.Second)
-		killNodes(slices.Concat(cluster.Coordinators, cluster.Volumes))
+		if scenario.isPartitioned {
+			first.Kill()
+			cluster.Fabric.Isolate(first.Name)
+		} else {
+			killNodes(slices.Concat(cluster.Coordinators, cluster.Volumes))
+		}
 
 		cluster.CoordinatorAddresses = append(cluster.CoordinatorAddresses, laterAddresses...)
 		first.FS = oldDisk
@@ -114,14 +125,19 @@ func requireUnwitnessedCopyRejoins(t *testing.T, scenario forkScenario) {
 			require.NoError(t, first.Stop())
 		}
 		first.Start()
-		for _, node := range slices.Backward(cluster.Volumes) {
-			node.Start()
-			time.Sleep(5 * time.Second)
+		if scenario.isPartitioned {
+			time.Sleep(4 * time.Second)
+			cluster.Fabric.Heal()
+		} else {
+			for _, node := range slices.Backward(cluster.Volumes) {
+				node.Start()
+				time.Sleep(5 * time.Second)
+			}
+			if scenario.hasEmptyDisk {
+				cluster.Coordinators[2].FS = disktest.New()
+			}
+			startNodes(cluster.Coordinators[1:])
 		}
-		if scenario.hasEmptyDisk {
-			cluster.Coordinators[2].FS = disktest.New()
-		}
-		startNodes(cluster.Coordinators[1:])
 		time.Sleep(20 * time.Second)
 		require.Zero(t, f.countUnreadableKeys(keys))
 		f.putKeys("later/", scenario.laterPutCount, 1000)
