@@ -26,7 +26,7 @@ later replicas counted as dead. A volume that was reverted with its memory by th
 **What stays open.** Both need a rollback of all coordinators and most witnesses.
 
 - A write is acknowledged without the mark of a volume that fails or takes over 0.2 s. It has committed by then, so waiting would only
-  leave its client without a result for as long as one volume is down. A retry that gets a stored outcome from `Begin` does not wait either.
+  leave its client without a result for as long as one volume is down.
 - A leader that is reverted with its memory gives marks for up to 2 s, until it finds the surviving volumes silent. Lost entries are
   hidden if it has used all their indexes again by then (`TestMarkOfLostEntryIsNotContainedInTheSameTerm`). Until a survivor returns, it
   is in the same state as a leader whose volumes are down, so it serves the old metadata and runs the old rules.
