@@ -47,5 +47,20 @@ Cost: a mirror can need `--resync` if a coordinator restarts while the mirror is
 ## The model
 
 `spec/mirror` has the checkpoint's rules. The rule of dc80f07 (`WITHOUT_EXPIRY_CHECK`) and the first fix (`WITHOUT_MEMORY`) both overwrite an only
-copy. The model assumes that no whole rollback fits between a read and its check, which the visit's timeout separates by at most a minute.
-Otherwise (`ROLLBACK_BEFORE_CHECK`) a state that is later than the checkpoint can be copied after its loss, and is then not protected.
+copy.
+
+## A rollback between a read and its check
+
+Found by the model, and reproduced with a cluster inside a test. The snapshot follows the last checkpoint, and the mirror reads a later
+state. If the rollback precedes the check, that passes, and the lost state is copied. The destination then has a lost put that a later
+comparison deletes, or lacks a key whose delete was lost. The feed's cursor normally reveals the rollback, but not while the backlog is
+full or after a crash. It was not reproduced on separate processes.
+
+Fix: a lookup after the check must return the same state, or the key is read again (`WITHOUT_CONFIRMATION`). The third read is not
+confirmed, because a busy key would otherwise never be copied. A lost state from that read is replaced by the next visit, which the earlier
+change causes. A listing reads each page before and after the check, and takes the keys of both.
+
+Tests: `TestStateThatIsRolledBackBeforeItsCheckIsNotCopied`, `TestListingHasAKeyWhoseDeleteIsRolledBackBeforeItsCheck` and
+`TestKeyThatChangesDuringEveryCheckIsCopied`.
+
+Cost: one more lookup per visit, up to 3 gets of a busy key, and a second read of each page of the source's listing.

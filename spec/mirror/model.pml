@@ -1,7 +1,8 @@
 /*
  * The mirror's checkpoint, which proves that the source's history still contains what the destination has. Every event
  * changes the only key, and its ID stands for the feed's digest. A rollback reverts all coordinators, with or without
- * their memory, and takes longer than the time between a read and its check. Defining a WITHOUT_* macro removes one rule.
+ * their memory. The model omits the third read of a key that keeps changing, which is not confirmed. Defining a
+ * WITHOUT_* macro removes one rule.
  */
 
 #include "../common.pml"
@@ -27,7 +28,8 @@ bool has_snapshot, was_rolled_back;
 #define IDLE 0
 #define HAS_READ 1
 #define HAS_CHECKED 2
-#define REFUSES 3
+#define HAS_CONFIRMED 3
+#define REFUSES 4
 byte phase, read_event, checkpoint, saved_checkpoint, destination;
 
 #define COPY(to, from) \
@@ -49,10 +51,10 @@ byte phase, read_event, checkpoint, saved_checkpoint, destination;
 #endif
 #define ACCEPTS (IS_EXPIRED && ACCEPTS_EXPIRED || !IS_EXPIRED && CONTAINS(present.end_event, checkpoint))
 
-#ifdef ROLLBACK_BEFORE_CHECK
-#define MAY_ROLL_BACK (has_snapshot && !was_rolled_back)
+#ifdef WITHOUT_CONFIRMATION
+#define IS_CURRENT true
 #else
-#define MAY_ROLL_BACK (has_snapshot && !was_rolled_back && phase != HAS_READ)
+#define IS_CURRENT (read_event == present.end_event)
 #endif
 
 inline append_event() {
@@ -95,7 +97,7 @@ end:
   STEP(present.start_sequence < sequence_of[present.end_event], present.start_sequence++)
   STEP(true, present.remembered = 0)
   STEP(!has_snapshot, COPY(snapshot, present); has_snapshot = true)
-  STEP(MAY_ROLL_BACK, COPY(present, snapshot); COPY(snapshot, empty_source); was_rolled_back = true)
+  STEP(has_snapshot && !was_rolled_back, COPY(present, snapshot); COPY(snapshot, empty_source); was_rolled_back = true)
   STEP(last_term == 0, last_term++; present.term = last_term)
 
   STEP(phase == IDLE, read_event = present.end_event; phase = HAS_READ)
@@ -105,7 +107,9 @@ end:
   /* The timer checks in any phase. */
   STEP(ACCEPTS, advance_checkpoint())
   STEP(!ACCEPTS, refuse())
-  STEP(phase == HAS_CHECKED, write_destination())
+  STEP(phase == HAS_CHECKED && IS_CURRENT, phase = HAS_CONFIRMED)
+  STEP(phase == HAS_CHECKED && !IS_CURRENT, read_event = 0; phase = IDLE)
+  STEP(phase == HAS_CONFIRMED, write_destination())
   STEP(true, saved_checkpoint = checkpoint)
   STEP(true, checkpoint = saved_checkpoint; read_event = 0; phase = IDLE)     /* The mirror restarts. */
   od

@@ -3,6 +3,8 @@ package mirror
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -143,10 +145,30 @@ func (m *mirror) compareListings(ctx context.Context) error {
 	}
 }
 
+// listSource reads the page again after verifySource, because a rollback before that can undo the delete of a key.
 func (m *mirror) listSource(ctx context.Context, after string) (client.ListPage, error) {
-	page, err := m.Source.List(ctx, m.SourceBucket, &client.ListOptions{StartAfter: after})
+	options := &client.ListOptions{StartAfter: after}
+	first, err := m.Source.List(ctx, m.SourceBucket, options)
 	if err == nil {
 		err = m.verifySource(ctx)
 	}
-	return page, err
+	if err != nil {
+		return client.ListPage{}, err
+	}
+	second, err := m.Source.List(ctx, m.SourceBucket, options)
+	return mergePages(first, second), err
+}
+
+// mergePages returns the keys of two pages with the same start, up to the lowest NextStartAfter of a truncated one.
+func mergePages(first, second client.ListPage) client.ListPage {
+	merged := first
+	if second.IsTruncated && (!first.IsTruncated || second.NextStartAfter < first.NextStartAfter) {
+		merged = second
+	}
+	objects := slices.DeleteFunc(slices.Concat(first.Objects, second.Objects), func(object client.ObjectInfo) bool {
+		return merged.IsTruncated && object.Key > merged.NextStartAfter
+	})
+	slices.SortStableFunc(objects, func(a, b client.ObjectInfo) int { return strings.Compare(a.Key, b.Key) })
+	merged.Objects = slices.CompactFunc(objects, func(a, b client.ObjectInfo) bool { return a.Key == b.Key })
+	return merged
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -189,5 +190,99 @@ func TestOneOfThreeCoordinatorsVerifiesAnExpiredCheckpoint(t *testing.T) {
 			}
 			f.expireCursors()
 		}
+	})
+}
+
+// rollBackBeforeCheck calls change after a snapshot, and reverts to that snapshot while run waits for its first check.
+func (f *fixture) rollBackBeforeCheck(change func(), run func(*mirror) error) {
+	revert := f.takeSnapshot()
+	m := &mirror{Config: f.config, checkRequests: make(chan chan<- error)}
+	var err error
+	m.backlog, err = newBacklog(&state{})
+	require.NoError(f, err)
+	_, err = m.advanceCheckpoint(f.Context())
+	require.NoError(f, err)
+	change()
+	runResult := make(chan error)
+	go func() { runResult <- run(m) }()
+	for revertOnce := sync.OnceFunc(revert); ; {
+		select {
+		case checkResult := <-m.checkRequests:
+			revertOnce()
+			_, err = m.advanceCheckpoint(f.Context())
+			checkResult <- err
+		case err = <-runResult:
+			require.NoError(f, err)
+			return
+		}
+	}
+}
+
+func TestStateThatIsRolledBackBeforeItsCheckIsNotCopied(t *testing.T) {
+	for name, applyChange := range map[string]func(*fixture){
+		"put":    func(f *fixture) { f.put("photo", strings.NewReader("lost")) },
+		"delete": func(f *fixture) { require.NoError(f, f.store.Delete(f.Context(), "source", "photo", nil)) },
+		"tags": func(f *fixture) {
+			require.NoError(f, f.store.SetTags(f.Context(), "source", "photo", map[string]string{"state": "lost"}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithBuckets(t, func(f *fixture) {
+				f.useSecondCluster()
+				f.put("photo", strings.NewReader("photo"))
+				f.rollBackBeforeCheck(func() { applyChange(f) },
+					func(m *mirror) error { return m.visitKey(f.Context(), change{Key: "photo"}) })
+				actual, err := f.config.Destination.Head(f.Context(), "photo")
+				require.NoError(f, err)
+				require.Equal(f, f.listETags("source")["photo"], actual.ETag)
+				require.Empty(f, actual.GetTags())
+			})
+		})
+	}
+}
+
+func TestListingHasAKeyWhoseDeleteIsRolledBackBeforeItsCheck(t *testing.T) {
+	runWithBuckets(t, func(f *fixture) {
+		f.put("photo", strings.NewReader("photo"))
+		var page client.ListPage
+		f.rollBackBeforeCheck(func() { require.NoError(f, f.store.Delete(f.Context(), "source", "photo", nil)) },
+			func(m *mirror) (err error) {
+				page, err = m.listSource(f.Context(), "")
+				return err
+			})
+		require.Len(f, page.Objects, 1)
+	})
+}
+
+func TestMergedPageEndsWithTheShorterTruncatedPage(t *testing.T) {
+	newPage := func(keys, nextStartAfter string) client.ListPage {
+		page := client.ListPage{IsTruncated: nextStartAfter != "", NextStartAfter: nextStartAfter}
+		for key := range strings.FieldsSeq(keys) {
+			page.Objects = append(page.Objects, client.ObjectInfo{Key: key})
+		}
+		return page
+	}
+	for _, c := range []struct{ first, second, expected client.ListPage }{
+		{newPage("a c", ""), newPage("b c", ""), newPage("a b c", "")},
+		{newPage("a d", ""), newPage("b c", "c"), newPage("a b c", "c")},
+		{newPage("a d", "d"), newPage("b c", "c"), newPage("a b c", "c")},
+	} {
+		require.Equal(t, c.expected, mergePages(c.first, c.second))
+		require.Equal(t, c.expected, mergePages(c.second, c.first))
+	}
+}
+
+func TestKeyThatChangesDuringEveryCheckIsCopied(t *testing.T) {
+	runWithBuckets(t, func(f *fixture) {
+		m := &mirror{Config: f.config, checkRequests: make(chan chan<- error)}
+		visitResult := make(chan error)
+		go func() { visitResult <- m.visitKey(f.Context(), change{Key: "photo"}) }()
+		for index := range maxSourceReadCount {
+			checkResult := <-m.checkRequests
+			f.put("photo", strings.NewReader(fmt.Sprint(index)))
+			checkResult <- nil
+		}
+		require.NoError(f, <-visitResult)
+		require.Len(f, f.listETags("copy"), 1)
 	})
 }

@@ -20,6 +20,9 @@ const (
 	// maxFailurePause idles a worker after a failure, which limits the reads of the source while the destination is down.
 	maxFailurePause    = time.Second
 	transferRetryDelay = 100 * time.Millisecond
+	// maxSourceReadCount bounds the reads of a key that keeps changing. The last needs no confirmation: the checkpoint
+	// then covers a change during the visit, whose event causes another visit.
+	maxSourceReadCount = 3
 )
 
 // writeError is the failure of a request that may have changed the destination.
@@ -107,16 +110,41 @@ func (m *mirror) visitKey(runContext context.Context, c change) error {
 	return nil
 }
 
-// openSource returns nil if the key is absent.
+// openSource returns nil if the key is absent. A rollback between the read and verifySource can keep the checkpoint and
+// lose the state that was read, so a further lookup must confirm that state.
 func (m *mirror) openSource(ctx context.Context, key string, options *client.GetOptions) (*client.Object, error) {
-	object, err := m.Source.Get(ctx, m.SourceBucket, key, options)
-	if err != nil && !errors.Is(err, client.ErrKeyNotFound) {
-		return nil, fmt.Errorf("read the source: %w", err)
+	for readCount := 1; ; readCount++ {
+		object, err := m.Source.Get(ctx, m.SourceBucket, key, options)
+		if err != nil && !errors.Is(err, client.ErrKeyNotFound) {
+			return nil, fmt.Errorf("read the source: %w", err)
+		}
+		isAccepted := readCount == maxSourceReadCount
+		if err = m.verifySource(ctx); err == nil && !isAccepted {
+			isAccepted, err = m.isCurrentState(ctx, key, object)
+		}
+		if err == nil && isAccepted {
+			return object, nil
+		}
+		if object != nil {
+			_ = object.Close()
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	if err = m.verifySource(ctx); err != nil && object != nil {
-		_ = object.Close()
+}
+
+// isCurrentState reports whether the source has object at key, or lacks key if object is nil. Version alone does not
+// suffice, because it can repeat after a rollback.
+func (m *mirror) isCurrentState(ctx context.Context, key string, object *client.Object) (bool, error) {
+	current, err := m.Source.Head(ctx, m.SourceBucket, key)
+	if errors.Is(err, client.ErrKeyNotFound) {
+		return object == nil, nil
+	} else if err != nil {
+		return false, fmt.Errorf("read the source: %w", err)
 	}
-	return object, err
+	return object != nil && current.Version == object.Version && current.Modified.Equal(object.Modified) &&
+		current.ETag == object.ETag && maps.Equal(current.Headers, object.Headers), nil
 }
 
 // reuseCopy reports whether the destination has the content and the headers of source, and then updates its tags.
