@@ -24,5 +24,12 @@ are normally written, and nobody waits while an earlier record is overdue.
 
 **Test.** `TestCoordinatorsAndVolumesWithABlockedLogServeRequests`, and `TestSyncWriter*` in `logging`.
 
-**Cost.** Behind a blocked reader, records beyond 8 MiB are dropped, and a stop takes 2 s longer. A node that has failed still waits to print
-its error, after it has closed its ports and files.
+**Cost.** Behind a blocked reader, records beyond 8 MiB are dropped, and a stop takes 2 s longer.
+
+## A node that has failed
+
+**Found by** a review of that fix. The node waited to print its last error, so its supervisor never restarted it.
+
+**Fix.** It exits after 5 s. Other commands still wait, because their reader may be a pager. **Test.** `TestFailedNodeWithABlockedLogExits`.
+
+**Cost.** That error is then lost. The Go runtime prints a panic itself, without a timeout.

@@ -42,18 +42,35 @@ func TestGatewayWithABlockedLogReportsServerErrors(t *testing.T) {
 	require.ErrorContains(t, err, "StatusCode: 503")
 }
 
-func TestCoordinatorsAndVolumesWithABlockedLogServeRequests(t *testing.T) {
-	cluster := startCluster(t, testcluster.Options{CoordinatorCount: 3, VolumeCount: 3})
+// createFullPipe returns the path of a named pipe on which every write blocks.
+func createFullPipe(t *testing.T) string {
 	pipePath := filepath.Join(t.TempDir(), "log")
 	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
 	unreadPipe, err := syscall.Open(pipePath, syscall.O_RDWR|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
 	require.NoError(t, err)
-	defer syscall.Close(unreadPipe)
+	t.Cleanup(func() { _ = syscall.Close(unreadPipe) })
 	for err == nil {
 		_, err = syscall.Write(unreadPipe, []byte("\n"))
 	}
 	require.ErrorIs(t, err, syscall.EAGAIN)
+	return pipePath
+}
 
+func TestFailedNodeWithABlockedLogExits(t *testing.T) {
+	node := startCluster(t, testcluster.Options{CoordinatorCount: 1, VolumeCount: 3}).Volumes[0]
+	node.Kill()
+	defer node.Kill()
+	logPath := node.LogFile
+	node.LogFile = createFullPipe(t)
+	node.Argv = append(node.Argv, "--secret-file", filepath.Join(t.TempDir(), "absent"))
+	node.Start()
+	node.LogFile = logPath
+	node.WaitForExit()
+}
+
+func TestCoordinatorsAndVolumesWithABlockedLogServeRequests(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{CoordinatorCount: 3, VolumeCount: 3})
+	pipePath := createFullPipe(t)
 	nodes := slices.Concat(cluster.Coordinators, cluster.Volumes)
 	testcluster.KillNodes(nodes...)
 	defer testcluster.KillNodes(nodes...)

@@ -3,13 +3,18 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
 )
+
+// nodeErrorWriteTimeout lets a failed node exit, and so be restarted, while its standard error is blocked.
+const nodeErrorWriteTimeout = 5 * time.Second
 
 func main() {
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
@@ -22,8 +27,11 @@ func main() {
 	if err == nil {
 		return
 	}
-	fmt.Fprintf(os.Stderr, "%s: %s\n", command.CommandPath(), console.EscapeControlCharacters(err.Error()))
 	exitCode := getExitCode(err, ctx.Err() != nil)
+	if _, isNodeError := errors.AsType[nodeError](err); isNodeError {
+		time.AfterFunc(nodeErrorWriteTimeout, func() { os.Exit(exitCode) })
+	}
+	fmt.Fprintf(os.Stderr, "%s: %s\n", command.CommandPath(), console.EscapeControlCharacters(err.Error()))
 	if exitCode == exitUsage {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	}

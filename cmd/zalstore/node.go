@@ -110,8 +110,18 @@ type nodeEnvironment struct {
 	metricsAddress string
 }
 
+// nodeError marks an error of runNode.
+type nodeError struct{ error }
+
+func (e nodeError) Unwrap() error { return e.error }
+
 // runNode calls runRole beside the monitoring server, which also answers during the role's graceful shutdown.
-func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, nodeEnvironment) error) error {
+func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, nodeEnvironment) error) (err error) {
+	defer func() {
+		if err != nil {
+			err = nodeError{err}
+		}
+	}()
 	// Both would end a node: SIGHUP, which asks other daemons to reload, and SIGPIPE, when the log's reader restarts.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	if err := setting.CheckTextFlags(f.flagSet, func(*pflag.Flag) bool { return true }); err != nil {
