@@ -344,7 +344,7 @@ groups:
       # Under load some writes are always in progress, so both rules compare the backlog with 30 s of throughput.
       - alert: ZalstoreWritesStuckInDoubt
         expr: >-
-          max(min_over_time(zalstore_txns_in_doubt[1m]) and zalstore_raft_is_leader == 1)
+          max(min_over_time(zalstore_puts_in_doubt[1m]) and zalstore_raft_is_leader == 1)
           > 30 * sum(rate(zalstore_coordinator_request_duration_seconds_count{operation="put"}[1m]))
         for: 1m
         labels: {severity: critical}

@@ -37,6 +37,8 @@ func (c *coordinator) registerMetrics() {
 		func() uint64 { return uint64(protocol.SupportedClusterVersion) })
 	addGauge("zalstore_txns_in_doubt", "Prepared transactions without a decision.",
 		func() uint64 { return uint64(c.store.CountInDoubt()) })
+	addGauge("zalstore_puts_in_doubt", "In-doubt transactions other than copies, which can take minutes.",
+		c.countPutsInDoubt)
 	addGauge("zalstore_backup_age_seconds",
 		"Time since the last verified backup, or since the cluster formed; 0 at cluster version 0.", func() uint64 {
 			age, _ := c.store.GetBackupAge(c.node.GetStatus().LogTime)
@@ -93,6 +95,15 @@ func (c *coordinator) countWritableDomains() uint64 {
 func (c *coordinator) countRetainingVolumes() (count uint64) {
 	for _, volume := range c.liveness.GetSnapshot().Volumes {
 		if volume.IsLive && c.liveness.GetHeartbeat(volume.VolumeId).GetIsRetaining() {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *coordinator) countPutsInDoubt() (count uint64) {
+	for _, prepare := range c.store.ListInDoubt() {
+		if prepare.Replaces == nil {
 			count++
 		}
 	}

@@ -1,11 +1,15 @@
 package regressions
 
 import (
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
@@ -88,4 +92,32 @@ func (f *fixture) countUnrepairedKeys(keyCount, bytesPerSecond int) int {
 	f.cluster.Fabric.SetImpairment(node.Name, rpctest.Impairment{})
 	time.Sleep(10 * time.Second)
 	return f.countUnreadableKeys(keys)
+}
+
+func TestSlowCopyIsNotCountedAsAPutInDoubt(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	runWithCluster(t, clustertest.Config{
+		CoordinatorCount: 1, VolumeCount: 3,
+		ConfigureCoordinator: func(config *coordinator.Config) { config.Registerer = registry },
+	}, func(t *testing.T, f *fixture) {
+		f.putKeys("video/", 1, protocol.MaxChunkBytes)
+		node := f.cluster.Volumes[0]
+		node.Kill()
+		node.FS = disktest.New()
+		f.cluster.Fabric.SetImpairment(node.Name, rpctest.Impairment{BytesPerSecond: 250_000})
+		node.Start()
+		time.Sleep(20 * time.Second)
+		var put sync.WaitGroup
+		defer put.Wait()
+		put.Go(func() { _, _ = f.store.Put(t.Context(), bucket, "photo", strings.NewReader("photo"), nil) })
+		time.Sleep(time.Second)
+		families, err := registry.Gather()
+		require.NoError(t, err)
+		gauges := map[string]float64{}
+		for _, family := range families {
+			gauges[family.GetName()] = family.Metric[0].GetGauge().GetValue()
+		}
+		require.EqualValues(t, 2, gauges["zalstore_txns_in_doubt"])
+		require.EqualValues(t, 1, gauges["zalstore_puts_in_doubt"])
+	})
 }

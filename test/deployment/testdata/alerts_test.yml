@@ -28,7 +28,7 @@ tests:
       - {series: zalstore_raft_witness_majority_lost, values: 0+0x150}
       - {series: 'zalstore_raft_applied_index{instance="a"}', values: 1000+9000x150}
       - {series: 'zalstore_raft_applied_index{instance="b"}', values: 0+9000x150}
-      - {series: zalstore_txns_in_doubt, values: 500+0x150}
+      - {series: zalstore_puts_in_doubt, values: 500+0x150}
       - {series: 'zalstore_coordinator_request_duration_seconds_count{operation="put"}', values: 0+750000x150}
       - {series: zalstore_metadata_queued_deletions, values: 11000000+0x150}
       - {series: zalstore_chunks_under_replicated, values: 0+0x150}
@@ -107,7 +107,7 @@ tests:
       - {series: zalstore_raft_witness_majority_lost, values: 1+0x150}
       - {series: 'zalstore_raft_applied_index{instance="a"}', values: 0+9000x150}
       - {series: 'zalstore_raft_applied_index{instance="b"}', values: 0+0x150}
-      - {series: zalstore_txns_in_doubt, values: 500+0x150}
+      - {series: zalstore_puts_in_doubt, values: 500+0x150}
       - {series: 'zalstore_coordinator_request_duration_seconds_count{operation="put"}', values: 0+0x150}
       - {series: zalstore_metadata_queued_deletions, values: 10+0x150}
       - {series: zalstore_chunks_under_replicated, values: 1+0x150}
@@ -214,3 +214,13 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 6m
         exp_samples: [{labels: '{alertname="ZalstoreChunksUnreadable"}', value: 1}]
+
+  - name: copies on a cluster without puts are not stuck writes
+    interval: 30s
+    input_series:
+      - {series: zalstore_raft_is_leader, values: 1+0x20}
+      - {series: zalstore_txns_in_doubt, values: 8+0x20}
+      - {series: zalstore_puts_in_doubt, values: 0+0x20}
+      - {series: 'zalstore_coordinator_request_duration_seconds_count{operation="put"}', values: 7+0x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 8m, exp_samples: []}
