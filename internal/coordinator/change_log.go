@@ -67,6 +67,19 @@ func (c *coordinator) logMutationOutcome(
 	}
 }
 
+// logRelayedChange names the caller of a change for which the leader's record names this follower.
+func (c *coordinator) logRelayedChange(ctx context.Context, request rpc.Message) {
+	mutation, _ := request.(*protocol.Mutation)
+	if positioned, isPositioned := request.(*protocol.PositionedMutation); isPositioned {
+		if mutation = positioned.Mutation; positioned.IsLogged && isDeleteMutation(mutation) {
+			return
+		}
+	}
+	if operation, details := describeMutation(mutation); operation != "" {
+		c.config.RequestLogger.LogAttrs(ctx, slog.LevelInfo, "change relayed", describeChange(ctx, operation, details)...)
+	}
+}
+
 func isDeleteMutation(mutation *protocol.Mutation) bool {
 	return mutation.GetDeleteObject() != nil || mutation.GetDeleteVersion() != nil
 }

@@ -67,7 +67,7 @@ func handleCallerOnLeader[Request, Response rpc.Message](
 			if err := checkCallerRole(ctx, request); err != nil {
 				reply.Fail(err)
 			} else if leader := c.leadership.Load(); leader == nil && mayForward(ctx, request) {
-				forwardToLeader(c, method, request, reply)
+				forwardToLeader(ctx, c, method, request, reply)
 			} else if leader == nil {
 				reply.Fail(protocol.NewNotLeaderError())
 			} else if err := leader.checkRequest(request); err != nil {

@@ -42,13 +42,14 @@ func (c *coordinator) serveView(
 
 // forwardToLeader lends the call this coordinator's credentials, so the caller's role must have been checked.
 func forwardToLeader[Request, Response rpc.Message](
-	c *coordinator, method rpc.Method[Request, Response], request Request, reply rpc.Reply[Response],
+	ctx context.Context, c *coordinator, method rpc.Method[Request, Response], request Request, reply rpc.Reply[Response],
 ) {
 	route := c.relay.Load()
 	if route == nil || route.term != c.node.GetStatus().Term || time.Now().After(route.expiry) {
 		reply.Fail(protocol.NewNotLeaderError())
 		return
 	}
+	c.logRelayedChange(ctx, request)
 	method.Start(route.peer, request, nil, func(response Response, _ *buffer.Buffer, err error) {
 		if err != nil {
 			err = protocol.WithCode(protocol.GetCode(err), err)
