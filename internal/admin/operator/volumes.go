@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/zalvora/zalstore/internal/admin/health"
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -74,10 +76,21 @@ func (c *Client) WaitForDrain(ctx context.Context, volume health.VolumeReport, o
 		case index < 0 || status.Volumes[index].ReplicaCount == 0:
 			return "", nil
 		default:
-			return fmt.Sprintf("draining %s: %d of %d replicas left",
-				volume.Name, status.Volumes[index].ReplicaCount, volume.ReplicaCount), nil
+			return fmt.Sprintf("draining %s: %d of %d replicas left%s",
+				volume.Name, status.Volumes[index].ReplicaCount, volume.ReplicaCount, describeBlockedCopies(status.Repair)), nil
 		}
 	})
+}
+
+// describeBlockedCopies returns a suffix for a progress message. Its counts cover the whole cluster.
+func describeBlockedCopies(repair *protocol.RepairStatus) (suffix string) {
+	if count := repair.GetChunks().GetUnreadableCount(); count > 0 {
+		suffix += "; " + english.Plural(int(count), "chunk has", "chunks have") + " no readable replica (see 'zalstore fsck')"
+	}
+	if count := repair.GetNoDestinationCount(); count > 0 {
+		suffix += "; no volume can take the copies of about " + english.Plural(int(count), "replica", "")
+	}
+	return suffix
 }
 
 // CheckVolumeRemoval says why the leader would refuse the volume, if the cluster has it.
