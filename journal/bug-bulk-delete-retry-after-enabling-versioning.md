@@ -12,4 +12,9 @@ tokens would have made a retry of an earlier release's attempt delete a newer pu
 
 **Test.** `TestS3/TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterVersioningIsEnabled`.
 
-**Cost.** Such a request takes one more commit's time. If an earlier release made the first attempt, the retry of such a pair can still add a marker.
+**Cost.** Such a request takes one more commit's time.
+
+**Open.** An earlier release ran the two entries at once. If the null version's entry won, the stored result names that version, and the
+second token is unused. An attempt in a versioned bucket that failed between the two entries leaves exactly the same. The first case forbids a
+marker and the second requires one, and neither the result nor the bucket records when versioning began, so no gateway can be right in both.
+The retry adds the marker, which loses no content. `TestS3/TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterAnUpgrade` is expected to fail.

@@ -9,6 +9,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 const (
@@ -285,4 +287,23 @@ func (s *s3Suite) TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterVersi
 	for _, key := range keys {
 		s.requireContent(key, []byte("new"))
 	}
+}
+
+// The second release ran both entries at once under one token. The first request stores what its attempt stored if the
+// null version's entry won.
+func (s *s3Suite) TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterAnUpgrade() {
+	knownbug.ExpectFailure(s.T(), knownbug.Bug{
+		Title: "A DeleteObjects that is retried across an upgrade can hide a newer put", Failure: "NoSuchKey",
+	})
+	deleteEntries := func(entries string) {
+		s.requireStatus(200, s.sendSigned("POST", "?delete", "<Delete>"+entries+"</Delete>",
+			headers{"Amz-Sdk-Invocation-Id": s.bucket}))
+	}
+	const nullEntry = "<Object><Key>key</Key><VersionId>null</VersionId></Object>"
+	s.putObject("key", []byte("old"))
+	deleteEntries(nullEntry)
+	s.setVersioning("Enabled")
+	s.putObject("key", []byte("new"))
+	deleteEntries(nullEntry + "<Object><Key>key</Key></Object>")
+	s.requireContent("key", []byte("new"))
 }
