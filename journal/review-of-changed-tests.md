@@ -40,7 +40,13 @@ the product was broken on purpose and the test was run. The other verdicts come 
 | `TestSeparationCopiesOnlyToGainADomain`, `TestGatewayDirectoryIsBoundedAndExpires`, the tests of version numbers, `.ci/test-races` | Follow the code, or split a run. | | As strict. |
 | `TestRestoreLeavesNoUnreadableRecordOfOpenUpload`, an expected failure | Became `TestUnreadableRecordOfOpenUploadIsReported`. | `fsck` now names the upload. | **Weaker**: it requires the unreadable chunk that it used to reject. No content is affected ([cost](bug-lost-record-of-open-upload.md)). |
 | `TestExpiredCheckpointShowsARollbackWithinATerm`, `TestPutsBeforeTheConfirmationOfMaintenanceStayReadable`, both expected failures | Require a refusal. | The fixes refuse. | As strict. |
-| The 7 other expected failures that were renamed or removed | | Their bugs were fixed or narrowed. | Each has a successor. |
+| The 6 other expected failures that were renamed or removed | | Their bugs were fixed or narrowed. | Each has a successor. |
+| `TestFencedVolumeVotesOnlyIfItsLeaderContinues` | Became `TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain`. | It required that a fence ends by itself. | Stricter. It requires refusals for 2 minutes instead of 8 s. |
+| `TestFormNeverTruncatesAFileAtItsBoundary` | One ending gets 400 instead of 204. | It can be a truncated file. | Stricter. |
+| The tests of short rollbacks, forks and fenced leaders | Share their setup with new cases, and expect no failure. | Their bugs were fixed. | Stricter. |
+| `TestDrainKeepsAReplicaOutsideMaintenance` | Forces the drain. | It is now refused otherwise, which the test requires. | As strict. |
+| `TestDisasterRecovery` | Forces `recover` after a refusal for an unrecorded end of term. | The refusal is new. | As strict for the data. It accepts a needless refusal, which the regression tests of `recover` do not. |
+| The mirror's model, `alerts_test.yml` | A rollback can come in any phase, and one alert has another metric. | They follow their fixes. | As strict. |
 
 ## Tests that had been weakened before dc80f07
 
