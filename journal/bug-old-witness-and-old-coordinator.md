@@ -29,3 +29,8 @@ fault bound, failed.
 
 **Cost.** 1 to 3 more witness writes per entry while a coordinator is down. In a cluster of 6, every volume is a witness, so a slow
 one cannot be replaced, and any 3 stopped volumes stop the commits while a coordinator is down.
+
+Independent testing of 99d174c showed that cost with 6 to 8 volumes in 3 racks. After the loss of a rack and one more witness, no put
+succeeded for 70 s. With 6 volumes, 5 witnesses had survived 6 of the 12 such losses, and 6 survive none. By the bound above, no set
+of under 12 gives both properties. The even set stays, because the old bug lost writes and this one needs only `coordinator resume`.
+`TestSixWitnessesSurviveLossOfLeaderAndThree` is its expected failure.

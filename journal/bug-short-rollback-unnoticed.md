@@ -51,8 +51,8 @@ A first version, which covered only puts, ran alternately with its parent for 5 
 | commits per second of 25,000 offered, with 300 stub volumes (`TestCoordinatorCost`) | 24,968; 14,382; 24,753 | 26,100; 12,209; 24,987 |
 | the leader's CPU time per put in those runs, µs | 76; 75; 61 | 207; 137; 180 |
 
-Other work starved the second pair. Stubs answer at once, so their calls are rarely shared. At 25,000 puts per second the leader thus
-needs up to 5.2 cores instead of 1.9. The peak load was not repeated on separate machines, where those of the volumes had 24% idle time.
+Other work starved the second pair. Stubs answer at once, so their calls are rarely shared.
+[An idle machine](runs/cost-of-the-fixes.md#the-second-sync) measured the final version. The peak load was not repeated on separate machines, where those of the volumes had 24% idle time.
 
 The final version ran alternately with its parent in the same way, without an error:
 

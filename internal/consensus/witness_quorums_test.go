@@ -24,6 +24,18 @@ func TestThreeWitnessesSurviveLossOfLeaderAndTwo(t *testing.T) {
 	runWithCluster(t, 3, 3, loseLeaderAndTwoWitnesses)
 }
 
+// That is the loss of one of 3 failure domains and one more volume, in a cluster of 6 to 8 volumes.
+func TestSixWitnessesSurviveLossOfLeaderAndThree(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title:   "A cluster of 6 to 8 volumes in 3 racks needs an operator after losing a rack and a witness",
+		Failure: "a write succeeds",
+	})
+	runWithCluster(t, 3, 6, func(t *testing.T, c *cluster) {
+		c.killProcesses(c.witnesses[2])
+		loseLeaderAndTwoWitnesses(t, c)
+	})
+}
+
 func TestAllMembersRestartAfterLossOfTwoOfThreeWitnesses(t *testing.T) {
 	runWithCluster(t, 3, 3, func(_ *testing.T, c *cluster) {
 		c.kill(c.members...)

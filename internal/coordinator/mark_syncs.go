@@ -15,11 +15,16 @@ import (
 // it is acknowledged without that volume's mark.
 const markSyncTimeout = 200 * time.Millisecond
 
+// maxMarkSyncFailures is the number of consecutive failed calls after which no write waits for a volume. The calls
+// continue, and the first one that succeeds makes writes wait again.
+const maxMarkSyncFailures = 10
+
 // markSyncs lets concurrent writes share a call of protocol.MethodSyncMark to each volume (R20).
 type markSyncs struct {
 	mutex sync.Mutex
 	// waiters get the result of the next call. A volume is a key while runMarkSyncs runs for it.
-	waiters map[protocol.VolumeID][]func(isDurable bool)
+	waiters       map[protocol.VolumeID][]func(isDurable bool)
+	failureCounts map[protocol.VolumeID]int
 }
 
 func (l *leadership) needsMarkSync(outcome *protocol.Outcome, err error) bool {
@@ -62,17 +67,42 @@ func (l *leadership) syncMarks(volumeIDs []protocol.VolumeID, requiredCount int,
 			once.Do(done)
 		}
 	}
+	for range l.addMarkWaiter(volumeIDs, countResult) {
+		countResult(false)
+	}
+}
+
+// addMarkWaiter ensures a later call to each of volumeIDs. waiter gets its result, except from skippedCount volumes
+// that have reached maxMarkSyncFailures.
+func (l *leadership) addMarkWaiter(volumeIDs []protocol.VolumeID, waiter func(isDurable bool)) (skippedCount int) {
 	syncs := &l.markSyncs
 	syncs.mutex.Lock()
 	defer syncs.mutex.Unlock()
 	if syncs.waiters == nil {
 		syncs.waiters = map[protocol.VolumeID][]func(bool){}
+		syncs.failureCounts = map[protocol.VolumeID]int{}
 	}
 	for _, id := range volumeIDs {
 		if _, isRunning := syncs.waiters[id]; !isRunning {
 			l.goroutines.Go(func() { l.runMarkSyncs(id) })
 		}
-		syncs.waiters[id] = append(syncs.waiters[id], countResult)
+		if syncs.failureCounts[id] < maxMarkSyncFailures {
+			syncs.waiters[id] = append(syncs.waiters[id], waiter)
+		} else {
+			syncs.waiters[id] = append(syncs.waiters[id], func(bool) {})
+			skippedCount++
+		}
+	}
+	return skippedCount
+}
+
+func (s *markSyncs) recordCall(id protocol.VolumeID, hasFailed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if hasFailed {
+		s.failureCounts[id]++
+	} else {
+		delete(s.failureCounts, id)
 	}
 }
 
@@ -103,6 +133,7 @@ func (l *leadership) runMarkSyncs(id protocol.VolumeID) {
 func (l *leadership) syncMark(id protocol.VolumeID) (isDurable bool) {
 	volume := l.liveness.GetSnapshot().GetVolume(id)
 	if !volume.IsLive {
+		l.markSyncs.recordCall(id, false)
 		return false
 	}
 	request := &protocol.DecisionsRequest{ClusterId: l.clusterID, VolumeId: id}
@@ -112,5 +143,6 @@ func (l *leadership) syncMark(id protocol.VolumeID) (isDurable bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), markSyncTimeout)
 	defer cancel()
 	_, err := protocol.MethodSyncMark.Call(ctx, l.client.GetPeer(volume.Address), request)
+	l.markSyncs.recordCall(id, err != nil)
 	return err == nil
 }

@@ -37,3 +37,19 @@ kind of machine, with their data in a tmpfs to exclude the disk. No request fail
 
 The host withheld 92, 426 and 262 s of CPU time from dc80f07's runs, and 67, 341 and 32 s from the others. One commit's rate varies by
 a factor of 2, so the runs show neither a cost nor a gain, and could hide a moderate cost. The best runs with deletes are within 1%.
+
+## The second sync
+
+Since 0dbb0fa, the leader calls each put's 3 volumes before it answers. dc80f07 and 6093c88 ran alternately on an idle machine of the same kind,
+with 300 stub volumes, 25,000 commits and 10,000 lookups per second offered, and the data in a tmpfs.
+
+    go test -tags scale ./test/scale -run 'TestCoordinatorCost$' -repeated-million-keys 1 -phase 6s
+
+| | dc80f07 | 6093c88 |
+|---|---|---|
+| commits per second | 24,938; 25,007; 25,014 | 25,124; 25,009; 25,011 |
+| the leader's CPU time per put, µs | 59; 54; 55 | 265; 264; 249 |
+| a follower's, µs | 34; 30; 30 | 34; 33; 32 |
+| p99 of a commit, ms | 32; 26; 25 | 46; 50; 44 |
+
+The peak rate holds, and the leader needs 6.6 cores for it instead of 1.4.
