@@ -13,7 +13,8 @@ From cluster version 2, a volume that becomes lost while it drains records that,
 
 ## Test
 
-`regressions.TestDrainContinuesAfterTwoVolumesSwapAddresses`.
+`regressions.TestDrainContinuesAfterTwoVolumesSwapAddresses`. `TestAddressSwapCancelsDrainOnlyAtVersion1` is the counterexample for the
+old rule.
 
 ## Cost
 

@@ -18,7 +18,8 @@ remains.
 
 ## Test
 
-`TestDeletionOfAnUnversionedBucketIsAtomic`.
+`TestDeletionOfAnUnversionedBucketIsAtomic`. `TestVersionedBucketIsDeletedAsUnversionedOnlyAtVersion1` is the counterexample for the
+separate read.
 
 ## Cost
 

@@ -16,6 +16,7 @@ from cluster version 2 a dismissal, raises it to the Unix time in seconds. If th
 the generation rises only by 1.
 
 **Tests.** `TestSecondRestoreRepeatsNoVersionOrDataKey` and `TestDismissalRepeatsNoVersionOrDataKey`.
+`TestUploadIDRepeatsAfterRollbackOnlyAtVersion1` is the counterexample for a term without a gap.
 
 **Cost.** A stored transaction ID takes 5 bytes for its sequence number from the start of a term, which it otherwise
 reached after 2^28 transactions.
