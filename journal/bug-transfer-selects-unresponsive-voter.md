@@ -8,4 +8,5 @@ it was refused, and the same voter was selected again.
 
 **Fix.** Only a voter that is responsive in Raft is selected, also by a leader with a full disk.
 
-**Test.** `TestLeaderGivesWayOnlyToVoterThatReachesIt`. Without the fix, it failed in 1 of 3 runs.
+**Test.** `TestLeaderDoesNotSelectVoterThatCannotAcknowledgeItsLog` failed in 20 of 20 runs without the fix.
+`TestLeaderGivesWayOnlyToVoterThatReachesIt` mostly passes without it, because a transfer succeeds while the log is idle.

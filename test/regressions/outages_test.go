@@ -106,6 +106,29 @@ func TestLeaderGivesWayOnlyToVoterThatReachesIt(t *testing.T) {
 	}
 }
 
+// Raft completes a transfer to a voter that has acknowledged the whole log even without a further reply.
+func TestLeaderDoesNotSelectVoterThatCannotAcknowledgeItsLog(t *testing.T) {
+	for index, name := range []string{"first follower", "second follower"} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+				time.Sleep(3 * time.Second)
+				leader, followers := f.splitCoordinators()
+				f.cluster.Fabric.BlockDials(followers[index].Name, leader.Name)
+				f.cluster.Fabric.ResetConnections(followers[index].Name)
+				f.putKeys("unacknowledged/", 1, 100)
+				for _, node := range f.cluster.Volumes {
+					f.cluster.Fabric.BlockDials(node.Name, leader.Name)
+					f.cluster.Fabric.ResetConnections(node.Name)
+				}
+				time.Sleep(5 * time.Second)
+				successor, _ := f.splitCoordinators()
+				require.Equal(t, followers[1-index].Name, successor.Name)
+				f.putKeys("photo/", 1, 100)
+			})
+		})
+	}
+}
+
 // Each coordinator misses another volume, so no transfer helps.
 func TestVolumeThatOnlyTheLeaderMissesIsNotLost(t *testing.T) {
 	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
