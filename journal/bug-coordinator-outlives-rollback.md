@@ -19,16 +19,31 @@ member with the higher index can always compare the two, and tells the other.
 - A leader that was reverted with its memory keeps its term ID. It shows by lacking an entry of its own term that a member has applied.
 - The comparison of rows (R19) outvotes a member only if it has the majority's history. It had won the race with the exit in 2 of 10 runs.
 - The comparison of terms remains for earlier releases, and now covers snapshot messages.
+- A follower counts in a read round only with the leader's term ID. Independent testing of 4084db94 got stale gets from a surviving leader:
+  a correct follower with a lower index could not compare their marks, adopted that leader's term, and confirmed it to the gateway.
+  A later mark of an earlier term is now a contradiction too.
 - The check of the marks is inherited only from a voter with the same term ID.
 
 **Failed attempt.** The first draft also ignored a [fork without witnesses](bug-fork-before-first-witnesses.md). The others then no longer
 adopted its term, so it never found a log that was ahead of its own.
 
-**What stays open.** If a leader that was reverted with its memory passes the survivor's index within the same term, both marks are equal in
-everything that they hold. That needs a hash of the log in the state, and its earlier values after compaction, which was not attempted.
+**Reverted memory.** If such a leader passes the survivor's index within the same term, both marks are equal. Raft then extended the
+survivor's log. A hash chain in the state would need a new format, and its earlier values. Instead, Raft's consistency check also covers the
+content: a message has the checksum of the entry that it follows or confirms, or else of the sender's last one, and duplicates are compared.
+Entries hold two timestamps, so one checksum stands for the history. Reports compare in memory, so that a hung disk does not silence them.
+A copy of the log compares on the source's disk. The same check stops a leader that alone was reverted, whose entries Raft would have kept.
+
+**Limits.** These were found by reading, and not reproduced.
+
+- If the others have compacted the entry, the survivor installs their checkpoint instead of exiting. Its answers are then right.
+- There is no checksum for an entry that directly precedes a member's log or its part in memory.
+- A survivor that was paused through the revert of memory answers lookups until it hears from the leader or its election timeout ends,
+  if the leader has yet to pass its index. Lookups have no checksum.
 
 **Tests.** `test/regressions/diverged_history_test.go`, `TestCoordinatorThatRanThroughRollbackOfTheOthersStops`,
+`internal/consensus/history_test.go`, `TestOnlyMemberWithTheMajoritysHistoryIsOutvoted`, `TestOnlyFollowerWithTheLeadersTermIDConfirmsIt`,
 `TestRoundConfirmsNoRowOfAnotherHistory`, `TestRevertedCoordinatorsDoNotInheritMarkCheckOfOneThatKeptRunning` and `spec/divergence`.
 
-**Cost.** An operator must empty that coordinator, or recover from it. About 20 bytes per Raft message and reply to a round, and 10 per
-unconfirmed lookup, in fields that earlier releases ignore. Their effect on speed was not measured.
+**Cost.** An operator must empty that coordinator, or recover from it. About 40 bytes and one XXH3 of an entry per Raft message, 20 bytes per
+reply to a round, and 10 per unconfirmed lookup, in fields that earlier releases ignore. After an election, a client's round fails until a
+follower has applied the new term ID, and the coordinators confirm its lookups. The effect on speed was not measured.

@@ -5,7 +5,8 @@ Found by independent testing of 25e7191. Independent testing of the first fix fo
 **Symptom.** One of 3 coordinators started first, on a copy from when it was the only voter and had 1 volume. It led alone, renumbered
 the volumes and never rejoined. In a test with a fork that was longer, compacted and of a higher term, the other two installed its
 checkpoint, and all metadata was lost. A copy without volumes reported existing keys as absent, and acknowledged buckets that it then lost.
-After a partition, a fork also took all volumes from the running majority. It now leaves Raft at their leader's first message.
+After a partition, a fork also took all volumes from the running majority. It now leaves Raft at their leader's first message
+(`TestSoleVoterWithoutWitnessesEndsItsTermAtHeartbeatOfAnotherHistory`).
 
 **Cause.** Such a log names nobody who could tell that it is old. The others took any later position for a possibly committed one.
 

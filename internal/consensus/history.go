@@ -35,7 +35,8 @@ func (n *Node) contradictsMark(mark *consensuspb.AppliedMark) bool {
 // isFromOtherHistory takes the reply, or nil, to a request that had this node's mark.
 func (n *Node) isFromOtherHistory(report *consensuspb.Report) bool {
 	return report.GetCluster().GetClusterId() == n.getClusterID() &&
-		(report.GetHasDiverged() || n.contradictsMark(report.GetMark()))
+		(report.GetHasDiverged() || n.contradictsMark(report.GetMark()) ||
+			n.getRecentEntries().contradictsDigest(report.GetLastEntry()))
 }
 
 // checkMajorityHistory returns a permanent error if most voters have another history. mark is this node's, from before
@@ -54,7 +55,7 @@ func (n *Node) checkMajorityHistory(active configurations, mark *consensuspb.App
 	}) {
 		return nil
 	}
-	return newRollbackError(fmt.Sprintf("the history of most voters lacks %s, which this coordinator has applied",
+	return newRollbackError(fmt.Sprintf("most voters have another history than this coordinator, which has applied %s",
 		n.applier.getState().getPosition().Describe()))
 }
 
@@ -77,7 +78,7 @@ func newRollbackError(evidence string) error {
 // does not, the node asks the others which history they have.
 func (r *raftLoop) admitHistory(incoming incomingMessage) bool {
 	senderID, mark := incoming.message.GetFrom(), incoming.mark
-	hasDiverged := r.node.contradictsMark(mark) ||
+	hasDiverged := r.node.contradictsMark(mark) || r.node.getRecentEntries().contradictsMessage(incoming) ||
 		r.leader != nil && mark.GetTerm() == r.state.term && mark.GetIndex() > r.state.lastIndex
 	if !hasDiverged {
 		delete(r.divergedMembers, senderID)
@@ -125,10 +126,13 @@ func (j *joiner) checkSourceHistories(ctx context.Context, received reports) err
 	ctx, cancel := context.WithTimeout(ctx, quorum.QueryTimeout)
 	defer cancel()
 	for address, report := range received {
-		if report.Mark == nil || report.Mark.TermId == latest.GetMark().GetTermId() {
+		if report.Mark == nil || report.Mark.TermId == latest.GetMark().GetTermId() &&
+			(report.LastEntry == nil || report.LastEntry.EqualVT(latest.GetLastEntry())) {
 			continue
 		}
-		request := &consensuspb.ReportRequest{ClusterId: j.getClusterID(), Sender: j.config.Address, Mark: report.Mark}
+		request := &consensuspb.ReportRequest{
+			ClusterId: j.getClusterID(), Sender: j.config.Address, Mark: report.Mark, LastEntry: report.LastEntry,
+		}
 		reply, err := consensuspb.MethodReport.Call(ctx, j.config.Client.GetPeer(latest.GetAddress()), request)
 		if err != nil {
 			return retryableError{err}

@@ -96,7 +96,7 @@ func preferFollowers(sources []string, received reports) []string {
 // copyFromAnyMember copies the bulk of what is missing.
 func (j *joiner) copyFromAnyMember(ctx context.Context, received reports) (err error) {
 	for _, source := range preferFollowers(j.listSources(received), received) {
-		if err = j.copyLog(ctx, source); !isRetryable(err) {
+		if err = j.checkCopyError(received, source, j.copyLog(ctx, source)); !isRetryable(err) {
 			break
 		}
 	}
@@ -167,8 +167,9 @@ func (j *joiner) copyEntries(ctx context.Context, source string) error {
 
 // fetchBatches sends the entries that follow the applied one to fetched, until it reaches the end of the log of source.
 func (j *joiner) fetchBatches(ctx context.Context, source string, fetched chan<- entryBatch) error {
-	for previous := j.applier.getState().getPosition(); ; {
-		batch, err := j.fetchBatch(ctx, source, previous)
+	previous := j.applier.getState().getPosition()
+	for previousEntry := j.readEntry(previous.Index); ; {
+		batch, err := j.fetchBatch(ctx, source, previous, previousEntry)
 		if err != nil {
 			return err
 		}
@@ -178,6 +179,7 @@ func (j *joiner) fetchBatches(ctx context.Context, source string, fetched chan<-
 		if previous = batch.getEndPosition(); previous.Index >= batch.Last.GetIndex() {
 			return nil
 		}
+		previousEntry = batch.entries[len(batch.entries)-1]
 	}
 }
 
@@ -187,6 +189,8 @@ func (j *joiner) storeBatches(ctx context.Context, fetched <-chan entryBatch, st
 		case batch.Last.IsBehind(getLastPosition(j.log.GetState())):
 			// Only a log that would win an election against the local one may overwrite it.
 			return errSourceBehind
+		case batch.HasDiverged:
+			return errSourceDiverged
 		case batch.IsCompacted:
 			return errSourceCompacted
 		case len(batch.entries) == 0:
@@ -203,9 +207,12 @@ func (j *joiner) storeBatches(ctx context.Context, fetched <-chan entryBatch, st
 	return nil
 }
 
-func (j *joiner) fetchBatch(ctx context.Context, source string, previous *consensuspb.Position) (entryBatch, error) {
+func (j *joiner) fetchBatch(
+	ctx context.Context, source string, previous *consensuspb.Position, previousEntry *raftpb.Entry,
+) (entryBatch, error) {
 	request := &consensuspb.FetchEntriesRequest{
 		ClusterId: j.getClusterID(), Previous: previous, CheckpointId: j.checkpointID,
+		PreviousEntry: newEntryDigest(previousEntry),
 	}
 	response, payload, err := fetchPayload(ctx, j, consensuspb.MethodFetchEntries, source, request)
 	if err != nil {
@@ -221,8 +228,12 @@ func (j *joiner) fetchBatch(ctx context.Context, source string, previous *consen
 
 // storeEntries has the effect of an append message from the leader of term.
 func (j *joiner) storeEntries(ctx context.Context, entries []*raftpb.Entry, term, commitIndex uint64) error {
+	var duplicate *raftpb.Entry
 	for len(entries) > 0 && j.log.HasEntry(entries[0].GetIndex(), entries[0].GetTerm()) {
-		entries = entries[1:]
+		duplicate, entries = entries[0], entries[1:]
+	}
+	if duplicate != nil && contradictsDigest(j.readEntry(duplicate.GetIndex()), newEntryDigest(duplicate)) {
+		return errSourceDiverged
 	}
 	j.applier.prefetchEntries(entries)
 	return j.logLock.run(ctx, func() error {

@@ -66,6 +66,9 @@ func (s *catchUpSource) handleFetchEntries(
 		return response, nil, nil
 	case slice.PreviousTerm != previous.GetTerm():
 		return response, nil, nil
+	case request.PreviousEntry != nil && contradictsDigest(s.readEntry(previous.GetIndex()), request.PreviousEntry):
+		response.HasDiverged = true
+		return response, nil, nil
 	}
 	encoded, err := proto.Marshal(&raftpb.Message{Entries: entries})
 	return response, buffer.Wrap(encoded), err

@@ -46,8 +46,9 @@ type Node struct {
 	lastSender atomic.Pointer[string]
 	// laterMembership is the record of a volume that has shown the log to be outdated.
 	laterMembership atomic.Pointer[protocol.Membership]
-	// raftState is nil while no Raft loop is running.
+	// raftState and recentEntries are nil while no Raft loop is running.
 	raftState      atomic.Pointer[raftState]
+	recentEntries  atomic.Pointer[recentEntries]
 	ignoredLeaders atomic.Pointer[[]string]
 	// leaderTime is nil unless the Raft loop leads.
 	leaderTime         atomic.Pointer[leaderTime]

@@ -51,7 +51,7 @@ type raftLoop struct {
 	encodingBuffer []byte
 	// tickCommitIndex is the commit index at the previous tick. Whatever has reached it counts as caught up.
 	tickCommitIndex uint64
-	// divergedMembers holds the IDs of the members whose last message had the mark of another history.
+	// divergedMembers holds the IDs of the members whose last message belonged to another history.
 	divergedMembers      map[uint64]bool
 	isComparingHistories bool
 
@@ -84,6 +84,7 @@ func (n *Node) runRaftLoop(ctx context.Context) error {
 	for range len(n.inbox) {
 		<-n.inbox
 	}
+	r.publishEntries(r.tail.entries)
 	n.raftState.Store(new(r.state))
 	r.publishMemberState()
 	n.config.Logger.Info("joined the Raft group", "term", r.state.term, "last_index", r.state.lastIndex)
@@ -91,6 +92,7 @@ func (n *Node) runRaftLoop(ctx context.Context) error {
 	err := r.runLoop()
 
 	n.raftState.Store(nil)
+	n.recentEntries.Store(nil)
 	r.reads.Stop()
 	r.endLeadership()
 	cancel()
@@ -216,6 +218,7 @@ func (r *raftLoop) handleReady(ready raft.Ready) {
 		return
 	}
 	r.setConfigurations(active)
+	r.publishEntries(ready.Entries)
 	r.updateState(ready)
 	if ready.HardState != nil || ready.SoftState != nil {
 		r.publishMemberState()

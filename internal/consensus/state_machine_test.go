@@ -15,6 +15,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 )
 
 const statePath = "/state"
@@ -74,6 +75,8 @@ type listMachine struct {
 	// stateBytes is the size that the machine reports.
 	stateBytes             atomic.Int64
 	invalidCheckpointCount atomic.Int64
+	// mark is nil unless a test sets it.
+	mark atomic.Pointer[consensuspb.AppliedMark]
 
 	mutex        sync.Mutex
 	state        listState
@@ -213,4 +216,12 @@ func (m *listMachine) RestoreCheckpoint(directory string) (err error) {
 	defer m.mutex.Unlock()
 	m.state, m.flushedIndex = state, state.Applied.Index
 	return nil
+}
+
+func (m *listMachine) GetAppliedMark() *consensuspb.AppliedMark {
+	return m.mark.Load()
+}
+
+func (m *listMachine) ContradictsMark(mark *consensuspb.AppliedMark) bool {
+	return mark.ConflictsWith(m.mark.Load())
 }

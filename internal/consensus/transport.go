@@ -25,6 +25,7 @@ type incomingMessage struct {
 	correction       clocks.Correction
 	message          *raftpb.Message
 	mark             *consensuspb.AppliedMark
+	entry            *consensuspb.EntryDigest
 	hasDiverged      bool
 }
 
@@ -48,7 +49,7 @@ func (n *Node) handleRaftMessage(
 	}
 	async.TrySend(n.inbox, incomingMessage{
 		sender: request.Sender, supportedVersion: request.SupportedVersion, message: message,
-		mark: request.Mark, hasDiverged: request.HasDiverged,
+		mark: request.Mark, entry: request.Entry, hasDiverged: request.HasDiverged,
 		reading: clocks.Reading{
 			UnixMillis: request.UnixMs, ReferenceOffset: request.ReferenceOffsetMs,
 			IsOldRelease: request.SupportedVersion < protocol.ClusterVersion2,
@@ -168,6 +169,7 @@ func (r *raftLoop) sendMessage(message *raftpb.Message) {
 	request := &consensuspb.RaftMessage{
 		ClusterId: r.node.getClusterID(), Sender: config.Address, SupportedVersion: config.Versions.getSupported(),
 		Mark: r.node.getMark(), HasDiverged: r.divergedMembers[message.GetTo()],
+		Entry: r.node.getRecentEntries().getMessageDigest(message),
 	}
 	r.attachClocks(request, message)
 	encoded, err := proto.MarshalOptions{}.MarshalAppend(r.encodingBuffer[:0], message)

@@ -34,7 +34,8 @@ func (s *Store) ContradictsMark(mark *consensuspb.AppliedMark) bool {
 		if mark.Index > s.state.AppliedIndex {
 			// If this state has ended the mark's term, it has done so before the mark.
 			_, hasEnded := s.endedTerms[mark.TermId]
-			return hasEnded || mark.ConflictsWith(s.appliedMark.Load())
+			own := s.appliedMark.Load()
+			return hasEnded || mark.ConflictsWith(own) || mark.Term != 0 && mark.Term < own.GetTerm()
 		}
 		return !s.endedTerms.ContainsMark(
 			&protocol.Mark{TermId: mark.TermId, Index: mark.Index}, s.state.TermId, s.state.AppliedIndex)

@@ -12,7 +12,6 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 const rollbackExitMessage = "the other coordinators were rolled back"
@@ -134,42 +133,96 @@ func TestAddingCoordinatorWithOtherHistoryIsRefused(t *testing.T) {
 	})
 }
 
-// requireExitAfterMemoryRevert gives a follower committed entries of the current term that no other voter has, as if
-// those had been reverted with their memory.
-func requireExitAfterMemoryRevert(t *testing.T, lostEntryCount uint64, laterKeyCount int) {
-	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
-		time.Sleep(5 * time.Second)
-		leader, followers := f.splitCoordinators()
-		survivor := followers[0]
-		f.cluster.Fabric.Block(leader.Name, survivor.Name)
-		time.Sleep(time.Second)
-		last := f.getRaftReport(survivor).Last
-		message := &raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), Term: &last.Term, LogTerm: &last.Term, Index: &last.Index,
-			Commit: new(last.Index + lostEntryCount),
-		}
-		for offset := range lostEntryCount {
-			message.Entries = append(message.Entries, &raftpb.Entry{Term: &last.Term, Index: new(last.Index + offset + 1)})
-		}
-		f.sendRaftMessage(f.getRaftReport(leader).Cluster.ClusterId, leader.Address, survivor.Address, message)
-		f.putKeysInSeparateEntries("later/", laterKeyCount)
-		f.cluster.Fabric.Heal()
-		time.Sleep(20 * time.Second)
-		require.ErrorContains(t, survivor.Stop(), rollbackExitMessage)
-		require.Zero(t, f.countUnreadableKeys(f.putKeys("last/", 3, rollbackKeyBytes)))
-	})
+// memoryRevert gives a follower entries of the current term that no other voter has, as if those had been reverted
+// with their memory.
+type memoryRevert struct {
+	lostEntryCount, lostCommitCount uint64
+	laterKeyCount                   int
+}
+
+// divergeWithinTerm returns the follower, which is isolated.
+func (f *fixture) divergeWithinTerm(revert memoryRevert) (survivor *clustertest.Node) {
+	time.Sleep(5 * time.Second)
+	leader, followers := f.splitCoordinators()
+	survivor = followers[0]
+	for _, node := range []*clustertest.Node{leader, followers[1]} {
+		f.cluster.Fabric.Block(node.Name, survivor.Name)
+		f.cluster.Fabric.Block(survivor.Name, node.Name)
+	}
+	time.Sleep(time.Second)
+	last := f.getRaftReport(survivor).Last
+	message := &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), Term: &last.Term, LogTerm: &last.Term, Index: &last.Index,
+		Commit: new(last.Index + revert.lostCommitCount),
+	}
+	for offset := range revert.lostEntryCount {
+		message.Entries = append(message.Entries, &raftpb.Entry{Term: &last.Term, Index: new(last.Index + offset + 1)})
+	}
+	f.sendRaftMessage(f.getRaftReport(leader).Cluster.ClusterId, leader.Address, survivor.Address, message)
+	time.Sleep(time.Second)
+	f.cluster.Fabric.Isolate(survivor.Name)
+	f.putKeysInSeparateEntries("later/", revert.laterKeyCount)
+	return survivor
+}
+
+func (f *fixture) requireRollbackExit(survivor *clustertest.Node) {
+	f.cluster.Fabric.Heal()
+	time.Sleep(20 * time.Second)
+	require.ErrorContains(f.t, survivor.Stop(), rollbackExitMessage)
+	require.Zero(f.t, f.countUnreadableKeys(f.putKeys("last/", 3, rollbackKeyBytes)))
 }
 
 func TestCoordinatorWithEntriesThatItsRevertedLeaderLacksStops(t *testing.T) {
-	requireExitAfterMemoryRevert(t, 1000, 1)
+	runWithCluster(t, clustertest.Config{}, func(_ *testing.T, f *fixture) {
+		revert := memoryRevert{lostEntryCount: 1000, lostCommitCount: 1000, laterKeyCount: 1}
+		f.requireRollbackExit(f.divergeWithinTerm(revert))
+	})
 }
 
 func TestCoordinatorWithEntriesThatItsRevertedLeaderHasReplacedStops(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title:   "A coordinator can miss that the others were reverted with their memory",
-		Failure: "An error is expected but got nil",
+	for name, test := range map[string]struct {
+		lostCommitCount            uint64
+		isRestarted, isTransferred bool
+	}{
+		"applied":              {lostCommitCount: 5},
+		"unapplied":            {},
+		"applied, restarted":   {lostCommitCount: 5, isRestarted: true},
+		"unapplied, restarted": {isRestarted: true},
+		"applied, new leader":  {lostCommitCount: 5, isTransferred: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+				survivor := f.divergeWithinTerm(
+					memoryRevert{lostEntryCount: 5, lostCommitCount: test.lostCommitCount, laterKeyCount: 20})
+				if test.isTransferred {
+					require.NoError(t, f.admin.TransferLeadership(t.Context(), ""))
+				}
+				if test.isRestarted {
+					survivor.Kill()
+					survivor.Start()
+				}
+				f.requireRollbackExit(survivor)
+			})
+		})
+	}
+}
+
+func TestEmptyCoordinatorCopiesNeitherOfTwoHistoriesWithinOneTerm(t *testing.T) {
+	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+		survivor := f.divergeWithinTerm(memoryRevert{lostEntryCount: 5, lostCommitCount: 5, laterKeyCount: 20})
+		_, followers := f.splitCoordinators()
+		empty := followers[0]
+		if empty == survivor {
+			empty = followers[1]
+		}
+		empty.Kill()
+		f.cluster.Fabric.Heal()
+		time.Sleep(10 * time.Second)
+		empty.FS = disktest.New()
+		empty.Start()
+		time.Sleep(20 * time.Second)
+		require.Zero(t, f.getRaftReport(empty).Last.GetIndex())
 	})
-	requireExitAfterMemoryRevert(t, 5, 20)
 }
 
 func TestLeaderIgnoresAcknowledgmentBeyondItsLog(t *testing.T) {
@@ -209,6 +262,20 @@ func TestRollbackToBeforeTheMoveIsNotServedWhileVolumesAreDown(t *testing.T) {
 			_, err := f.readKey(key)
 			require.ErrorIs(t, err, client.ErrUnavailable)
 			node.Start()
+		}
+	})
+}
+
+func TestLaterMarkOfEarlierTermBelongsToAnotherHistory(t *testing.T) {
+	runWithStores(t, func(t *testing.T, f storeFixture) {
+		time.Sleep(5 * time.Second)
+		f.electUntilTerm(10)
+		leader, _ := f.splitCoordinators()
+		store := f.getStore(leader)
+		own := store.GetAppliedMark()
+		for term, isContradicted := range map[uint64]bool{0: false, own.Term - 1: true, own.Term + 1: false} {
+			mark := &consensuspb.AppliedMark{TermId: own.TermId + 1, Index: own.Index + 1000, Term: term}
+			require.Equal(t, isContradicted, store.ContradictsMark(mark), "term %d", term)
 		}
 	})
 }

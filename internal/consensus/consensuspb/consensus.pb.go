@@ -137,6 +137,68 @@ func (x *AppliedMark) GetTerm() uint64 {
 	return 0
 }
 
+// EntryDigest distinguishes entries with equal terms and indexes (R20). Earlier releases send none.
+type EntryDigest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// XXH3 of the entry's data.
+	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryDigest) Reset() {
+	*x = EntryDigest{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryDigest) ProtoMessage() {}
+
+func (x *EntryDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryDigest.ProtoReflect.Descriptor instead.
+func (*EntryDigest) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EntryDigest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EntryDigest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *EntryDigest) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // Cluster is fixed at formation.
 type Cluster struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -151,7 +213,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +225,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +238,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Cluster) GetClusterId() protocol.ClusterID {
@@ -211,7 +273,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +285,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +298,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Identity) GetCluster() *Cluster {
@@ -265,7 +327,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +339,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +352,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Witness) GetVolumeId() protocol.VolumeID {
@@ -332,7 +394,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +406,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +419,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Configuration) GetIndex() uint64 {
@@ -415,7 +477,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +489,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +502,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupState) GetVersion() uint32 {
@@ -479,7 +541,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +553,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +566,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 type RaftMessage struct {
@@ -523,15 +585,17 @@ type RaftMessage struct {
 	IsTimeAgreed     bool         `protobuf:"varint,7,opt,name=is_time_agreed,json=isTimeAgreed,proto3" json:"is_time_agreed,omitempty"`
 	ReceiverOffsetMs int64        `protobuf:"zigzag64,8,opt,name=receiver_offset_ms,json=receiverOffsetMs,proto3" json:"receiver_offset_ms,omitempty"`
 	Mark             *AppliedMark `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
-	// The receiver's last message had the mark of another history.
-	HasDiverged   bool `protobuf:"varint,11,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	// The receiver's last message had the mark or an entry of another history.
+	HasDiverged bool `protobuf:"varint,11,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	// The entry that an append follows or an acknowledgment confirms, and otherwise the sender's last one.
+	Entry         *EntryDigest `protobuf:"bytes,12,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +607,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +620,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftMessage) GetClusterId() protocol.ClusterID {
@@ -629,6 +693,13 @@ func (x *RaftMessage) GetHasDiverged() bool {
 	return false
 }
 
+func (x *RaftMessage) GetEntry() *EntryDigest {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 type ReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the sender has no cluster yet.
@@ -637,13 +708,14 @@ type ReportRequest struct {
 	MinTerm       uint64       `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
 	Sender        string       `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
 	Mark          *AppliedMark `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	LastEntry     *EntryDigest `protobuf:"bytes,5,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +727,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +740,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportRequest) GetClusterId() protocol.ClusterID {
@@ -695,6 +767,13 @@ func (x *ReportRequest) GetSender() string {
 func (x *ReportRequest) GetMark() *AppliedMark {
 	if x != nil {
 		return x.Mark
+	}
+	return nil
+}
+
+func (x *ReportRequest) GetLastEntry() *EntryDigest {
+	if x != nil {
+		return x.LastEntry
 	}
 	return nil
 }
@@ -726,15 +805,17 @@ type Report struct {
 	// The latest configuration, if each active one has a single voter and no witnesses. Such a log may have forked.
 	UnwitnessedConfiguration *Configuration `protobuf:"bytes,13,opt,name=unwitnessed_configuration,json=unwitnessedConfiguration,proto3" json:"unwitnessed_configuration,omitempty"`
 	Mark                     *AppliedMark   `protobuf:"bytes,14,opt,name=mark,proto3" json:"mark,omitempty"`
-	// The request had the mark of another history.
-	HasDiverged   bool `protobuf:"varint,15,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	// The request had the mark or an entry of another history.
+	HasDiverged bool `protobuf:"varint,15,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
+	// Set only while the member takes part in Raft.
+	LastEntry     *EntryDigest `protobuf:"bytes,16,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +827,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +840,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetCluster() *Cluster {
@@ -867,6 +948,13 @@ func (x *Report) GetHasDiverged() bool {
 	return false
 }
 
+func (x *Report) GetLastEntry() *EntryDigest {
+	if x != nil {
+		return x.LastEntry
+	}
+	return nil
+}
+
 // Diagnosis is what an operator needs to know of a member whose cluster elects no leader or commits nothing.
 type Diagnosis struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -887,7 +975,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +987,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1000,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Diagnosis) GetReport() *Report {
@@ -979,7 +1067,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1079,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1092,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Waiver) GetStartId() uint64 {
@@ -1034,14 +1122,16 @@ type FetchEntriesRequest struct {
 	// The entry that precedes the requested ones. A source whose log differs there returns none.
 	Previous *Position `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The checkpoint that the sender has restored, or 0. Its source retains the log that follows it.
-	CheckpointId  uint64 `protobuf:"fixed64,3,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	CheckpointId uint64 `protobuf:"fixed64,3,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	// Absent if the sender's log no longer holds previous.
+	PreviousEntry *EntryDigest `protobuf:"bytes,4,opt,name=previous_entry,json=previousEntry,proto3" json:"previous_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchEntriesRequest) Reset() {
 	*x = FetchEntriesRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1143,7 @@ func (x *FetchEntriesRequest) String() string {
 func (*FetchEntriesRequest) ProtoMessage() {}
 
 func (x *FetchEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1156,7 @@ func (x *FetchEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchEntriesRequest.ProtoReflect.Descriptor instead.
 func (*FetchEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchEntriesRequest) GetClusterId() protocol.ClusterID {
@@ -1090,20 +1180,29 @@ func (x *FetchEntriesRequest) GetCheckpointId() uint64 {
 	return 0
 }
 
+func (x *FetchEntriesRequest) GetPreviousEntry() *EntryDigest {
+	if x != nil {
+		return x.PreviousEntry
+	}
+	return nil
+}
+
 // FetchEntriesResponse is sent with the entries as the payload, encoded as a raftpb.Message.
 type FetchEntriesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The source no longer has the entries.
-	IsCompacted   bool      `protobuf:"varint,1,opt,name=is_compacted,json=isCompacted,proto3" json:"is_compacted,omitempty"`
-	Last          *Position `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
-	CommitIndex   uint64    `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	IsCompacted bool      `protobuf:"varint,1,opt,name=is_compacted,json=isCompacted,proto3" json:"is_compacted,omitempty"`
+	Last        *Position `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	CommitIndex uint64    `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The source's log contradicts previous_entry.
+	HasDiverged   bool `protobuf:"varint,4,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchEntriesResponse) Reset() {
 	*x = FetchEntriesResponse{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1214,7 @@ func (x *FetchEntriesResponse) String() string {
 func (*FetchEntriesResponse) ProtoMessage() {}
 
 func (x *FetchEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1227,7 @@ func (x *FetchEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchEntriesResponse.ProtoReflect.Descriptor instead.
 func (*FetchEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchEntriesResponse) GetIsCompacted() bool {
@@ -1152,6 +1251,13 @@ func (x *FetchEntriesResponse) GetCommitIndex() uint64 {
 	return 0
 }
 
+func (x *FetchEntriesResponse) GetHasDiverged() bool {
+	if x != nil {
+		return x.HasDiverged
+	}
+	return false
+}
+
 type OpenCheckpointRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1165,7 +1271,7 @@ type OpenCheckpointRequest struct {
 
 func (x *OpenCheckpointRequest) Reset() {
 	*x = OpenCheckpointRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1283,7 @@ func (x *OpenCheckpointRequest) String() string {
 func (*OpenCheckpointRequest) ProtoMessage() {}
 
 func (x *OpenCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1296,7 @@ func (x *OpenCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*OpenCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenCheckpointRequest) GetClusterId() protocol.ClusterID {
@@ -1224,7 +1330,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1342,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1355,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -1277,7 +1383,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1395,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1408,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -1339,7 +1445,7 @@ type ReadCheckpointRequest struct {
 
 func (x *ReadCheckpointRequest) Reset() {
 	*x = ReadCheckpointRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1457,7 @@ func (x *ReadCheckpointRequest) String() string {
 func (*ReadCheckpointRequest) ProtoMessage() {}
 
 func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1470,7 @@ func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadCheckpointRequest) GetCheckpointId() uint64 {
@@ -1406,7 +1512,7 @@ type ReadCheckpointResponse struct {
 
 func (x *ReadCheckpointResponse) Reset() {
 	*x = ReadCheckpointResponse{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1524,7 @@ func (x *ReadCheckpointResponse) String() string {
 func (*ReadCheckpointResponse) ProtoMessage() {}
 
 func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1537,7 @@ func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadCheckpointResponse) GetChecksum() uint64 {
@@ -1452,7 +1558,7 @@ type EnrollWitnessRequest struct {
 
 func (x *EnrollWitnessRequest) Reset() {
 	*x = EnrollWitnessRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1570,7 @@ func (x *EnrollWitnessRequest) String() string {
 func (*EnrollWitnessRequest) ProtoMessage() {}
 
 func (x *EnrollWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1583,7 @@ func (x *EnrollWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollWitnessRequest.ProtoReflect.Descriptor instead.
 func (*EnrollWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EnrollWitnessRequest) GetClusterId() protocol.ClusterID {
@@ -1508,7 +1614,7 @@ type WitnessRegister struct {
 
 func (x *WitnessRegister) Reset() {
 	*x = WitnessRegister{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1626,7 @@ func (x *WitnessRegister) String() string {
 func (*WitnessRegister) ProtoMessage() {}
 
 func (x *WitnessRegister) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1639,7 @@ func (x *WitnessRegister) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRegister.ProtoReflect.Descriptor instead.
 func (*WitnessRegister) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WitnessRegister) GetRegisterId() uint64 {
@@ -1578,7 +1684,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1696,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1709,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadIndexRequest) GetClusterId() protocol.ClusterID {
@@ -1646,7 +1752,7 @@ type ReadIndexReply struct {
 
 func (x *ReadIndexReply) Reset() {
 	*x = ReadIndexReply{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1764,7 @@ func (x *ReadIndexReply) String() string {
 func (*ReadIndexReply) ProtoMessage() {}
 
 func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1777,7 @@ func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
 func (*ReadIndexReply) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadIndexReply) GetNonce() uint64 {
@@ -1712,7 +1818,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1830,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1843,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{24}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MemberState) GetMemberId() uint64 {
@@ -1793,7 +1899,11 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\vAppliedMark\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x89\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"S\n" +
+	"\vEntryDigest\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\x89\x01\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
@@ -1821,7 +1931,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\rconfiguration\x18\x02 \x01(\v2$.zalstore.consensus.v1.ConfigurationR\rconfiguration\x12\x19\n" +
 	"\blog_time\x18\x03 \x01(\x03R\alogTime\x12'\n" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\a\n" +
-	"\x05Empty\"\xa6\x03\n" +
+	"\x05Empty\"\xe0\x03\n" +
 	"\vRaftMessage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
@@ -1834,14 +1944,17 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x12receiver_offset_ms\x18\b \x01(\x12R\x10receiverOffsetMs\x126\n" +
 	"\x04mark\x18\n" +
 	" \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04mark\x12!\n" +
-	"\fhas_diverged\x18\v \x01(\bR\vhasDivergedB\x16\n" +
-	"\x14_reference_offset_msJ\x04\b\x06\x10\a\"\x99\x01\n" +
+	"\fhas_diverged\x18\v \x01(\bR\vhasDiverged\x128\n" +
+	"\x05entry\x18\f \x01(\v2\".zalstore.consensus.v1.EntryDigestR\x05entryB\x16\n" +
+	"\x14_reference_offset_msJ\x04\b\x06\x10\a\"\xdc\x01\n" +
 	"\rReportRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x12\x16\n" +
 	"\x06sender\x18\x03 \x01(\tR\x06sender\x126\n" +
-	"\x04mark\x18\x04 \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04mark\"\xfa\x04\n" +
+	"\x04mark\x18\x04 \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04mark\x12A\n" +
+	"\n" +
+	"last_entry\x18\x05 \x01(\v2\".zalstore.consensus.v1.EntryDigestR\tlastEntry\"\xbd\x05\n" +
 	"\x06Report\x128\n" +
 	"\acluster\x18\x01 \x01(\v2\x1e.zalstore.consensus.v1.ClusterR\acluster\x12*\n" +
 	"\x11volume_cluster_id\x18\x02 \x01(\x06R\x0fvolumeClusterId\x12\x12\n" +
@@ -1859,7 +1972,9 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x10is_disk_asserted\x18\f \x01(\bR\x0eisDiskAsserted\x12a\n" +
 	"\x19unwitnessed_configuration\x18\r \x01(\v2$.zalstore.consensus.v1.ConfigurationR\x18unwitnessedConfiguration\x126\n" +
 	"\x04mark\x18\x0e \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04mark\x12!\n" +
-	"\fhas_diverged\x18\x0f \x01(\bR\vhasDiverged\"\xf0\x02\n" +
+	"\fhas_diverged\x18\x0f \x01(\bR\vhasDiverged\x12A\n" +
+	"\n" +
+	"last_entry\x18\x10 \x01(\v2\".zalstore.consensus.v1.EntryDigestR\tlastEntry\"\xf0\x02\n" +
 	"\tDiagnosis\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.zalstore.consensus.v1.ReportR\x06report\x12L\n" +
 	"\x0econfigurations\x18\x02 \x03(\v2$.zalstore.consensus.v1.ConfigurationR\x0econfigurations\x12K\n" +
@@ -1872,16 +1987,18 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06Waiver\x12\x19\n" +
 	"\bstart_id\x18\x01 \x01(\x06R\astartId\x12\x1c\n" +
 	"\tabandoned\x18\x02 \x03(\tR\tabandoned\x12&\n" +
-	"\x0fis_disk_current\x18\x03 \x01(\bR\risDiskCurrent\"\x96\x01\n" +
+	"\x0fis_disk_current\x18\x03 \x01(\bR\risDiskCurrent\"\xe1\x01\n" +
 	"\x13FetchEntriesRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12;\n" +
 	"\bprevious\x18\x02 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\bprevious\x12#\n" +
-	"\rcheckpoint_id\x18\x03 \x01(\x06R\fcheckpointId\"\x91\x01\n" +
+	"\rcheckpoint_id\x18\x03 \x01(\x06R\fcheckpointId\x12I\n" +
+	"\x0eprevious_entry\x18\x04 \x01(\v2\".zalstore.consensus.v1.EntryDigestR\rpreviousEntry\"\xb4\x01\n" +
 	"\x14FetchEntriesResponse\x12!\n" +
 	"\fis_compacted\x18\x01 \x01(\bR\visCompacted\x123\n" +
 	"\x04last\x18\x02 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\x04last\x12!\n" +
-	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"x\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12!\n" +
+	"\fhas_diverged\x18\x04 \x01(\bR\vhasDiverged\"x\n" +
 	"\x15OpenCheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
@@ -1946,59 +2063,64 @@ func file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Position)(nil),               // 0: zalstore.consensus.v1.Position
 	(*AppliedMark)(nil),            // 1: zalstore.consensus.v1.AppliedMark
-	(*Cluster)(nil),                // 2: zalstore.consensus.v1.Cluster
-	(*Identity)(nil),               // 3: zalstore.consensus.v1.Identity
-	(*Witness)(nil),                // 4: zalstore.consensus.v1.Witness
-	(*Configuration)(nil),          // 5: zalstore.consensus.v1.Configuration
-	(*GroupState)(nil),             // 6: zalstore.consensus.v1.GroupState
-	(*Empty)(nil),                  // 7: zalstore.consensus.v1.Empty
-	(*RaftMessage)(nil),            // 8: zalstore.consensus.v1.RaftMessage
-	(*ReportRequest)(nil),          // 9: zalstore.consensus.v1.ReportRequest
-	(*Report)(nil),                 // 10: zalstore.consensus.v1.Report
-	(*Diagnosis)(nil),              // 11: zalstore.consensus.v1.Diagnosis
-	(*Waiver)(nil),                 // 12: zalstore.consensus.v1.Waiver
-	(*FetchEntriesRequest)(nil),    // 13: zalstore.consensus.v1.FetchEntriesRequest
-	(*FetchEntriesResponse)(nil),   // 14: zalstore.consensus.v1.FetchEntriesResponse
-	(*OpenCheckpointRequest)(nil),  // 15: zalstore.consensus.v1.OpenCheckpointRequest
-	(*CheckpointFile)(nil),         // 16: zalstore.consensus.v1.CheckpointFile
-	(*Checkpoint)(nil),             // 17: zalstore.consensus.v1.Checkpoint
-	(*ReadCheckpointRequest)(nil),  // 18: zalstore.consensus.v1.ReadCheckpointRequest
-	(*ReadCheckpointResponse)(nil), // 19: zalstore.consensus.v1.ReadCheckpointResponse
-	(*EnrollWitnessRequest)(nil),   // 20: zalstore.consensus.v1.EnrollWitnessRequest
-	(*WitnessRegister)(nil),        // 21: zalstore.consensus.v1.WitnessRegister
-	(*ReadIndexRequest)(nil),       // 22: zalstore.consensus.v1.ReadIndexRequest
-	(*ReadIndexReply)(nil),         // 23: zalstore.consensus.v1.ReadIndexReply
-	(*MemberState)(nil),            // 24: zalstore.consensus.v1.MemberState
+	(*EntryDigest)(nil),            // 2: zalstore.consensus.v1.EntryDigest
+	(*Cluster)(nil),                // 3: zalstore.consensus.v1.Cluster
+	(*Identity)(nil),               // 4: zalstore.consensus.v1.Identity
+	(*Witness)(nil),                // 5: zalstore.consensus.v1.Witness
+	(*Configuration)(nil),          // 6: zalstore.consensus.v1.Configuration
+	(*GroupState)(nil),             // 7: zalstore.consensus.v1.GroupState
+	(*Empty)(nil),                  // 8: zalstore.consensus.v1.Empty
+	(*RaftMessage)(nil),            // 9: zalstore.consensus.v1.RaftMessage
+	(*ReportRequest)(nil),          // 10: zalstore.consensus.v1.ReportRequest
+	(*Report)(nil),                 // 11: zalstore.consensus.v1.Report
+	(*Diagnosis)(nil),              // 12: zalstore.consensus.v1.Diagnosis
+	(*Waiver)(nil),                 // 13: zalstore.consensus.v1.Waiver
+	(*FetchEntriesRequest)(nil),    // 14: zalstore.consensus.v1.FetchEntriesRequest
+	(*FetchEntriesResponse)(nil),   // 15: zalstore.consensus.v1.FetchEntriesResponse
+	(*OpenCheckpointRequest)(nil),  // 16: zalstore.consensus.v1.OpenCheckpointRequest
+	(*CheckpointFile)(nil),         // 17: zalstore.consensus.v1.CheckpointFile
+	(*Checkpoint)(nil),             // 18: zalstore.consensus.v1.Checkpoint
+	(*ReadCheckpointRequest)(nil),  // 19: zalstore.consensus.v1.ReadCheckpointRequest
+	(*ReadCheckpointResponse)(nil), // 20: zalstore.consensus.v1.ReadCheckpointResponse
+	(*EnrollWitnessRequest)(nil),   // 21: zalstore.consensus.v1.EnrollWitnessRequest
+	(*WitnessRegister)(nil),        // 22: zalstore.consensus.v1.WitnessRegister
+	(*ReadIndexRequest)(nil),       // 23: zalstore.consensus.v1.ReadIndexRequest
+	(*ReadIndexReply)(nil),         // 24: zalstore.consensus.v1.ReadIndexReply
+	(*MemberState)(nil),            // 25: zalstore.consensus.v1.MemberState
 }
 var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
-	2,  // 0: zalstore.consensus.v1.Identity.cluster:type_name -> zalstore.consensus.v1.Cluster
-	4,  // 1: zalstore.consensus.v1.Configuration.witnesses:type_name -> zalstore.consensus.v1.Witness
-	5,  // 2: zalstore.consensus.v1.GroupState.configuration:type_name -> zalstore.consensus.v1.Configuration
+	3,  // 0: zalstore.consensus.v1.Identity.cluster:type_name -> zalstore.consensus.v1.Cluster
+	5,  // 1: zalstore.consensus.v1.Configuration.witnesses:type_name -> zalstore.consensus.v1.Witness
+	6,  // 2: zalstore.consensus.v1.GroupState.configuration:type_name -> zalstore.consensus.v1.Configuration
 	1,  // 3: zalstore.consensus.v1.RaftMessage.mark:type_name -> zalstore.consensus.v1.AppliedMark
-	1,  // 4: zalstore.consensus.v1.ReportRequest.mark:type_name -> zalstore.consensus.v1.AppliedMark
-	2,  // 5: zalstore.consensus.v1.Report.cluster:type_name -> zalstore.consensus.v1.Cluster
-	0,  // 6: zalstore.consensus.v1.Report.last:type_name -> zalstore.consensus.v1.Position
-	5,  // 7: zalstore.consensus.v1.Report.unwitnessed_configuration:type_name -> zalstore.consensus.v1.Configuration
-	1,  // 8: zalstore.consensus.v1.Report.mark:type_name -> zalstore.consensus.v1.AppliedMark
-	10, // 9: zalstore.consensus.v1.Diagnosis.report:type_name -> zalstore.consensus.v1.Report
-	5,  // 10: zalstore.consensus.v1.Diagnosis.configurations:type_name -> zalstore.consensus.v1.Configuration
-	4,  // 11: zalstore.consensus.v1.Diagnosis.missing_witnesses:type_name -> zalstore.consensus.v1.Witness
-	0,  // 12: zalstore.consensus.v1.FetchEntriesRequest.previous:type_name -> zalstore.consensus.v1.Position
-	0,  // 13: zalstore.consensus.v1.FetchEntriesResponse.last:type_name -> zalstore.consensus.v1.Position
-	0,  // 14: zalstore.consensus.v1.Checkpoint.applied:type_name -> zalstore.consensus.v1.Position
-	16, // 15: zalstore.consensus.v1.Checkpoint.files:type_name -> zalstore.consensus.v1.CheckpointFile
-	0,  // 16: zalstore.consensus.v1.WitnessRegister.position:type_name -> zalstore.consensus.v1.Position
-	24, // 17: zalstore.consensus.v1.ReadIndexReply.state:type_name -> zalstore.consensus.v1.MemberState
-	1,  // 18: zalstore.consensus.v1.MemberState.mark:type_name -> zalstore.consensus.v1.AppliedMark
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	2,  // 4: zalstore.consensus.v1.RaftMessage.entry:type_name -> zalstore.consensus.v1.EntryDigest
+	1,  // 5: zalstore.consensus.v1.ReportRequest.mark:type_name -> zalstore.consensus.v1.AppliedMark
+	2,  // 6: zalstore.consensus.v1.ReportRequest.last_entry:type_name -> zalstore.consensus.v1.EntryDigest
+	3,  // 7: zalstore.consensus.v1.Report.cluster:type_name -> zalstore.consensus.v1.Cluster
+	0,  // 8: zalstore.consensus.v1.Report.last:type_name -> zalstore.consensus.v1.Position
+	6,  // 9: zalstore.consensus.v1.Report.unwitnessed_configuration:type_name -> zalstore.consensus.v1.Configuration
+	1,  // 10: zalstore.consensus.v1.Report.mark:type_name -> zalstore.consensus.v1.AppliedMark
+	2,  // 11: zalstore.consensus.v1.Report.last_entry:type_name -> zalstore.consensus.v1.EntryDigest
+	11, // 12: zalstore.consensus.v1.Diagnosis.report:type_name -> zalstore.consensus.v1.Report
+	6,  // 13: zalstore.consensus.v1.Diagnosis.configurations:type_name -> zalstore.consensus.v1.Configuration
+	5,  // 14: zalstore.consensus.v1.Diagnosis.missing_witnesses:type_name -> zalstore.consensus.v1.Witness
+	0,  // 15: zalstore.consensus.v1.FetchEntriesRequest.previous:type_name -> zalstore.consensus.v1.Position
+	2,  // 16: zalstore.consensus.v1.FetchEntriesRequest.previous_entry:type_name -> zalstore.consensus.v1.EntryDigest
+	0,  // 17: zalstore.consensus.v1.FetchEntriesResponse.last:type_name -> zalstore.consensus.v1.Position
+	0,  // 18: zalstore.consensus.v1.Checkpoint.applied:type_name -> zalstore.consensus.v1.Position
+	17, // 19: zalstore.consensus.v1.Checkpoint.files:type_name -> zalstore.consensus.v1.CheckpointFile
+	0,  // 20: zalstore.consensus.v1.WitnessRegister.position:type_name -> zalstore.consensus.v1.Position
+	25, // 21: zalstore.consensus.v1.ReadIndexReply.state:type_name -> zalstore.consensus.v1.MemberState
+	1,  // 22: zalstore.consensus.v1.MemberState.mark:type_name -> zalstore.consensus.v1.AppliedMark
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_consensuspb_consensus_proto_init() }
@@ -2006,14 +2128,14 @@ func file_internal_consensus_consensuspb_consensus_proto_init() {
 	if File_internal_consensus_consensuspb_consensus_proto != nil {
 		return
 	}
-	file_internal_consensus_consensuspb_consensus_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_consensus_consensuspb_consensus_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,7 @@ func FindConfirmedLeader(states []*consensuspb.MemberState) *consensuspb.MemberS
 	for _, leader := range states {
 		isInLeaderTerm := func(voterID uint64) bool {
 			return slices.ContainsFunc(states, func(state *consensuspb.MemberState) bool {
-				return state.MemberId == voterID && state.Term == leader.Term && !state.Mark.ConflictsWith(leader.Mark)
+				return state.MemberId == voterID && state.Term == leader.Term && hasEqualTermID(state, leader)
 			})
 		}
 		if HoldsForMajority(leader.VoterIds, isInLeaderTerm) {
@@ -20,4 +20,10 @@ func FindConfirmedLeader(states []*consensuspb.MemberState) *consensuspb.MemberS
 		}
 	}
 	return nil
+}
+
+// hasEqualTermID also holds if either state has no mark. A member adopts the term of a leader with another history as
+// long as it cannot compare their marks, so only the ID proves that it follows this one (R20).
+func hasEqualTermID(state, leader *consensuspb.MemberState) bool {
+	return state.Mark == nil || leader.Mark == nil || state.Mark.TermId == leader.Mark.TermId
 }

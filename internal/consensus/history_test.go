@@ -1,0 +1,93 @@
+package consensus_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// markedTerm is the term of every test mark, so marks with different term IDs conflict.
+const markedTerm = 1000
+
+func setTermID(termID uint64, members ...*member) {
+	for _, m := range members {
+		m.getNode().machine.mark.Store(&consensuspb.AppliedMark{Term: markedTerm, TermId: termID, Index: 1})
+	}
+}
+
+// requireExit waits until m has ended its Raft loop, and requires that it has stopped because of a rollback.
+func (c *cluster) requireExit(m *member) {
+	time.Sleep(5 * time.Second)
+	require.ErrorContains(c.t, m.shutDown(), "the other coordinators were rolled back")
+}
+
+func TestReadRoundIgnoresRepliesOfAnotherHistory(t *testing.T) {
+	for name, isLeader := range map[string]bool{"leader": true, "follower": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+				reader, followers := c.waitForRoles()
+				if !isLeader {
+					reader = followers[0]
+				}
+				setTermID(1, c.members...)
+				require.NoError(t, c.readWithin(reader, time.Second))
+
+				// The round takes one round trip. The exit needs a Raft message and a further round trip.
+				setTermID(2, reader)
+				require.Error(t, c.readWithin(reader, time.Second))
+				c.requireExit(reader)
+			})
+		})
+	}
+}
+
+func TestHasMajorityHistoryIsFalseForTheOnlyMemberOfAHistory(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.waitForRoles()
+		survivor := followers[0]
+		setTermID(1, c.members...)
+		require.True(t, survivor.getNode().HasMajorityHistory(t.Context()))
+
+		setTermID(2, survivor)
+		require.False(t, survivor.getNode().HasMajorityHistory(t.Context()))
+		require.True(t, leader.getNode().HasMajorityHistory(t.Context()))
+		c.requireExit(survivor)
+	})
+}
+
+// A fork that kept leading would receive the heartbeats of the majority's volumes.
+func TestSoleVoterWithoutWitnessesEndsItsTermAtHeartbeatOfAnotherHistory(t *testing.T) {
+	runWithStoppedCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.start(c.members...)
+		fork := c.waitForLeader()
+		setTermID(1, fork)
+		term := fork.getNode().leaderTerm.Load()
+
+		const sender = "later-leader"
+		encoded, err := proto.Marshal(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), Term: &term,
+			From: new(xxh3.HashString(sender)>>1 + 1), To: new(xxh3.HashString(fork.name)>>1 + 1),
+		})
+		require.NoError(t, err)
+		c.startProcess(&c.addMember().process, func(client *rpc.Client, _ *rpc.Server) func(context.Context) error {
+			require.NoError(t, consensuspb.MethodRaft.Send(client.GetPeer(fork.name), &consensuspb.RaftMessage{
+				ClusterId: fork.getNode().GetClusterID(), Sender: sender, Message: encoded,
+				Mark: &consensuspb.AppliedMark{Term: markedTerm, TermId: 2, Index: 1},
+			}, nil))
+			return func(ctx context.Context) error {
+				<-ctx.Done()
+				return nil
+			}
+		})
+		time.Sleep(time.Second)
+		require.NotEqual(t, term, fork.getNode().leaderTerm.Load())
+	})
+}
