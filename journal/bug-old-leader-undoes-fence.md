@@ -15,8 +15,15 @@ enrolls only registers that it has read.
 **Incomplete fix.** Writing `spec/fence` showed that the read and the enrollments are separate steps. While a witness is silent, they are 0.5 s
 apart, every 5 s. Coordinators that were paused there undid the fence when they resumed, in 2 of 17 runs with separate processes. These
 enrollments now fail at a register of another cluster. Only the [enrollment of volumes that report a fence](bug-failed-restore-blocks-witnesses.md)
-takes such a register. So the same pause would have to fall into the second after a failed restore, and span a successful one.
+takes such a register.
 
-**Tests.** `TestFencedLeaderWithoutWitnessesDoesNotUndoFence`, `TestRenewalOfRegistersKeepsFence` and `spec/fence`.
+**Last fix.** That enrollment had the same gap, after a failed restore and during a slow one. A register now has a nonce that changes at each
+enrollment. The leader reads it before the witnesses, and its enrollment fails if it has changed. A restore enrolls every volume twice, and
+succeeds only if no register's ID has changed in between, so its second pass invalidates every nonce that was read before the witnesses were
+fenced. `spec/reenrollment` has a counterexample for each of the three parts. Comparing the cluster's ID instead would miss a restore in progress.
+The leader and the volume must both run this release.
 
-**Cost.** A failed restore [blocked the replacement of witnesses](bug-failed-restore-blocks-witnesses.md).
+**Tests.** `TestFencedLeaderWithoutWitnessesDoesNotUndoFence`, `TestRenewalOfRegistersKeepsFence`,
+`TestEnrollmentOfFencedVolumeKeepsALaterFence`, `TestFenceCoversAVolumeThatTheOldLeaderEnrollsMeanwhile` and `spec/fence`.
+
+**Cost.** A failed restore [blocked the replacement of witnesses](bug-failed-restore-blocks-witnesses.md). A restore takes one more round of calls.

@@ -36,7 +36,7 @@ func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*con
 	for _, witness := range witnesses {
 		addresses = mergeAddresses(addresses, []string{witness.Address})
 	}
-	registers, err := n.enrollRegisters(ctx, addresses, true)
+	registers, err := n.enrollRegisters(ctx, addresses, witness.Fences{})
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +68,7 @@ func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*con
 // enrollRegisters returns those registers at addresses that it has enrolled. It fails if a restore may have replaced
 // the cluster.
 func (n *Node) enrollRegisters(
-	ctx context.Context, addresses []string, keepsFence bool,
+	ctx context.Context, addresses []string, fences witness.Fences,
 ) (map[string]*consensuspb.WitnessRegister, error) {
 	if !n.GetStatus().IsLeader {
 		return nil, ErrNotLeader
@@ -81,13 +81,13 @@ func (n *Node) enrollRegisters(
 	if n.getWaiver() != nil {
 		outcome = witness.Outcome{} // The operator has given up the missing witnesses.
 	}
-	return n.witnesses.EnrollUnlessFenced(ctx, outcome, addresses, keepsFence)
+	return n.witnesses.EnrollUnlessFenced(ctx, outcome, addresses, fences)
 }
 
 // EnrollFencedVolumes enrolls the registers at addresses in this cluster again, if the witnesses show that the restore
 // which fenced them has failed. If they show that it has succeeded, the leader stops. Only the leader accepts it.
 func (n *Node) EnrollFencedVolumes(ctx context.Context, addresses []string) error {
-	_, err := n.enrollRegisters(ctx, addresses, false)
+	_, err := n.enrollRegisters(ctx, addresses, n.witnesses.ReadFences(ctx, addresses))
 	if !n.witnesses.IsSuperseded() {
 		return err
 	}

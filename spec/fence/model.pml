@@ -1,8 +1,8 @@
 /*
  * The fence of a restore beside an old leader that keeps running (R17). Each step reaches any subset of the volumes. A
  * restore that has enrolled every volume has succeeded, and any other has failed. Defining a WITHOUT_* macro removes one
- * rule. The read before an enrollment of fenced volumes is one step with it, which leaves out a failed restore that
- * a successful one follows during a pause of the leader.
+ * rule. The read before an enrollment of fenced volumes is one step with it here, and separate in the model
+ * "reenrollment".
  */
 
 #include "../common.pml"

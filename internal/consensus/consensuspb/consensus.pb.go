@@ -1551,7 +1551,9 @@ type EnrollWitnessRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The call fails if another cluster has the register. Earlier releases ignore this.
-	KeepsFence    bool `protobuf:"varint,2,opt,name=keeps_fence,json=keepsFence,proto3" json:"keeps_fence,omitempty"`
+	KeepsFence bool `protobuf:"varint,2,opt,name=keeps_fence,json=keepsFence,proto3" json:"keeps_fence,omitempty"`
+	// If not 0, the call fails unless the register has this enrollment_nonce.
+	ExpectedNonce uint64 `protobuf:"fixed64,3,opt,name=expected_nonce,json=expectedNonce,proto3" json:"expected_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1600,6 +1602,13 @@ func (x *EnrollWitnessRequest) GetKeepsFence() bool {
 	return false
 }
 
+func (x *EnrollWitnessRequest) GetExpectedNonce() uint64 {
+	if x != nil {
+		return x.ExpectedNonce
+	}
+	return 0
+}
+
 // WitnessRegister is the state of a witness (R17), and also the request to advance it.
 type WitnessRegister struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1607,9 +1616,11 @@ type WitnessRegister struct {
 	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Position   *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// In a reply, the cluster that enrolled the register.
-	ClusterId     protocol.ClusterID `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId protocol.ClusterID `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// In a reply, a number that changes at each enrollment and each start. Earlier releases leave it 0.
+	EnrollmentNonce uint64 `protobuf:"fixed64,5,opt,name=enrollment_nonce,json=enrollmentNonce,proto3" json:"enrollment_nonce,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WitnessRegister) Reset() {
@@ -1666,6 +1677,13 @@ func (x *WitnessRegister) GetPosition() *Position {
 func (x *WitnessRegister) GetClusterId() protocol.ClusterID {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *WitnessRegister) GetEnrollmentNonce() uint64 {
+	if x != nil {
+		return x.EnrollmentNonce
 	}
 	return 0
 }
@@ -2020,19 +2038,21 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"is_renewal\x18\x04 \x01(\bR\tisRenewal\"4\n" +
 	"\x16ReadCheckpointResponse\x12\x1a\n" +
-	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\"V\n" +
+	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\"}\n" +
 	"\x14EnrollWitnessRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vkeeps_fence\x18\x02 \x01(\bR\n" +
-	"keepsFence\"\xa2\x01\n" +
+	"keepsFence\x12%\n" +
+	"\x0eexpected_nonce\x18\x03 \x01(\x06R\rexpectedNonce\"\xcd\x01\n" +
 	"\x0fWitnessRegister\x12\x1f\n" +
 	"\vregister_id\x18\x01 \x01(\x06R\n" +
 	"registerId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12;\n" +
 	"\bposition\x18\x03 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\bposition\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"{\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12)\n" +
+	"\x10enrollment_nonce\x18\x05 \x01(\x06R\x0fenrollmentNonce\"{\n" +
 	"\x10ReadIndexRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +

@@ -508,6 +508,7 @@ func (m *EnrollWitnessRequest) CloneVT() *EnrollWitnessRequest {
 	r := new(EnrollWitnessRequest)
 	r.ClusterId = m.ClusterId
 	r.KeepsFence = m.KeepsFence
+	r.ExpectedNonce = m.ExpectedNonce
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -528,6 +529,7 @@ func (m *WitnessRegister) CloneVT() *WitnessRegister {
 	r.Term = m.Term
 	r.Position = m.Position.CloneVT()
 	r.ClusterId = m.ClusterId
+	r.EnrollmentNonce = m.EnrollmentNonce
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1311,6 +1313,9 @@ func (this *EnrollWitnessRequest) EqualVT(that *EnrollWitnessRequest) bool {
 	if this.KeepsFence != that.KeepsFence {
 		return false
 	}
+	if this.ExpectedNonce != that.ExpectedNonce {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1337,6 +1342,9 @@ func (this *WitnessRegister) EqualVT(that *WitnessRegister) bool {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.EnrollmentNonce != that.EnrollmentNonce {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2851,6 +2859,12 @@ func (m *EnrollWitnessRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpectedNonce))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.KeepsFence {
 		i--
 		if m.KeepsFence {
@@ -2899,6 +2913,12 @@ func (m *WitnessRegister) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EnrollmentNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EnrollmentNonce))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.ClusterId != 0 {
 		i -= 8
@@ -3657,6 +3677,9 @@ func (m *EnrollWitnessRequest) SizeVT() (n int) {
 	if m.KeepsFence {
 		n += 2
 	}
+	if m.ExpectedNonce != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3678,6 +3701,9 @@ func (m *WitnessRegister) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClusterId != 0 {
+		n += 9
+	}
+	if m.EnrollmentNonce != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -6969,6 +6995,16 @@ func (m *EnrollWitnessRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsFence = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedNonce", wireType)
+			}
+			m.ExpectedNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7094,6 +7130,16 @@ func (m *WitnessRegister) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClusterId = protocol.ClusterID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnrollmentNonce", wireType)
+			}
+			m.EnrollmentNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EnrollmentNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -98,9 +99,8 @@ func (s *Successor) Fence(ctx context.Context, needsAllVolumes bool) error {
 		enrolled := s.newWitnessClient(s.ClusterID).Enroll(ctx, s.targets.addresses)
 		isFenced := func(address string) bool { return enrolled[address] != nil }
 		err := s.targets.checkQuorums(isFenced)
-		if unfenced := slices.DeleteFunc(slices.Clone(s.targets.ownAddresses), isFenced); err == nil && needsAllVolumes &&
-			len(unfenced) > 0 {
-			err = fmt.Errorf("the volumes at %q were not fenced: they are unreachable or still hear a leader", unfenced)
+		if err == nil && needsAllVolumes {
+			err = s.confirmFence(ctx, enrolled)
 		}
 		if err == nil || time.Now().After(deadline) {
 			return err
@@ -109,4 +109,17 @@ func (s *Successor) Fence(ctx context.Context, needsAllVolumes bool) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// confirmFence returns nil if every volume still has its register in enrolled. Enrolling it again changes its nonce,
+// which refuses any enrollment that the old leader has prepared before the witnesses were fenced.
+func (s *Successor) confirmFence(ctx context.Context, enrolled map[string]*consensuspb.WitnessRegister) error {
+	confirmed := s.newWitnessClient(s.ClusterID).Enroll(ctx, slices.Collect(maps.Keys(enrolled)))
+	unfenced := slices.DeleteFunc(slices.Clone(s.targets.ownAddresses), func(address string) bool {
+		return confirmed[address] != nil && confirmed[address].RegisterId == enrolled[address].RegisterId
+	})
+	if len(unfenced) > 0 {
+		return fmt.Errorf("the volumes at %q were not fenced: they are unreachable or still hear a leader", unfenced)
+	}
+	return nil
 }

@@ -195,15 +195,28 @@ func FormatList(witnesses []*consensuspb.Witness) string {
 
 // Enroll returns those registers of the volumes at addresses that now belong to the client's cluster, by address.
 func (c *Client) Enroll(ctx context.Context, addresses []string) map[string]*consensuspb.WitnessRegister {
-	return c.enrollSubset(ctx, addresses, addresses, false)
+	return c.enrollSubset(ctx, addresses, addresses, nil)
 }
 
-// enrollSubset calls only subset, and records the rest of addresses as failed.
+// Fences holds registers by address. An enrollment may take one from another cluster only while it is unchanged.
+type Fences map[string]*consensuspb.WitnessRegister
+
+// ReadFences returns those registers at addresses that answer. The result is not nil.
+func (c *Client) ReadFences(ctx context.Context, addresses []string) Fences {
+	registers, _ := quorum.Gather(ctx, quorum.SyncTimeout, addresses, c.startRegisterRead, nil)
+	return registers
+}
+
+// enrollSubset calls only subset, and records the rest of addresses as failed. It takes a register from another cluster
+// only if fences is nil or has it.
 func (c *Client) enrollSubset(
-	ctx context.Context, addresses, subset []string, keepsFence bool,
+	ctx context.Context, addresses, subset []string, fences Fences,
 ) map[string]*consensuspb.WitnessRegister {
-	request := &consensuspb.EnrollWitnessRequest{ClusterId: c.getClusterID(), KeepsFence: keepsFence}
 	start := func(address string, onReply callback) rpc.Call {
+		request := &consensuspb.EnrollWitnessRequest{
+			ClusterId: c.getClusterID(), KeepsFence: fences != nil && fences[address] == nil,
+			ExpectedNonce: fences[address].GetEnrollmentNonce(),
+		}
 		return consensuspb.MethodEnrollWitness.Start(c.rpc.GetPeer(address), request, nil, onReply)
 	}
 	registers, _ := quorum.Gather(ctx, quorum.SyncTimeout, subset, start, nil)
@@ -215,21 +228,21 @@ func (c *Client) enrollSubset(
 
 // EnrollUnlessFenced is Enroll after a Read with outcome. If that cannot exclude the fence of a restore, it enrolls
 // only registers that it has read, and fails if one of those or of the witnesses belongs to another cluster.
-// keepsFence omits the registers of other clusters, because a restore may have run since that Read.
+// A restore may have run since that Read, so it takes from another cluster only fences, which must precede the Read.
 func (c *Client) EnrollUnlessFenced(
-	ctx context.Context, outcome Outcome, addresses []string, keepsFence bool,
+	ctx context.Context, outcome Outcome, addresses []string, fences Fences,
 ) (map[string]*consensuspb.WitnessRegister, error) {
 	if !outcome.mayBeSuperseded {
-		return c.enrollSubset(ctx, addresses, addresses, keepsFence), nil
+		return c.enrollSubset(ctx, addresses, addresses, fences), nil
 	}
-	registers, _ := quorum.Gather(ctx, quorum.SyncTimeout, addresses, c.startRegisterRead, nil)
+	registers := c.ReadFences(ctx, addresses)
 	isForeign := func(address string) bool { return c.isForeign(registers[address]) }
 	if outcome.hasForeignRegister || slices.ContainsFunc(addresses, isForeign) {
 		return nil, fmt.Errorf("a restore has fenced volumes, and only the missing witnesses know whether it has "+
 			"replaced this cluster: %s", FormatList(outcome.Missing))
 	}
 	isSilent := func(address string) bool { return registers[address] == nil }
-	return c.enrollSubset(ctx, addresses, slices.DeleteFunc(slices.Clone(addresses), isSilent), keepsFence), nil
+	return c.enrollSubset(ctx, addresses, slices.DeleteFunc(slices.Clone(addresses), isSilent), fences), nil
 }
 
 // HasUnfencedRegister reports whether a volume at one of addresses answers with a register of no other cluster.

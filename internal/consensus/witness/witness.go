@@ -44,12 +44,15 @@ type Witness struct {
 	link     disk.Link
 	sequence uint64
 	state    register
+	// enrollmentNonce changes at each start and each enrollment.
+	enrollmentNonce uint64
 }
 
 // Open loads the register from directory, which must exist. A missing or damaged register is empty, and so gets a new
 // ID: its other slot may predate an acknowledged update.
 func Open(fs vfs.FS, directory string) (*Witness, error) {
 	witness := &Witness{fs: fs, directory: directory, requests: make(chan request, maxQueuedRequests)}
+	witness.enrollmentNonce = consensuspb.GenerateID()
 	err := witness.loadState()
 	if disk.IsDamaged(err) {
 		// A write to a part of an unreadable page would fail.
@@ -109,7 +112,11 @@ func (w *Witness) Serve(server *rpc.Server) {
 				if message.KeepsFence && state.clusterID != 0 && state.clusterID != message.ClusterId {
 					return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the register belongs to cluster %016x", state.clusterID)
 				}
+				if message.ExpectedNonce != 0 && message.ExpectedNonce != w.enrollmentNonce {
+					return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the register was enrolled after the caller's read")
+				}
 				state.enroll(message.ClusterId)
+				w.enrollmentNonce = consensuspb.GenerateID()
 				return nil
 			}})
 		})
@@ -186,7 +193,9 @@ func (w *Witness) serveBatch(file vfs.File, first request) error {
 		}
 	}
 	for _, request := range batch {
-		request.reply.Send(w.state.toMessage(), nil)
+		response := w.state.toMessage()
+		response.EnrollmentNonce = w.enrollmentNonce
+		request.reply.Send(response, nil)
 	}
 	return nil
 }
