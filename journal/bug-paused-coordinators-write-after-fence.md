@@ -16,8 +16,13 @@ instead would have kept a cluster from replacing them.
 
 **Open.** Such a leader still answers reads, and starts or aborts uploads, which it cannot complete. To a leader that reaches no volume, a
 fence looks like an outage of all volumes, so the only remedy is to refuse every read during such an outage. That needs a call to a volume in
-each round of reads, or a lease that `restore` waits for. Neither was attempted. `TestFencedLeaderWithoutWitnessesAnswersNoRead` is expected to
-fail.
+each round of reads, or a lease that `restore` waits for. `TestFencedLeaderWithoutWitnessesAnswersNoRead` is expected to fail.
+
+**Failed attempt.** Each coordinator renewed a lease of 5 s at any unfenced volume, refused clients' reads without it, and `restore` waited 6 s.
+That test then passed, but three fault tests failed: `TestLossOfAllVolumesBreaksDownloadButNotCachedPhoto`,
+`TestUpgradedClusterGivesABackupWhileItsVolumesAreDown` and `TestVolumesWithUnlinkedFilesAreRepairedAndLoseNothing`. The last two could be
+exempted. The first requires a lookup from a coordinator that reaches no volume, which is what the fix must refuse, so no design passes both.
+A lease would also stop every get while only the coordinators are cut off from the volumes. It was discarded.
 
 **Tests.** `TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain`, `TestFencedLeaderWithoutWitnessesChangesNoBucket`,
 `TestFencedLeaderWithoutWitnessesAcknowledgesNoPut`, `TestBucketChangeNeedsOnlyOneVolume` and `spec/fence`.
