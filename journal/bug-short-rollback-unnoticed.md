@@ -31,6 +31,10 @@ later replicas counted as dead. A volume that was reverted with its memory by th
   hidden if it has used all their indexes again by then (`TestMarkOfLostEntryIsNotContainedInTheSameTerm`). Until a survivor returns, it
   is in the same state as a leader whose volumes are down, so it serves the old metadata and runs the old rules.
 
+Independent testing of 99d174c also undid a delete, by reverting the coordinators and the 3 volumes that had synced its mark before the
+others' next heartbeat (`TestRollbackOfLastDeleteAndItsMarkVolumesIsDetected`). No selection of volumes prevents that: the remaining nodes
+are in the same state as without the delete. Only a sync on every volume would, at 300 calls per write. A put has the same limit.
+
 **Tests.** `TestRollbackBeforeThePublicationErasesNothing`, `TestRollbackWithPowerLossOfSurvivorsErasesNothing`,
 `TestRollbackOfLastDeleteIsDetected` and `WITHOUT_MARK_SYNC` in `spec/rollback` cover the second sync. The other parts have
 `TestRollbackBetweenTwoHeartbeatsErasesNothing` and `TestReplicaThatVanishesSoonAfterItsCommitIsMarkedDamaged`.

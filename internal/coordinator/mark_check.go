@@ -48,6 +48,10 @@ func (m *markCheck) listUncheckedVolumes() []string {
 func (c *coordinator) runMarkCheck(ctx context.Context) {
 	defer async.StartPeriodic(ctx, markCheckInterval, c.inheritMarkCheck)()
 	isChecked, firstReadTime := map[protocol.VolumeID]bool{}, time.Time{}
+	isListed := map[protocol.VolumeID]bool{}
+	for _, volume := range c.store.ListVolumes() {
+		isListed[volume.VolumeId] = true
+	}
 	for delay := minMarkCheckDuration; async.Sleep(ctx, delay) && !c.marks.hasCheckedAll.Load(); {
 		delay = markCheckInterval
 		// After the read, the store contains each of these marks unless it was rolled back.
@@ -58,14 +62,14 @@ func (c *coordinator) runMarkCheck(ctx context.Context) {
 		if firstReadTime.IsZero() {
 			firstReadTime = time.Now()
 		}
-		c.checkMarks(heartbeats, isChecked, time.Since(firstReadTime) < protocol.HeartbeatTimeout)
+		c.checkMarks(heartbeats, isChecked, isListed, time.Since(firstReadTime) < protocol.HeartbeatTimeout)
 	}
 }
 
-// checkMarks adds the senders of heartbeats to isChecked and advances c.marks. If awaitsSilent, a volume without a
-// heartbeat may still be starting.
+// checkMarks adds the senders of heartbeats to isChecked and advances c.marks. isListed holds the volumes that the
+// store had at its start. If awaitsSilent, a volume without a heartbeat may still be starting.
 func (c *coordinator) checkMarks(
-	heartbeats []*protocol.Heartbeat, isChecked map[protocol.VolumeID]bool, awaitsSilent bool,
+	heartbeats []*protocol.Heartbeat, isChecked, isListed map[protocol.VolumeID]bool, awaitsSilent bool,
 ) {
 	mayBeAhead := map[protocol.VolumeID]bool{}
 	for _, heartbeat := range heartbeats {
@@ -79,12 +83,16 @@ func (c *coordinator) checkMarks(
 	hasUnloggedMark := len(mayBeAhead) > 0
 	var uncheckedNames []string
 	areAllLost, lacksWitnesses := true, c.node.MayHaveForked()
+	// A volume that has joined since the start may have no mark from the lost history.
+	awaitsListed, hasCheckedListed := false, false
 	for _, volume := range c.liveness.GetSnapshot().Volumes {
+		hasCheckedListed = hasCheckedListed || isListed[volume.VolumeId] && isChecked[volume.VolumeId]
 		if isChecked[volume.VolumeId] || volume.IsReplaced || !volume.CanBecomeAhead() {
 			continue
 		}
 		if volume.AwaitsMove {
 			lacksWitnesses = lacksWitnesses || !volume.IsLost()
+			awaitsListed = awaitsListed || isListed[volume.VolumeId] && !volume.IsLost()
 			if awaitsSilent && !volume.IsLost() {
 				mayBeAhead[volume.VolumeId], areAllLost = true, false
 			}
@@ -98,7 +106,7 @@ func (c *coordinator) checkMarks(
 		}
 	}
 	c.marks.uncheckedNames.Store(&uncheckedNames)
-	c.marks.awaitsFirstVolume.Store(lacksWitnesses && len(isChecked) == 0)
+	c.marks.awaitsFirstVolume.Store(lacksWitnesses && len(isChecked) == 0 || awaitsListed && !hasCheckedListed)
 	switch count := uint64(len(mayBeAhead)); {
 	case c.marks.awaitsFirstVolume.Load():
 	// The cluster must do without as many lost or drained volumes as its fault bound allows.

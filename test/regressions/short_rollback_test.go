@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // requireRollbackOfWriteIsDetected takes a snapshot, calls write, and at once reverts to the snapshot.
@@ -92,4 +94,30 @@ func TestRollbackOfLastDeleteIsDetected(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRollbackOfLastDeleteAndItsMarkVolumesIsDetected(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "Some rollbacks of all coordinators go unnoticed", Failure: "the rollback was not detected", IsRace: true,
+	})
+	runWithCluster(t, clustertest.Config{VolumeCount: 6}, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Minute)
+		keys := f.putKeys("old/", 1, rollbackKeyBytes)
+		r := &rollback{fixture: f, disks: map[*clustertest.Node]*disktest.FS{}}
+		for _, node := range f.cluster.Coordinators {
+			r.disks[node] = nil
+		}
+		for index, volume := range f.getReport().Volumes {
+			if node := f.findVolumeNode(volume.Name); index < protocol.ReplicaCount {
+				r.disks[node] = nil
+			} else {
+				r.survivors = append(r.survivors, node)
+			}
+		}
+		time.Sleep(time.Minute)
+		r.waitForHeartbeat()
+		r.requireRollbackOfWriteIsDetected(func() {
+			require.NoError(t, f.store.Delete(t.Context(), bucket, keys[0], nil))
+		})
+	})
 }
