@@ -70,3 +70,22 @@ volume outside needs `--force`.
 Repair still copies into maintenance once every volume outside is lost. A third replica matters more than reads during the stop.
 
 Test: `TestPutIsRefusedWhileTheVolumeOutsideMaintenanceIsLost`.
+
+Independent testing of 4b00f39 found that a maintenance of all volumes then refused every put, because the command omitted the drained
+and the empty lost ones. It now includes them if no other volume stays outside, and `--end` ends their maintenance. Ignoring them in the
+leader was rejected: a lost rack also becomes empty, and may return. Test: `TestMaintenanceOfAllVolumesIncludesARetiredOne`.
+
+## Copies into maintenance beside lost or unreachable volumes
+
+Independent testing of 4b00f39 found two more ways to an unreadable object during the planned stop.
+
+A drain counted a replica on an unreachable volume as readable outside maintenance. It now uses the same knowledge as the preview.
+Test: `TestDrainDoesNotCountAnUnreachableReplicaOutsideMaintenance`.
+
+After repair had copied into maintenance because the rack outside was lost, nothing moved a replica back when that rack returned. The leader
+now counts such copies, `status` reports them as a problem, and a job moves one replica of each such chunk once a volume outside is writable.
+Test: `TestReplicaLeavesMaintenanceAfterTheLostVolumeOutsideReturns`.
+
+The count is in memory, so a leader that is elected between the copies and the return does neither. Repeating `volume maintenance` before the
+stop counts those chunks. A scan by every new leader was rejected, because it would also move the chunks of each forced maintenance. So was
+waiting with the repair, which would leave 2 replicas for up to 7 days. The cost is one scan, and the move of any other chunk that is only in maintenance.

@@ -7,9 +7,11 @@ So did all volumes after a sole voter was replaced right after its restart, beca
 to live volumes.
 
 **Fix.** The leader sends the membership every 5 s to each volume that is down and may not know the voters. A registered volume that has
-heard no leader for 2 s also sends heartbeats to the recorded voters. One that has not registered does not, because it may be moving to a
-restored cluster, so a restart still needs a current `cluster.json`.
+heard no leader for 2 s also sends heartbeats to the recorded voters. Independent testing of 4b00f39 found that this missed a volume that
+had restarted during its partition. A process that has not registered now uses the voters too, once a leader has sent them to it. The stored
+ones alone are not used, because the operator may have replaced that cluster by a restored one.
 
-**Test.** `TestVolumeFindsCoordinatorsThatReplacedAllOthersDuringItsPartition`.
+**Tests.** `TestVolumeFindsCoordinatorsThatReplacedAllOthersDuringItsPartition` and
+`TestVolumeFindsNewCoordinatorsAfterARestartDuringItsPartition`.
 
 **Cost.** That call.

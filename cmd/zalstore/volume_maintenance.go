@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
-	"github.com/zalvora/zalstore/internal/admin/health"
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -53,8 +52,7 @@ and those already in maintenance, and refuses if not. It stops no volume.`,
 		return checkVolumeSelection(references, groups)
 	}
 	command.RunE = cluster.withOperator(func(ctx context.Context, admin *operator.Client, references []string) error {
-		isInUse := func(volume health.VolumeReport) bool { return !volume.IsRetired() }
-		volumes, err := admin.SelectVolumes(ctx, references, false, *groups, isInUse)
+		volumes, err := admin.SelectMaintenanceVolumes(ctx, references, *groups, *isEnd)
 		if err != nil {
 			return err
 		}

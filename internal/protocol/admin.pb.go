@@ -779,6 +779,8 @@ type RepairStatus struct {
 	NoDestinationCount uint64 `protobuf:"varint,30,opt,name=no_destination_count,json=noDestinationCount,proto3" json:"no_destination_count,omitempty"`
 	// Volumes from which replicas are being moved to emptier ones (R26).
 	RebalanceSourceCount uint64 `protobuf:"varint,31,opt,name=rebalance_source_count,json=rebalanceSourceCount,proto3" json:"rebalance_source_count,omitempty"`
+	// An upper bound of the chunks that this leader's copies have left only on volumes in maintenance.
+	MaintenanceOnlyCount uint64 `protobuf:"varint,32,opt,name=maintenance_only_count,json=maintenanceOnlyCount,proto3" json:"maintenance_only_count,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -907,6 +909,13 @@ func (x *RepairStatus) GetNoDestinationCount() uint64 {
 func (x *RepairStatus) GetRebalanceSourceCount() uint64 {
 	if x != nil {
 		return x.RebalanceSourceCount
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetMaintenanceOnlyCount() uint64 {
+	if x != nil {
+		return x.MaintenanceOnlyCount
 	}
 	return 0
 }
@@ -1772,7 +1781,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x1e \x01(\x04R\vstoredBytes\x12\x1f\n" +
 	"\vslow_reason\x18( \x01(\tR\n" +
 	"slowReason\x12'\n" +
-	"\x0fdowntime_millis\x18) \x01(\x03R\x0edowntimeMillis\"\x99\x05\n" +
+	"\x0fdowntime_millis\x18) \x01(\x03R\x0edowntimeMillis\"\xcf\x05\n" +
 	"\fRepairStatus\x124\n" +
 	"\x16under_replicated_count\x18\x01 \x01(\x04R\x14underReplicatedCount\x12#\n" +
 	"\rbacklog_count\x18\x02 \x01(\x04R\fbacklogCount\x12#\n" +
@@ -1788,7 +1797,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x0eis_mass_outage\x18\r \x01(\bR\fisMassOutage\x12%\n" +
 	"\x0edeferred_count\x18\x0e \x01(\x04R\rdeferredCount\x120\n" +
 	"\x14no_destination_count\x18\x1e \x01(\x04R\x12noDestinationCount\x124\n" +
-	"\x16rebalance_source_count\x18\x1f \x01(\x04R\x14rebalanceSourceCountJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x16rebalance_source_count\x18\x1f \x01(\x04R\x14rebalanceSourceCount\x124\n" +
+	"\x16maintenance_only_count\x18  \x01(\x04R\x14maintenanceOnlyCountJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xb5\x01\n" +
 	"\vChunkCounts\x12,\n" +
 	"\x12two_readable_count\x18\x01 \x01(\x04R\x10twoReadableCount\x12,\n" +

@@ -226,6 +226,7 @@ func (m *RepairStatus) CloneVT() *RepairStatus {
 	r.DeferredCount = m.DeferredCount
 	r.NoDestinationCount = m.NoDestinationCount
 	r.RebalanceSourceCount = m.RebalanceSourceCount
+	r.MaintenanceOnlyCount = m.MaintenanceOnlyCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -882,6 +883,9 @@ func (this *RepairStatus) EqualVT(that *RepairStatus) bool {
 		return false
 	}
 	if this.RebalanceSourceCount != that.RebalanceSourceCount {
+		return false
+	}
+	if this.MaintenanceOnlyCount != that.MaintenanceOnlyCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1959,6 +1963,13 @@ func (m *RepairStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaintenanceOnlyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceOnlyCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RebalanceSourceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebalanceSourceCount))
@@ -3105,6 +3116,9 @@ func (m *RepairStatus) SizeVT() (n int) {
 	}
 	if m.RebalanceSourceCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebalanceSourceCount))
+	}
+	if m.MaintenanceOnlyCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceOnlyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5471,6 +5485,25 @@ func (m *RepairStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RebalanceSourceCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceOnlyCount", wireType)
+			}
+			m.MaintenanceOnlyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceOnlyCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

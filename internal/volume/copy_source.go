@@ -56,10 +56,11 @@ func (r *copyReader) readChunk(ctx context.Context) (*buffer.Buffer, error) {
 // readRange tries each source once, and again after a broken connection.
 func (r *copyReader) readRange(ctx context.Context, offset int) (_ *buffer.Buffer, err error) {
 	v, byteCount := r.volume, min(int(r.request.Size)-offset, copyRangeBytes)
-	if err := v.readWindow.acquireBytes(ctx, byteCount); err != nil {
+	window := v.readWindows.getWindow(r.sources)
+	if err := window.acquireBytes(ctx, byteCount); err != nil {
 		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "copy waited for other reads at offset %d: %v", offset, err)
 	}
-	defer func() { v.readWindow.releaseBytes(byteCount, err == nil) }()
+	defer func() { window.releaseBytes(byteCount, err == nil) }()
 	for untried, retryCount := slices.Clone(r.sources), 0; len(untried) > 0; {
 		source, startTime := v.slowSources.selectSource(untried), time.Now()
 		blocks, err := v.readSourceRange(ctx, r.request, source, offset)

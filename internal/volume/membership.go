@@ -53,7 +53,11 @@ func (v *volume) handleRecordMembership(ctx context.Context, next *protocol.Memb
 		return nil, protocol.Errorf(protocol.Code_WRONG_CLUSTER,
 			"membership is that of cluster %016x, but the volume belongs to %016x", next.ClusterId, ownID)
 	}
-	return &protocol.Empty{}, v.replaceMembership(ctx, next)
+	err := v.replaceMembership(ctx, next)
+	if err == nil {
+		v.hasReceivedMembership.Store(true)
+	}
+	return &protocol.Empty{}, err
 }
 
 // replaceMembership fails if the volume has a later membership of the same cluster. It adds the recorded volumes that

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -29,8 +31,25 @@ type readWindow struct {
 	updateTime  time.Time
 }
 
-func newReadWindow() *readWindow {
-	return &readWindow{admissionLock: semaphore.NewWeighted(1), released: make(chan struct{}, 1)}
+// readWindows holds the windows of a volume. The zero value is ready for use.
+type readWindows struct {
+	// byAddress maps the address of a source, or "" for the shared window, to a *readWindow.
+	byAddress sync.Map
+}
+
+// getWindow returns the window for a read from one of sources. A read that has a single source uses a window of that
+// source: it cannot avoid a slow one, and it must not wait behind the chunks that have more replicas.
+func (w *readWindows) getWindow(sources []*protocol.CopySource) *readWindow {
+	address := ""
+	if len(sources) == 1 {
+		address = sources[0].Address
+	}
+	window, isKnown := w.byAddress.Load(address)
+	if !isKnown {
+		window, _ = w.byAddress.LoadOrStore(address,
+			&readWindow{admissionLock: semaphore.NewWeighted(1), released: make(chan struct{}, 1)})
+	}
+	return window.(*readWindow)
 }
 
 // acquireBytes admits reads in the order of their calls. byteCount is at most minReadWindowBytes.

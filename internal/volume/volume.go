@@ -79,6 +79,8 @@ type volume struct {
 	// membershipLock guards the changes of membership, which is the content of its file or nil.
 	membershipLock *semaphore.Weighted
 	membership     atomic.Pointer[protocol.Membership]
+	// hasReceivedMembership means that a leader has sent the membership to this process.
+	hasReceivedMembership atomic.Bool
 
 	// registrationFailureTime is when maintainRegistration last logged a failure.
 	registrationFailureTime time.Time
@@ -93,7 +95,7 @@ type volume struct {
 	// copyTimeouts maps the transaction ID of each copy that is reading its sources to the *time.Timer that ends it.
 	copyTimeouts sync.Map
 	slowSources  slowSources
-	readWindow   *readWindow
+	readWindows  readWindows
 	// stagedAge is updated by runResolver.
 	stagedAge            stagedAgeMonitor
 	confirmationFailures failureStreak
@@ -196,7 +198,6 @@ func newVolume(config Config, stored storedState, probe *disk.Probe) *volume {
 		heartbeatExchanges: make(chan heartbeatExchange, maxQueuedHeartbeatReplies),
 		readJobs:           make(chan func(), maxQueuedReads),
 		copyBytes:          semaphore.NewWeighted(maxCopyBytes),
-		readWindow:         newReadWindow(),
 	}
 	v.linkedContext, v.markUnlinked = context.WithCancel(context.Background())
 	v.isSharedSecretRetired.Store(stored.isRaised || stored.rootKeyHash != 0)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/health"
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/volume"
 )
@@ -120,5 +122,60 @@ func TestPutIsRefusedWhileTheVolumeOutsideMaintenanceIsLost(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.Equal(t, health.StateLost, f.getVolumeReport(outside).State)
 		require.ErrorContains(t, f.tryPut("refused"), "0 volumes outside maintenance are live")
+	})
+}
+
+func TestMaintenanceOfAllVolumesIncludesARetiredOne(t *testing.T) {
+	runWithCluster(t, configureEarlyLoss(4), func(t *testing.T, f *fixture) {
+		nodes := f.cluster.Volumes
+		allIDs := f.listVolumeIDs(nodes)
+		setMaintenanceByName := func(duration time.Duration, names ...string) (ids []protocol.VolumeID) {
+			volumes, err := f.admin.SelectMaintenanceVolumes(t.Context(), names, operator.VolumeGroups{}, duration == 0)
+			require.NoError(t, err)
+			for _, report := range volumes {
+				ids = append(ids, report.ID)
+			}
+			require.NoError(t, f.admin.SetMaintenance(t.Context(), ids, duration))
+			return ids
+		}
+		nodes[3].Kill()
+		time.Sleep(20 * time.Second)
+		require.True(t, f.getVolumeReport(nodes[3]).IsRetired())
+
+		require.Equal(t, allIDs[:2], setMaintenanceByName(time.Hour, nodes[0].Name, nodes[1].Name))
+		setMaintenanceByName(time.Hour, nodes[2].Name)
+		require.NoError(t, f.tryPut("accepted"))
+		require.Equal(t, allIDs[2:], setMaintenanceByName(0, nodes[2].Name))
+	})
+}
+
+func TestReplicaLeavesMaintenanceAfterTheLostVolumeOutsideReturns(t *testing.T) {
+	runWithCluster(t, configureEarlyLoss(4), func(t *testing.T, f *fixture) {
+		keys, outside := f.putKeysOnFirstVolumes(5, 100), f.cluster.Volumes[2]
+		f.setMaintenance(time.Hour)
+		outside.Kill()
+		time.Sleep(time.Minute)
+		require.Contains(t, f.describeProblems(), "up to 5 chunks only on volumes in maintenance")
+		outside.Start()
+		time.Sleep(time.Minute)
+		require.Zero(t, f.getReport().Repair.MaintenanceOnlyCount)
+		killNodes(f.listMaintainedVolumes())
+		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}
+
+func TestDrainDoesNotCountAnUnreachableReplicaOutsideMaintenance(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 5}, func(t *testing.T, f *fixture) {
+		keys, nodes := f.putKeysOnFirstVolumes(30, 100), f.cluster.Volumes
+		maintained := []*clustertest.Node{nodes[2], nodes[3]}
+		f.cluster.Fabric.Redirect(nodes[0].Address, "127.0.0.1:1")
+		f.cluster.Fabric.ResetConnections(nodes[0].Name)
+		time.Sleep(2 * time.Minute)
+		require.NoError(t, f.admin.SetMaintenance(t.Context(), f.listVolumeIDs(maintained), time.Hour))
+		require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(nodes[1]).ID, true))
+		time.Sleep(time.Minute)
+		require.Zero(t, f.getVolumeReport(nodes[1]).ReplicaCount)
+		killNodes(maintained)
+		require.Zero(t, f.countUnreadableKeys(keys))
 	})
 }

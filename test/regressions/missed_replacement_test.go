@@ -12,9 +12,21 @@ import (
 )
 
 func TestVolumeFindsCoordinatorsThatReplacedAllOthersDuringItsPartition(t *testing.T) {
+	checkMissedReplacement(t, false)
+}
+
+func TestVolumeFindsNewCoordinatorsAfterARestartDuringItsPartition(t *testing.T) {
+	checkMissedReplacement(t, true)
+}
+
+func checkMissedReplacement(t *testing.T, isRestarted bool) {
 	runWithCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *fixture) {
 		node := f.cluster.Volumes[0]
 		f.cluster.Fabric.Isolate(node.Name)
+		if isRestarted {
+			node.Kill()
+			node.Start()
+		}
 		time.Sleep(time.Minute)
 		for _, removed := range slices.Clone(f.cluster.Coordinators) {
 			require.NoError(t, f.addCoordinator(f.cluster.AddCoordinator().Address))

@@ -61,6 +61,7 @@ var Checks = []Check{
 	{SeverityWarning, describeDowntime, "ZalstoreNodeDown", "A volume fails"},
 
 	{SeverityProblem, describeStoppedMaintenance, "ZalstoreNodeDown", "Maintenance"},
+	{SeverityProblem, describeMaintenanceOnlyChunks, "ZalstoreVolumesInMaintenance", "Maintenance"},
 	{SeverityProblem, describeMassOutage, "ZalstoreMassOutage", "Many volumes are down"},
 	{SeverityWarning, describeMaintenance, "ZalstoreVolumesInMaintenance", "Maintenance"},
 

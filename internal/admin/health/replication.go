@@ -74,6 +74,14 @@ func describeStoppedMaintenance(r *Report) string {
 	return ""
 }
 
+func describeMaintenanceOnlyChunks(r *Report) string {
+	if count := int(r.Repair.MaintenanceOnlyCount); count > 0 {
+		return "repair has left up to " + english.Plural(count, "chunk", "") +
+			" only on volumes in maintenance, so do not stop those until a volume outside has taken a replica"
+	}
+	return ""
+}
+
 func describeMaintenance(r *Report) string {
 	count, lastSeconds := 0, int64(0)
 	for _, volume := range r.Volumes {

@@ -152,6 +152,7 @@ type RepairReport struct {
 	IsRecountingSharedChunks bool        `json:"recounting_shared_domains"`
 	IsMassOutage             bool        `json:"mass_outage"`
 	DeferredCount            uint64      `json:"deferred_count"`
+	MaintenanceOnlyCount     uint64      `json:"maintenance_only_count"`
 }
 
 // ChunkCounts holds the fields of protocol.ChunkCounts.
@@ -207,6 +208,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 			IsRecountingSharedChunks: repair.GetIsRecountingSharedChunks(),
 			IsMassOutage:             repair.GetIsMassOutage(),
 			DeferredCount:            repair.GetDeferredCount(),
+			MaintenanceOnlyCount:     repair.GetMaintenanceOnlyCount(),
 		},
 	}
 	for index, coordinator := range status.Coordinators {

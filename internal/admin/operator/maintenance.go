@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,6 +40,34 @@ func (p *MaintenancePreview) Describe() string {
 	}
 	return fmt.Sprintf("%s\nChunks with 2 readable replicas: %d; with 1: %d.\n%s",
 		readability, p.Chunks.TwoReadableCount, p.Chunks.OneReadableCount, puts)
+}
+
+// SelectMaintenanceVolumes is SelectVolumes for the begin or, if isEnd is set, the end of a maintenance. A maintenance
+// that leaves no other volume outside includes the retired ones, because the leader would otherwise refuse puts until
+// one of them is writable. An end includes every retired volume that is in maintenance.
+func (c *Client) SelectMaintenanceVolumes(
+	ctx context.Context, references []string, groups VolumeGroups, isEnd bool,
+) ([]health.VolumeReport, error) {
+	var allVolumes []health.VolumeReport
+	selected, err := c.SelectVolumes(ctx, references, false, groups, func(volume health.VolumeReport) bool {
+		allVolumes = append(allVolumes, volume)
+		return !volume.IsRetired()
+	})
+	if err != nil {
+		return nil, err
+	}
+	unselected := slices.DeleteFunc(allVolumes, func(volume health.VolumeReport) bool {
+		return slices.ContainsFunc(selected, func(other health.VolumeReport) bool { return other.ID == volume.ID })
+	})
+	isAnyOutside := slices.ContainsFunc(unselected, func(volume health.VolumeReport) bool {
+		return !volume.IsRetired() && volume.MaintenanceSeconds == 0
+	})
+	for _, volume := range unselected {
+		if volume.IsRetired() && (isEnd && volume.MaintenanceSeconds > 0 || !isEnd && !isAnyOutside) {
+			selected = append(selected, volume)
+		}
+	}
+	return selected, nil
 }
 
 // PreviewMaintenance tells what stopping the volumes ids would do. It scans all metadata, unless all stopped volumes

@@ -25,6 +25,7 @@ func (c *copier) listCopyJobs() []*copyJob {
 		{findWork: c.findUnreachableWork, runPass: c.runUnreachablePass},
 		c.newEvacuationJob(lostReason, c.findLostWork),
 		c.newEvacuationJob(drainReason, c.findDrainWork),
+		{findWork: c.findMaintenanceWork, runPass: c.runMaintenancePass},
 		{findWork: c.findSeparationWork, runPass: c.runSeparationPass},
 		{findWork: c.findRebalanceWork, runPass: c.runRebalancePass},
 	}

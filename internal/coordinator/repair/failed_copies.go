@@ -55,3 +55,19 @@ func (m *Manager) getFailureTier(task chunkTask, id protocol.VolumeID) liveness.
 		return liveness.TierPreferred
 	}
 }
+
+// mayExtendCopy reports whether the copy of step to destinationID may exceed protocol.CopyTimeout. It may if no
+// unsuspected volume can take it instead, or if it has failed elsewhere, because its sources may then be the slow side.
+func (m *Manager) mayExtendCopy(task chunkTask, step move, destinationID protocol.VolumeID) bool {
+	if task.isLastResort || len(task.failedIDs) > 0 {
+		return true
+	}
+	step.getTier = func(id protocol.VolumeID) liveness.Tier {
+		if id == destinationID {
+			return liveness.TierFailed
+		}
+		return m.getFailureTier(task, id)
+	}
+	other := selectDestination(m.config.Liveness.GetSnapshot(), task.owner, task.chunk, step)
+	return other == nil || other.VolumeId == destinationID || m.isSuspected(other)
+}

@@ -55,6 +55,8 @@ type Manager struct {
 	copiedBytes     atomic.Uint64
 	failedCopyCount atomic.Uint64
 	noDestination   noDestinationCounts
+	// maintenanceOnlyCount bounds the chunks that this term's copies have left only on volumes in maintenance.
+	maintenanceOnlyCount atomic.Uint64
 
 	// suspicions maps a protocol.VolumeID to its last suspicion.
 	suspicions sync.Map

@@ -119,6 +119,9 @@ func (p *pipeline) submitChunk(ctx context.Context, owner *protocol.Owner, chunk
 func (p *pipeline) planTask(task chunkTask, chunk *protocol.Chunk) chunkTask {
 	task.chunk, task.volumes = chunk, p.config.Liveness.GetSnapshot()
 	task.moves = task.plan(task.volumes, task.owner, chunk)
+	for index := range task.moves {
+		task.moves[index].isMissing = p.config.Counter.isMissing
+	}
 	return task
 }
 
@@ -145,6 +148,7 @@ func (p *pipeline) startTask(ctx context.Context, task chunkTask) {
 				return nil
 			}
 			task.isLastResort = p.isSuspected(destination)
+			job.MayExtend = func() bool { return p.mayExtendCopy(task, step, destination.VolumeId) }
 			p.addCopy(ctx, destination.VolumeId, task, job)
 			return
 		}
@@ -249,9 +253,17 @@ func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
 	if len(copies) == 0 {
 		return
 	}
+	startTime := time.Now()
 	for index, err := range p.config.Transactions.RunCopies(ctx, volumes.GetVolume(batch.destinationID).Route, copies) {
 		unlocks[index]()
+		// The batches that wait for this destination would otherwise each take another protocol.CopyTimeout.
+		if err != nil && time.Since(startTime) >= protocol.CopyTimeout && !copies[index].MayExtend() {
+			p.suspectDestinations(volumes, batch.destinationID)
+		}
 		p.countCopy(tasks[index], err)
+		if err == nil {
+			p.countCopyIntoMaintenance(copies[index], batch.destinationID)
+		}
 		p.continueTask(ctx, tasks[index], batch.destinationID, err)
 	}
 }

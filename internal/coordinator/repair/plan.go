@@ -22,6 +22,10 @@ type move struct {
 	isUrgent bool
 	// mustGainDomain excludes the destinations with which the chunk would span no further failure domain.
 	mustGainDomain bool
+	// mustLeaveMaintenance excludes the destinations that are in maintenance.
+	mustLeaveMaintenance bool
+	// isMissing, if not nil, adds the unreachable volumes to those that do not serve reads.
+	isMissing func(*liveness.Volume) bool
 	// getTier, if not nil, demotes or excludes destinations.
 	getTier func(protocol.VolumeID) liveness.Tier
 }
@@ -138,13 +142,19 @@ func isAllowedInMaintenance(
 	volumes *liveness.Snapshot, chunk *protocol.Chunk, step move, destinationID protocol.VolumeID,
 ) bool {
 	after := placement.ReplaceVolume(placement.GetChunkVolumes(chunk), step.replica.VolumeId, destinationID)
-	if !volumes.GetVolume(destinationID).IsInMaintenance() || volumes.IsAnyServingOutsideMaintenance(after[:]) {
+	if !volumes.GetVolume(destinationID).IsInMaintenance() {
 		return true
 	}
 	isReplaced := func(id protocol.VolumeID) bool { return id == step.replica.VolumeId }
-	isDown := func(id protocol.VolumeID) bool { return !volumes.GetVolume(id).IsServing }
+	isDown := func(id protocol.VolumeID) bool {
+		volume := volumes.GetVolume(id)
+		return !volume.IsServing || step.isMissing != nil && step.isMissing(volume)
+	}
+	if volumes.IsAnyServingOutsideMaintenance(slices.DeleteFunc(after[:], isDown)) {
+		return true
+	}
 	switch replaced := volumes.GetVolume(step.replica.VolumeId); {
-	case step.mustGainDomain || step.destinationID != 0:
+	case step.mustGainDomain || step.mustLeaveMaintenance || step.destinationID != 0:
 		return false
 	case replaced.IsInMaintenance():
 		return true

@@ -8,7 +8,7 @@ import (
 func (m *Manager) GetStatus() *protocol.RepairStatus {
 	status := m.config.Counter.GetBacklog()
 	status.CopiedCount, status.CopiedBytes = m.copiedCount.Load(), m.copiedBytes.Load()
-	status.FailedCopyCount = m.failedCopyCount.Load()
+	status.FailedCopyCount, status.MaintenanceOnlyCount = m.failedCopyCount.Load(), m.countMaintenanceOnlyChunks()
 	// The prediction from free space precedes a scan by hours. Only the scan finds the copies that R21 forbids.
 	status.NoDestinationCount = max(status.NoDestinationCount, m.countCopiesWithoutDestination())
 	return status

@@ -23,6 +23,8 @@ type Copy struct {
 	MayFillVolume bool
 	// CheckCommit, if not nil, is called after the vote. Its error aborts the copy.
 	CheckCommit func() error
+	// MayExtend, if not nil, reports whether the copy may read for longer than protocol.CopyTimeout.
+	MayExtend func() bool
 }
 
 // errCopyOfLeader refuses a client's decision, whose votes nobody verifies. A commit would free the replaced replica.
@@ -80,11 +82,13 @@ func (m *Manager) stageCopies(
 	timeout := time.AfterFunc(protocol.CopyTimeout, cancel)
 	defer timeout.Stop()
 	peer := m.config.Client.GetPeer(destination.Address)
-	extension := &protocol.ExtendCopiesRequest{ClusterId: m.config.ClusterID, VolumeId: destination.VolumeId}
-	for index := range transactions {
-		extension.TransactionIds = append(extension.TransactionIds, transactions[index].prepare.TransactionId)
-	}
 	stopExtending := async.StartPeriodic(ctx, protocol.CopyStepTimeout, func(ctx context.Context) {
+		extension := &protocol.ExtendCopiesRequest{ClusterId: m.config.ClusterID, VolumeId: destination.VolumeId}
+		for index, job := range copies {
+			if prepareErrs[index] == nil && job.MayExtend != nil && job.MayExtend() {
+				extension.TransactionIds = append(extension.TransactionIds, transactions[index].prepare.TransactionId)
+			}
+		}
 		// A volume of an earlier release does not serve the method, and keeps the timeout.
 		if response, err := protocol.MethodExtendCopies.Call(ctx, peer, extension); err == nil && response.IsAnyReading {
 			timeout.Reset(protocol.CopyTimeout)

@@ -1,0 +1,80 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/txn"
+	"github.com/zalvora/zalstore/internal/placement"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+func areAllInMaintenance(volumes *liveness.Snapshot, ids placement.ChunkVolumes) bool {
+	return !slices.ContainsFunc(ids[:], func(id protocol.VolumeID) bool {
+		return !volumes.GetVolume(id).IsInMaintenance()
+	})
+}
+
+// countCopyIntoMaintenance takes a committed copy, and counts it if it replaced the last replica outside maintenance.
+func (m *Manager) countCopyIntoMaintenance(job txn.Copy, destinationID protocol.VolumeID) {
+	volumes, ids := m.config.Liveness.GetSnapshot(), placement.GetChunkVolumes(job.Chunk)
+	if areAllInMaintenance(volumes, placement.ReplaceVolume(ids, job.Replaces.VolumeId, destinationID)) &&
+		!areAllInMaintenance(volumes, ids) {
+		m.maintenanceOnlyCount.Add(1)
+	}
+}
+
+// countMaintenanceOnlyChunks returns maintenanceOnlyCount, which it resets once too few volumes are in maintenance.
+func (m *Manager) countMaintenanceOnlyChunks() uint64 {
+	chunkCount, volumeCount := m.maintenanceOnlyCount.Load(), 0
+	for _, volume := range m.config.Liveness.GetSnapshot().Volumes {
+		if volume.IsInMaintenance() {
+			volumeCount++
+		}
+	}
+	if volumeCount < protocol.ReplicaCount {
+		m.maintenanceOnlyCount.CompareAndSwap(chunkCount, 0)
+		return 0
+	}
+	return chunkCount
+}
+
+// findMaintenanceWork returns the chunks of countMaintenanceOnlyChunks, while a volume outside maintenance is writable.
+func (c *copier) findMaintenanceWork() copyWork {
+	chunkCount := c.countMaintenanceOnlyChunks()
+	isDestination := func(volume *liveness.Volume) bool { return volume.AcceptsPut(0) && !volume.IsInMaintenance() }
+	if !slices.ContainsFunc(c.config.Liveness.GetSnapshot().Volumes, isDestination) {
+		return copyWork{}
+	}
+	return copyWork{backlog: chunkCount}
+}
+
+// runMaintenancePass moves one replica of each chunk that is only on volumes in maintenance to a volume outside.
+func (c *copier) runMaintenancePass(ctx context.Context, _ func() *copyWork) (repeatsAtOnce bool) {
+	initialCount := c.maintenanceOnlyCount.Load()
+	isSelected := func(ids placement.ChunkVolumes) bool {
+		return areAllInMaintenance(c.config.Liveness.GetSnapshot(), ids)
+	}
+	result := c.runScanPass(ctx, "only in maintenance", isSelected, planMoveOutOfMaintenance)
+	if result.isComplete {
+		c.maintenanceOnlyCount.CompareAndSwap(initialCount, 0)
+	}
+	return result.movedCount > 0
+}
+
+// planMoveOutOfMaintenance prefers to replace a replica that is unreadable.
+func planMoveOutOfMaintenance(volumes *liveness.Snapshot, _ *protocol.Owner, chunk *protocol.Chunk) []move {
+	if !areAllInMaintenance(volumes, placement.GetChunkVolumes(chunk)) {
+		return nil
+	}
+	var moves []move
+	for _, replica := range chunk.Replicas {
+		if step := (move{replica: replica, mustLeaveMaintenance: true}); volumes.GetVolume(replica.VolumeId).IsServing {
+			moves = append(moves, step)
+		} else {
+			moves = slices.Insert(moves, 0, step)
+		}
+	}
+	return moves
+}

@@ -1,0 +1,75 @@
+package regressions
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
+)
+
+func TestDrainAvoidsASlowDestination(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 5}, func(t *testing.T, f *fixture) {
+		f.putKeysOnFirstVolumes(24, 4<<20)
+		drained, slow := f.cluster.Volumes[0], f.cluster.Volumes[3]
+		time.Sleep(2 * time.Minute)
+		f.cluster.Fabric.SetImpairment(slow.Name, rpctest.Impairment{BytesPerSecond: 500_000})
+		require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(drained).ID, true))
+		time.Sleep(2 * protocol.CopyTimeout)
+		require.Zero(t, f.getVolumeReport(drained).ReplicaCount)
+	})
+}
+
+func TestCopyFromASlowSourceIsExtendedOnItsSecondDestination(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 8}, func(t *testing.T, f *fixture) {
+		f.putKeysOnFirstVolumes(1, protocol.MaxChunkBytes)
+		nodes := f.cluster.Volumes
+		for _, source := range nodes[:3] {
+			f.cluster.Fabric.SetImpairment(source.Name, rpctest.Impairment{BytesPerSecond: 400_000})
+		}
+		require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(nodes[0]).ID, true))
+		time.Sleep(70 * time.Second)
+		require.Zero(t, f.getVolumeReport(nodes[0]).ReplicaCount)
+	})
+}
+
+func TestCopyOfALastReplicaDoesNotWaitForAnotherSource(t *testing.T) {
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		key, nodes := f.putKeys("photo", 1, 512<<10)[0], f.cluster.Volumes
+		lookup, err := routing.CallAny(t.Context(), f.admin.Router, protocol.MethodLookup,
+			&protocol.LookupRequest{Bucket: bucket, Key: key, SupportedVersion: protocol.SupportedClusterVersion})
+		require.NoError(t, err)
+		chunk, ids, clusterID := lookup.Chunks[0], f.listVolumeIDs(nodes), f.getReport().RawClusterID
+		copyFromSource := func(sourceIndex int, idOffset protocol.TransactionID) error {
+			id := chunk.Replicas[0].TransactionId
+			_, err := protocol.MethodCopy.Call(t.Context(), f.admin.RPC.GetPeer(nodes[2].Address), &protocol.CopyRequest{
+				Size: chunk.Size,
+				Stage: &protocol.StageRequest{
+					ClusterId: clusterID, VolumeId: ids[2], TransactionId: id + idOffset,
+					Owner: &protocol.Owner{Bucket: bucket, Key: key}, Checksum: chunk.Checksum,
+				},
+				Sources: []*protocol.CopySource{{
+					Address: nodes[sourceIndex].Address,
+					Replica: &protocol.Replica{VolumeId: ids[sourceIndex], TransactionId: id},
+				}},
+			})
+			return err
+		}
+		f.cluster.Fabric.SetImpairment(nodes[0].Name, rpctest.Impairment{BytesPerSecond: 500_000})
+		var slowCopies sync.WaitGroup
+		defer slowCopies.Wait()
+		for idOffset := range protocol.TransactionID(8) {
+			slowCopies.Go(func() { _ = copyFromSource(0, 2+idOffset) })
+		}
+		time.Sleep(100 * time.Millisecond)
+
+		startTime := time.Now()
+		require.NoError(t, copyFromSource(1, 1))
+		require.Less(t, time.Since(startTime), time.Second, "the copies from the slow source take 8 s")
+	})
+}
