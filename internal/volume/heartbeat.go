@@ -78,7 +78,8 @@ func (v *volume) listCoordinators(view *protocol.View) []string {
 	addresses := slices.Concat(v.config.Coordinators, view.CoordinatorAddresses)
 	// All of those may have been replaced. Before its registration, the stored membership may be that of a cluster that
 	// the operator has replaced by a restored one.
-	if current, membership := v.status.Load(), v.membership.Load(); (current.epoch != 0 || v.hasReceivedMembership.Load()) &&
+	current, membership := v.status.Load(), v.membership.Load()
+	if (current.epoch != 0 || v.hasReceivedMembership.Load()) &&
 		membership.GetClusterId() == current.ClusterID && time.Since(*v.leaderHeardTime.Load()) > protocol.HeartbeatTimeout {
 		addresses = append(addresses, membership.GetApplied().GetVoterAddresses()...)
 	}
