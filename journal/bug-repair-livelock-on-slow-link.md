@@ -25,6 +25,11 @@ repeats a range up to 4 times after a broken connection.
 No copy then failed at 2, 1 and 0.5 Mbit/s. At 0.5 Mbit/s with a queue of 2.4 s, one failed because the leader's connection was silent for
 4 s, and the chunk was not copied within 420 s. The leader's probes timed out on that link too.
 
+**Open.** That repeated in 1 of 2 further runs, and the other took about 250 s. The 1 MiB in flight fills the queue, the leader's connection
+is closed, and the next copy starts from the first byte. Shrinking the window after a slow read was rejected without being built: a source with
+a slow disk looks the same, so it would throttle repair in an overloaded cluster. Resuming a copy needs state that outlives its transaction.
+`TestRepairOfALargeChunkEndsAtHalfAMegabitPerSecond` is expected to fail.
+
 **Rejected.** A timeout that grows with the size would hide a silent destination for minutes. A second read beside a slow one would
 double the traffic where the destination's own link is slow.
 

@@ -14,6 +14,7 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
@@ -27,6 +28,14 @@ func TestRepairOfALargeChunkEndsAtTwoMegabitsPerSecond(t *testing.T) {
 	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
 		require.Zero(t, f.countUnrepairedKeys(1, 250_000))
 		require.Zero(t, f.getReport().Repair.FailedCopyCount)
+	})
+}
+
+func TestRepairOfALargeChunkEndsAtHalfAMegabitPerSecond(t *testing.T) {
+	const failure = "the chunk was not copied"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "Repair can stall on a link under 1 Mbit/s", Failure: failure})
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		require.Zero(t, f.countUnrepairedKeys(1, 62_500), failure)
 	})
 }
 
