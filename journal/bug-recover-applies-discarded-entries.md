@@ -39,6 +39,12 @@ unforced `recover` applied a discarded delete. The limit is now 1,024, and a mis
 the record show a later term, `recover` refuses to apply a change without proof, unless it is forced. The tests are
 `TestRecoveryAppliesNoDiscardedDeleteAfterManyElections` and `TestRecoveryWithoutRecordedTermEndNeedsForce`.
 
+**No evidence.** Independent testing of 32c88319 ran an unforced `recover` after a restore of a dc80f07 cluster, and a discarded delete took
+effect. The restore had reset the witnesses, and the rule asked for evidence of a later term. It now asks for proof of each applied change:
+a mark or a recorded end that covers it, or a log that has the last term. That takes a voter that is the sole one or that the witnesses confirm, and no
+volume that knows a later index. A recorded end now also overrides the witnesses, which need not know a term that every voter has stored.
+The tests are `TestRecoveryWithoutEvidenceOfLaterTermNeedsForce` and `TestRecoveryFromSoleVoterNeedsNoForce`.
+
 **Open.** With `--force` or `--skip-fence`, no reached volume may know where the term ended. No rule is right then. Let a leader append a
 delete and crash before it stores another commit index. In one history a follower had stored the entry and the delete was acknowledged. In
 the other none had, and the next leader served the key. The survivor's directory is the same in both, and no volume that knows
@@ -53,4 +59,5 @@ counts them. `TestRecoveryWithoutVolumesAppliesNoDiscardedDelete` is expected to
 **Model.** `spec/recover`, without the probe.
 
 **Cost.** `retained recover` also copies the objects that were deleted within the deletion grace before the backup. `recover` probes the
-old cluster twice, and needs `--force` if a deposed leader's term has no recorded end. The record takes up to 25 KB on each volume.
+old cluster twice, and needs `--force` if the survivor's last changes have no proof, which is common when it follows another restore or recovery.
+The record takes up to 25 KB on each volume.

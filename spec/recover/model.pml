@@ -9,13 +9,22 @@
 #define LOG_SIZE 3
 
 /* Goals. */
-mtype = { discarded_entry_omitted, unstored_commit_kept, discarded_entry_applied_without_record }
+mtype = { discarded_entry_omitted, unstored_commit_kept, discarded_entry_applied_without_record,
+          last_term_applied_without_force }
 
 /* The survivor's log, and the part of it that a majority holds. */
 byte last_index, replicated_index, acknowledged_index, stored_commit_index;
 /* The successor keeps the entries up to term_end. */
 bool has_successor, is_end_recorded;
 byte term_end;
+/* The witnesses know whether a successor exists, until a restore resets their registers. */
+bool are_registers_reset;
+
+#ifdef WITH_FORCE_ONLY_FOR_KNOWN_SUCCESSOR
+#define NEEDS_FORCE (!is_end_recorded && has_successor && !are_registers_reset)
+#else
+#define NEEDS_FORCE (!is_end_recorded && (has_successor || are_registers_reset))
+#endif
 
 hidden byte replayed_index;
 
@@ -31,6 +40,8 @@ inline recover_from_survivor() {
   fi;
   REQUIRE(acknowledged_write_survives, replayed_index >= acknowledged_index);
   REQUIRE(no_discarded_write, !is_end_recorded || replayed_index <= term_end);
+  REQUIRE(no_unforced_discarded_write, NEEDS_FORCE || !has_successor || is_end_recorded || replayed_index <= term_end);
+  GOAL(last_term_applied_without_force, !NEEDS_FORCE && !has_successor && replayed_index > stored_commit_index);
   GOAL(discarded_entry_omitted, replayed_index < last_index);
   GOAL(unstored_commit_kept, has_successor && acknowledged_index > stored_commit_index);
   GOAL(discarded_entry_applied_without_record, has_successor && replayed_index > term_end)
@@ -46,6 +57,7 @@ active proctype cluster() {
   STEP(stored_commit_index < acknowledged_index, stored_commit_index++)
   STEP(!has_successor, has_successor = true; term_end = replicated_index)
   STEP(has_successor, is_end_recorded = true)
+  STEP(true, are_registers_reset = true)
   STEP(true, recover_from_survivor())
   od
 }

@@ -173,14 +173,14 @@ func TestRecoveryAppliesNoDiscardedDeleteAfterManyElections(t *testing.T) {
 	})
 }
 
-// keepOnlyLatestTermEnd gives the volumes the record that they have once the earlier terms have exceeded its limit.
-func (f *restoreFixture) keepOnlyLatestTermEnd() {
+// truncateTermEnds leaves the latest termCount ends in the volumes' record, as its limit or an earlier release does.
+func (f *restoreFixture) truncateTermEnds(termCount int) {
 	for _, node := range f.cluster.Volumes {
 		peer := f.admin.RPC.GetPeer(node.Address)
 		report, err := protocol.MethodGetMembership.Call(f.t.Context(), peer,
 			&protocol.GetMembershipRequest{IncludesHistory: true})
 		require.NoError(f.t, err)
-		report.Membership.EndedTerms = report.Membership.EndedTerms[:1]
+		report.Membership.EndedTerms = report.Membership.EndedTerms[:termCount]
 		_, err = protocol.MethodRecordMembership.Call(f.t.Context(), peer, report.Membership)
 		require.NoError(f.t, err)
 	}
@@ -193,7 +193,7 @@ func TestRecoveryWithoutRecordedTermEndNeedsForce(t *testing.T) {
 		require.NoError(t, f.admin.TransferLeadership(t.Context(), ""))
 		time.Sleep(3 * time.Second)
 		oldDirectory := f.keepOnlySurvivor(survivor)
-		f.keepOnlyLatestTermEnd()
+		f.truncateTermEnds(1)
 
 		for _, name := range []string{"first", "second"} { // The first recovery resets the witnesses' registers.
 			config := f.newRecoveryConfig(survivor)
@@ -203,6 +203,46 @@ func TestRecoveryWithoutRecordedTermEndNeedsForce(t *testing.T) {
 			config.IsForced = true
 			_, err = recovery.RecoverCoordinator(t.Context(), config, oldDirectory)
 			require.NoError(t, err)
+		}
+	})
+}
+
+func TestRecoveryWithoutEvidenceOfLaterTermNeedsForce(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		keys := f.putKeys("photo/", 1, 100)
+		path, _ := f.createBackup()
+		survivor := f.discardDelete(keys[0])
+		f.putKeys("later/", 30, 100)
+		oldDisk := survivor.FS
+		f.keepOnlySurvivor(survivor)
+		f.truncateTermEnds(0)
+		f.restoreCluster(path) // This resets the witnesses' registers and the volumes' marks.
+
+		survivor.Kill()
+		survivor.FS = oldDisk
+		oldDirectory := f.keepOnlySurvivor(survivor)
+		_, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(survivor), oldDirectory)
+		require.ErrorContains(t, err, "a later leader may have discarded")
+	})
+}
+
+func TestRecoveryFromSoleVoterNeedsNoForce(t *testing.T) {
+	config := clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}
+	runWithRestorableCluster(t, config, func(t *testing.T, f *restoreFixture) {
+		keys := f.putKeys("photo/", 2, 100)
+		require.NoError(t, f.store.Delete(t.Context(), bucket, keys[1], nil))
+		survivor := f.cluster.Coordinators[0]
+		oldDisk := survivor.FS.(*disktest.FS).Crash(nil)
+		for range 2 { // The first recovery resets the witnesses' registers and the volumes' marks.
+			survivor.Kill()
+			survivor.FS = oldDisk
+			oldDirectory := f.keepOnlySurvivor(survivor)
+			plan, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(survivor), oldDirectory)
+			require.NoError(t, err)
+			f.startSuccessor(plan)
+			f.moveVolumes(f.cluster.Volumes...)
+			require.Zero(t, f.countUnreadableKeys(keys[:1]))
+			f.requireAbsent(keys[1])
 		}
 	})
 }

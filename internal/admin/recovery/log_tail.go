@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,8 +16,8 @@ const volumeCallTimeout = 2 * time.Second
 
 // replayLog applies the log in directory. Entries above the stored commit index may have been acknowledged, or a later
 // leader may have discarded them. They are applied up to the recorded end of their term. Without that record, they are
-// applied up to the first whose index a later term has used, or that would publish freed replicas, and count in
-// unprovenTailCount if a later term exists.
+// applied up to the first whose index a later term has used, or that would publish freed replicas. Each applied change
+// counts in unprovenTailCount, unless a mark or a recorded end covers it, or the log provably has the last term.
 func (o *origin) replayLog(ctx context.Context, config Config, directory string) (err error) {
 	log, err := consensus.OpenStoppedLog(config.FS, directory, o.store)
 	if err != nil {
@@ -38,7 +37,7 @@ func (o *origin) replayLog(ctx context.Context, config Config, directory string)
 	volumes := &replicaProbe{origin: o, client: config.Client, isSilent: map[protocol.VolumeID]bool{}}
 	_, latest := o.store.CheckMark(nil)
 	term, termID := o.store.GetAppliedState().Term, latest.GetTermId()
-	lastTermEnd := slices.Max(append(slices.Collect(maps.Values(termEnds)), 0))
+	provenIndex, isLastWitnessedTerm := committedIndex, predecessor.IsWitnessed && !hasLaterTerm
 	err = log.ApplyTail(func(entry consensus.Entry) bool {
 		if entry.Term != term {
 			term, termID = entry.Term, 0
@@ -47,27 +46,32 @@ func (o *origin) replayLog(ctx context.Context, config Config, directory string)
 		for _, command := range commands {
 			termID = cmp.Or(termID, command.GetSetTermId().GetTermId())
 		}
-		switch endIndex, hasEnded := termEnds[cmp.Or(termID, term)]; {
-		case entry.Index <= committedIndex || predecessor.IsWitnessed && !hasLaterTerm:
+		coversEntry := func(mark *protocol.Mark) bool {
+			return termID != 0 && mark.TermId == termID && mark.Index >= entry.Index
+		}
+		endIndex, hasEnded := termEnds[cmp.Or(termID, term)]
+		hasEnded = hasEnded && endIndex >= committedIndex
+		switch {
+		case entry.Index <= committedIndex || slices.ContainsFunc(marks, coversEntry) || hasEnded && entry.Index <= endIndex:
+			// The entries before a committed one are committed.
+			provenIndex, o.unprovenTailCount = max(provenIndex, entry.Index), 0
 			return true
-		case hasEnded && endIndex >= committedIndex:
-			if entry.Index > endIndex {
-				return false
-			}
-			o.unprovenTailCount = 0 // The entries before a committed one are committed.
-			return true
-		case hasLaterTerm && entry.Index >= predecessor.LastIndex:
+		case hasEnded, hasLaterTerm && entry.Index >= predecessor.LastIndex:
 			return false
-		case volumes.commitsFreedWrite(ctx, commands, hasLaterTerm):
+		case !isLastWitnessedTerm && volumes.commitsFreedWrite(ctx, commands, hasLaterTerm):
 			return false
 		}
-		// A repeated recovery knows of later terms only from their recorded ends.
-		isChange := func(command *protocol.Command) bool { return command.GetSetTermId() == nil }
-		if (hasLaterTerm || entry.Index <= lastTermEnd) && slices.ContainsFunc(commands, isChange) {
+		if slices.ContainsFunc(commands, func(command *protocol.Command) bool { return command.GetSetTermId() == nil }) {
 			o.unprovenTailCount++
 		}
 		return true
 	})
+	// A later term would be known to every voter or to the witnesses (R17). The volumes expose an old copy of a voter.
+	excludesLaterTerm := slices.Contains(predecessor.Voters, o.address) && !hasLaterTerm &&
+		(predecessor.IsWitnessed || len(predecessor.Voters) == 1)
+	if excludesLaterTerm && findLastRecordedIndex(marks, termEnds) <= provenIndex {
+		o.unprovenTailCount = 0
+	}
 	o.compareMarks(marks)
 	o.appliedTailCount, o.omittedTailCount = tailCount-log.CountTail(), log.CountTail()
 	o.hasWholeLog = log.HasEntries && log.CountTail() == 0

@@ -46,6 +46,17 @@ func (o *origin) findCommittedIndex(marks []*protocol.Mark) uint64 {
 	return index
 }
 
+// findLastRecordedIndex returns the highest index in marks and termEnds, whatever its term.
+func findLastRecordedIndex(marks []*protocol.Mark, termEnds map[uint64]uint64) (index uint64) {
+	for _, mark := range marks {
+		index = max(index, mark.Index)
+	}
+	for _, endIndex := range termEnds {
+		index = max(index, endIndex)
+	}
+	return index
+}
+
 // compareMarks follows the replay of the log, and sets lacksMark and isRolledBack.
 func (o *origin) compareMarks(marks []*protocol.Mark) {
 	o.isRolledBack = o.store.CountAheadVolumes() > 0

@@ -29,7 +29,7 @@ type origin struct {
 	hasWholeLog bool
 	// appliedTailCount and omittedTailCount count the entries above that coordinator's stored commit index.
 	appliedTailCount, omittedTailCount uint64
-	// unprovenTailCount counts those of the applied ones that a known later leader may have discarded.
+	// unprovenTailCount counts those of the applied ones that a later leader may have discarded.
 	unprovenTailCount uint64
 	// lacksMark means that a volume has seen an entry that the copy lacks. isRolledBack means that the copy has continued
 	// without such an entry, so its terms belong to another history.
