@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -88,11 +89,10 @@ func (h *handler) deleteObjects(r *request) error {
 	if keyCount := len(document.Entries); keyCount == 0 || keyCount > maxDeleteKeyCount {
 		return s3error.MalformedXML.Errorf("the request lists %d keys, expected 1 to %d", keyCount, maxDeleteKeyCount)
 	}
-	bucket, err := h.client.GetBucket(r.ctx, r.bucket)
-	if err != nil {
+	if _, err := h.client.GetBucket(r.ctx, r.bucket); err != nil {
 		return err
 	}
-	results, entryErrors, err := h.deleteEntries(r, document.Entries, bucket.Versioning)
+	results, entryErrors, err := h.deleteEntries(r, document.Entries)
 	if err != nil {
 		return err
 	}
@@ -113,32 +113,33 @@ func (h *handler) deleteObjects(r *request) error {
 	return r.sendResult("DeleteResult", result)
 }
 
-// deleteEntries returns a result and an error for each entry. Under one token, the deletes of a key and of its null
-// version are one mutation, which is right only without versioning. The one that runs first stores that mutation's
-// result, from which a retry learns whether the first attempt has used a second token.
-func (h *handler) deleteEntries(
-	r *request, entries []deleteEntry, versioning client.Versioning,
-) ([]client.DeleteResult, []error, error) {
+// deleteEntries returns a result and an error for each entry. The delete of a key runs after those of its null version,
+// which would otherwise remove the marker that it adds while versioning is suspended.
+func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]client.DeleteResult, []error, error) {
 	results, entryErrors := make([]client.DeleteResult, len(entries)), make([]error, len(entries))
-	isVersioned := versioning != client.VersioningOff
-	predecessors := findDeletePredecessors(entries, isVersioned)
+	nullIndexesByKey := map[string][]int{}
+	for index, entry := range entries {
+		if entry.VersionID != nil && client.VersionID(*entry.VersionID) == client.NullVersionID {
+			nullIndexesByKey[entry.Key] = append(nullIndexesByKey[entry.Key], index)
+		}
+	}
 	var phases [2][]int
-	for index := range entries {
-		if _, hasPredecessor := predecessors[index]; hasPredecessor {
+	for index, entry := range entries {
+		if entry.VersionID == nil && nullIndexesByKey[entry.Key] != nil {
 			phases[1] = append(phases[1], index)
 		} else {
 			phases[0] = append(phases[0], index)
 		}
 	}
+	// Such a result is from before versioning began. An earlier release stored it without a versioning probe.
+	hasUnversionedResult := func(index int) bool { return entryErrors[index] == nil && results[index].VersionID == "" }
 	for phase, indexes := range phases {
 		phaseErrors, err := runDeletes(r.ctx, len(indexes), func(position int) error {
-			ctx, index := r.ctx, indexes[position]
-			if predecessor := predecessors[index]; phase == 1 && isVersioned &&
-				(entryErrors[predecessor] != nil || results[predecessor].VersionID == client.NullVersionID) {
-				ctx = r.withIdempotencyToken("/marker")
-			}
+			index := indexes[position]
+			needsProbe := phase == 1 && r.getInvocationID() != "" &&
+				!slices.ContainsFunc(nullIndexesByKey[entries[index].Key], hasUnversionedResult)
 			return r.accessKey.share.runBulkDelete(r.ctx, func() (err error) {
-				results[index], err = h.deleteEntry(ctx, r, entries[index])
+				results[index], err = h.deleteEntry(r, entries[index], needsProbe)
 				return err
 			})
 		})
@@ -154,31 +155,22 @@ func (h *handler) deleteEntries(
 	return results, entryErrors, nil
 }
 
-// findDeletePredecessors maps an entry's index to that of the entry that must precede it. Of a key and its null version
-// with equal conditions, the null version comes first only if isVersioned.
-func findDeletePredecessors(entries []deleteEntry, isVersioned bool) map[int]int {
-	type target struct {
-		key, etag     string
-		isNullVersion bool
+// selectKeyDeleteContext returns the context for a delete of key that follows one of its null version. Under one token
+// the two can be one mutation, which is right only without versioning. The versioning probe is a delete whose condition
+// never holds: it is ordered after the null version's delete, and every retry gets its stored result.
+func (h *handler) selectKeyDeleteContext(r *request, key string) (context.Context, error) {
+	err := h.client.Delete(r.ctx, r.bucket, key, &client.DeleteOptions{
+		VersionID: client.NullVersionID, IfUnversioned: true, Condition: client.Condition{IfMatch: "*", IfAbsent: true},
+	})
+	switch {
+	case errors.Is(err, client.ErrBucketVersioned):
+		return r.withIdempotencyToken("/marker"), nil
+	case errors.Is(err, client.ErrPreconditionFailed), errors.Is(err, client.ErrVersionNotFound),
+		errors.Is(err, client.ErrKeyNotFound):
+		return r.ctx, nil
+	default:
+		return r.ctx, err
 	}
-	targets, indexByTarget := map[int]target{}, map[target]int{}
-	for index, entry := range entries {
-		if entry.VersionID == nil || client.VersionID(*entry.VersionID) == client.NullVersionID {
-			current := target{key: entry.Key, isNullVersion: entry.VersionID != nil}
-			if entry.ETag != nil {
-				current.etag, _ = parseExpectedETag(*entry.ETag) // deleteEntry reports the error.
-			}
-			targets[index], indexByTarget[current] = current, index
-		}
-	}
-	predecessors := map[int]int{}
-	for index, current := range targets {
-		predecessor, exists := indexByTarget[target{current.key, current.etag, isVersioned}]
-		if exists && current.isNullVersion != isVersioned {
-			predecessors[index] = predecessor
-		}
-	}
-	return predecessors
 }
 
 // newPartialDeleteError hides the code of cause, such as an overload, which would claim that the request had no effect.
@@ -217,9 +209,7 @@ func runDeletes(ctx context.Context, entryCount int, runDelete func(index int) e
 	return entryErrors, err
 }
 
-func (h *handler) deleteEntry(
-	ctx context.Context, r *request, entry deleteEntry,
-) (result client.DeleteResult, err error) {
+func (h *handler) deleteEntry(r *request, entry deleteEntry, needsProbe bool) (result client.DeleteResult, err error) {
 	var options client.DeleteOptions
 	var conditionErr, versionErr error
 	if entry.ETag != nil {
@@ -228,7 +218,11 @@ func (h *handler) deleteEntry(
 	if entry.VersionID != nil {
 		options.VersionID, versionErr = parseVersionID(*entry.VersionID)
 	}
-	if err = cmp.Or(conditionErr, versionErr, rejectElements(entry.Unsupported)); err == nil {
+	ctx := r.ctx
+	if err = cmp.Or(conditionErr, versionErr, rejectElements(entry.Unsupported)); err == nil && needsProbe {
+		ctx, err = h.selectKeyDeleteContext(r, entry.Key)
+	}
+	if err == nil {
 		result, err = h.deleteIfGranted(ctx, r, entry.Key, options)
 	}
 	h.requestLog.logBulkDelete(r, loggedObject{entry.Key, options.VersionID, result.VersionID}, err)

@@ -2,14 +2,19 @@ package s3_test
 
 import (
 	"fmt"
+	"io"
+	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/gateway"
 	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
@@ -287,6 +292,58 @@ func (s *s3Suite) TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterVersi
 	for _, key := range keys {
 		s.requireContent(key, []byte("new"))
 	}
+}
+
+func (s *s3Suite) TestRetriedDeleteOfAKeyAndItsNullVersionRepeatsTheirFailedConditions() {
+	const document = "<Delete><Object><Key>key</Key><ETag>*</ETag></Object>" +
+		"<Object><Key>key</Key><VersionId>null</VersionId><ETag>*</ETag></Object></Delete>"
+	for _, status := range []types.BucketVersioningStatus{"Enabled", "Suspended"} {
+		s.bucket = s.createBucket()
+		requireFailedEntries := func() {
+			result := s.sendSigned("POST", "?delete", document, headers{"Amz-Sdk-Invocation-Id": s.bucket})
+			s.Equal(2, strings.Count(s.requireStatus(200, result).body, "<Error>"), result.body)
+		}
+		requireFailedEntries()
+		s.setVersioning(status)
+		s.putObject("key", []byte("new"))
+		requireFailedEntries()
+		s.requireContent("key", []byte("new"))
+	}
+}
+
+func (s *s3Suite) TestDeleteObjectsRemovesANullVersionWhileVersioningIsEnabledConcurrently() {
+	s.putObject("key", []byte("old"))
+	// WriteThroughLog is called before each delete, and after the request has read the bucket.
+	enableVersioning := sync.OnceValue(func() error {
+		return s.store.SetVersioning(s.ctx, s.bucket, client.VersioningEnabled)
+	})
+	target := s.startGateway(gateway.Config{
+		RequestLogger:   slog.New(slog.NewTextHandler(io.Discard, nil)),
+		WriteThroughLog: func(func()) error { return enableVersioning() },
+	})
+	output, err := s.newSDKClient(target.url).DeleteObjects(s.ctx, &s3.DeleteObjectsInput{
+		Bucket: &s.bucket,
+		Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("key")}, {Key: new("key"), VersionId: new("null")}}},
+	})
+	s.NoError(err)
+	s.Len(output.Deleted, 2)
+	listing := s.sendSigned("GET", "?versions", "", nil).body
+	s.NotContains(listing, "<Version>")
+	s.Equal(1, strings.Count(listing, "<DeleteMarker>"))
+}
+
+func (s *s3Suite) TestDeleteOfAKeyAndItsNullVersionWithDifferentConditionsExposesNoOlderVersion() {
+	var entries string
+	s.setVersioning("Enabled")
+	for index := range 20 {
+		s.putObject(fmt.Sprint(index), []byte("older"))
+		entries += fmt.Sprintf("<Object><Key>%d</Key><ETag>*</ETag></Object>"+
+			"<Object><Key>%[1]d</Key><VersionId>null</VersionId></Object>", index)
+	}
+	s.setVersioning("Suspended")
+	result := s.sendSigned("POST", "?delete", "<Delete>"+entries+"</Delete>", headers{"Amz-Sdk-Invocation-Id": s.bucket})
+	s.NotContains(s.requireStatus(200, result).body, "<Error>")
+	s.Empty(s.listV2(listQuery{pageSize: 1000}))
 }
 
 // The second release ran both entries at once under one token. The first request stores what its attempt stored if the
