@@ -14,6 +14,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // scriptedLink calls getTransferTime for each payload, in the order of their writes. Other frames are not delayed.
@@ -59,13 +60,25 @@ func (f *fixture) putThroughScriptedLink(getTransferTime func(payloadIndex int, 
 }
 
 func TestPutOnASlowLinkReplacesAVolumeWithAStalledDisk(t *testing.T) {
+	requireStalledVolumeIsReplaced(t, 4*time.Second)
+}
+
+// Two transfers of 8 s fit the deadline, but the missing vote counts as slow only after 16 s.
+func TestPutOnAVerySlowLinkReplacesAVolumeWithAStalledDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "A stalled disk can fail a put on a very slow link", Failure: "did not vote within",
+	})
+	requireStalledVolumeIsReplaced(t, 8*time.Second)
+}
+
+func requireStalledVolumeIsReplaced(t *testing.T, transferTime time.Duration) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		payloadCount := store.putThroughScriptedLink(func(payloadIndex int, address string) time.Duration {
 			if volumes := store.cluster.Volumes; payloadIndex == 0 {
 				index := slices.IndexFunc(volumes, func(node *clustertest.Node) bool { return node.Address == address })
 				t.Cleanup(volumes[index].FS.(*disktest.FS).Stall())
 			}
-			return 4 * time.Second
+			return transferTime
 		})
 		require.Equal(t, 6, payloadCount)
 	})
@@ -78,6 +91,18 @@ func TestPutOnASlowLinkWaitsForAPayloadInTransit(t *testing.T) {
 				return 4 * time.Second
 			}
 			return 15 * time.Second // A second transaction, from 8 s, would miss the deadline.
+		})
+		require.Equal(t, 3, payloadCount)
+	})
+}
+
+func TestPutOnASlowLinkWaitsForTwoPayloadsQueuedBehindTheFirst(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		payloadCount := store.putThroughScriptedLink(func(payloadIndex int, _ string) time.Duration {
+			if payloadIndex%3 == 0 {
+				return 1300 * time.Millisecond
+			}
+			return 4 * time.Second
 		})
 		require.Equal(t, 3, payloadCount)
 	})

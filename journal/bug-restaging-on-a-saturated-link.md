@@ -42,3 +42,27 @@ arrived. A slow vote that is still missing 1 s later is abandoned, whatever time
 previous one. Both script each payload's transfer time.
 
 **Cost.** One small call for each vote that is pending after a quarter of the deadline.
+
+## Two queued payloads counted as slow
+
+**Found by** independent testing of 90c526d7. On a link of 3 Mbit/s with one stalled disk, a put of 400 KB failed at its deadline.
+
+**Cause.** If the link carries three payloads one after another, the last vote takes 3 times as long as the first, and the limit was 2 times.
+The client abandoned two healthy volumes, and their queued payloads delayed the next transaction. That could repeat until the deadline.
+
+**Fix.** The limit is multiplied by the number of pending votes.
+
+**Test.** `TestPutOnASlowLinkWaitsForTwoPayloadsQueuedBehindTheFirst`: 12 payloads before, 3 after. On real processes with a stalled disk:
+
+| Link and clients | Runs with a failed put, before | After | Abandoned transactions per run, before | After |
+|---|---|---|---|---|
+| 3 Mbit/s, 1 | 1 of 8 | 0 of 8 | 0 to 10 | 0 to 1 |
+| 20 Mbit/s, 12 | 3 of 5 | 0 of 5 | 11 to 27 | 7 to 15 |
+
+The failures with 12 clients came after 7 s, which is the limit for waiting in the window.
+
+**Cost.** A put waits up to twice as long before it replaces two slow volumes at once.
+
+**Open.** One missing vote is slow only after twice the others' latency. If a transfer takes over a third of the deadline, the second then
+ends too late. `TestPutOnAVerySlowLinkReplacesAVolumeWithAStalledDisk` is expected to fail. Abandoning every vote 1 s after its payload's delivery
+was not tried: it would also repeat puts whose volumes are only busy.

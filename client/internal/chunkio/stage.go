@@ -21,7 +21,7 @@ const (
 	reconnectionTime = 500 * time.Millisecond
 	// isolationTimeout is how long a write outlasts a failure of this client's own link.
 	isolationTimeout = 5 * time.Second
-	// A volume is slow once it has taken slowVoteFactor times as long as the last vote, plus protocol.SlowVoteMargin.
+	// A vote is slow after slowVoteFactor times the last vote's latency per pending vote, plus protocol.SlowVoteMargin.
 	slowVoteFactor = 2
 	// A payload that may be in transit is abandoned only while repeatTimeFactor times its duration remains.
 	repeatTimeFactor = 3
@@ -155,7 +155,8 @@ func (s *staging) checkProgress() error {
 	if len(s.votes) == 0 {
 		return nil
 	}
-	reference := s.timedVotes[len(s.votes)-1].latency
+	// The payloads share this client's link, so each pending one can take as long again as the last vote.
+	reference := s.timedVotes[len(s.votes)-1].latency * time.Duration(len(s.pendingVolumeIDs))
 	if !areAllPaused {
 		// On a saturated link, votes differ by their connections' queues, and a second payload would lengthen those.
 		reference = max(reference, time.Duration(writer.meanStageTime.Load()))
