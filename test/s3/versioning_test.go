@@ -321,9 +321,9 @@ func (s *s3Suite) TestDeleteObjectsRemovesANullVersionWhileVersioningIsEnabledCo
 		RequestLogger:   slog.New(slog.NewTextHandler(io.Discard, nil)),
 		WriteThroughLog: func(func()) error { return enableVersioning() },
 	})
+	entries := []types.ObjectIdentifier{{Key: new("key")}, {Key: new("key"), VersionId: new("null")}}
 	output, err := s.newSDKClient(target.url).DeleteObjects(s.ctx, &s3.DeleteObjectsInput{
-		Bucket: &s.bucket,
-		Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("key")}, {Key: new("key"), VersionId: new("null")}}},
+		Bucket: &s.bucket, Delete: &types.Delete{Objects: entries},
 	})
 	s.NoError(err)
 	s.Len(output.Deleted, 2)
