@@ -13,10 +13,19 @@ otherwise outvote a healthy leader that has acknowledged the put (`WITHOUT_LEADE
 The voter remembers the terms whose leaders it has matched, so an election changes nothing if it has matched every leader since the
 write (`TestUnverifiedVoterConfirmsErasureOfPutThatAnEarlierLeaderRefused`).
 
-**What stays open.** Writes from before the copy, or from a term before the voter's last start, and deleted objects, wait for the third voter. For the first
-kind only one independent store is left, and trusting it would let one node erase a live replica.
+A restart lost that memory. From cluster version 2, the store's record holds it. That alone failed in 10 of 10 runs, because a restart skips
+terms. A term without an entry in the log has decided nothing, so it now needs no match.
 
-**Test.** `TestUnverifiedVoterConfirmsErasureOfRefusedPut`.
+**What stays open.** Writes from before the copy or before a leader that it has not matched, and deleted objects, wait for the third voter.
+
+**Proof that no rule can free them.** A is running, B is its copy, and C is down. In one run, the put was refused. In another, A and C
+committed it and the client was told so. A's store then changed, with valid checksums, to that of the first run, and B copied it. If the
+log is compacted and the volumes have missed the decision, every running node has the same state in both runs. A rule that frees the
+bytes in the first run thus erases an acknowledged object in the second, through one node's fault, although C could have saved it. The same
+holds if C led unmatched, and committed a put that the damage in A and B refused. Data takes precedence over the deadline. A log
+that still has the put does not show its outcome, which depends on the earlier state.
+
+**Tests.** `test/regressions/unverified_voter_test.go` and `TestMatchedWritesExcludeTermsBeforeAnUnmatchedLeader`.
 
 **Cost.** If the leader's store is damaged undetectably, the put that it has refused is erased although the absent voter would have
-committed it.
+committed it. An unverified voter writes its record once per term.

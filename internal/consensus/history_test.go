@@ -91,3 +91,22 @@ func TestSoleVoterWithoutWitnessesEndsItsTermAtHeartbeatOfAnotherHistory(t *test
 		require.NotEqual(t, term, fork.getNode().leaderTerm.Load())
 	})
 }
+
+func TestPrecedingTermOmitsOnlyTermsWithoutEntries(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		for range 2 {
+			node := c.waitForLeader().getNode()
+			expected := node.leaderTerm.Load()
+			require.NoError(t, node.RaiseTerm(t.Context(), expected+5))
+			c.waitForConvergence()
+			term := c.waitForLeader().getNode().leaderTerm.Load()
+			for _, m := range c.members {
+				precedingTerm, ok := m.getNode().FindPrecedingTerm(term)
+				require.True(t, ok)
+				require.Equal(t, expected, precedingTerm)
+				_, ok = m.getNode().FindPrecedingTerm(term + 1)
+				require.False(t, ok)
+			}
+		}
+	})
+}

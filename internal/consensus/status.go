@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"sort"
 )
 
 // raftState is what a running Raft loop publishes before it sends the messages that depend on it.
@@ -60,4 +61,21 @@ func (n *Node) GetStatus() Status {
 		}
 	}
 	return status
+}
+
+// FindPrecedingTerm returns the last term before term that has an entry in the log, or term-1 if the log no longer
+// shows that. ok is false unless the applied entry has term.
+func (n *Node) FindPrecedingTerm(term uint64) (precedingTerm uint64, ok bool) {
+	applied := n.applier.getState()
+	if term == 0 || applied.term != term {
+		return 0, false
+	}
+	firstIndex := uint64(sort.Search(int(applied.index), func(index int) bool {
+		entryTerm, _ := n.log.GetTerm(uint64(index))
+		return entryTerm >= term
+	}))
+	if entryTerm, isKnown := n.log.GetTerm(firstIndex - 1); isKnown && n.log.HasEntry(firstIndex, term) {
+		return entryTerm, true
+	}
+	return term - 1, true
 }

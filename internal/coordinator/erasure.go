@@ -44,19 +44,14 @@ func (c *coordinator) listFailedWrites(
 ) ([]protocol.TransactionID, error) {
 	immediateRanges := queueRanges[:min(len(queueRanges), int(schema.QueueImmediate)+1)]
 	ids, err := c.store.ListErasableReplicas(volumeID, replicas, immediateRanges)
-	terms, watermark := c.stateChecker.ListMatchedTerms(), c.store.GetLoadedWatermark()
-	currentTerm := c.node.GetStatus().Term
-	if err == nil && !slices.Contains(terms, currentTerm) {
-		err = c.newUnverifiedError()
-	}
 	// Any leader since a write began can have decided it.
-	firstTerm := currentTerm
-	for slices.Contains(terms, firstTerm-1) {
-		firstTerm--
+	matched := c.store.GetMatchedWrites()
+	if err == nil && (matched == nil || matched.LastTerm != c.node.GetStatus().Term) {
+		return nil, c.newUnverifiedError()
 	}
 	return slices.DeleteFunc(ids, func(id protocol.TransactionID) bool {
 		idTerm, _ := protocol.SplitTransactionID(id)
-		return id <= watermark || idTerm < firstTerm
+		return id <= matched.GetWatermark() || idTerm < matched.GetFirstTerm()
 	}), err
 }
 

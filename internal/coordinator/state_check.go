@@ -21,7 +21,8 @@ func (c *coordinator) isVoter() bool {
 func (c *coordinator) registerStateCheck() {
 	c.stateChecker = &statecheck.Checker{
 		Address: c.config.AdvertiseAddress, Store: c.store, GetStatus: c.node.GetStatus, Client: c.client,
-		HasMajorityHistory: c.node.HasMajorityHistory, FindEvidence: c.findEvidence, Logger: c.config.Logger,
+		HasMajorityHistory: c.node.HasMajorityHistory, FindPrecedingTerm: c.node.FindPrecedingTerm,
+		FindEvidence: c.findEvidence, Logger: c.config.Logger,
 	}
 	protocol.MethodCompareState.Handle(c.server, c.stateChecker.ServeComparison)
 	addFlag := func(name, help string, isSet func() bool) {

@@ -35,6 +35,8 @@ type database struct {
 	id     uint64
 	pebble *pebbleguard.DB
 	record *recordFile
+	// matchedWrites is that of record, but also exists before cluster version 2.
+	matchedWrites atomic.Pointer[metadatapb.MatchedWrites]
 	// damage is set only in a placeholder.
 	damage     error
 	sumChanges sumChangeQueue
@@ -162,6 +164,7 @@ func openDatabase(
 	d.summary = newSummary(d.machine.DescribeState())
 	d.clusterVersion.Store(uint32(d.summary.state.ClusterVersion))
 	d.flushedIndex.Store(d.summary.state.AppliedIndex)
+	d.matchedWrites.Store(record.MatchedWrites)
 	record.FlushedIndex = d.summary.state.AppliedIndex
 	if d.record, err = createRecordFile(options.FS, directory, record); err != nil {
 		return nil, errors.Join(err, d.pebble.Close())

@@ -51,11 +51,6 @@ func countAheadVolumes(volumes []*protocol.Volume) (count uint64) {
 	return count
 }
 
-// GetLoadedWatermark returns an ID above which this store has applied every transaction itself. It never falls.
-func (s *Store) GetLoadedWatermark() protocol.TransactionID {
-	return s.current.Load().summary.loadedWatermark
-}
-
 // GetRequiredPosition returns the highest position of the volume's committed votes (R12).
 func (s *Store) GetRequiredPosition(id protocol.VolumeID) (epoch, logPosition uint64) {
 	position := s.getCounters(id).RequiredPosition

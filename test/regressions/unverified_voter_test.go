@@ -16,8 +16,9 @@ import (
 	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
-// requireRefusedPutIsFreed refuses a put while the third voter is down and the second is an unverified copy.
-func requireRefusedPutIsFreed(t *testing.T, afterPut func(*fixture)) {
+// requireRefusedPutIsFreed refuses a put while the third voter is down. The second becomes an unverified copy, before
+// the put unless isRebuiltAfterPut is set.
+func requireRefusedPutIsFreed(t *testing.T, isRebuiltAfterPut bool, afterPut func(*fixture)) {
 	var secondStore atomic.Pointer[metadata.Store]
 	config := clustertest.Config{ConfigureCoordinator: func(config *coordinator.Config) {
 		if config.DataDirectory == "/coordinator-2" {
@@ -29,40 +30,54 @@ func requireRefusedPutIsFreed(t *testing.T, afterPut func(*fixture)) {
 		keys := f.putKeys("photo/", 1, 1000)
 		require.NoError(t, f.admin.TransferLeadership(t.Context(), f.cluster.CoordinatorAddresses[0]))
 		f.cluster.Coordinators[2].Kill()
-		require.NoError(t, secondStore.Load().Invalidate(errors.New("injected damage")))
-		time.Sleep(30 * time.Second)
-		require.False(t, secondStore.Load().IsVerified())
+		if !isRebuiltAfterPut {
+			require.NoError(t, secondStore.Load().Invalidate(errors.New("injected damage")))
+			time.Sleep(30 * time.Second)
+			require.False(t, secondStore.Load().IsVerified())
+		}
 
 		_, err := f.store.Put(t.Context(), bucket, keys[0], bytes.NewReader(make([]byte, 1000)),
 			&client.PutOptions{Condition: client.Condition{IfAbsent: true}})
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		if isRebuiltAfterPut {
+			require.NoError(t, secondStore.Load().Invalidate(errors.New("injected damage")))
+		}
 		afterPut(f)
-		time.Sleep(time.Second)
-		require.NotZero(t, f.getReport().Usage.StagedBytes)
 		time.Sleep(time.Minute)
 		require.Zero(t, f.getReport().Usage.StagedBytes, "bytes of the refused put")
 		require.Zero(t, f.countUnreadableKeys(keys))
 	})
 }
 
+func (f *fixture) requireStagedBytes() {
+	time.Sleep(time.Second)
+	require.NotZero(f.t, f.getReport().Usage.StagedBytes)
+}
+
 func TestUnverifiedVoterConfirmsErasureOfRefusedPut(t *testing.T) {
-	requireRefusedPutIsFreed(t, func(*fixture) {})
+	requireRefusedPutIsFreed(t, false, (*fixture).requireStagedBytes)
 }
 
 func TestUnverifiedVoterConfirmsErasureOfPutThatAnEarlierLeaderRefused(t *testing.T) {
-	requireRefusedPutIsFreed(t, func(f *fixture) {
+	requireRefusedPutIsFreed(t, false, func(f *fixture) {
 		require.NoError(f.t, f.admin.TransferLeadership(f.t.Context(), ""))
+		f.requireStagedBytes()
 	})
 }
 
 func TestUnverifiedVoterConfirmsErasureOfPutFromBeforeElectionAndRestart(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title:   "Some failed puts stay staged while one coordinator is down and another is unverified",
-		Failure: "bytes of the refused put",
-	})
-	requireRefusedPutIsFreed(t, func(f *fixture) {
+	requireRefusedPutIsFreed(t, false, func(f *fixture) {
+		f.requireStagedBytes()
 		killNodes(f.cluster.Coordinators[:2])
 		startNodes(f.cluster.Coordinators[:2])
 		time.Sleep(5 * time.Second)
 	})
+}
+
+func TestUnverifiedVoterConfirmsErasureOfPutFromBeforeItsRebuild(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title:   "Some failed puts stay staged while one coordinator is down and another is unverified",
+		Failure: "bytes of the refused put",
+	})
+	requireRefusedPutIsFreed(t, true, func(*fixture) {})
 }

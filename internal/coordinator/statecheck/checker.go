@@ -34,8 +34,9 @@ type Checker struct {
 	Store     *metadata.Store
 	GetStatus func() consensus.Status
 	Client    *rpc.Client
-	// HasMajorityHistory is that method of consensus.Node.
+	// HasMajorityHistory and FindPrecedingTerm are those methods of consensus.Node.
 	HasMajorityHistory func(context.Context) bool
+	FindPrecedingTerm  func(term uint64) (uint64, bool)
 	// FindEvidence reports whether the data directory holds the files of an earlier rebuild. It may wait for the disk.
 	FindEvidence func() bool
 	Logger       *slog.Logger
@@ -46,9 +47,6 @@ type Checker struct {
 	mutex sync.Mutex
 	// differentStores holds the ID of each member's store that differs from this member's, by address.
 	differentStores map[string]uint64
-	// matchedTerms describes the store with matchedStoreID.
-	matchedTerms   []uint64
-	matchedStoreID uint64
 }
 
 // Run compares and recounts until ctx is done.
@@ -60,8 +58,7 @@ func (c *Checker) Run(ctx context.Context) {
 	async.RunPeriodically(ctx, comparisonInterval, func() {
 		latest := c.runRound(ctx)
 		c.lastRound.Store(latest)
-		c.recordMatchedTerm(latest)
-		if err := c.actOnRound(ctx, latest); err != nil {
+		if err := errors.Join(c.recordMatchedTerm(latest), c.actOnRound(ctx, latest)); err != nil {
 			c.Logger.Error("the result of a state comparison was not recorded", "error", err)
 		}
 	})
@@ -189,26 +186,23 @@ func (c *Checker) GetCheck(address string) *protocol.StateCheck {
 	}
 }
 
-// recordMatchedTerm adds the term of latest to matchedTerms if this member was its leader or matched that leader.
-func (c *Checker) recordMatchedTerm(latest *round) {
-	isSuspect := latest.hasAlteredRows() || c.HasDifference()
-	isMatch, _ := compareReports(latest.own, latest.others[latest.leaderAddress])
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if isSuspect || latest.own.IsVerified || latest.own.StoreId != c.matchedStoreID {
-		c.matchedTerms, c.matchedStoreID = nil, latest.own.StoreId
+// recordMatchedTerm records the term of latest if this member's unverified store has led it or has matched its leader.
+// A difference or altered rows undo the earlier terms.
+func (c *Checker) recordMatchedTerm(latest *round) error {
+	if latest.own.IsRebuilding {
+		return nil
 	}
-	if !isSuspect && (isMatch || latest.leaderAddress == c.Address) && !slices.Contains(c.matchedTerms, latest.term) {
-		c.matchedTerms = append(c.matchedTerms, latest.term)
+	if latest.own.IsVerified || latest.hasAlteredRows() || c.HasDifference() {
+		return c.Store.ClearMatchedWrites(latest.own)
 	}
-}
-
-// ListMatchedTerms returns the terms in which this member's unverified store has led or has matched the leader, since
-// it last found a difference or altered rows.
-func (c *Checker) ListMatchedTerms() []uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.Clone(c.matchedTerms)
+	if isMatch, _ := compareReports(latest.own, latest.others[latest.leaderAddress]); !isMatch &&
+		latest.leaderAddress != c.Address {
+		return nil
+	}
+	if precedingTerm, ok := c.FindPrecedingTerm(latest.term); ok {
+		return c.Store.AddMatchedTerm(latest.own, precedingTerm, latest.term)
+	}
+	return nil
 }
 
 // HasDifference reports whether the last round has found a member with other metadata.

@@ -36,8 +36,10 @@ type StoreRecord struct {
 	Damage string `protobuf:"bytes,5,opt,name=damage,proto3" json:"damage,omitempty"`
 	// Two recounts of one epoch have differed, in this store or in one that it equals.
 	HasAlteredRows bool `protobuf:"varint,6,opt,name=has_altered_rows,json=hasAlteredRows,proto3" json:"has_altered_rows,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in an unverified store, from cluster version 2.
+	MatchedWrites *MatchedWrites `protobuf:"bytes,7,opt,name=matched_writes,json=matchedWrites,proto3" json:"matched_writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreRecord) Reset() {
@@ -112,11 +114,81 @@ func (x *StoreRecord) GetHasAlteredRows() bool {
 	return false
 }
 
+func (x *StoreRecord) GetMatchedWrites() *MatchedWrites {
+	if x != nil {
+		return x.MatchedWrites
+	}
+	return nil
+}
+
+// MatchedWrites is the transactions above watermark that began in first_term or later (R20).
+type MatchedWrites struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store has applied every later transaction itself.
+	Watermark protocol.TransactionID `protobuf:"fixed64,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// The store has matched the leader of each term in this range that has an entry in the log.
+	FirstTerm     uint64 `protobuf:"varint,2,opt,name=first_term,json=firstTerm,proto3" json:"first_term,omitempty"`
+	LastTerm      uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MatchedWrites) Reset() {
+	*x = MatchedWrites{}
+	mi := &file_internal_metadata_metadatapb_store_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MatchedWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MatchedWrites) ProtoMessage() {}
+
+func (x *MatchedWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_store_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MatchedWrites.ProtoReflect.Descriptor instead.
+func (*MatchedWrites) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_store_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MatchedWrites) GetWatermark() protocol.TransactionID {
+	if x != nil {
+		return x.Watermark
+	}
+	return 0
+}
+
+func (x *MatchedWrites) GetFirstTerm() uint64 {
+	if x != nil {
+		return x.FirstTerm
+	}
+	return 0
+}
+
+func (x *MatchedWrites) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
 var File_internal_metadata_metadatapb_store_record_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_store_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/metadatapb/store_record.proto\x12\x14zalstore.metadata.v1\x1a#internal/protocol/state_check.proto\"\xed\x01\n" +
+	"/internal/metadata/metadatapb/store_record.proto\x12\x14zalstore.metadata.v1\x1a#internal/protocol/state_check.proto\"\xb9\x02\n" +
 	"\vStoreRecord\x12#\n" +
 	"\rflushed_index\x18\x01 \x01(\x04R\fflushedIndex\x12\x1f\n" +
 	"\vis_verified\x18\x02 \x01(\bR\n" +
@@ -124,7 +196,13 @@ const file_internal_metadata_metadatapb_store_record_proto_rawDesc = "" +
 	"\arecount\x18\x03 \x01(\v2\x14.zalstore.v1.RecountR\arecount\x12&\n" +
 	"\x0frecount_unix_ms\x18\x04 \x01(\x03R\rrecountUnixMs\x12\x16\n" +
 	"\x06damage\x18\x05 \x01(\tR\x06damage\x12(\n" +
-	"\x10has_altered_rows\x18\x06 \x01(\bR\x0ehasAlteredRowsB:Z8github.com/zalvora/zalstore/internal/metadata/metadatapbb\x06proto3"
+	"\x10has_altered_rows\x18\x06 \x01(\bR\x0ehasAlteredRows\x12J\n" +
+	"\x0ematched_writes\x18\a \x01(\v2#.zalstore.metadata.v1.MatchedWritesR\rmatchedWrites\"i\n" +
+	"\rMatchedWrites\x12\x1c\n" +
+	"\twatermark\x18\x01 \x01(\x06R\twatermark\x12\x1d\n" +
+	"\n" +
+	"first_term\x18\x02 \x01(\x04R\tfirstTerm\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTermB:Z8github.com/zalvora/zalstore/internal/metadata/metadatapbb\x06proto3"
 
 var (
 	file_internal_metadata_metadatapb_store_record_proto_rawDescOnce sync.Once
@@ -138,18 +216,20 @@ func file_internal_metadata_metadatapb_store_record_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_metadatapb_store_record_proto_rawDescData
 }
 
-var file_internal_metadata_metadatapb_store_record_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_metadata_metadatapb_store_record_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_metadata_metadatapb_store_record_proto_goTypes = []any{
 	(*StoreRecord)(nil),      // 0: zalstore.metadata.v1.StoreRecord
-	(*protocol.Recount)(nil), // 1: zalstore.v1.Recount
+	(*MatchedWrites)(nil),    // 1: zalstore.metadata.v1.MatchedWrites
+	(*protocol.Recount)(nil), // 2: zalstore.v1.Recount
 }
 var file_internal_metadata_metadatapb_store_record_proto_depIdxs = []int32{
-	1, // 0: zalstore.metadata.v1.StoreRecord.recount:type_name -> zalstore.v1.Recount
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: zalstore.metadata.v1.StoreRecord.recount:type_name -> zalstore.v1.Recount
+	1, // 1: zalstore.metadata.v1.StoreRecord.matched_writes:type_name -> zalstore.metadata.v1.MatchedWrites
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_store_record_proto_init() }
@@ -163,7 +243,7 @@ func file_internal_metadata_metadatapb_store_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_store_record_proto_rawDesc), len(file_internal_metadata_metadatapb_store_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
