@@ -33,12 +33,13 @@ content: a message has the checksum of the entry that it follows or confirms, or
 Entries hold two timestamps, so one checksum stands for the history. Reports compare in memory, so that a hung disk does not silence them.
 A copy of the log compares on the source's disk. The same check stops a leader that alone was reverted, whose entries Raft would have kept.
 
-**Limits.** These were found by reading, and not reproduced.
+If the others have compacted the entry, the survivor installs their checkpoint instead of exiting. There is no checksum for an entry that
+directly precedes a member's log or its part in memory. Neither case was tested.
 
-- If the others have compacted the entry, the survivor installs their checkpoint instead of exiting. Its answers are then right.
-- There is no checksum for an entry that directly precedes a member's log or its part in memory.
-- A survivor that was paused through the revert of memory answers lookups until it hears from the leader or its election timeout ends,
-  if the leader has yet to pass its index. Lookups have no checksum.
+**What stays open.** A survivor that was paused through the revert of memory answers lookups for up to 0.4 s while it is cut off from the
+other coordinators. If the leader has yet to pass its index, a client's round confirms the old row
+(`TestRoundConfirmsNoRowOfFollowerThatIsAheadOfItsRevertedLeader`). The client cannot compare checksums, because the round and the lookup
+name different entries. A bound by the leader's last index would repeat lookups under load, and miss equal indexes. It was not built.
 
 **Tests.** `test/regressions/diverged_history_test.go`, `TestCoordinatorThatRanThroughRollbackOfTheOthersStops`,
 `internal/consensus/history_test.go`, `TestOnlyMemberWithTheMajoritysHistoryIsOutvoted`, `TestOnlyFollowerWithTheLeadersTermIDConfirmsIt`,

@@ -10,8 +10,10 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 const rollbackExitMessage = "the other coordinators were rolled back"
@@ -140,6 +142,18 @@ type memoryRevert struct {
 	laterKeyCount                   int
 }
 
+func (f *fixture) sendLostEntries(leader, survivor *clustertest.Node, revert memoryRevert) {
+	last := f.getRaftReport(survivor).Last
+	message := &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), Term: &last.Term, LogTerm: &last.Term, Index: &last.Index,
+		Commit: new(last.Index + revert.lostCommitCount),
+	}
+	for offset := range revert.lostEntryCount {
+		message.Entries = append(message.Entries, &raftpb.Entry{Term: &last.Term, Index: new(last.Index + offset + 1)})
+	}
+	f.sendRaftMessage(f.getRaftReport(leader).Cluster.ClusterId, leader.Address, survivor.Address, message)
+}
+
 // divergeWithinTerm returns the follower, which is isolated.
 func (f *fixture) divergeWithinTerm(revert memoryRevert) (survivor *clustertest.Node) {
 	time.Sleep(5 * time.Second)
@@ -150,15 +164,7 @@ func (f *fixture) divergeWithinTerm(revert memoryRevert) (survivor *clustertest.
 		f.cluster.Fabric.Block(survivor.Name, node.Name)
 	}
 	time.Sleep(time.Second)
-	last := f.getRaftReport(survivor).Last
-	message := &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), Term: &last.Term, LogTerm: &last.Term, Index: &last.Index,
-		Commit: new(last.Index + revert.lostCommitCount),
-	}
-	for offset := range revert.lostEntryCount {
-		message.Entries = append(message.Entries, &raftpb.Entry{Term: &last.Term, Index: new(last.Index + offset + 1)})
-	}
-	f.sendRaftMessage(f.getRaftReport(leader).Cluster.ClusterId, leader.Address, survivor.Address, message)
+	f.sendLostEntries(leader, survivor, revert)
 	time.Sleep(time.Second)
 	f.cluster.Fabric.Isolate(survivor.Name)
 	f.putKeysInSeparateEntries("later/", revert.laterKeyCount)
@@ -205,6 +211,39 @@ func TestCoordinatorWithEntriesThatItsRevertedLeaderHasReplacedStops(t *testing.
 			})
 		})
 	}
+}
+
+// The follower's election timeout starts at the lost entries, as it does for one that was paused through the revert.
+func TestRoundConfirmsNoRowOfFollowerThatIsAheadOfItsRevertedLeader(t *testing.T) {
+	const failure = "the round has confirmed an overwritten row"
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "A paused coordinator can briefly miss that the others were reverted with their memory", Failure: failure,
+	})
+	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+		key := f.putKeys("photo/", 1, 100)[0]
+		time.Sleep(5 * time.Second)
+		leader, followers := f.splitCoordinators()
+		survivor := followers[0]
+		for _, node := range []*clustertest.Node{leader, followers[1]} {
+			f.cluster.Fabric.Block(node.Name, survivor.Name)
+			f.cluster.Fabric.Block(survivor.Name, node.Name)
+		}
+		f.putKeys("photo/", 1, 200)
+		time.Sleep(time.Second)
+		_, err := f.admin.Router.GetLogTime(t.Context())
+		require.NoError(t, err)
+		f.sendLostEntries(leader, survivor, memoryRevert{lostEntryCount: 100, lostCommitCount: 100})
+		time.Sleep(10 * time.Millisecond)
+
+		round := f.admin.Router.JoinRound()
+		response, err := protocol.MethodLookup.Call(t.Context(), f.admin.RPC.GetPeer(survivor.Address),
+			&protocol.LookupRequest{
+				Bucket: bucket, Key: key, AcceptsUnconfirmed: true, SupportedVersion: protocol.SupportedClusterVersion,
+			})
+		if err == nil && round.Confirm(t.Context(), response) {
+			require.EqualValues(t, 200, response.Object.Size, failure)
+		}
+	})
 }
 
 func TestEmptyCoordinatorCopiesNeitherOfTwoHistoriesWithinOneTerm(t *testing.T) {
