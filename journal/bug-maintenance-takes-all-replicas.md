@@ -86,6 +86,15 @@ After repair had copied into maintenance because the rack outside was lost, noth
 now counts such copies, `status` reports them as a problem, and a job moves one replica of each such chunk once a volume outside is writable.
 Test: `TestReplicaLeavesMaintenanceAfterTheLostVolumeOutsideReturns`.
 
-The count is in memory, so a leader that is elected between the copies and the return does neither. Repeating `volume maintenance` before the
-stop counts those chunks. A scan by every new leader was rejected, because it would also move the chunks of each forced maintenance. So was
+A scan by every new leader was rejected, because it would also move the chunks of each forced maintenance. So was
 waiting with the repair, which would leave 2 replicas for up to 7 days. The cost is one scan, and the move of any other chunk that is only in maintenance.
+
+The count was at first only in memory. After a restart of the coordinators between the copies and the return, `status` exited with 0 and 48 of 48
+gets failed again. From cluster version 2 the leader logs the count in `RepairSettings`, at most 4 times per second, and its successor starts from it.
+Copies therefore restart only when the logged rate changes, not on every change of those settings.
+Tests: `TestChunksLeaveMaintenanceAfterALeaderRestart` and `TestChunksLeaveMaintenanceAfterAFailover`.
+
+**Still open.** Cluster version 1 cannot log the count (`TestChunksLeaveMaintenanceAfterAFailoverAtClusterVersion1`, expected to fail). At version 2 the
+entry follows the copy by up to 0.25 s, or longer behind another change of volumes. A leader that stops before its first such entry leaves a count of 0,
+unless its successor makes such a copy too. Logging before the copy was rejected, because a last replica would wait for that entry and for the lock of
+the settings. Repeating `volume maintenance` before the stop counts those chunks.

@@ -2143,8 +2143,10 @@ type RepairSettings struct {
 	VolumeBytesPerSecond uint64 `protobuf:"varint,1,opt,name=volume_bytes_per_second,json=volumeBytesPerSecond,proto3" json:"volume_bytes_per_second,omitempty"`
 	// Only the first release uses it.
 	IsRebalancing bool `protobuf:"varint,2,opt,name=is_rebalancing,json=isRebalancing,proto3" json:"is_rebalancing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set by the leader from cluster version 2: the chunks that copies have left only on volumes in maintenance.
+	MaintenanceOnlyCount uint64 `protobuf:"varint,3,opt,name=maintenance_only_count,json=maintenanceOnlyCount,proto3" json:"maintenance_only_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RepairSettings) Reset() {
@@ -2189,6 +2191,13 @@ func (x *RepairSettings) GetIsRebalancing() bool {
 		return x.IsRebalancing
 	}
 	return false
+}
+
+func (x *RepairSettings) GetMaintenanceOnlyCount() uint64 {
+	if x != nil {
+		return x.MaintenanceOnlyCount
+	}
+	return 0
 }
 
 // FileSystemUsage describes the file system of a node's data directory.
@@ -2424,10 +2433,11 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vadded_count\x18\x04 \x01(\x04R\n" +
-	"addedCount\"n\n" +
+	"addedCount\"\xa4\x01\n" +
 	"\x0eRepairSettings\x125\n" +
 	"\x17volume_bytes_per_second\x18\x01 \x01(\x04R\x14volumeBytesPerSecond\x12%\n" +
-	"\x0eis_rebalancing\x18\x02 \x01(\bR\risRebalancing\"\xa2\x01\n" +
+	"\x0eis_rebalancing\x18\x02 \x01(\bR\risRebalancing\x124\n" +
+	"\x16maintenance_only_count\x18\x03 \x01(\x04R\x14maintenanceOnlyCount\"\xa2\x01\n" +
 	"\x0fFileSystemUsage\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +

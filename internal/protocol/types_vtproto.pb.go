@@ -542,6 +542,7 @@ func (m *RepairSettings) CloneVT() *RepairSettings {
 	r := new(RepairSettings)
 	r.VolumeBytesPerSecond = m.VolumeBytesPerSecond
 	r.IsRebalancing = m.IsRebalancing
+	r.MaintenanceOnlyCount = m.MaintenanceOnlyCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1338,6 +1339,9 @@ func (this *RepairSettings) EqualVT(that *RepairSettings) bool {
 		return false
 	}
 	if this.IsRebalancing != that.IsRebalancing {
+		return false
+	}
+	if this.MaintenanceOnlyCount != that.MaintenanceOnlyCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2954,6 +2958,11 @@ func (m *RepairSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaintenanceOnlyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceOnlyCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsRebalancing {
 		i--
 		if m.IsRebalancing {
@@ -3735,6 +3744,9 @@ func (m *RepairSettings) SizeVT() (n int) {
 	}
 	if m.IsRebalancing {
 		n += 2
+	}
+	if m.MaintenanceOnlyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaintenanceOnlyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7709,6 +7721,25 @@ func (m *RepairSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRebalancing = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceOnlyCount", wireType)
+			}
+			m.MaintenanceOnlyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceOnlyCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,7 +50,7 @@ func (j *copyJob) mayInterrupt(passDuration time.Duration) bool {
 	return j.hasNewVolume(work) || work.backlog > 0 && isRetryDue
 }
 
-// superviseCopies copies under the logged settings, with a new throttle after each change of them.
+// superviseCopies copies at the logged rate, with a new throttle after each change of it.
 func (m *Manager) superviseCopies(ctx context.Context) {
 	for ctx.Err() == nil {
 		m.copyUntilSettingsChange(ctx, (*copier).listCopyJobs)
@@ -61,12 +61,12 @@ func (m *Manager) copyUntilSettingsChange(ctx context.Context, listJobs func(*co
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	store := m.config.Store
-	settings := store.GetRepairSettings()
-	limits := newThrottle(getVolumeBytesPerSecond(settings), store.GetPacer().GetSlowdown,
+	bytesPerSecond := getVolumeBytesPerSecond(store.GetRepairSettings())
+	limits := newThrottle(bytesPerSecond, store.GetPacer().GetSlowdown,
 		func() float64 { return m.config.Liveness.GetSnapshot().MedianSlowdown })
 	c := &copier{Manager: m, throttle: limits}
 	cancelIfOutdated := func() {
-		if !store.GetRepairSettings().EqualVT(settings) {
+		if getVolumeBytesPerSecond(store.GetRepairSettings()) != bytesPerSecond {
 			cancel()
 		}
 	}

@@ -40,6 +40,24 @@ func (m *Manager) countMaintenanceOnlyChunks() uint64 {
 	return chunkCount
 }
 
+// logMaintenanceOnlyCount logs each change of that count for the next leader, until ctx is done. No copy waits for it.
+func (m *Manager) logMaintenanceOnlyCount(ctx context.Context) {
+	countBacklog := func() uint64 {
+		if m.config.Store.GetClusterVersion() < protocol.ClusterVersion2 ||
+			m.countMaintenanceOnlyChunks() == m.config.Store.GetRepairSettings().MaintenanceOnlyCount {
+			return 0
+		}
+		return 1
+	}
+	m.repeatPass(ctx, countBacklog, func(ctx context.Context) bool {
+		err := m.UpdateSettings(ctx, func(settings *protocol.RepairSettings) {
+			settings.MaintenanceOnlyCount = m.countMaintenanceOnlyChunks()
+		})
+		m.logFailure(ctx, err, "count of the chunks that are only in maintenance was not logged")
+		return err == nil
+	})
+}
+
 // findMaintenanceWork returns the chunks of countMaintenanceOnlyChunks, while a volume outside maintenance is writable.
 func (c *copier) findMaintenanceWork() copyWork {
 	chunkCount := c.countMaintenanceOnlyChunks()

@@ -55,7 +55,7 @@ type Manager struct {
 	copiedBytes     atomic.Uint64
 	failedCopyCount atomic.Uint64
 	noDestination   noDestinationCounts
-	// maintenanceOnlyCount bounds the chunks that this term's copies have left only on volumes in maintenance.
+	// maintenanceOnlyCount bounds the chunks that copies have left only on volumes in maintenance.
 	maintenanceOnlyCount atomic.Uint64
 
 	// suspicions maps a protocol.VolumeID to its last suspicion.
@@ -66,7 +66,9 @@ type Manager struct {
 // NewManager returns a manager that does nothing until Run is called.
 func NewManager(config Config) *Manager {
 	scanner := config.Store.NewScanner()
-	return &Manager{config: config, copyScanner: scanner, changeLock: semaphore.NewWeighted(1)}
+	m := &Manager{config: config, copyScanner: scanner, changeLock: semaphore.NewWeighted(1)}
+	m.maintenanceOnlyCount.Store(config.Store.GetRepairSettings().MaintenanceOnlyCount)
+	return m
 }
 
 // Run performs all tasks until ctx, which ends with the term, is done.
@@ -83,6 +85,7 @@ func (m *Manager) Run(ctx context.Context) {
 	tasks.Go(func() { m.auditVolumes(ctx) })
 	tasks.Go(func() { m.recountSharedChunks(ctx) })
 	tasks.Go(func() { m.deliverDeletions(ctx) })
+	tasks.Go(func() { m.logMaintenanceOnlyCount(ctx) })
 	tasks.Wait()
 }
 
