@@ -15,10 +15,13 @@ compares processes, also after any recent refusal at that address. The process t
 
 That fix caused an outage, which independent testing found. A volume that restarted just after losing its link to the leader conflicted with
 its own last heartbeat. The refusal made its address contested, and the leader could not dial it, which renewed the refusal. A disk at its own
-address is now admitted without an answer unless its refusals have lasted 4 s, which no such heartbeat does. A clone can therefore displace an
-original that falls silent within the clone's first 4 s, until the original answers again.
+address is now admitted without an answer, unless the volume has sent a heartbeat since that process was first refused. The first version instead
+required refusals of 4 s at the address. Independent testing showed that a stopped clone's refusals then kept the restarted original out,
+and that a clone got in during its first 4 s. A clone that starts or restarts beside a silent original is still admitted, until the
+original answers again.
 
-**Tests.** `TestVolumesRegisterAfterRestartWhileCutOffFromTheLeader`,
+**Tests.** `TestVolumesRegisterAfterRestartWhileCutOffFromTheLeader`, `TestRefusalOfStoppedCloneDoesNotApplyToRestartedVolume`,
+`TestCloneDoesNotDisplaceVolumeThatFallsSilentBeforeTheRefusalIsListed`,
 `TestDuplicateAddressDoesNotDisplaceSilentVolume`, `TestCloneWithTheSameAddressDoesNotDisplaceSilentVolume` and
 `TestVolumeDisplacesCloneThatHasRegisteredWithItsAddress`.
 

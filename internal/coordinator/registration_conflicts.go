@@ -39,6 +39,7 @@ func (l *leadership) admitRegistration(request *protocol.RegisterVolume, ownsAdd
 	})
 	if err := findRunningDuplicate(volumes, l.liveness.GetCurrentHeartbeat, request); err != nil {
 		l.refusals.add(request.Address, err, minReportedConflictDuration)
+		l.refusals.recordConflict(request, l.findDiskHeartbeat(request))
 		return err
 	}
 	if request.ProcessId = 0; l.proposer.GetClusterVersion() == protocol.ClusterVersion0 {
@@ -95,6 +96,16 @@ func findRunningDuplicate(
 	return nil
 }
 
+// findDiskHeartbeat returns the current heartbeat of the volume that has the disk of request, or nil.
+func (l *leadership) findDiskHeartbeat(request *protocol.RegisterVolume) *protocol.Heartbeat {
+	for _, volume := range l.liveness.GetSnapshot().Volumes {
+		if bytes.Equal(volume.DiskId, request.DiskId) {
+			return l.liveness.GetCurrentHeartbeat(volume.VolumeId)
+		}
+	}
+	return nil
+}
+
 // takesOverAddress reports whether request gives its disk an address that another disk has had.
 func (l *leadership) takesOverAddress(request *protocol.RegisterVolume) (isTakeover bool) {
 	for _, volume := range l.liveness.GetSnapshot().Volumes {
@@ -115,12 +126,13 @@ func (l *leadership) admitContestedRegistration(request *protocol.RegisterVolume
 	report := quorum.GatherMemberships(
 		context.Background(), l.client, quorum.SyncTimeout, []string{request.Address})[request.Address]
 	ownsAddress := report.GetProcessHash() == protocol.HashProcessID(request.ProcessId)
+	isClone := l.refusals.isClone(request)
 	isEarlierRelease := report != nil && report.ProcessHash == 0
 	if err := l.admitRegistration(request, ownsAddress); err != nil || ownsAddress || isEarlierRelease {
 		return err
 	}
-	if report == nil && !l.takesOverAddress(request) && !l.refusals.isListed(request.Address) {
-		return nil // A conflict this short was with the last heartbeat of the volume's previous process.
+	if report == nil && !l.takesOverAddress(request) && !isClone {
+		return nil // Any conflict was with the last heartbeat of the volume's previous process.
 	}
 	err := protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 		"%q advertises %q, the address of another volume, and does not answer there", request.Name, request.Address)
@@ -137,6 +149,11 @@ type refusalLog struct {
 type refusal struct {
 	message              string
 	reportTime, lastTime time.Time
+	// firstHeartbeat is that of the volume with the same disk, when the process with processID was first refused.
+	processID      uint64
+	firstHeartbeat *protocol.Heartbeat
+	// isClone means that the volume has sent further heartbeats, so that process is not its successor.
+	isClone bool
 }
 
 func (r refusal) isListed() bool {
@@ -158,7 +175,24 @@ func (r *refusalLog) add(address string, cause error, reportDelay time.Duration)
 	if r.refusals == nil {
 		r.refusals = map[string]refusal{}
 	}
-	r.refusals[address] = refusal{message: cause.Error(), reportTime: entry.reportTime, lastTime: time.Now()}
+	entry.message, entry.lastTime = cause.Error(), time.Now()
+	r.refusals[address] = entry
+}
+
+// recordConflict follows the add of a conflict with a running volume. heartbeat is the result of findDiskHeartbeat.
+func (r *refusalLog) recordConflict(request *protocol.RegisterVolume, heartbeat *protocol.Heartbeat) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	entry, isKnown := r.refusals[request.Address]
+	if !isKnown {
+		return
+	}
+	if entry.processID != request.ProcessId {
+		entry.processID, entry.firstHeartbeat, entry.isClone = request.ProcessId, heartbeat, false
+	}
+	entry.isClone = entry.isClone || heartbeat.GetProcessId() != entry.firstHeartbeat.GetProcessId() ||
+		heartbeat.GetSequence() > entry.firstHeartbeat.GetSequence()
+	r.refusals[request.Address] = entry
 }
 
 func (r *refusalLog) hasAddress(address string) bool {
@@ -169,11 +203,11 @@ func (r *refusalLog) hasAddress(address string) bool {
 	return isKnown
 }
 
-func (r *refusalLog) isListed(address string) bool {
+func (r *refusalLog) isClone(request *protocol.RegisterVolume) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	entry, isKnown := r.refusals[address]
-	return isKnown && entry.isListed()
+	entry := r.refusals[request.Address]
+	return entry.isClone && entry.processID == request.ProcessId
 }
 
 func (r *refusalLog) remove(address string) {

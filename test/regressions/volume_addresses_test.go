@@ -122,3 +122,37 @@ func TestVolumesRegisterAfterRestartWhileCutOffFromTheLeader(t *testing.T) {
 		f.putKeys("new/", 5, 100)
 	})
 }
+
+func TestCloneDoesNotDisplaceVolumeThatFallsSilentBeforeTheRefusalIsListed(t *testing.T) {
+	runWithDuplicate(t, func(f *fixture, original, clone *clustertest.Node) {
+		time.Sleep(20 * time.Second)
+		clone.FS, clone.DataDirectory = original.FS.(*disktest.FS).Crash(nil), original.DataDirectory
+		clone.Start()
+		time.Sleep(1500 * time.Millisecond)
+		f.cluster.Fabric.Isolate(original.Name)
+		time.Sleep(15 * time.Second)
+		status, err := f.admin.GetLeaderStatus(f.t.Context())
+		require.NoError(f.t, err)
+		for _, volume := range status.Volumes {
+			require.NotEqual(f.t, clone.Name, volume.Volume.Name)
+		}
+		f.cluster.Fabric.Heal()
+	})
+}
+
+func TestRefusalOfStoppedCloneDoesNotApplyToRestartedVolume(t *testing.T) {
+	runWithDuplicate(t, func(f *fixture, original, clone *clustertest.Node) {
+		clone.FS, clone.DataDirectory = original.FS.(*disktest.FS).Crash(nil), original.DataDirectory
+		clone.Start()
+		time.Sleep(6 * time.Second)
+		clone.Kill()
+		leader, _ := f.splitCoordinators()
+		f.cluster.Fabric.Block(original.Name, leader.Name)
+		f.cluster.Fabric.Block(leader.Name, original.Name)
+		require.NoError(f.t, original.Stop())
+		original.Start()
+		time.Sleep(30 * time.Second)
+		f.putKeys("photo/", 1, 100)
+		f.cluster.Fabric.Heal()
+	})
+}
