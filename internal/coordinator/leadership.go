@@ -34,6 +34,8 @@ type leadership struct {
 	latencyReports async.Signal
 	partitions     partitionDetector
 	refusals       refusalLog
+	// isCheckingFork limits startForkCheck to one call at a time.
+	isCheckingFork atomic.Bool
 	liveRounds     liveRounds
 	issuedMarks    *issuedMarks
 	markSyncs      markSyncs

@@ -127,11 +127,25 @@ func (c *coordinator) recordHeartbeat(
 	}
 	response.Volume = c.store.GetVolume(heartbeat.VolumeId)
 	if leader := c.leadership.Load(); leader != nil {
+		leader.startForkCheck(heartbeat, response.Volume)
 		leader.exchangeMarks(heartbeat, response)
 	}
 	c.reportVolumeProgress(heartbeat, response)
 	c.liveness.RecordHeartbeat(heartbeat, ctx.Done())
 	return response, nil
+}
+
+// startForkCheck reads the record of a volume that has a later epoch than logged, if the log may have forked. That
+// volume registers after each reply, but with the real leader if that has the higher term.
+func (l *leadership) startForkCheck(heartbeat *protocol.Heartbeat, logged *protocol.Volume) {
+	address := heartbeat.Address
+	if heartbeat.Epoch <= logged.GetEpoch() || address == "" || !l.node.MayHaveForked() || l.isCheckingFork.Swap(true) {
+		return
+	}
+	l.goroutines.Go(func() {
+		defer l.isCheckingFork.Store(false)
+		_ = l.node.CheckVolumeRecord(context.Background(), address) // A fork leaves Raft, and logs the reason.
+	})
 }
 
 // reportVolumeProgress tells a volume how far it has been, so that it notices a return to an earlier state (R12). The

@@ -13,6 +13,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
 func TestCopyFromBeforeTheFirstWitnessesRejoins(t *testing.T) {
@@ -68,7 +69,13 @@ func TestPartitionedForkTakesNoVolumeFromTheRunningMajority(t *testing.T) {
 	requireUnwitnessedCopyRejoins(t, forkScenario{termCount: 4, laterPutCount: 3, isPartitioned: true})
 }
 
+func TestForkThatReachesOnlyVolumesDoesNotMakeThemRegister(t *testing.T) {
+	requireUnwitnessedCopyRejoins(t, forkScenario{laterPutCount: 3, isPartitioned: true, reachesVolumes: true})
+}
+
 type forkScenario struct {
+	// reachesVolumes limits the partition to the links between the coordinators once the old copy has started.
+	reachesVolumes bool
 	// isPartitioned keeps the other nodes running, and isolates the old copy while it leads alone.
 	isPartitioned bool
 	// The old copy leads alone for termCount terms before the volumes start.
@@ -127,6 +134,9 @@ func requireUnwitnessedCopyRejoins(t *testing.T, scenario forkScenario) {
 		first.Start()
 		if scenario.isPartitioned {
 			time.Sleep(4 * time.Second)
+			if scenario.reachesVolumes {
+				f.requireForkStopsLeading(first)
+			}
 			cluster.Fabric.Heal()
 		} else {
 			for _, node := range slices.Backward(cluster.Volumes) {
@@ -144,4 +154,18 @@ func requireUnwitnessedCopyRejoins(t *testing.T, scenario forkScenario) {
 		time.Sleep(20 * time.Second)
 		require.Empty(t, f.describeProblems(), "the coordinator has not rejoined")
 	})
+}
+
+// requireForkStopsLeading connects the isolated fork to the volumes, but to no coordinator.
+func (f *fixture) requireForkStopsLeading(fork *clustertest.Node) {
+	for _, node := range f.cluster.Coordinators[1:] {
+		f.cluster.Fabric.Block(node.Name, fork.Name)
+		f.cluster.Fabric.Block(fork.Name, node.Name)
+	}
+	// A registration loop without latency would keep the fake clock from advancing.
+	f.cluster.Fabric.SetDelay(fork.Name, rpctest.AnyHost, 10*time.Millisecond)
+	f.cluster.Fabric.Reconnect(fork.Name)
+	time.Sleep(10 * time.Second)
+	require.False(f.t, f.getRaftReport(fork).IsLeader)
+	f.putKeys("partitioned/", 3, 1000)
 }
