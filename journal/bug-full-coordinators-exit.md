@@ -12,6 +12,13 @@ is refused like a put, and removing them is not. Dropping the whole log was reje
 **Failed attempt.** Keeping the log at exactly its size still ran out of space. A new segment is created before the oldest is freed, and that took
 the margin of 32 MiB.
 
+**Regression.** Independent testing of fe1eee94 stopped a follower during 5,000 deletes. A limit of one segment had left almost no entries
+whenever a segment began, so the follower needed a checkpoint. The previous segment now stays until the log without it has 8 MiB, which needs
+no further file. The test is `TestFullFollowerCatchesUpFromLogAfterShortOutage`.
+
+**Open.** A full coordinator that does need a checkpoint exits, and starts only once space is freed. The copy needs room beside the old store,
+and deleting that store first was not tried. `TestFullFollowerCatchesUpAfterLongOutage` is expected to fail.
+
 **Tests.** `TestLogOfFullCoordinatorsDoesNotGrow` and `TestFullCoordinatorsRefuseTagsAndRemoveThem`.
 
 **Cost.** Full coordinators refuse new tags, and keep less log for lagging members.

@@ -14,7 +14,12 @@ proof that the restore failed. A change of buckets or access keys waits for the 
 with an unfenced register suffices, because a restore reports a fence only after it has enrolled every volume. Requiring most witnesses
 instead would have kept a cluster from replacing them.
 
-**Open.** Such a leader still answers reads, and starts or aborts uploads, which it cannot complete. To a leader that reaches no volume, a
+**Uploads.** Independent testing of dff22978 aborted an upload in the fenced cluster, and completed it in the restored one. Creating and
+aborting an upload, and finishing a part, now wait for the same round (`TestFencedLeaderWithoutWitnessesChangesNoUpload`).
+
+**Open.** Such a leader still accepts an operator's commands, such as a new repair rate or data key. They were not gated, for lack of time
+to check which must work without volumes. `TestFencedLeaderWithoutWitnessesChangesNoSetting` is expected to fail.
+It also answers reads. To a leader that reaches no volume, a
 fence looks like an outage of all volumes, so the only remedy is to refuse every read during such an outage. That needs a call to a volume in
 each round of reads, or a lease that `restore` waits for. `TestFencedLeaderWithoutWitnessesAnswersNoRead` is expected to fail.
 
@@ -27,5 +32,5 @@ A lease would also stop every get while only the coordinators are cut off from t
 **Tests.** `TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain`, `TestFencedLeaderWithoutWitnessesChangesNoBucket`,
 `TestFencedLeaderWithoutWitnessesAcknowledgesNoPut`, `TestBucketChangeNeedsOnlyOneVolume` and `spec/fence`.
 
-**Cost.** Changes of buckets and access keys, including revocations, take a round trip to volumes, and are refused while no volume answers.
+**Cost.** Changes of buckets, uploads and access keys, including revocations, take a round trip to volumes, and are refused while no volume answers.
 After a failed restore, an upgraded volume takes no writes until a leader of this release has enrolled it.

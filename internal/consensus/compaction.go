@@ -55,6 +55,10 @@ func (s *catchUpSource) compactLog() error {
 			}
 		}
 	}
+	if s.fullLogBytes != 0 {
+		// A limit of one segment would otherwise leave lagging members no entries whenever a segment begins.
+		maxIndex = min(maxIndex, s.log.FindSegmentSuffixIndex(retentionBytes/segmentsPerRetention/2)-1)
+	}
 	return s.log.Compact(maxIndex, min(max(retentionBytes, stateMachine.GetStateBytes()/stateBytesPerLogByte), limitBytes))
 }
 

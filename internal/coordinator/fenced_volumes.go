@@ -28,13 +28,14 @@ func (l *leadership) enrollFencedVolumes(ctx context.Context) {
 	})
 }
 
-// changesBucketOrAccessKey reports whether mutation needs checkUnfenced. Object writes need live volumes instead.
-func changesBucketOrAccessKey(mutation *protocol.Mutation) bool {
+// needsUnfencedVolume reports whether mutation needs checkUnfenced. Object writes need live volumes instead.
+func needsUnfencedVolume(mutation *protocol.Mutation) bool {
 	switch mutation.GetOperation().(type) {
 	case *protocol.Mutation_CreateBucket, *protocol.Mutation_DeleteBucket, *protocol.Mutation_SetBucketCors,
 		*protocol.Mutation_SetBucketPolicy, *protocol.Mutation_SetBucketVersioning, *protocol.Mutation_SetLifecycle,
 		*protocol.Mutation_EnableFeed, *protocol.Mutation_DisableFeed,
-		*protocol.Mutation_CreateAccessKey, *protocol.Mutation_RevokeAccessKey:
+		*protocol.Mutation_CreateAccessKey, *protocol.Mutation_RevokeAccessKey,
+		*protocol.Mutation_CreateUpload, *protocol.Mutation_FinishPart, *protocol.Mutation_AbortUpload:
 		return true
 	default:
 		return false
@@ -52,6 +53,6 @@ func (l *leadership) checkUnfenced() error {
 		return nil
 	}
 	return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
-		"all %d volumes are unreachable or fenced by a restore, but a change of buckets or access keys needs 1",
+		"all %d volumes are unreachable or fenced by a restore, but a change of buckets, uploads or access keys needs 1",
 		len(addresses))
 }

@@ -87,13 +87,15 @@ func (l *leadership) transferToBestVoter(ctx context.Context, reason string, get
 	}
 }
 
-// findBestVoter returns "" if no score is positive.
+// findBestVoter returns "" if no score is positive. Of equal scores it prefers a voter whose disk is not full, because a
+// full one hands over again.
 func (l *leadership) findBestVoter(ctx context.Context, getScore func(*liveness.VoterView) int) (bestAddress string) {
 	views, _ := l.collectVoterViews(ctx)
-	bestScore := 0
+	bestScore, isBestFull := 0, false
 	for _, view := range views {
-		if score := getScore(view); score > bestScore && l.canTakeOver(view.Address) {
-			bestAddress, bestScore = view.Address, score
+		score := getScore(view)
+		if (score > bestScore || score == bestScore && isBestFull) && l.canTakeOver(view.Address) {
+			bestAddress, bestScore, isBestFull = view.Address, score, view.IsDiskFull
 		}
 	}
 	return bestAddress

@@ -46,10 +46,10 @@ type liveRounds struct {
 }
 
 // checkLiveVolumes calls propose unless mutation writes an object and fewer than protocol.ReplicaCount volumes answer a
-// call that begins after now. A heartbeat only shows that a volume was live earlier. A change of buckets or access
-// keys needs one unfenced volume, once the cluster has witnesses. It does not block.
+// call that begins after now. A heartbeat only shows that a volume was live earlier. A change of buckets, uploads
+// or access keys needs one unfenced volume, once the cluster has witnesses. It does not block.
 func (l *leadership) checkLiveVolumes(mutation *protocol.Mutation, callback proposer.Callback, propose func()) {
-	needsOneVolume := changesBucketOrAccessKey(mutation) && len(l.node.GetStatus().Witnesses) > 0
+	needsOneVolume := needsUnfencedVolume(mutation) && len(l.node.GetStatus().Witnesses) > 0
 	if _, writesObject := state.GetWrittenName(mutation); !writesObject && !needsOneVolume {
 		propose()
 		return

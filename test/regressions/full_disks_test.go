@@ -3,6 +3,8 @@ package regressions
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -126,15 +128,90 @@ func TestLogOfFullCoordinatorsDoesNotGrow(t *testing.T) {
 			require.NoError(t, err)
 			return len(names)
 		}
-		for index := range 600 { // These fill 9 segments.
-			require.NoError(t, f.store.Delete(t.Context(), bucket, fmt.Sprintf("%01000d", index), nil))
-			time.Sleep(20 * time.Millisecond)
-		}
-		time.Sleep(2 * time.Second)
+		f.deleteLongKeys(600) // These fill 9 segments.
 		for _, node := range f.cluster.Coordinators {
 			require.LessOrEqual(t, countLogFiles(node), 2)
 		}
 	})
+}
+
+// deleteLongKeys adds about 1 KiB per key to the log.
+func (f *fixture) deleteLongKeys(keyCount int) {
+	for index := range keyCount {
+		require.NoError(f.t, f.store.Delete(f.t.Context(), bucket, fmt.Sprintf("%01000d", index), nil))
+		time.Sleep(20 * time.Millisecond)
+	}
+	time.Sleep(2 * time.Second)
+}
+
+func TestFullFollowerCatchesUpFromLogAfterShortOutage(t *testing.T) {
+	config := clustertest.Config{
+		VolumeCount: 3, ConfigureCoordinator: func(config *coordinator.Config) { config.LogRetentionBytes = 2 << 20 },
+	}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		exhaustDisks(t, "bytes", f.cluster.Coordinators...)
+		var hasCopiedCheckpoint atomic.Bool
+		for _, node := range f.cluster.Coordinators {
+			node.FS.(*disktest.FS).SetInjector(func(operation disktest.Operation) error {
+				if strings.Contains(operation.Path, "checkpoint-in/") {
+					hasCopiedCheckpoint.Store(true)
+				}
+				return nil
+			})
+		}
+		for range 10 { // Each outage misses a quarter of a segment.
+			_, followers := f.splitCoordinators()
+			require.NoError(t, followers[0].Stop())
+			f.deleteLongKeys(15)
+			followers[0].Start()
+			time.Sleep(5 * time.Second)
+		}
+		require.False(t, hasCopiedCheckpoint.Load())
+	})
+}
+
+func TestFullFollowerCatchesUpAfterLongOutage(t *testing.T) {
+	const failure = "the full follower has exited"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "A full coordinator cannot catch up from a checkpoint", Failure: failure})
+	config := clustertest.Config{
+		VolumeCount: 3, ConfigureCoordinator: func(config *coordinator.Config) { config.LogRetentionBytes = 512 << 10 },
+	}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		for index := range 1500 {
+			headers := map[string]string{"padding": fmt.Sprintf("%x", generateContent(index, 3000))}
+			_, err := f.store.Put(t.Context(), bucket, fmt.Sprint(index), nil, &client.PutOptions{Headers: headers})
+			require.NoError(t, err)
+		}
+		time.Sleep(15 * time.Second)
+		_, followers := f.splitCoordinators()
+		exhaustDisks(t, "bytes", followers[0])
+		followers[0].Kill()
+		f.deleteLongKeys(1000)
+		followers[0].Start()
+		time.Sleep(20 * time.Second)
+		require.NoError(t, followers[0].Stop(), failure)
+	})
+}
+
+func TestLeaderWithoutVolumesPrefersVoterThatIsNotFull(t *testing.T) {
+	for index, name := range []string{"first follower", "second follower"} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+				leader, followers := f.splitCoordinators()
+				exhaustDisks(t, "bytes", followers[index])
+				for _, node := range f.cluster.Volumes {
+					f.cluster.Fabric.Block(node.Name, leader.Name)
+				}
+				time.Sleep(20 * time.Second)
+				for range 20 {
+					successor, _ := f.splitCoordinators()
+					require.Equal(t, followers[1-index].Name, successor.Name)
+					time.Sleep(300 * time.Millisecond)
+				}
+			})
+		})
+	}
 }
 
 func TestFullCoordinatorsWithSmallDisksSurviveManyDeletes(t *testing.T) {

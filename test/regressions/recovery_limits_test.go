@@ -6,10 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/consensus/witness"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/testutil/knownbug"
@@ -152,6 +155,51 @@ func TestFencedLeaderWithoutWitnessesAcknowledgesNoPut(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		_, err := f.store.Put(t.Context(), bucket, "photo", strings.NewReader("content"), nil)
 		require.Error(t, err)
+	})
+}
+
+func TestFencedLeaderWithoutWitnessesChangesNoUpload(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 10}, func(t *testing.T, f *restoreFixture) {
+		upload, err := f.store.CreateUpload(t.Context(), bucket, "video", nil)
+		require.NoError(t, err)
+		f.restoreBesideIsolatedCoordinators()
+		_, err = f.store.PutPart(t.Context(), upload, 1, strings.NewReader(""), nil)
+		assert.ErrorIs(t, err, client.ErrUnavailable, "PutPart")
+		assert.ErrorIs(t, f.store.AbortUpload(t.Context(), upload), client.ErrUnavailable, "AbortUpload")
+		_, err = f.store.CreateUpload(t.Context(), bucket, "other", nil)
+		assert.ErrorIs(t, err, client.ErrUnavailable, "CreateUpload")
+	})
+}
+
+func TestFencedLeaderWithoutWitnessesChangesNoSetting(t *testing.T) {
+	const failure = "the fenced cluster changed its repair rate"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "Fenced coordinators answer reads until they reach the witnesses", Failure: failure})
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		f.restoreBesideIsolatedCoordinators()
+		for _, node := range f.cluster.Coordinators {
+			f.cluster.Fabric.Unblock(node.Name, "operator")
+			f.cluster.Fabric.Unblock("operator", node.Name)
+		}
+		require.Error(t, f.admin.SetRepairRate(t.Context(), 1<<20), failure)
+	})
+}
+
+func TestCoordinatorsStartAfterFailedFenceOfHalfOfWitnesses(t *testing.T) {
+	const failure = "the coordinators did not start"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "A failed restore that fences half of the witnesses needs an operator", Failure: failure})
+	runWithCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *fixture) {
+		keys := f.putKeys("photo/", 1, 100)
+		time.Sleep(10 * time.Second)
+		killNodes(f.cluster.Coordinators)
+		time.Sleep(5 * time.Second)
+		successor := witness.NewClient(f.admin.RPC, func() protocol.ClusterID { return 1 })
+		addresses := []string{f.cluster.Volumes[0].Address, f.cluster.Volumes[1].Address}
+		require.Len(t, successor.Enroll(t.Context(), addresses), 2)
+		startNodes(f.cluster.Coordinators)
+		time.Sleep(time.Minute)
+		require.Zero(t, f.countUnreadableKeys(keys), failure)
 	})
 }
 

@@ -98,6 +98,20 @@ func (l *Log) getAllocatedBytes(segment *segment) int64 {
 	return max(segment.length, l.segmentBytes)
 }
 
+// FindSegmentSuffixIndex returns the first index of the fewest last segments whose records have at least minBytes, or
+// that of the log if it is smaller.
+func (l *Log) FindSegmentSuffixIndex(minBytes int64) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	segments := l.index.segments
+	for i := len(segments) - 1; i > 0; i-- {
+		if minBytes -= segments[i].length; minBytes <= 0 {
+			return l.index.getFirstIndexAfter(segments[i-1].sequence)
+		}
+	}
+	return l.index.state.FirstIndex
+}
+
 // FindTailIndex returns the first index of a suffix of the log that has at most maxBytes.
 func (l *Log) FindTailIndex(maxBytes int) uint64 {
 	l.mutex.Lock()
