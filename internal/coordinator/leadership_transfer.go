@@ -87,8 +87,8 @@ func (l *leadership) transferToBestVoter(ctx context.Context, reason string, get
 	}
 }
 
-// findBestVoter returns "" if no score is positive. Of equal scores it prefers a voter whose disk is not full, because a
-// full one hands over again.
+// findBestVoter returns "" if no score is positive. Of equal scores it prefers a voter whose disk is not full, because
+// a full one hands over again.
 func (l *leadership) findBestVoter(ctx context.Context, getScore func(*liveness.VoterView) int) (bestAddress string) {
 	views, _ := l.collectVoterViews(ctx)
 	bestScore, isBestFull := 0, false
