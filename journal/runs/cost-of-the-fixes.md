@@ -53,3 +53,16 @@ with 300 stub volumes, 25,000 commits and 10,000 lookups per second offered, and
 | p99 of a commit, ms | 32; 26; 25 | 46; 50; 44 |
 
 The peak rate holds, and the leader needs 6.6 cores for it instead of 1.4.
+
+dc80f07 and 280b577 then ran alternately through S3, with real volumes. No request failed.
+
+    tools/with-cluster zalstore bin/zalstore bench --warmup 2s --duration 6s --keep --json FLAGS
+
+| `FLAGS` | Data | dc80f07, operations/s | 280b577 |
+|---|---|---|---|
+| `--size 4KB --put-percent 100 --keys 1` | disk | 15,707; 17,210; 17,834 | 10,200; 12,016; 11,966 |
+| the same | tmpfs | 17,753; 19,775; 20,088 | 17,899; 17,236; 18,236 |
+| `--size 4KB --put-percent 12 --keys 20000` | tmpfs | 74,250; 75,315; 96,908 | 66,621; 67,189; 90,957 |
+| `--put-percent 12 --keys 2000` | tmpfs | 5,769; 11,248; 16,317 | 7,664; 14,161; 18,790 |
+
+The last row rises with each run, whichever commit it has, so it shows nothing about the fixes.
