@@ -1,13 +1,16 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/quorum"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // MarkingStateMachine is a StateMachine that distinguishes histories with equal terms and indexes, which a rollback of
@@ -123,23 +126,31 @@ func (j *joiner) checkSourceHistories(ctx context.Context, received reports) err
 			latest = report
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, quorum.QueryTimeout)
-	defer cancel()
+	var addresses []string
 	for address, report := range received {
-		if report.Mark == nil || report.Mark.TermId == latest.GetMark().GetTermId() &&
-			(report.LastEntry == nil || report.LastEntry.EqualVT(latest.GetLastEntry())) {
-			continue
+		if report.Mark != nil && (report.Mark.TermId != latest.GetMark().GetTermId() ||
+			report.LastEntry != nil && !report.LastEntry.EqualVT(latest.GetLastEntry())) {
+			addresses = append(addresses, address)
 		}
+	}
+	// The calls are concurrent, because under load latest is the member behind the slowest link.
+	start := func(address string, callback func(*consensuspb.Report, *buffer.Buffer, error)) rpc.Call {
+		report := received[address]
 		request := &consensuspb.ReportRequest{
 			ClusterId: j.getClusterID(), Sender: j.config.Address, Mark: report.Mark, LastEntry: report.LastEntry,
 		}
-		reply, err := consensuspb.MethodReport.Call(ctx, j.config.Client.GetPeer(latest.GetAddress()), request)
-		if err != nil {
-			return retryableError{err}
-		} else if reply.HasDiverged {
+		return consensuspb.MethodReport.Start(j.config.Client.GetPeer(latest.GetAddress()), request, nil, callback)
+	}
+	replies, err := quorum.Gather(ctx, quorum.QueryTimeout, addresses, start, nil)
+	for address, reply := range replies {
+		if reply.HasDiverged {
 			return newRetryableError("the coordinators %s and %s have different histories after a rollback; "+
 				"stop the one that is not to be copied", latest.Address, address)
 		}
+	}
+	if len(replies) < len(addresses) {
+		return newRetryableError("coordinator %s has not compared the members' histories: %v",
+			latest.GetAddress(), cmp.Or(err, context.DeadlineExceeded))
 	}
 	return nil
 }
