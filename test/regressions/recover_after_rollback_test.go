@@ -13,6 +13,16 @@ import (
 )
 
 func TestRecoveryDoesNotTrustTermsOfRollback(t *testing.T) {
+	testRecoveryAfterRollback(t, false)
+}
+
+func TestForcedRecoveryFromDeposedLeaderDoesNotTrustTermsOfRollback(t *testing.T) {
+	testRecoveryAfterRollback(t, true)
+}
+
+// If isDeposed, another coordinator leads between the survivor's crash and the rollback, so the survivor's last entry
+// may lack proof.
+func testRecoveryAfterRollback(t *testing.T, isDeposed bool) {
 	config := clustertest.Config{VolumeCount: rollbackVolumeCount}
 	runWithRestorableCluster(t, config, func(t *testing.T, f *restoreFixture) {
 		r := f.prepareRollback()
@@ -21,6 +31,11 @@ func TestRecoveryDoesNotTrustTermsOfRollback(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		require.NoError(t, f.store.Delete(t.Context(), bucket, keys[0], nil))
 		image := complete.FS.(*disktest.FS).Crash(nil)
+		if isDeposed {
+			complete.Kill()
+			time.Sleep(5 * time.Second)
+		}
+		killNodes(reverted) // If the leader stopped first, they could elect another at once.
 		for node := range r.disks {
 			node.Kill()
 		}
@@ -40,7 +55,9 @@ func TestRecoveryDoesNotTrustTermsOfRollback(t *testing.T) {
 		assert.Contains(t, plan.FormatPreview(), "was rolled back")
 
 		oldDirectory := f.keepOnlySurvivor(complete)
-		plan, err = recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(complete), oldDirectory)
+		recoveryConfig := f.newRecoveryConfig(complete)
+		recoveryConfig.IsForced = isDeposed
+		plan, err = recovery.RecoverCoordinator(t.Context(), recoveryConfig, oldDirectory)
 		require.NoError(t, err)
 		assert.NotContains(t, plan.FormatPreview(), "was rolled back")
 		f.startSuccessor(plan)
