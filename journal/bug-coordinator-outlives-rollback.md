@@ -48,3 +48,8 @@ name different entries. A bound by the leader's last index would repeat lookups 
 **Cost.** An operator must empty that coordinator, or recover from it. About 40 bytes and one XXH3 of an entry per Raft message, 20 bytes per
 reply to a round, and 10 per unconfirmed lookup, in fields that earlier releases ignore. After an election, a client's round fails until a
 follower has applied the new term ID, and the coordinators confirm its lookups. The effect on speed was not measured.
+
+Independent testing of 280b577 showed another cost. A voter confirms a follower's or a client's read round only once it has applied the new
+leader's term ID. If the majority needs a voter that is slow to apply, only the leader answers lookups until then, and `status` calls the
+healthy followers lagging. No get failed in those 2 runs, at a low load. The rule stays, because a round cannot tell that voter from the
+one that confirmed stale reads.
