@@ -5,8 +5,8 @@ leader's connections to the volumes dropped their packets, while heartbeats arri
 
 **Cause.** A delete needed 3 volumes to answer the leader itself, but only missing heartbeats transferred leadership.
 
-**Fix.** Since cc2bf73, a leader that cannot call most witnesses reports that and transfers leadership, which already passed the tester's
-script. That takes 10 s or more, and happens at most once in 10 minutes. So a round that has not succeeded after 100 ms now also asks the other
+**Fix.** Since cc2bf73, a leader that cannot call most witnesses reports that and transfers leadership, which already passed the original
+case. That takes 10 s or more, and happens at most once in 10 minutes. So a round that has not succeeded after 100 ms now also asks the other
 voters to run one. Their calls begin after the delete has arrived too, so they prove the same.
 
 **Test.** `regressions.TestLeaderThatCannotDialVolumesServesDeletes`.

@@ -17,8 +17,12 @@ That fix caused an outage, which independent testing found. A volume that restar
 its own last heartbeat. The refusal made its address contested, and the leader could not dial it, which renewed the refusal. A disk at its own
 address is now admitted without an answer, unless the volume has sent a heartbeat since that process was first refused. The first version instead
 required refusals of 4 s at the address. Independent testing showed that a stopped clone's refusals then kept the restarted original out,
-and that a clone got in during its first 4 s. A clone that starts or restarts beside a silent original is still admitted, until the
-original answers again.
+and that a clone got in during its first 4 s.
+
+**Open.** A clone that starts or restarts beside a silent original is admitted, and audited as an old disk. The leader sees what it sees
+when a volume restarts behind a partition, or when its disk has moved to another machine. At the same address, the original displaces the
+clone once it answers. At another address, the original is refused until the clone stops.
+`TestCloneThatStartsBesideASilentVolumeIsRefused` is expected to fail.
 
 **Tests.** `TestVolumesRegisterAfterRestartWhileCutOffFromTheLeader`, `TestRefusalOfStoppedCloneDoesNotApplyToRestartedVolume`,
 `TestCloneDoesNotDisplaceVolumeThatFallsSilentBeforeTheRefusalIsListed`,

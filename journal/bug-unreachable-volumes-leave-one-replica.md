@@ -9,8 +9,8 @@ Their repair waits in a mass outage, and the job for last replicas took them for
 
 ## Fix
 
-A further job copies the chunks with one reachable replica. `status` names the volumes, but its counts of chunks still
-follow the heartbeats.
+A further job copies the chunks with one reachable replica. The counts of chunks in `status` had
+[the same mistake](bug-status-counts-unreachable-replicas.md).
 
 ## Test
 
@@ -19,8 +19,3 @@ follow the heartbeats.
 ## Cost
 
 Repeated scans while several such volumes can share a chunk.
-
-## What is open
-
-`status` does not count a chunk as unreadable if its 3 volumes send heartbeats but cannot be dialled.
-`regressions.TestStatusCountsChunksOnUnreachableVolumesAsUnreadable` is expected to fail.

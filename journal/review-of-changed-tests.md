@@ -47,6 +47,11 @@ the product was broken on purpose and the test was run. The other verdicts come 
 | `TestDrainKeepsAReplicaOutsideMaintenance` | Forces the drain. | It is now refused otherwise, which the test requires. | As strict. |
 | `TestDisasterRecovery` | Forces `recover` after a refusal for an unrecorded end of term. | The refusal is new. | As strict for the data. It accepts a needless refusal, which the regression tests of `recover` do not. |
 | The mirror's model, `alerts_test.yml` | A rollback can come in any phase, and one alert has another metric. | They follow their fixes. | As strict. |
+| `TestCoordinatorWithEntriesThatItsRevertedLeaderLacksStops` and `...HasReplacedStops` | The follower is cut off in both directions. The second has 5 cases, and expects no failure. | Its bug was fixed. | **Had lost a case**: a follower whose messages reach the others. `TestConnectedCoordinatorStopsAfterItsLeaderWasReverted` has both former setups, and passes. |
+| `TestUnverifiedVoterConfirmsErasureOfPutFromBeforeElectionAndRestart` | Requires the staged bytes before the restart, and expects no failure. | They are now freed soon after it. | As strict. The deadline is the same, and the former timing passes too. A new expected failure has the remaining case. |
+| `TestCoordinatorRejoinsUnderLoadBesideOneSlowLink` | New. | | It ignored failed puts, so it could pass without load. It now counts them, and fails under mutation. |
+| The tests of stalled disks, swapped addresses, full logs, missed replacements, forks and term ends | Share their setup with new cases. | | As strict. |
+| The models `divergence` and `recover` | More goals, properties and counterexamples. | They follow their fixes. | Stricter. An exit without a divergence is allowed only in the new search with reverted memory. |
 
 ## Tests that had been weakened before dc80f07
 

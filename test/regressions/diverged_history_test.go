@@ -10,6 +10,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
@@ -213,11 +214,47 @@ func TestCoordinatorWithEntriesThatItsRevertedLeaderHasReplacedStops(t *testing.
 	}
 }
 
+// The follower's messages reach the other voters throughout, unlike in divergeWithinTerm.
+func TestConnectedCoordinatorStopsAfterItsLeaderWasReverted(t *testing.T) {
+	for name, revert := range map[string]memoryRevert{
+		"missing entries":  {lostEntryCount: 1000, lostCommitCount: 1000, laterKeyCount: 1},
+		"replaced entries": {lostEntryCount: 5, lostCommitCount: 5, laterKeyCount: 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{}, func(_ *testing.T, f *fixture) {
+				time.Sleep(5 * time.Second)
+				leader, followers := f.splitCoordinators()
+				f.cluster.Fabric.Block(leader.Name, followers[0].Name)
+				time.Sleep(time.Second)
+				f.sendLostEntries(leader, followers[0], revert)
+				f.putKeysInSeparateEntries("later/", revert.laterKeyCount)
+				f.requireRollbackExit(followers[0])
+			})
+		})
+	}
+}
+
+func TestCoordinatorStopsAfterItsRevertedLeaderHasCompactedTheReplacedEntries(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title:   "A paused coordinator can miss that the others were reverted with their memory",
+		Failure: "An error is expected but got nil",
+	})
+	config := clustertest.Config{
+		ConfigureCoordinator: func(config *coordinator.Config) { config.LogRetentionBytes = 512 << 10 },
+	}
+	runWithCluster(t, config, func(_ *testing.T, f *fixture) {
+		survivor := f.divergeWithinTerm(memoryRevert{lostEntryCount: 5, lostCommitCount: 5, laterKeyCount: 20})
+		f.deleteLongKeys(1000)
+		time.Sleep(15 * time.Second)
+		f.requireRollbackExit(survivor)
+	})
+}
+
 // The follower's election timeout starts at the lost entries, as it does for one that was paused through the revert.
 func TestRoundConfirmsNoRowOfFollowerThatIsAheadOfItsRevertedLeader(t *testing.T) {
 	const failure = "the round has confirmed an overwritten row"
 	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "A paused coordinator can briefly miss that the others were reverted with their memory", Failure: failure,
+		Title: "A paused coordinator can miss that the others were reverted with their memory", Failure: failure,
 	})
 	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
 		key := f.putKeys("photo/", 1, 100)[0]

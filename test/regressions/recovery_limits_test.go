@@ -1,6 +1,7 @@
 package regressions
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -79,8 +80,7 @@ func TestRecoveryFailsWithoutVolumesThatOnlyAnAbsentDiskHasRecorded(t *testing.T
 
 func TestRecoveryWithoutVolumesAppliesNoDiscardedDelete(t *testing.T) {
 	const failure = "the failed delete took effect"
-	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "A forced `recover` can apply a write that had failed", Failure: failure})
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "`recover` can apply a write that had failed", Failure: failure})
 	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
 		keys := f.putKeys("photo/", 1, 100)
 		leader := f.discardDelete(keys[0])
@@ -89,6 +89,47 @@ func TestRecoveryWithoutVolumesAppliesNoDiscardedDelete(t *testing.T) {
 		config := f.newRecoveryConfig(leader)
 		config.SkipsFence = true
 		plan, err := recovery.RecoverCoordinator(t.Context(), config, oldDirectory)
+		require.NoError(t, err)
+		f.startSuccessor(plan)
+		f.moveVolumes(f.cluster.Volumes...)
+		require.Zero(t, f.countUnreadableKeys(keys), failure)
+	})
+}
+
+// The deposed leader stores the next term, so the election needs no witness. The survivor is an older copy of its disk.
+func TestRecoveryAppliesNoDeleteThatWasDiscardedWhileAllVolumesWereDown(t *testing.T) {
+	const failure = "the failed delete took effect"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "`recover` can apply a write that had failed", Failure: failure})
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		keys := f.putKeys("photo/", 1, 100)
+		time.Sleep(10 * time.Second)
+		leader, followers := f.splitCoordinators(f.getReport().Leader)
+		for _, node := range followers {
+			f.cluster.Fabric.BlockDials(leader.Name, node.Name)
+			f.cluster.Fabric.ResetConnections(node.Name)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		require.Error(t, f.store.Delete(ctx, bucket, keys[0], nil))
+		oldDisk := leader.FS.(*disktest.FS).Crash(nil)
+		for _, node := range f.cluster.Volumes {
+			f.cluster.Fabric.Isolate(node.Name) // Each Kill takes time.
+		}
+		killNodes(f.cluster.Volumes)
+		time.Sleep(5 * time.Second)
+		f.cluster.Fabric.Heal()
+		for _, node := range followers {
+			f.cluster.Fabric.UnblockDials(leader.Name, node.Name)
+		}
+		time.Sleep(time.Minute)
+		_, err := f.store.Head(t.Context(), bucket, keys[0])
+		require.NoError(t, err)
+
+		killNodes(f.cluster.Coordinators)
+		startNodes(f.cluster.Volumes)
+		leader.FS = oldDisk
+		oldDirectory := f.keepOnlySurvivor(leader)
+		plan, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(leader), oldDirectory)
 		require.NoError(t, err)
 		f.startSuccessor(plan)
 		f.moveVolumes(f.cluster.Volumes...)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,17 +24,22 @@ func TestCoordinatorRejoinsUnderLoadBesideOneSlowLink(t *testing.T) {
 
 		ctx, cancel := context.WithCancel(t.Context())
 		var writer sync.WaitGroup
+		var putCount atomic.Int64
 		defer writer.Wait()
 		defer cancel()
 		writer.Go(func() {
 			for ctx.Err() == nil {
-				_, _ = f.store.Put(ctx, bucket, "photo", strings.NewReader("content"), nil)
+				if _, err := f.store.Put(ctx, bucket, "photo", strings.NewReader("content"), nil); err == nil {
+					putCount.Add(1)
+				}
 				time.Sleep(20 * time.Millisecond)
 			}
 		})
 		time.Sleep(time.Second)
+		putCount.Store(0)
 		restarted.Start()
 		time.Sleep(10 * time.Second)
+		require.Greater(t, putCount.Load(), int64(100), "successful puts since the restart")
 		require.True(t, f.getRaftReport(restarted).HasJoined)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/health"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/internal/volume"
 )
 
@@ -131,13 +132,32 @@ func TestCloneDoesNotDisplaceVolumeThatFallsSilentBeforeTheRefusalIsListed(t *te
 		time.Sleep(1500 * time.Millisecond)
 		f.cluster.Fabric.Isolate(original.Name)
 		time.Sleep(15 * time.Second)
-		status, err := f.admin.GetLeaderStatus(f.t.Context())
-		require.NoError(f.t, err)
-		for _, volume := range status.Volumes {
-			require.NotEqual(f.t, clone.Name, volume.Volume.Name)
-		}
+		f.requireUnregistered(clone)
 		f.cluster.Fabric.Heal()
 	})
+}
+
+func TestCloneThatStartsBesideASilentVolumeIsRefused(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A clone can replace a silent volume", Failure: cloneRegistrationMessage})
+	runWithDuplicate(t, func(f *fixture, original, clone *clustertest.Node) {
+		clone.FS, clone.DataDirectory = original.FS.(*disktest.FS).Crash(nil), original.DataDirectory
+		f.cluster.Fabric.Isolate(original.Name)
+		time.Sleep(20 * time.Second)
+		clone.Start()
+		time.Sleep(15 * time.Second)
+		f.requireUnregistered(clone)
+		f.cluster.Fabric.Heal()
+	})
+}
+
+const cloneRegistrationMessage = "the clone has registered"
+
+func (f *fixture) requireUnregistered(clone *clustertest.Node) {
+	status, err := f.admin.GetLeaderStatus(f.t.Context())
+	require.NoError(f.t, err)
+	for _, volume := range status.Volumes {
+		require.NotEqual(f.t, clone.Name, volume.Volume.Name, cloneRegistrationMessage)
+	}
 }
 
 func TestRefusalOfStoppedCloneDoesNotApplyToRestartedVolume(t *testing.T) {

@@ -64,6 +64,11 @@ func (f *Fabric) BlockDials(from, to string) {
 	f.updateLinks(func() { f.blockedDials[link{from, to}] = true })
 }
 
+// UnblockDials reverts the BlockDials call with the same arguments.
+func (f *Fabric) UnblockDials(from, to string) {
+	f.updateLinks(func() { delete(f.blockedDials, link{from, to}) })
+}
+
 // Isolate blocks all traffic from and to host.
 func (f *Fabric) Isolate(host string) {
 	f.Block(host, AnyHost)
