@@ -138,7 +138,8 @@ func TestCloneDoesNotDisplaceVolumeThatFallsSilentBeforeTheRefusalIsListed(t *te
 }
 
 func TestCloneThatStartsBesideASilentVolumeIsRefused(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A clone can replace a silent volume", Failure: cloneRegistrationMessage})
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "A clone can replace a silent volume", Failure: cloneRegistrationMessage})
 	runWithDuplicate(t, func(f *fixture, original, clone *clustertest.Node) {
 		clone.FS, clone.DataDirectory = original.FS.(*disktest.FS).Crash(nil), original.DataDirectory
 		f.cluster.Fabric.Isolate(original.Name)
