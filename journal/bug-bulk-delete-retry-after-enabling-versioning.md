@@ -29,7 +29,8 @@ and `TestDeleteOfAKeyAndItsNullVersionWithDifferentConditionsExposesNoOlderVersi
 result is stored and the second token is unused. An attempt in a versioned bucket that failed between the two entries leaves exactly the same.
 The first case forbids a marker and the second requires one, and neither the result nor the bucket records when versioning began, so no gateway
 can complete both correctly. The retry adds the marker, as it does for entries with different conditions. With suspended versioning, that
-destroys a newer put. `TestS3/TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterAnUpgrade` is expected to fail.
+destroys a newer put. `TestS3/TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterAnUpgrade` is expected to fail. A retry
+that a gateway of dc80f07 serves has the original bug too.
 
 Refusing such a retry requires telling an earlier release's stored result from this one's. A design that was not built stores
 `BUCKET_VERSIONED` under the request's token first. An earlier gateway that serves the retry would replay that, and report a null version as

@@ -16,6 +16,7 @@ the product was broken on purpose and the test was run. The other verdicts come 
 | `TestUnknownVersionsAreRefused`, `TestWrongNodeExecutesNothingAndIsLeft`, `stopAfterFlush` | The setup no longer races. | [bug-intermittent-unit-tests.md](bug-intermittent-unit-tests.md) | As strict. |
 | `history.Recorder.CheckExpiry` | Also waits for versions with a stored tag. | One could expire between two final reads. | Stricter. |
 | `history.checkKey` | First tries without unobserved puts of unknown outcome. | The full search timed out. | As strict, since no effect is a legal outcome. The history that timed out was never decided. |
+| `TestRecoveryDoesNotTrustTermsOfRollback` | Stops the followers first. A second test has a deposed survivor. | In map order a follower could become the leader, and `recover` now needs `--force` then. | As strict for the data. The second test always forced, and now does so only after that one refusal. |
 | `TestArbitraryInputIsAnswered` | Skips commands of a later cluster version. | The proposer refuses them with the same check. | As strict. |
 
 ## Tests that followed a fix

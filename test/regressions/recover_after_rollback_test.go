@@ -56,8 +56,12 @@ func testRecoveryAfterRollback(t *testing.T, isDeposed bool) {
 
 		oldDirectory := f.keepOnlySurvivor(complete)
 		recoveryConfig := f.newRecoveryConfig(complete)
-		recoveryConfig.IsForced = isDeposed
 		plan, err = recovery.RecoverCoordinator(t.Context(), recoveryConfig, oldDirectory)
+		if isDeposed && err != nil {
+			require.ErrorContains(t, err, "a later leader may have discarded")
+			recoveryConfig.IsForced = true
+			plan, err = recovery.RecoverCoordinator(t.Context(), recoveryConfig, oldDirectory)
+		}
 		require.NoError(t, err)
 		assert.NotContains(t, plan.FormatPreview(), "was rolled back")
 		f.startSuccessor(plan)
