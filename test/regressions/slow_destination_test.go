@@ -10,6 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
 
@@ -22,6 +23,23 @@ func TestDrainAvoidsASlowDestination(t *testing.T) {
 		require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(drained).ID, true))
 		time.Sleep(2 * protocol.CopyTimeout)
 		require.Zero(t, f.getVolumeReport(drained).ReplicaCount)
+	})
+}
+
+func TestDrainAvoidsASecondSlowDestination(t *testing.T) {
+	const failure = "copies wait for the second slow destination"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A second slow volume can delay repair", Failure: failure, IsRace: true})
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 6}, func(t *testing.T, f *fixture) {
+		f.putKeysOnFirstVolumes(36, 4<<20)
+		nodes, impairment := f.cluster.Volumes, rpctest.Impairment{BytesPerSecond: 500_000}
+		time.Sleep(2 * time.Minute)
+		f.cluster.Fabric.SetImpairment(nodes[3].Name, impairment)
+		require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(nodes[0]).ID, true))
+		// nodes[4] completes its own share, and is slow when the copies that time out on nodes[3] are retried.
+		time.Sleep(protocol.CopyTimeout - protocol.CopyStepTimeout)
+		f.cluster.Fabric.SetImpairment(nodes[4].Name, impairment)
+		time.Sleep(2 * protocol.CopyTimeout)
+		require.Zero(t, f.getVolumeReport(nodes[0]).ReplicaCount, failure)
 	})
 }
 

@@ -13,7 +13,7 @@ const (
 	maxDestinationCount = 4
 	// A copy that has failed on failedDomainVolumeCount volumes of a failure domain tries the other domains first.
 	failedDomainVolumeCount = 2
-	// suspicionDuration is how long all copies avoid a volume that has failed one that another volume then made. Copies
+	// suspicionDuration is how long copies avoid a volume that has failed one that another volume then made. Copies
 	// that wait for a silent destination would otherwise fill the pipeline.
 	suspicionDuration = time.Minute
 )
@@ -24,16 +24,34 @@ type suspicion struct {
 	endTime time.Time
 }
 
-func (m *Manager) suspectDestinations(volumes *liveness.Snapshot, ids ...protocol.VolumeID) {
+// suspicionScope is the set of copies that avoid a suspected volume.
+type suspicionScope int
+
+const (
+	scopeAllCopies suspicionScope = iota
+	// scopeSingleSourceCopies is the scope of a failed copy that had one source. A slow source fails such copies on every
+	// destination, and the copies with several sources could then no longer distinguish a slow destination.
+	scopeSingleSourceCopies
+)
+
+type suspicionKey struct {
+	volumeID protocol.VolumeID
+	scope    suspicionScope
+}
+
+func (m *Manager) suspectDestinations(volumes *liveness.Snapshot, scope suspicionScope, ids ...protocol.VolumeID) {
 	for _, id := range ids {
-		m.suspicions.Store(id, suspicion{epoch: volumes.GetVolume(id).Epoch, endTime: time.Now().Add(suspicionDuration)})
+		m.suspicions.Store(suspicionKey{volumeID: id, scope: scope},
+			suspicion{epoch: volumes.GetVolume(id).Epoch, endTime: time.Now().Add(suspicionDuration)})
 	}
 }
 
-func (m *Manager) isSuspected(volume *liveness.Volume) bool {
-	value, _ := m.suspicions.Load(volume.VolumeId)
+// isSuspected reports whether volume has a current suspicion in scope or in scopeAllCopies.
+func (m *Manager) isSuspected(volume *liveness.Volume, scope suspicionScope) bool {
+	value, _ := m.suspicions.Load(suspicionKey{volumeID: volume.VolumeId, scope: scope})
 	last, isKnown := value.(suspicion)
-	return isKnown && last.epoch == volume.Epoch && time.Now().Before(last.endTime)
+	return isKnown && last.epoch == volume.Epoch && time.Now().Before(last.endTime) ||
+		scope != scopeAllCopies && m.isSuspected(volume, scopeAllCopies)
 }
 
 // getFailureTier ranks the volume id as a destination for task by the copies that have failed.
@@ -47,7 +65,7 @@ func (m *Manager) getFailureTier(task chunkTask, id protocol.VolumeID) liveness.
 	switch {
 	case slices.Contains(task.failedIDs, id):
 		return liveness.TierExcluded
-	case m.isSuspected(volume):
+	case m.isSuspected(volume, task.suspicionScope):
 		return liveness.TierFailed
 	case domainFailureCount >= failedDomainVolumeCount:
 		return liveness.TierFailedDomain
@@ -69,5 +87,5 @@ func (m *Manager) mayExtendCopy(task chunkTask, step move, destinationID protoco
 		return m.getFailureTier(task, id)
 	}
 	other := selectDestination(m.config.Liveness.GetSnapshot(), task.owner, task.chunk, step)
-	return other == nil || other.VolumeId == destinationID || m.isSuspected(other)
+	return other == nil || other.VolumeId == destinationID || m.isSuspected(other, task.suspicionScope)
 }

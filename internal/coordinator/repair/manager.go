@@ -58,7 +58,7 @@ type Manager struct {
 	// maintenanceOnlyCount bounds the chunks that copies have left only on volumes in maintenance.
 	maintenanceOnlyCount atomic.Uint64
 
-	// suspicions maps a protocol.VolumeID to its last suspicion.
+	// suspicions maps a suspicionKey to its last suspicion.
 	suspicions sync.Map
 	silences   atomic.Pointer[map[protocol.VolumeID]silence]
 }

@@ -55,6 +55,8 @@ type chunkTask struct {
 	copyErr   error
 	// isLastResort means that the destination was selected although it was suspected.
 	isLastResort bool
+	// suspicionScope applies to the suspicions that the next copy observes and causes.
+	suspicionScope suspicionScope
 }
 
 // copyBatch holds copies to one volume. copies[i] performs a move of tasks[i].
@@ -137,6 +139,10 @@ func (p *pipeline) startTask(ctx context.Context, task chunkTask) {
 			p.finishTask(task, fmt.Errorf("no source is live among the volumes %v", listVolumeIDs(task.chunk)))
 			return
 		}
+		task.suspicionScope = scopeAllCopies
+		if len(sources) == 1 {
+			task.suspicionScope = scopeSingleSourceCopies
+		}
 		step.getTier = func(id protocol.VolumeID) liveness.Tier { return p.getFailureTier(task, id) }
 		if destination := selectDestination(task.volumes, task.owner, task.chunk, step); destination != nil {
 			job := txn.Copy{Owner: task.owner, Chunk: task.chunk, Replaces: step.replica, Sources: sources}
@@ -147,7 +153,7 @@ func (p *pipeline) startTask(ctx context.Context, task chunkTask) {
 				}
 				return nil
 			}
-			task.isLastResort = p.isSuspected(destination)
+			task.isLastResort = p.isSuspected(destination, task.suspicionScope)
 			job.MayExtend = func() bool { return p.mayExtendCopy(task, step, destination.VolumeId) }
 			p.addCopy(ctx, destination.VolumeId, task, job)
 			return
@@ -229,7 +235,7 @@ func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
 	var unlocks []func()
 	for index, task := range batch.tasks {
 		job := batch.copies[index]
-		if !task.isLastResort && p.isSuspected(volumes.GetVolume(batch.destinationID)) {
+		if !task.isLastResort && p.isSuspected(volumes.GetVolume(batch.destinationID), task.suspicionScope) {
 			p.startTask(ctx, p.planTask(task, task.chunk))
 			continue
 		}
@@ -258,7 +264,7 @@ func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
 		unlocks[index]()
 		// The batches that wait for this destination would otherwise each take another protocol.CopyTimeout.
 		if err != nil && time.Since(startTime) >= protocol.CopyTimeout && !copies[index].MayExtend() {
-			p.suspectDestinations(volumes, batch.destinationID)
+			p.suspectDestinations(volumes, tasks[index].suspicionScope, batch.destinationID)
 		}
 		p.countCopy(tasks[index], err)
 		if err == nil {
@@ -281,7 +287,7 @@ func (p *pipeline) countCopy(task chunkTask, copyErr error) {
 // destinationID is 0 if the copy was not started.
 func (p *pipeline) continueTask(ctx context.Context, task chunkTask, destinationID protocol.VolumeID, copyErr error) {
 	if task.copyErr = copyErr; copyErr == nil {
-		p.suspectDestinations(task.volumes, task.failedIDs...)
+		p.suspectDestinations(task.volumes, task.suspicionScope, task.failedIDs...)
 		task.failedIDs = nil
 	}
 	if copyErr == nil && len(task.moves) == 1 {
@@ -300,7 +306,7 @@ func (p *pipeline) continueTask(ctx context.Context, task chunkTask, destination
 	case len(task.failedIDs)+1 == maxDestinationCount:
 		// Unless the sources are known to be at fault, the next pass starts with other destinations.
 		if _, readableCount, _ := p.inspectReplicas(task.chunk); readableCount > 0 {
-			p.suspectDestinations(task.volumes, append(task.failedIDs, destinationID)...)
+			p.suspectDestinations(task.volumes, task.suspicionScope, append(task.failedIDs, destinationID)...)
 		}
 		p.finishTask(task, copyErr)
 	default:

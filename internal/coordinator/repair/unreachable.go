@@ -20,7 +20,7 @@ type silence struct {
 
 // RecordUnreachableVolumes takes all volumes that have failed the leader's latest probe. Calls must not overlap.
 func (m *Manager) RecordUnreachableVolumes(volumes *liveness.Snapshot, ids []protocol.VolumeID) {
-	m.suspectDestinations(volumes, ids...)
+	m.suspectDestinations(volumes, scopeAllCopies, ids...)
 	previous, current := m.getSilences(), map[protocol.VolumeID]silence{}
 	for _, id := range ids {
 		epoch, logPosition := m.config.Store.GetRequiredPosition(id)
