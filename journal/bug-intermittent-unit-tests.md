@@ -7,5 +7,6 @@ Found by running each test many times.
 | `TestUnknownVersionsAreRefused` | 22 of 2,000 runs failed. | It replaced the row cache and wrote a row without Apply while the store's workers ran, which could supply the earlier row. | It stops the workers first. 0 of 4,000 runs failed. |
 | `TestWrongNodeExecutesNothingAndIsLeft` | A panic with `-count 2`. | Each run registered the same method ID. | The method is a package variable. |
 | `TestCoordinatorWithoutRowDoesNotReportItsKeyAsAbsent`, `TestOutvotedLeaderReplacesItsStore` | The expected failure was missing in 2 of 614 runs. | A put returns before its commit is applied, so `removeObjectRow` sometimes removed nothing. | `stopAfterFlush` first lets a second of fake time pass, and `removeObjectRow` requires the row. |
+| `TestRecoveryDoesNotTrustTermsOfRollback` | `recover` asked for `--force` in 30 of 92 runs. | It killed the nodes in map order, so a follower could become the leader first, and the refusal was right. | It kills the followers first. A second test covers the deposed leader, with `--force`. |
 
 No assertion was removed or weakened.

@@ -76,15 +76,25 @@ func (l *leadership) countGainedVolumes(view *liveness.VoterView) (count int) {
 	return count
 }
 
-// transferToBestVoter transfers leadership to the voter with the highest score, if some score is positive both now and
-// after minAdvantageDuration.
+// transferToBestVoter transfers leadership to the voter with the highest score, if some score stays positive for
+// minAdvantageDuration.
 func (l *leadership) transferToBestVoter(ctx context.Context, reason string, getScore func(*liveness.VoterView) int) {
-	if l.findBestVoter(ctx, getScore) == "" || !async.Sleep(ctx, minAdvantageDuration) {
-		return
-	}
-	if address := l.findBestVoter(ctx, getScore); address != "" {
+	if address := confirmBestVoter(ctx, func() string { return l.findBestVoter(ctx, getScore) }); address != "" {
 		l.transferLeadership(ctx, address, reason)
 	}
+}
+
+// confirmBestVoter polls findVoter for minAdvantageDuration. It returns the last result, or "" once any result is "".
+// Two polls would not suffice: a follower may notice a short outage of a volume later, and its end earlier.
+func confirmBestVoter(ctx context.Context, findVoter func() string) string {
+	address := findVoter()
+	for endTime := time.Now().Add(minAdvantageDuration); address != "" && time.Now().Before(endTime); {
+		if !async.Sleep(ctx, min(shortageCheckInterval, time.Until(endTime))) {
+			return ""
+		}
+		address = findVoter()
+	}
+	return address
 }
 
 // findBestVoter returns "" if no score is positive. Of equal scores it prefers a voter whose disk is not full, because
