@@ -24,7 +24,11 @@ when a volume restarts behind a partition, or when its disk has moved to another
 clone once it answers. At another address, the original is refused until the clone stops.
 `TestCloneThatStartsBesideASilentVolumeIsRefused` is expected to fail.
 
-**Tests.** `TestVolumesRegisterAfterRestartWhileCutOffFromTheLeader`, `TestRefusalOfStoppedCloneDoesNotApplyToRestartedVolume`,
+Independent testing of that version showed that a refused clone got in at once if it restarted as the original paused, or beside a second
+clone. A listed refusal now applies to every silent process at its address until it expires, 15 s after the last conflict. A restarted original
+that the leader cannot dial waits that long too.
+
+**Tests.** `TestRefusedCloneThatRestartsDoesNotDisplaceSilentVolume`, `TestVolumesRegisterAfterRestartWhileCutOffFromTheLeader`, `TestRefusalOfStoppedCloneDoesNotApplyToRestartedVolume`,
 `TestCloneDoesNotDisplaceVolumeThatFallsSilentBeforeTheRefusalIsListed`,
 `TestDuplicateAddressDoesNotDisplaceSilentVolume`, `TestCloneWithTheSameAddressDoesNotDisplaceSilentVolume` and
 `TestVolumeDisplacesCloneThatHasRegisteredWithItsAddress`.

@@ -65,6 +65,9 @@ func (l *leadership) isPartitioned(volume *liveness.Volume) bool {
 // countGainedVolumes returns how many more volumes the voter of view would have as the leader. Every transfer raises
 // that number, so members with different partitions do not pass leadership back and forth.
 func (l *leadership) countGainedVolumes(view *liveness.VoterView) (count int) {
+	if view.IsDiskFull { // It would hand over again.
+		return 0
+	}
 	for _, volume := range l.liveness.GetSnapshot().Volumes {
 		switch isLiveThere := view.IsLive[volume.VolumeId]; {
 		case isLiveThere && l.isPartitioned(volume):

@@ -131,12 +131,15 @@ func (l *leadership) admitContestedRegistration(request *protocol.RegisterVolume
 	if err := l.admitRegistration(request, ownsAddress); err != nil || ownsAddress || isEarlierRelease {
 		return err
 	}
-	if report == nil && !l.takesOverAddress(request) && !isClone {
+	mayBeRestart := report == nil && !l.takesOverAddress(request) && !isClone
+	if mayBeRestart && !l.refusals.isListed(request.Address) {
 		return nil // Any conflict was with the last heartbeat of the volume's previous process.
 	}
 	err := protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 		"%q advertises %q, the address of another volume, and does not answer there", request.Name, request.Address)
-	l.refusals.add(request.Address, err, minReportedConflictDuration)
+	if !mayBeRestart { // The listed refusal may be another process's, so it must expire.
+		l.refusals.add(request.Address, err, minReportedConflictDuration)
+	}
 	return err
 }
 
@@ -201,6 +204,13 @@ func (r *refusalLog) hasAddress(address string) bool {
 	r.removeExpired()
 	_, isKnown := r.refusals[address]
 	return isKnown
+}
+
+func (r *refusalLog) isListed(address string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	entry, isKnown := r.refusals[address]
+	return isKnown && entry.isListed()
 }
 
 func (r *refusalLog) isClone(request *protocol.RegisterVolume) bool {

@@ -327,3 +327,17 @@ func TestFullCoordinatorsDeleteAllVersions(t *testing.T) {
 		require.Equal(t, 1, counts.ObjectCount)
 	})
 }
+
+func TestLeaderDoesNotHandOverToFullVoterThatReachesOneMoreVolume(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 6}, func(t *testing.T, f *fixture) {
+		leader, followers := f.splitCoordinators()
+		exhaustDisks(t, "bytes", followers[0])
+		time.Sleep(5 * time.Second)
+		for _, node := range []*clustertest.Node{leader, followers[1]} {
+			f.cluster.Fabric.Block(f.cluster.Volumes[0].Name, node.Name)
+		}
+		term := f.getRaftReport(leader).Term
+		time.Sleep(40 * time.Second)
+		require.Equal(t, term, f.getRaftReport(leader).Term)
+	})
+}

@@ -177,3 +177,17 @@ func TestRefusalOfStoppedCloneDoesNotApplyToRestartedVolume(t *testing.T) {
 		f.cluster.Fabric.Heal()
 	})
 }
+
+func TestRefusedCloneThatRestartsDoesNotDisplaceSilentVolume(t *testing.T) {
+	runWithDuplicate(t, func(f *fixture, original, clone *clustertest.Node) {
+		clone.FS, clone.DataDirectory = original.FS.(*disktest.FS).Crash(nil), original.DataDirectory
+		clone.Start()
+		time.Sleep(6 * time.Second)
+		clone.Kill()
+		f.cluster.Fabric.Isolate(original.Name)
+		clone.Start()
+		time.Sleep(10 * time.Second)
+		f.requireUnregistered(clone)
+		f.cluster.Fabric.Heal()
+	})
+}
