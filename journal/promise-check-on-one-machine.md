@@ -4,8 +4,19 @@
 It upgrades them from dc80f07 under the load of `historycheck`, raises the cluster version, injects faults about 3 s apart,
 compares the mirrors and restores a backup. [test/README.md](../test/README.md#on-one-machine) has the command.
 
-The first run of full length **failed** on two time limits, and ended early. The second passed. No run showed a wrong answer or a lost
+The first run of full length **failed** on two time limits, and ended early. The next two passed. No run showed a wrong answer or a lost
 object. All had seed 1, and shared 32 cores with other test suites.
+
+## The third long run, at 39196a9
+
+It **passed** in 1,968 s, with the disk images in a tmpfs and a load average of up to 90. `retained reinstate` needed no `--force`.
+
+| | |
+|---|---|
+| faults | 92 kills, 79 pauses, 50 partitions, 46 power losses and 115 settings of clocks; 48 damaged, 12 old and 9 empty disks |
+| `historycheck` | 498,890 operations without a violation; the longest time without an acknowledged put was 15.2 s |
+| mirrors | 0 of 29,126 objects differed |
+| after the restore | 0 of 46,937 current objects, and 0 of the backup's 64,894 versions and markers differed |
 
 ## The second long run, at b8afbfe
 
