@@ -15,7 +15,7 @@ After a partition, a fork also took all volumes from the running majority. It no
 - Before it registers a used disk, it reads that volume's record. If that has later voters, it leaves Raft.
 - It also reads the record after a heartbeat with a later epoch. Independent testing showed that a fork which reached only the volumes
   otherwise made them register with the real leader without end (`TestForkThatReachesOnlyVolumesDoesNotMakeThemRegister`). This needs a
-  volume of this release that the fork can dial. Until then, the fork can answer a request for a data key with `lacks root key`.
+  volume of this release that the fork can dial.
 - It serves no request until it has checked the mark of one volume.
 - Its reports name its configuration. Members with a later one count it as an empty disk that has a term. The first fix omitted this in
   `fenceTerms`, where a member still copied the fork.

@@ -63,6 +63,8 @@ func (c *coordinator) checkAnswer(request rpc.Message) error {
 		return cmp.Or(
 			protocol.CheckSupportedVersion("gateway or client", getCallerVersion(request), c.store.GetClusterVersion()),
 			c.checkNotRolledBack())
+	case *protocol.DataKey, *protocol.ListInventoryRequest, *protocol.GetInventoryRequest:
+		return c.checkNotRolledBack()
 	default:
 		return nil
 	}
