@@ -21,7 +21,7 @@ takes such a register.
 enrollment. The leader reads it before the witnesses, and its enrollment fails if it has changed. A restore enrolls every volume twice, and
 succeeds only if no register's ID has changed in between, so its second pass invalidates every nonce that was read before the witnesses were
 fenced. `spec/reenrollment` has a counterexample for each of the three parts. Comparing the cluster's ID instead would miss a restore in progress.
-The leader and the volume must both run this release.
+The volume must run this release, and [refuses a leader that does not](bug-earlier-leader-undoes-fence.md).
 
 **Tests.** `TestFencedLeaderWithoutWitnessesDoesNotUndoFence`, `TestRenewalOfRegistersKeepsFence`,
 `TestEnrollmentOfFencedVolumeKeepsALaterFence`, `TestFenceCoversAVolumeThatTheOldLeaderEnrollsMeanwhile` and `spec/fence`.

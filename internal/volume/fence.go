@@ -18,6 +18,18 @@ func (v *volume) isFenced() bool {
 	return id != 0 && ownID != 0 && id != ownID
 }
 
+// requiresNonce keeps a leader of an earlier release, which sets neither keeps_fence nor a nonce, from undoing a fence.
+// The leader of any release claims the register of a volume that registers as moving without a nonce.
+func (v *volume) requiresNonce(clusterID protocol.ClusterID) bool {
+	current := v.status.Load()
+	return clusterID == current.ClusterID && !current.registersAsMoving()
+}
+
+// registersAsMoving returns the value of RegisterVolume.IsMoving.
+func (s *status) registersAsMoving() bool {
+	return s.isMoving() || s.markState == protocol.MarkState_MARK_DISMISSED || s.isUnlisted
+}
+
 func (v *volume) newFenceError() error {
 	return protocol.Errorf(protocol.Code_UNAVAILABLE, "a restore has fenced volume %d", v.status.Load().VolumeID)
 }

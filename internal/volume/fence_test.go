@@ -29,8 +29,10 @@ func TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		require.True(t, coordinator.getLastHeartbeat().IsFenced)
+		register, err := consensuspb.MethodUpdateWitness.Call(t.Context(), v.peer, &consensuspb.WitnessRegister{})
+		require.NoError(t, err)
 		_, err = consensuspb.MethodEnrollWitness.Call(t.Context(), v.peer,
-			&consensuspb.EnrollWitnessRequest{ClusterId: testClusterID})
+			&consensuspb.EnrollWitnessRequest{ClusterId: testClusterID, ExpectedNonce: register.EnrollmentNonce})
 		require.NoError(t, err)
 		v.mustStage(1)
 	})

@@ -150,7 +150,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (v *volume) runServices(ctx context.Context, listener net.Listener, register *witness.Witness) error {
-	register.CheckEnrollment, v.fence.register = v.checkEnrollment, register
+	register.CheckEnrollment, register.RequiresNonce, v.fence.register = v.checkEnrollment, v.requiresNonce, register
 	server := rpc.NewServer(v.logger)
 	server.SetIdentity(v.config.AdvertiseAddress, nil)
 	server.RetireSharedSecretWhen(v.isSharedSecretRetired.Load)

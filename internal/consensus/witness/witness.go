@@ -33,6 +33,9 @@ type request struct {
 type Witness struct {
 	// CheckEnrollment, if set before Serve, can refuse to hand the register to a cluster. It must not block.
 	CheckEnrollment func(clusterID protocol.ClusterID) error
+	// RequiresNonce, if set before Serve, reports whether clusterID needs the nonce to take the register from another
+	// cluster. It must not block.
+	RequiresNonce func(clusterID protocol.ClusterID) bool
 
 	fs        vfs.FS
 	directory string
@@ -108,8 +111,10 @@ func (w *Witness) Serve(server *rpc.Server) {
 					return
 				}
 			}
+			keepsFence := message.KeepsFence ||
+				message.ExpectedNonce == 0 && w.RequiresNonce != nil && w.RequiresNonce(message.ClusterId)
 			w.enqueueRequest(request{reply: reply, mutate: func(state *register) error {
-				if message.KeepsFence && state.clusterID != 0 && state.clusterID != message.ClusterId {
+				if keepsFence && state.clusterID != 0 && state.clusterID != message.ClusterId {
 					return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the register belongs to cluster %016x", state.clusterID)
 				}
 				if message.ExpectedNonce != 0 && message.ExpectedNonce != w.enrollmentNonce {
