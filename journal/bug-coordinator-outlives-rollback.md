@@ -33,9 +33,8 @@ content: a message has the checksum of the entry that it follows or confirms, or
 Entries hold two timestamps, so one checksum stands for the history. Reports compare in memory, so that a hung disk does not silence them.
 A copy of the log compares on the source's disk. The same check stops a leader that alone was reverted, whose entries Raft would have kept.
 
-If the others have compacted the entry, the survivor installs their checkpoint instead of exiting, which replaces its later metadata.
-No fix was tried, and `TestCoordinatorStopsAfterItsRevertedLeaderHasCompactedTheReplacedEntries` is expected to fail. There is no checksum
-for an entry that directly precedes a member's log or its part in memory, which was not tested.
+Later fixes cover [compacted entries](bug-checkpoint-replaces-other-history.md) and
+[the entry before the log](bug-entry-before-log-has-no-checksum.md).
 
 **What stays open.** A survivor that was paused through the revert of memory answers lookups for up to 0.4 s while it is cut off from the
 other coordinators. If the leader has yet to pass its index, a client's round confirms the old row

@@ -16,6 +16,8 @@ type appliedGroup struct {
 	index, term uint64
 	logTime     int64
 	version     protocol.ClusterVersion
+	// entryChecksum is GroupState.EntryChecksum.
+	entryChecksum uint64
 	// configuration is nil until the first change.
 	configuration *consensuspb.Configuration
 }
@@ -42,6 +44,7 @@ type applier struct {
 	// clock is set between the two OnLeadership calls of a term.
 	clock    atomic.Pointer[leaderClock]
 	upcoming upcomingEntries
+	digests  appliedDigests
 
 	// startedState includes the entries of an Apply that has not finished.
 	startedState appliedGroup
@@ -71,6 +74,10 @@ func (a *applier) loadState() error {
 	if err == nil {
 		a.startedState = *state
 		a.upcoming.reset(state.index)
+		a.digests.removeAllDigests()
+		if state.entryChecksum != 0 {
+			a.digests.addDigest(&consensuspb.EntryDigest{Term: state.term, Index: state.index, Checksum: state.entryChecksum})
+		}
 		a.state.Store(state)
 	}
 	return err
@@ -83,12 +90,14 @@ func decodeAppliedState(stored AppliedState) (*appliedGroup, error) {
 	}
 	return &appliedGroup{
 		index: stored.Index, term: stored.Term, logTime: group.LogTime, version: group.ClusterVersion,
-		configuration: group.Configuration,
+		configuration: group.Configuration, entryChecksum: group.EntryChecksum,
 	}, nil
 }
 
 func (g appliedGroup) encode() (AppliedState, error) {
-	state := &consensuspb.GroupState{Configuration: g.configuration, LogTime: g.logTime, ClusterVersion: g.version}
+	state := &consensuspb.GroupState{
+		Configuration: g.configuration, LogTime: g.logTime, ClusterVersion: g.version, EntryChecksum: g.entryChecksum,
+	}
 	group, err := state.Encode()
 	return AppliedState{Index: g.index, Term: g.term, ClusterVersion: g.version, Group: group}, err
 }
@@ -146,7 +155,7 @@ func (a *applier) startEntries(logEntries []*raftpb.Entry, entries []Entry) (fin
 	previousVersion := a.startedState.version
 	if a.decodeError == nil {
 		a.startedState.version = max(previousVersion, a.getInitialVersion())
-		applied, a.decodeError = a.startedState.advance(logEntries, entries)
+		applied, a.decodeError = a.startedState.advance(logEntries, entries, &a.digests)
 	}
 	if a.decodeError == nil && applied.ClusterVersion > previousVersion {
 		a.decodeError = a.prepareVersion(applied.ClusterVersion)
@@ -190,8 +199,10 @@ func (a *applier) applyEntries(logEntries []*raftpb.Entry) error {
 	return err
 }
 
-// advance moves g past logEntries, and completes those of entries that have no commands.
-func (g *appliedGroup) advance(logEntries []*raftpb.Entry, entries []Entry) (AppliedState, error) {
+// advance moves g past logEntries, adds them to digests, and completes those of entries that have no commands.
+func (g *appliedGroup) advance(
+	logEntries []*raftpb.Entry, entries []Entry, digests *appliedDigests,
+) (AppliedState, error) {
 	for i, logEntry := range logEntries {
 		if logEntry.GetIndex() != g.index+1 {
 			panic(fmt.Sprintf("consensus: entry %d follows applied index %d", logEntry.GetIndex(), g.index))
@@ -213,6 +224,10 @@ func (g *appliedGroup) advance(logEntries []*raftpb.Entry, entries []Entry) (App
 				g.index+1, version, g.version)
 		}
 		g.index, g.term, g.logTime = entries[i].Index, entries[i].Term, entries[i].LogTime
+		digest := newEntryDigest(logEntry)
+		if digests.addDigest(digest); g.version >= protocol.ClusterVersion2 {
+			g.entryChecksum = digest.Checksum
+		}
 	}
 	return g.encode()
 }

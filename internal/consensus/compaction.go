@@ -28,6 +28,7 @@ func (s *catchUpSource) runCompaction(ctx context.Context) error {
 
 func (s *catchUpSource) compactLog() error {
 	s.log.CheckSegmentSizes()
+	s.applier.digests.trimDigests(s.log.GetState().FirstIndex)
 	stateMachine, retentionBytes := s.config.StateMachine, s.config.LogRetentionBytes
 	flushedIndex, limitBytes := stateMachine.GetFlushedIndex(), s.updateLogLimit()
 	if flushedIndex < s.applier.getState().index &&

@@ -60,30 +60,37 @@ func (e recentEntries) findEntry(index uint64) *raftpb.Entry {
 	return e[index-e[0].GetIndex()]
 }
 
-func (e recentEntries) getLastDigest() *consensuspb.EntryDigest {
-	if len(e) == 0 {
-		return nil
+// getLastDigest describes the last entry of a running Raft loop, and otherwise the last applied one. It may return nil.
+func (n *Node) getLastDigest() *consensuspb.EntryDigest {
+	if entries := n.getRecentEntries(); len(entries) > 0 {
+		return newEntryDigest(entries[len(entries)-1])
 	}
-	return newEntryDigest(e[len(e)-1])
+	return n.applier.digests.getLastDigest()
 }
 
 // getMessageDigest returns the value of RaftMessage.Entry for message.
-func (e recentEntries) getMessageDigest(message *raftpb.Message) *consensuspb.EntryDigest {
+func (n *Node) getMessageDigest(message *raftpb.Message) *consensuspb.EntryDigest {
 	if kind := message.GetType(); kind == raftpb.MsgApp || kind == raftpb.MsgAppResp && !message.GetReject() {
-		return newEntryDigest(e.findEntry(message.GetIndex()))
+		if entry := n.getRecentEntries().findEntry(message.GetIndex()); entry != nil {
+			return newEntryDigest(entry)
+		}
+		// The base of the tail is not in the log after a checkpoint.
+		return n.applier.digests.getLastDigest()
 	}
-	return e.getLastDigest()
+	return n.getLastDigest()
 }
 
-func (e recentEntries) contradictsDigest(digest *consensuspb.EntryDigest) bool {
-	return contradictsDigest(e.findEntry(digest.GetIndex()), digest)
+func (n *Node) contradictsDigest(digest *consensuspb.EntryDigest) bool {
+	return contradictsDigest(n.getRecentEntries().findEntry(digest.GetIndex()), digest) ||
+		n.applier.digests.contradictsDigest(digest)
 }
 
 // contradictsMessage also compares the entries of incoming that Raft would skip as duplicates.
-func (e recentEntries) contradictsMessage(incoming incomingMessage) bool {
-	return e.contradictsDigest(incoming.entry) ||
+func (n *Node) contradictsMessage(incoming incomingMessage) bool {
+	entries := n.getRecentEntries()
+	return n.contradictsDigest(incoming.entry) ||
 		slices.ContainsFunc(incoming.message.GetEntries(), func(entry *raftpb.Entry) bool {
-			own := e.findEntry(entry.GetIndex())
+			own := entries.findEntry(entry.GetIndex())
 			return own != nil && contradictsDigest(own, newEntryDigest(entry))
 		})
 }
@@ -94,6 +101,15 @@ func (s *storage) readEntry(index uint64) *raftpb.Entry {
 		return slice.Entries[0]
 	}
 	return nil
+}
+
+// loadAppliedDigest reads the last applied entry from the log, if the state has no checksum of it.
+func (s *storage) loadAppliedDigest() {
+	if applied := s.applier.getState(); applied.entryChecksum == 0 && applied.index > 0 {
+		if entry := s.readEntry(applied.index); entry != nil && entry.GetTerm() == applied.term {
+			s.applier.digests.addDigest(newEntryDigest(entry))
+		}
+	}
 }
 
 // checkCopyError returns a permanent error once the copies from most voters have failed with errSourceDiverged, and

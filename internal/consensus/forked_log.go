@@ -60,7 +60,7 @@ func clearForkedReports(active configurations, received reports) {
 		if old := report.UnwitnessedConfiguration; old != nil && len(active) > 0 &&
 			len(active.getApplied().Voters) > 1 && old.Index < active.getApplied().Index {
 			report.Last, report.IsLeader, report.HasJoined = &consensuspb.Position{}, false, false
-			report.Mark, report.HasDiverged = nil, false
+			report.Mark, report.LastEntry, report.HasDiverged = nil, nil, false
 		}
 	}
 }

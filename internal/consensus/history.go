@@ -38,8 +38,7 @@ func (n *Node) contradictsMark(mark *consensuspb.AppliedMark) bool {
 // isFromOtherHistory takes the reply, or nil, to a request that had this node's mark.
 func (n *Node) isFromOtherHistory(report *consensuspb.Report) bool {
 	return report.GetCluster().GetClusterId() == n.getClusterID() &&
-		(report.GetHasDiverged() || n.contradictsMark(report.GetMark()) ||
-			n.getRecentEntries().contradictsDigest(report.GetLastEntry()))
+		(report.GetHasDiverged() || n.contradictsMark(report.GetMark()) || n.contradictsDigest(report.GetLastEntry()))
 }
 
 // checkMajorityHistory returns a permanent error if most voters have another history. mark is this node's, from before
@@ -62,6 +61,24 @@ func (n *Node) checkMajorityHistory(active configurations, mark *consensuspb.App
 		n.applier.getState().getPosition().Describe()))
 }
 
+// checkStateIsReplaceable fails if a member has another history than the applied state, which may be the only copy of
+// its own. The source of a checkpoint may lack the digest to tell.
+func (j *joiner) checkStateIsReplaceable(ctx context.Context) error {
+	if j.applier.getState().index == 0 || j.MayHaveForked() {
+		return nil
+	}
+	active := j.membership.Load().configurations
+	received, _ := j.requestReports(ctx, active.listMembers(), 0, quorum.QueryTimeout, nil)
+	clearForkedReports(active, received)
+	for address, report := range received {
+		if j.isFromOtherHistory(report) {
+			return newRetryableError("the coordinators %s and %s have different histories after a rollback, so no "+
+				"checkpoint replaces the metadata", j.config.Address, address)
+		}
+	}
+	return nil
+}
+
 // HasMajorityHistory reports whether most voters answer, and may have this node's history.
 func (n *Node) HasMajorityHistory(ctx context.Context) bool {
 	active := n.membership.Load().configurations
@@ -81,7 +98,7 @@ func newRollbackError(evidence string) error {
 // does not, the node asks the others which history they have.
 func (r *raftLoop) admitHistory(incoming incomingMessage) bool {
 	senderID, mark := incoming.message.GetFrom(), incoming.mark
-	hasDiverged := r.node.contradictsMark(mark) || r.node.getRecentEntries().contradictsMessage(incoming) ||
+	hasDiverged := r.node.contradictsMark(mark) || r.node.contradictsMessage(incoming) ||
 		r.leader != nil && mark.GetTerm() == r.state.term && mark.GetIndex() > r.state.lastIndex
 	if !hasDiverged {
 		delete(r.divergedMembers, senderID)

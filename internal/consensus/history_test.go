@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/consensus/raftlog"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -108,5 +109,69 @@ func TestPrecedingTermOmitsOnlyTermsWithoutEntries(t *testing.T) {
 				require.False(t, ok)
 			}
 		}
+	})
+}
+
+// isContradictedBy reports whether m finds that another entry at position belongs to another history.
+func (c *cluster) isContradictedBy(m *member, position *consensuspb.Position) bool {
+	caller := &c.addMember().process
+	var client *rpc.Client
+	c.startProcess(caller, func(started *rpc.Client, _ *rpc.Server) func(context.Context) error {
+		client = started
+		return func(ctx context.Context) error {
+			<-ctx.Done()
+			return nil
+		}
+	})
+	defer c.killProcesses(caller)
+	report, err := consensuspb.MethodReport.Call(c.t.Context(), client.GetPeer(m.name), &consensuspb.ReportRequest{
+		ClusterId: m.getNode().GetClusterID(),
+		LastEntry: &consensuspb.EntryDigest{Term: position.Term, Index: position.Index, Checksum: 1},
+	})
+	require.NoError(c.t, err)
+	return report.HasDiverged
+}
+
+func openLogCopy(t *testing.T, m *member) *raftlog.Log {
+	log, err := raftlog.Open(m.fs.Crash(nil), "/raft/log", logRetentionBytes)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, log.Close()) })
+	return log
+}
+
+func TestLastEntryOfCheckpointIsCompared(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		_, followers := c.waitForRoles()
+		lagging := followers[0]
+		c.kill(lagging)
+		c.overflowLog()
+		c.start(lagging)
+		c.waitForConvergence()
+		state := openLogCopy(t, lagging).GetState()
+		require.Equal(t, state.FirstIndex-1, state.LastIndex, "the log has entries after the checkpoint")
+		position := &consensuspb.Position{Term: state.LastTerm, Index: state.LastIndex}
+		require.True(t, c.isContradictedBy(lagging, position))
+
+		c.kill(lagging)
+		c.start(lagging)
+		c.waitForConvergence()
+		require.True(t, c.isContradictedBy(lagging, position), "after a restart")
+	})
+}
+
+func TestEntryBeforeTheTailIsComparedAfterRestart(t *testing.T) {
+	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		_, followers := c.waitForRoles()
+		restarted := followers[0]
+		c.write(100)
+		c.waitForConvergence()
+		require.NoError(t, restarted.getNode().machine.Flush())
+		c.kill(restarted)
+		log := openLogCopy(t, restarted)
+		baseIndex := log.FindTailIndex(logRetentionBytes/16) - 1
+		baseTerm, _ := log.GetTerm(baseIndex)
+		c.start(restarted)
+		c.waitForConvergence()
+		require.True(t, c.isContradictedBy(restarted, &consensuspb.Position{Term: baseTerm, Index: baseIndex}))
 	})
 }

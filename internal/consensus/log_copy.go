@@ -130,6 +130,9 @@ func (j *joiner) copyLog(ctx context.Context, source string) error {
 		if err := j.copyEntries(ctx, source); !errors.Is(err, errSourceCompacted) {
 			return err
 		}
+		if err := j.checkStateIsReplaceable(ctx); err != nil {
+			return err
+		}
 		if err := j.copyCheckpoint(ctx, source); err != nil {
 			return err
 		}

@@ -84,6 +84,9 @@ func (n *Node) runRaftLoop(ctx context.Context) error {
 	for range len(n.inbox) {
 		<-n.inbox
 	}
+	if base := n.readEntry(r.tail.baseIndex); base != nil {
+		r.publishEntries([]*raftpb.Entry{base})
+	}
 	r.publishEntries(r.tail.entries)
 	n.raftState.Store(new(r.state))
 	r.publishMemberState()

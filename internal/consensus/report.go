@@ -20,16 +20,16 @@ type reports = map[string]*consensuspb.Report
 func (n *Node) handleReport(ctx context.Context, request *consensuspb.ReportRequest) (*consensuspb.Report, error) {
 	n.noteSender(request.ClusterId, request.Sender)
 	// The mark is read first, so the sender can compare it unless this member could compare that of the request.
-	mark, entries := n.getMark(), n.getRecentEntries()
+	mark, lastEntry := n.getMark(), n.getLastDigest()
 	isSameCluster := request.ClusterId != 0 && request.ClusterId == n.getClusterID()
-	hasDiverged := isSameCluster && (n.contradictsMark(request.Mark) || entries.contradictsDigest(request.LastEntry))
+	hasDiverged := isSameCluster && (n.contradictsMark(request.Mark) || n.contradictsDigest(request.LastEntry))
 	if isSameCluster && !hasDiverged {
 		if err := n.RaiseTerm(ctx, protocol.LimitTerm(n.log.GetState().Term, request.MinTerm)); err != nil {
 			return nil, err
 		}
 	}
 	report := n.newReport()
-	report.Mark, report.LastEntry, report.HasDiverged = mark, entries.getLastDigest(), hasDiverged
+	report.Mark, report.LastEntry, report.HasDiverged = mark, lastEntry, hasDiverged
 	return report, nil
 }
 
@@ -93,7 +93,7 @@ func (n *Node) requestReports(
 ) (reports, error) {
 	request := &consensuspb.ReportRequest{
 		ClusterId: n.getClusterID(), MinTerm: minTerm, Sender: n.config.Address, Mark: n.getMark(),
-		LastEntry: n.getRecentEntries().getLastDigest(),
+		LastEntry: n.getLastDigest(),
 	}
 	start := func(address string, callback func(*consensuspb.Report, *buffer.Buffer, error)) rpc.Call {
 		checkSender := func(report *consensuspb.Report, payload *buffer.Buffer, err error) {

@@ -59,6 +59,7 @@ func openStorage(config Config) (s *storage, err error) {
 		return nil, fmt.Errorf("%w: the log in %s starts at index %d, but the state ends at index %d",
 			ErrStateBehindLog, config.Directory, state.FirstIndex, applied.index)
 	}
+	s.loadAppliedDigest()
 	return s, nil
 }
 

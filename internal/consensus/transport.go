@@ -169,7 +169,7 @@ func (r *raftLoop) sendMessage(message *raftpb.Message) {
 	request := &consensuspb.RaftMessage{
 		ClusterId: r.node.getClusterID(), Sender: config.Address, SupportedVersion: config.Versions.getSupported(),
 		Mark: r.node.getMark(), HasDiverged: r.divergedMembers[message.GetTo()],
-		Entry: r.node.getRecentEntries().getMessageDigest(message),
+		Entry: r.node.getMessageDigest(message),
 	}
 	r.attachClocks(request, message)
 	encoded, err := proto.MarshalOptions{}.MarshalAppend(r.encodingBuffer[:0], message)

@@ -2,6 +2,8 @@ package regressions
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -234,18 +236,70 @@ func TestConnectedCoordinatorStopsAfterItsLeaderWasReverted(t *testing.T) {
 	}
 }
 
+func runWithShortLog(t *testing.T, test func(*testing.T, *fixture)) {
+	runWithCluster(t, clustertest.Config{
+		ConfigureCoordinator: func(config *coordinator.Config) { config.LogRetentionBytes = 512 << 10 },
+	}, test)
+}
+
+func (f *fixture) compactLogs() {
+	f.deleteLongKeys(1000)
+	time.Sleep(15 * time.Second)
+}
+
+// divergeAndCompact returns an isolated follower whose last entries the other voters have replaced and compacted.
+func (f *fixture) divergeAndCompact() (survivor *clustertest.Node, others []*clustertest.Node) {
+	survivor = f.divergeWithinTerm(memoryRevert{lostEntryCount: 5, lostCommitCount: 5, laterKeyCount: 20})
+	f.compactLogs()
+	return survivor, slices.DeleteFunc(slices.Clone(f.cluster.Coordinators), func(node *clustertest.Node) bool {
+		return node == survivor
+	})
+}
+
 func TestCoordinatorStopsAfterItsRevertedLeaderHasCompactedTheReplacedEntries(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithShortLog(t, func(t *testing.T, f *fixture) {
+				survivor, _ := f.divergeAndCompact()
+				if isRestarted {
+					require.NoError(t, survivor.Stop())
+					survivor.Start()
+				}
+				f.requireRollbackExit(survivor)
+			})
+		})
+	}
+}
+
+// The restarted voter has no digest of the survivor's entries, so most voters do not contradict the survivor.
+func TestCoordinatorInstallsNoCheckpointWhileOneVoterHasAnotherHistory(t *testing.T) {
+	for restartedIndex := range 2 {
+		t.Run(fmt.Sprint("restarted voter ", restartedIndex), func(t *testing.T) {
+			runWithShortLog(t, func(t *testing.T, f *fixture) {
+				survivor, others := f.divergeAndCompact()
+				others[restartedIndex].Kill()
+				others[restartedIndex].Start()
+				time.Sleep(10 * time.Second)
+				expected := f.getRaftReport(others[0]).Last.Index
+				f.cluster.Fabric.Heal()
+				time.Sleep(20 * time.Second)
+				require.Less(t, f.getRaftReport(survivor).Last.Index, expected)
+				require.Zero(t, f.countUnreadableKeys(f.putKeys("last/", 3, rollbackKeyBytes)))
+			})
+		})
+	}
+}
+
+func TestCoordinatorStopsAfterTheRevertedVotersHaveCompactedAndRestarted(t *testing.T) {
 	knownbug.ExpectFailure(t, knownbug.Bug{
 		Title:   "A paused coordinator can miss that the others were reverted with their memory",
 		Failure: "An error is expected but got nil",
 	})
-	config := clustertest.Config{
-		ConfigureCoordinator: func(config *coordinator.Config) { config.LogRetentionBytes = 512 << 10 },
-	}
-	runWithCluster(t, config, func(_ *testing.T, f *fixture) {
-		survivor := f.divergeWithinTerm(memoryRevert{lostEntryCount: 5, lostCommitCount: 5, laterKeyCount: 20})
-		f.deleteLongKeys(1000)
-		time.Sleep(15 * time.Second)
+	runWithShortLog(t, func(_ *testing.T, f *fixture) {
+		survivor, others := f.divergeAndCompact()
+		killNodes(others)
+		startNodes(others)
+		time.Sleep(10 * time.Second)
 		f.requireRollbackExit(survivor)
 	})
 }

@@ -471,8 +471,10 @@ type GroupState struct {
 	Configuration  *Configuration          `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	LogTime        int64                   `protobuf:"varint,3,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
 	ClusterVersion protocol.ClusterVersion `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// EntryDigest.checksum of the last applied entry, which a checkpoint lacks. 0 below cluster version 2.
+	EntryChecksum uint64 `protobuf:"fixed64,5,opt,name=entry_checksum,json=entryChecksum,proto3" json:"entry_checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -529,6 +531,13 @@ func (x *GroupState) GetLogTime() int64 {
 func (x *GroupState) GetClusterVersion() protocol.ClusterVersion {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *GroupState) GetEntryChecksum() uint64 {
+	if x != nil {
+		return x.EntryChecksum
 	}
 	return 0
 }
@@ -807,7 +816,7 @@ type Report struct {
 	Mark                     *AppliedMark   `protobuf:"bytes,14,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The request had the mark or an entry of another history.
 	HasDiverged bool `protobuf:"varint,15,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
-	// Set only while the member takes part in Raft.
+	// The last applied entry, if the member takes no part in Raft.
 	LastEntry     *EntryDigest `protobuf:"bytes,16,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1942,13 +1951,14 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\twitnesses\x18\x04 \x03(\v2\x1e.zalstore.consensus.v1.WitnessR\twitnesses\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12\x1d\n" +
 	"\n" +
-	"non_voting\x18\x06 \x03(\tR\tnonVoting\"\xb6\x01\n" +
+	"non_voting\x18\x06 \x03(\tR\tnonVoting\"\xdd\x01\n" +
 	"\n" +
 	"GroupState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12J\n" +
 	"\rconfiguration\x18\x02 \x01(\v2$.zalstore.consensus.v1.ConfigurationR\rconfiguration\x12\x19\n" +
 	"\blog_time\x18\x03 \x01(\x03R\alogTime\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\a\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12%\n" +
+	"\x0eentry_checksum\x18\x05 \x01(\x06R\rentryChecksum\"\a\n" +
 	"\x05Empty\"\xe0\x03\n" +
 	"\vRaftMessage\x12\x1d\n" +
 	"\n" +

@@ -186,6 +186,7 @@ func (m *GroupState) CloneVT() *GroupState {
 	r.Configuration = m.Configuration.CloneVT()
 	r.LogTime = m.LogTime
 	r.ClusterVersion = m.ClusterVersion
+	r.EntryChecksum = m.EntryChecksum
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -838,6 +839,9 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 		return false
 	}
 	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
+	if this.EntryChecksum != that.EntryChecksum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1856,6 +1860,12 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EntryChecksum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EntryChecksum))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
@@ -3307,6 +3317,9 @@ func (m *GroupState) SizeVT() (n int) {
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
+	if m.EntryChecksum != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4753,6 +4766,16 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryChecksum", wireType)
+			}
+			m.EntryChecksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EntryChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
