@@ -19,14 +19,11 @@ address is now admitted without an answer, unless the volume has sent a heartbea
 required refusals of 4 s at the address. Independent testing showed that a stopped clone's refusals then kept the restarted original out,
 and that a clone got in during its first 4 s.
 
-**Open.** A clone that starts or restarts beside a silent original is admitted, and audited as an old disk. The leader sees what it sees
-when a volume restarts behind a partition, or when its disk has moved to another machine. At the same address, the original displaces the
-clone once it answers. At another address, the original is refused until the clone stops.
-`TestCloneThatStartsBesideASilentVolumeIsRefused` is expected to fail.
-
 Independent testing of that version showed that a refused clone got in at once if it restarted as the original paused, or beside a second
 clone. A listed refusal now applies to every silent process at its address until it expires, 15 s after the last conflict. A restarted original
 that the leader cannot dial waits that long too.
+
+Those two patches are replaced by the rule in [bug-clone-replaces-silent-volume.md](bug-clone-replaces-silent-volume.md).
 
 **Tests.** `TestRefusedCloneThatRestartsDoesNotDisplaceSilentVolume`, `TestVolumesRegisterAfterRestartWhileCutOffFromTheLeader`, `TestRefusalOfStoppedCloneDoesNotApplyToRestartedVolume`,
 `TestCloneDoesNotDisplaceVolumeThatFallsSilentBeforeTheRefusalIsListed`,

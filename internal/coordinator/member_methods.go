@@ -13,6 +13,7 @@ import (
 func (c *coordinator) registerMemberMethods() {
 	protocol.MethodGetView.HandleInline(c.server, c.serveView)
 	protocol.MethodCheckLiveVolumes.Handle(c.server, c.serveLiveRound)
+	protocol.MethodProbeAddress.Handle(c.server, c.probeAddress)
 	handleFromMemory(c.server, protocol.MethodHeartbeat, c.recordHeartbeat)
 	handleFromMemory(c.server, protocol.MethodGetActivity, c.getActivity)
 	handleFromMemory(c.server, protocol.MethodGetVersionReport, c.getVersionReport)

@@ -23,9 +23,9 @@ const (
 )
 
 // admitRegistration returns an error if request would displace a running volume, or comes from a mount point whose disk
-// is missing (R12). Otherwise it removes from request what may not be logged. If ownsAddress, the sender has answered
-// at its address, so another process that has registered its disk there is the clone.
-func (l *leadership) admitRegistration(request *protocol.RegisterVolume, ownsAddress bool) error {
+// is missing (R12). Otherwise it removes from request what may not be logged. If ownsDisk, another process that has
+// registered the disk of request is a clone, and is displaced.
+func (l *leadership) admitRegistration(request *protocol.RegisterVolume, ownsDisk bool) error {
 	var volumes []*protocol.Volume
 	for _, volume := range l.liveness.GetSnapshot().Volumes {
 		volumes = append(volumes, volume.Volume)
@@ -35,11 +35,10 @@ func (l *leadership) admitRegistration(request *protocol.RegisterVolume, ownsAdd
 		return err
 	}
 	volumes = slices.DeleteFunc(volumes, func(volume *protocol.Volume) bool {
-		return ownsAddress && volume.Address == request.Address && bytes.Equal(volume.DiskId, request.DiskId)
+		return ownsDisk && bytes.Equal(volume.DiskId, request.DiskId)
 	})
 	if err := findRunningDuplicate(volumes, l.liveness.GetCurrentHeartbeat, request); err != nil {
 		l.refusals.add(request.Address, err, minReportedConflictDuration)
-		l.refusals.recordConflict(request, l.findDiskHeartbeat(request))
 		return err
 	}
 	if request.ProcessId = 0; l.proposer.GetClusterVersion() == protocol.ClusterVersion0 {
@@ -96,14 +95,17 @@ func findRunningDuplicate(
 	return nil
 }
 
-// findDiskHeartbeat returns the current heartbeat of the volume that has the disk of request, or nil.
-func (l *leadership) findDiskHeartbeat(request *protocol.RegisterVolume) *protocol.Heartbeat {
+// ownsDisk reports whether the sender of request, which has answered at its address with report, takes precedence over
+// the process that has registered its disk. It does if that process advertises the same address, or has first
+// registered later: the sender held the lock of its directory then, so that process runs on a copy.
+func (l *leadership) ownsDisk(request *protocol.RegisterVolume, report *protocol.MembershipReport) bool {
 	for _, volume := range l.liveness.GetSnapshot().Volumes {
 		if bytes.Equal(volume.DiskId, request.DiskId) {
-			return l.liveness.GetCurrentHeartbeat(volume.VolumeId)
+			return volume.Address == request.Address ||
+				report.FirstEpoch != 0 && report.FirstEpoch < l.liveness.GetCurrentHeartbeat(volume.VolumeId).GetFirstEpoch()
 		}
 	}
-	return nil
+	return false
 }
 
 // takesOverAddress reports whether request gives its disk an address that another disk has had.
@@ -123,24 +125,55 @@ func (l *leadership) takesOverAddress(request *protocol.RegisterVolume) (isTakeo
 // admitContestedRegistration is admitRegistration that also requires the address of request to lead to its sender. The
 // other claimant may lack heartbeats only because it is paused or cut off (R12).
 func (l *leadership) admitContestedRegistration(request *protocol.RegisterVolume) error {
-	report := quorum.GatherMemberships(
-		context.Background(), l.client, quorum.SyncTimeout, []string{request.Address})[request.Address]
+	report := l.probeAddressFromVoters(request.Address)
 	ownsAddress := report.GetProcessHash() == protocol.HashProcessID(request.ProcessId)
-	isClone := l.refusals.isClone(request)
 	isEarlierRelease := report != nil && report.ProcessHash == 0
-	if err := l.admitRegistration(request, ownsAddress); err != nil || ownsAddress || isEarlierRelease {
+	err := l.admitRegistration(request, ownsAddress && l.ownsDisk(request, report))
+	if err != nil || ownsAddress || isEarlierRelease {
 		return err
 	}
-	mayBeRestart := report == nil && !l.takesOverAddress(request) && !isClone
-	if mayBeRestart && !l.refusals.isListed(request.Address) {
-		return nil // Any conflict was with the last heartbeat of the volume's previous process.
-	}
-	err := protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+	err = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 		"%q advertises %q, the address of another volume, and does not answer there", request.Name, request.Address)
-	if !mayBeRestart { // The listed refusal may be another process's, so it must expire.
-		l.refusals.add(request.Address, err, minReportedConflictDuration)
-	}
+	l.refusals.add(request.Address, err, minReportedConflictDuration)
 	return err
+}
+
+// probeAddressFromVoters returns the first report that any voter obtains from address, or nil. The leader alone may be
+// cut off from a volume that registers through a relay.
+func (l *leadership) probeAddressFromVoters(address string) *protocol.MembershipReport {
+	ctx, cancel := context.WithTimeout(context.Background(), quorum.SyncTimeout)
+	defer cancel()
+	request, voters := &protocol.ProbeAddressRequest{Address: address}, listVoters(l.node.GetStatus().Members)
+	reports := make(chan *protocol.MembershipReport, len(voters))
+	for _, voter := range voters {
+		l.goroutines.Go(func() {
+			var report *protocol.MembershipReport
+			if voter == l.config.AdvertiseAddress {
+				report, _ = l.probeAddress(ctx, request)
+			} else {
+				peer := l.client.GetPeer(voter).WithCluster(uint64(l.clusterID))
+				report, _ = protocol.MethodProbeAddress.Call(ctx, peer, request)
+			}
+			reports <- report
+		})
+	}
+	for range voters {
+		if report := <-reports; report != nil {
+			return report
+		}
+	}
+	return nil
+}
+
+// probeAddress serves protocol.MethodProbeAddress.
+func (c *coordinator) probeAddress(
+	ctx context.Context, request *protocol.ProbeAddressRequest,
+) (*protocol.MembershipReport, error) {
+	report := quorum.GatherMemberships(ctx, c.client, quorum.SyncTimeout, []string{request.Address})[request.Address]
+	if report == nil {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "no volume answers at %q", request.Address)
+	}
+	return &protocol.MembershipReport{ProcessHash: report.ProcessHash, FirstEpoch: report.FirstEpoch}, nil
 }
 
 // refusalLog holds the recent refusals of registrations, by address. Its zero value is empty.
@@ -152,11 +185,6 @@ type refusalLog struct {
 type refusal struct {
 	message              string
 	reportTime, lastTime time.Time
-	// firstHeartbeat is that of the volume with the same disk, when the process with processID was first refused.
-	processID      uint64
-	firstHeartbeat *protocol.Heartbeat
-	// isClone means that the volume has sent further heartbeats, so that process is not its successor.
-	isClone bool
 }
 
 func (r refusal) isListed() bool {
@@ -182,42 +210,12 @@ func (r *refusalLog) add(address string, cause error, reportDelay time.Duration)
 	r.refusals[address] = entry
 }
 
-// recordConflict follows the add of a conflict with a running volume. heartbeat is the result of findDiskHeartbeat.
-func (r *refusalLog) recordConflict(request *protocol.RegisterVolume, heartbeat *protocol.Heartbeat) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	entry, isKnown := r.refusals[request.Address]
-	if !isKnown {
-		return
-	}
-	if entry.processID != request.ProcessId {
-		entry.processID, entry.firstHeartbeat, entry.isClone = request.ProcessId, heartbeat, false
-	}
-	entry.isClone = entry.isClone || heartbeat.GetProcessId() != entry.firstHeartbeat.GetProcessId() ||
-		heartbeat.GetSequence() > entry.firstHeartbeat.GetSequence()
-	r.refusals[request.Address] = entry
-}
-
 func (r *refusalLog) hasAddress(address string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.removeExpired()
 	_, isKnown := r.refusals[address]
 	return isKnown
-}
-
-func (r *refusalLog) isListed(address string) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	entry, isKnown := r.refusals[address]
-	return isKnown && entry.isListed()
-}
-
-func (r *refusalLog) isClone(request *protocol.RegisterVolume) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	entry := r.refusals[request.Address]
-	return entry.isClone && entry.processID == request.ProcessId
 }
 
 func (r *refusalLog) remove(address string) {

@@ -1064,7 +1064,9 @@ type Heartbeat struct {
 	// The advertised address, which the log has only after the registration.
 	Address string `protobuf:"bytes,52,opt,name=address,proto3" json:"address,omitempty"`
 	// Another cluster has enrolled the volume's witness register, so the volume casts no vote (R17).
-	IsFenced      bool `protobuf:"varint,90,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	IsFenced bool `protobuf:"varint,90,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	// The epoch of this process's first registration, or 0.
+	FirstEpoch    uint64 `protobuf:"varint,160,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1307,6 +1309,13 @@ func (x *Heartbeat) GetIsFenced() bool {
 		return x.IsFenced
 	}
 	return false
+}
+
+func (x *Heartbeat) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -1629,7 +1638,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
-	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\xf9\b\n" +
+	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\"\x9b\t\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12\x1d\n" +
 	"\n" +
@@ -1668,7 +1677,9 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x0emark_signature\x182 \x01(\x06R\rmarkSignature\x12\"\n" +
 	"\rhas_lost_mark\x183 \x01(\bR\vhasLostMark\x12\x18\n" +
 	"\aaddress\x184 \x01(\tR\aaddress\x12\x1b\n" +
-	"\tis_fenced\x18Z \x01(\bR\bisFenced\"\x88\x03\n" +
+	"\tis_fenced\x18Z \x01(\bR\bisFenced\x12 \n" +
+	"\vfirst_epoch\x18\xa0\x01 \x01(\x04R\n" +
+	"firstEpoch\"\x88\x03\n" +
 	"\x11HeartbeatResponse\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.zalstore.v1.ViewR\x04view\x12+\n" +
 	"\x06volume\x18\x02 \x01(\v2\x13.zalstore.v1.VolumeR\x06volume\x12%\n" +

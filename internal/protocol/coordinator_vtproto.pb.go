@@ -386,6 +386,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.HasLostMark = m.HasLostMark
 	r.Address = m.Address
 	r.IsFenced = m.IsFenced
+	r.FirstEpoch = m.FirstEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1050,6 +1051,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.IsFenced != that.IsFenced {
+		return false
+	}
+	if this.FirstEpoch != that.FirstEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2181,6 +2185,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpoch))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsFenced {
 		i--
 		if m.IsFenced {
@@ -3121,6 +3132,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.IsFenced {
 		n += 3
+	}
+	if m.FirstEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6165,6 +6179,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFenced = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

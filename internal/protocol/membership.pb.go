@@ -297,6 +297,8 @@ type MembershipReport struct {
 	DiskHash uint64 `protobuf:"fixed64,2,opt,name=disk_hash,json=diskHash,proto3" json:"disk_hash,omitempty"`
 	// HashProcessID of the process ID in the volume's heartbeats.
 	ProcessHash uint64 `protobuf:"fixed64,3,opt,name=process_hash,json=processHash,proto3" json:"process_hash,omitempty"`
+	// As in Heartbeat.
+	FirstEpoch uint64 `protobuf:"varint,60,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	// The volume's mark (R20), if it has one.
 	Mark          *Mark `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -354,11 +356,62 @@ func (x *MembershipReport) GetProcessHash() uint64 {
 	return 0
 }
 
+func (x *MembershipReport) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
 func (x *MembershipReport) GetMark() *Mark {
 	if x != nil {
 		return x.Mark
 	}
 	return nil
+}
+
+type ProbeAddressRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeAddressRequest) Reset() {
+	*x = ProbeAddressRequest{}
+	mi := &file_internal_protocol_membership_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeAddressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeAddressRequest) ProtoMessage() {}
+
+func (x *ProbeAddressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_membership_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeAddressRequest.ProtoReflect.Descriptor instead.
+func (*ProbeAddressRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_membership_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ProbeAddressRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 var File_internal_protocol_membership_proto protoreflect.FileDescriptor
@@ -388,15 +441,19 @@ const file_internal_protocol_membership_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\x03 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vis_unlisted\x18\x04 \x01(\bR\n" +
-	"isUnlisted\"\xb2\x01\n" +
+	"isUnlisted\"\xd3\x01\n" +
 	"\x10MembershipReport\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.zalstore.v1.MembershipR\n" +
 	"membership\x12\x1b\n" +
 	"\tdisk_hash\x18\x02 \x01(\x06R\bdiskHash\x12!\n" +
-	"\fprocess_hash\x18\x03 \x01(\x06R\vprocessHash\x12%\n" +
+	"\fprocess_hash\x18\x03 \x01(\x06R\vprocessHash\x12\x1f\n" +
+	"\vfirst_epoch\x18< \x01(\x04R\n" +
+	"firstEpoch\x12%\n" +
 	"\x04mark\x18\n" +
-	" \x01(\v2\x11.zalstore.v1.MarkR\x04markB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	" \x01(\v2\x11.zalstore.v1.MarkR\x04mark\"/\n" +
+	"\x13ProbeAddressRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddressB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_membership_proto_rawDescOnce sync.Once
@@ -410,22 +467,23 @@ func file_internal_protocol_membership_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_membership_proto_rawDescData
 }
 
-var file_internal_protocol_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_protocol_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_protocol_membership_proto_goTypes = []any{
 	(*MemberSet)(nil),            // 0: zalstore.v1.MemberSet
 	(*Membership)(nil),           // 1: zalstore.v1.Membership
 	(*GetMembershipRequest)(nil), // 2: zalstore.v1.GetMembershipRequest
 	(*RecordedVolume)(nil),       // 3: zalstore.v1.RecordedVolume
 	(*MembershipReport)(nil),     // 4: zalstore.v1.MembershipReport
-	(*Mark)(nil),                 // 5: zalstore.v1.Mark
+	(*ProbeAddressRequest)(nil),  // 5: zalstore.v1.ProbeAddressRequest
+	(*Mark)(nil),                 // 6: zalstore.v1.Mark
 }
 var file_internal_protocol_membership_proto_depIdxs = []int32{
 	0, // 0: zalstore.v1.Membership.applied:type_name -> zalstore.v1.MemberSet
 	0, // 1: zalstore.v1.Membership.proposed:type_name -> zalstore.v1.MemberSet
 	3, // 2: zalstore.v1.Membership.volumes:type_name -> zalstore.v1.RecordedVolume
-	5, // 3: zalstore.v1.Membership.ended_terms:type_name -> zalstore.v1.Mark
+	6, // 3: zalstore.v1.Membership.ended_terms:type_name -> zalstore.v1.Mark
 	1, // 4: zalstore.v1.MembershipReport.membership:type_name -> zalstore.v1.Membership
-	5, // 5: zalstore.v1.MembershipReport.mark:type_name -> zalstore.v1.Mark
+	6, // 5: zalstore.v1.MembershipReport.mark:type_name -> zalstore.v1.Mark
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -445,7 +503,7 @@ func file_internal_protocol_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_membership_proto_rawDesc), len(file_internal_protocol_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

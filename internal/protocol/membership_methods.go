@@ -17,6 +17,10 @@ var (
 		61, "GetMembership", rpc.Control, rpc.AnyToVolume)
 )
 
+// MethodProbeAddress makes a coordinator call MethodGetMembership. The result has only the fields of the process.
+var MethodProbeAddress = rpc.NewMethod[ProbeAddressRequest, MembershipReport](
+	163, "ProbeAddress", rpc.Control, rpc.TrustedToCoordinator)
+
 // HashDiskID identifies a disk to callers that must not learn diskID, with which they could register in its name. The
 // result is never 0.
 func HashDiskID(diskID []byte) uint64 {

@@ -160,6 +160,7 @@ func (s *coordinatorState) registerVolume(request *protocol.RegisterVolume) (*pr
 	isOld := request.StoredEpoch < vote.GetEpoch() || request.StoredEpoch == vote.GetEpoch() &&
 		request.LogPosition < vote.GetLogPosition()
 	logged.Epoch++
+	logged.Address = request.Address
 	logged.NeedsAudit = logged.NeedsAudit || request.RequestsAudit || isOld && vote.VolumeId == logged.VolumeId
 	return &protocol.RegisterResponse{ClusterId: s.clusterID, Volume: logged.CloneVT()}, nil
 }

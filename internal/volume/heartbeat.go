@@ -105,7 +105,7 @@ func (v *volume) startHeartbeats(
 	heartbeat := &protocol.Heartbeat{
 		Mark: mark, MarkSignature: signature, HasLostMark: history.isLost, IsFenced: v.isFenced(),
 		Sequence: v.heartbeatSequence.Add(1), Address: v.config.AdvertiseAddress,
-		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Epoch: current.epoch,
+		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Epoch: current.epoch, FirstEpoch: current.firstEpoch,
 		SupportedVersion: protocol.SupportedClusterVersion, Release: v.config.Release,
 		IsRetaining: isRetaining, HasEndedRetention: hasRetentionFile && !isRetaining,
 		IsWritable: v.isReady() && usage.FreeBytes > 0 && !v.isDiskStalled(usage),

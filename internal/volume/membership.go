@@ -33,6 +33,7 @@ func (v *volume) handleGetMembership(
 ) (*protocol.MembershipReport, error) {
 	report := &protocol.MembershipReport{
 		DiskHash: protocol.HashDiskID(v.status.Load().DiskID[:]), ProcessHash: protocol.HashProcessID(v.processID),
+		FirstEpoch: v.status.Load().firstEpoch,
 	}
 	if report.Membership = v.membership.Load().CloneVT(); report.Membership != nil && !request.IncludesHistory {
 		report.Membership.Volumes, report.Membership.EndedTerms = nil, nil

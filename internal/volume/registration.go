@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -85,6 +86,12 @@ func (v *volume) register(ctx context.Context, logged *protocol.Volume) (isRegis
 	next.isEpochDurable = false
 	v.setStatus(next)
 	store := v.store.Load()
+	// Epochs do not order two directories that have both served as this volume, and deletions may have gone to the other.
+	isDisplaced := next.epoch != 0 && logged.GetEpoch() > next.epoch && bytes.Equal(logged.DiskId, next.DiskID[:]) &&
+		logged.Address != v.config.AdvertiseAddress
+	if isDisplaced && store.GetPosition().UnauditedLossCount == 0 {
+		store.RequestAudit()
+	}
 	position := store.GetPosition()
 	var lastID protocol.TransactionID
 	isDismissed := next.markState == protocol.MarkState_MARK_DISMISSED
@@ -158,7 +165,7 @@ func (v *volume) register(ctx context.Context, logged *protocol.Volume) (isRegis
 		return false, err
 	}
 	next.identity, next.epoch, next.needsAudit = assigned, response.Volume.GetEpoch(), response.Volume.GetNeedsAudit()
-	next.markState = response.Volume.GetMarkState()
+	next.markState, next.firstEpoch = response.Volume.GetMarkState(), cmp.Or(next.firstEpoch, next.epoch)
 	if next.needsAudit {
 		v.requestSweep(ctx)
 	}

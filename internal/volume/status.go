@@ -26,8 +26,9 @@ const (
 type status struct {
 	identity
 	access access
-	// epoch is 0 until this process has registered.
+	// epoch is 0 until this process has registered. firstEpoch is the first other value.
 	epoch          uint64
+	firstEpoch     uint64
 	isEpochDurable bool
 	needsAudit     bool
 	// hasMoved means that this process has moved the disk to a restored cluster. The audit then checks older metadata,

@@ -1,6 +1,7 @@
 package regressions
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -189,5 +190,57 @@ func TestRefusedCloneThatRestartsDoesNotDisplaceSilentVolume(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.requireUnregistered(clone)
 		f.cluster.Fabric.Heal()
+	})
+}
+
+func TestRefusedClonesDoNotRegisterDuringALongSilence(t *testing.T) {
+	var originalAddress string
+	config := clustertest.Config{VolumeCount: 3, ConfigureVolume: func(config *volume.Config) {
+		config.AdvertiseAddress = cmp.Or(originalAddress, config.AdvertiseAddress)
+	}}
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		original := f.cluster.Volumes[0]
+		originalAddress = original.Address
+		clones := []*clustertest.Node{f.cluster.AddVolume(), f.cluster.AddVolume()}
+		time.Sleep(time.Second)
+		for _, clone := range clones {
+			clone.Kill()
+			clone.FS, clone.DataDirectory = original.FS.(*disktest.FS).Crash(nil), original.DataDirectory
+			clone.Start()
+		}
+		time.Sleep(7 * time.Second)
+		clones[0].Kill()
+		f.cluster.Fabric.Isolate(original.Name)
+		clones[0].Start()
+		time.Sleep(time.Minute)
+		for _, clone := range clones {
+			f.requireUnregistered(clone)
+		}
+		f.cluster.Fabric.Heal()
+	})
+}
+
+func TestVolumeDisplacesCloneThatHasRegisteredWithAnotherAddress(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		keys, original := f.putKeys("before/", 3, 100), f.cluster.Volumes[0]
+		volumeID, clone := f.getVolumeReport(original).ID, f.cluster.AddVolume()
+		clone.Kill()
+		clone.FS, clone.DataDirectory = original.FS.(*disktest.FS).Crash(nil), original.DataDirectory
+		keys = append(keys, f.putKeys("original/", 3, 100)...)
+		f.cluster.Fabric.Isolate(original.Name)
+		time.Sleep(5 * time.Second)
+		clone.Start()
+		time.Sleep(20 * time.Second)
+		require.Equal(t, volumeID, f.getVolumeReport(clone).ID)
+		keys = append(keys, f.putKeys("clone/", 3, 100)...)
+
+		f.cluster.Fabric.Heal()
+		time.Sleep(20 * time.Second)
+		f.requireUnregistered(clone)
+		restartCount := f.getVolumeReport(original).RestartCount
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, restartCount, f.getVolumeReport(original).RestartCount, "the two processes displace each other")
+		killNodes(f.cluster.Volumes[1:])
+		require.Zero(t, f.countUnreadableKeys(keys))
 	})
 }
