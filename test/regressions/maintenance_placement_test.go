@@ -149,6 +149,25 @@ func TestMaintenanceOfAllVolumesIncludesARetiredOne(t *testing.T) {
 	})
 }
 
+func TestEndOfAMaintenanceKeepsThatOfAnotherRetiredVolume(t *testing.T) {
+	runWithCluster(t, configureEarlyLoss(4), func(t *testing.T, f *fixture) {
+		nodes := f.cluster.Volumes
+		ids := f.listVolumeIDs(nodes)
+		requireSoleEnd := func() {
+			volumes, err := f.admin.SelectMaintenanceVolumes(t.Context(), []string{nodes[0].Name}, operator.VolumeGroups{}, true)
+			require.NoError(t, err)
+			require.Len(t, volumes, 1)
+		}
+		nodes[3].Kill()
+		time.Sleep(20 * time.Second)
+		require.True(t, f.getVolumeReport(nodes[3]).IsRetired())
+		require.NoError(t, f.admin.SetMaintenance(t.Context(), []protocol.VolumeID{ids[0], ids[3]}, time.Hour))
+		requireSoleEnd()
+		require.NoError(t, f.admin.SetMaintenance(t.Context(), ids[:3], 2*time.Hour))
+		requireSoleEnd()
+	})
+}
+
 func TestReplicaLeavesMaintenanceAfterTheLostVolumeOutsideReturns(t *testing.T) {
 	runWithCluster(t, configureEarlyLoss(4), func(t *testing.T, f *fixture) {
 		keys, outside := f.putKeysOnFirstVolumes(5, 100), f.cluster.Volumes[2]

@@ -44,14 +44,14 @@ func (p *MaintenancePreview) Describe() string {
 
 // SelectMaintenanceVolumes is SelectVolumes for the begin or, if isEnd is set, the end of a maintenance. A maintenance
 // that leaves no other volume outside includes the retired ones, because the leader would otherwise refuse puts until
-// one of them is writable. An end includes every retired volume that is in maintenance.
+// one of them is writable. Its end includes the retired volumes that have the same end time as a selected one.
 func (c *Client) SelectMaintenanceVolumes(
 	ctx context.Context, references []string, groups VolumeGroups, isEnd bool,
 ) ([]health.VolumeReport, error) {
 	var allVolumes []health.VolumeReport
 	selected, err := c.SelectVolumes(ctx, references, false, groups, func(volume health.VolumeReport) bool {
 		allVolumes = append(allVolumes, volume)
-		return !volume.IsRetired()
+		return !volume.IsRetired() || isEnd && volume.MaintenanceSeconds > 0
 	})
 	if err != nil {
 		return nil, err
@@ -63,7 +63,10 @@ func (c *Client) SelectMaintenanceVolumes(
 		return !volume.IsRetired() && volume.MaintenanceSeconds == 0
 	})
 	for _, volume := range unselected {
-		if volume.IsRetired() && (isEnd && volume.MaintenanceSeconds > 0 || !isEnd && !isAnyOutside) {
+		hasSameEnd := slices.ContainsFunc(selected, func(other health.VolumeReport) bool {
+			return !other.IsRetired() && volume.MaintenanceSeconds > 0 && volume.MaintenanceSeconds == other.MaintenanceSeconds
+		})
+		if volume.IsRetired() && !isAnyOutside && (!isEnd || hasSameEnd) {
 			selected = append(selected, volume)
 		}
 	}
