@@ -95,7 +95,7 @@ func (v *volume) register(ctx context.Context, logged *protocol.Volume) (isRegis
 	position := store.GetPosition()
 	var lastID protocol.TransactionID
 	isDismissed := next.markState == protocol.MarkState_MARK_DISMISSED
-	isMoving := next.isMoving() || isDismissed || next.isUnlisted
+	isMoving := next.registersAsMoving()
 	if isMoving {
 		lastID = v.findLastTransactionID()
 	}
