@@ -115,11 +115,16 @@ func (l *leadership) serveCommit(commit *protocol.Commit, reply rpc.Reply[*proto
 		volumeIDs = append(volumeIDs, vote.VolumeId)
 	}
 	l.transactions.Commit(commit, func(outcome *protocol.Outcome, err error) {
-		if !l.needsMarkSync(outcome, err) {
-			sendReply(reply, outcome, err)
-			return
+		acknowledge := func() { sendReply(reply, outcome, err) }
+		switch {
+		case !l.needsMarkSync(outcome, err):
+			acknowledge()
+		case len(volumeIDs) < protocol.ReplicaCount:
+			// outcome is that of an earlier attempt, whose own sync may not have ended.
+			l.syncMarks(l.selectMarkVolumes(), protocol.RollbackVolumeCount, acknowledge)
+		default:
+			l.syncMarks(volumeIDs, len(volumeIDs), acknowledge)
 		}
-		l.syncMarks(volumeIDs, len(volumeIDs), func() { reply.Send(outcome, nil) })
 	})
 }
 

@@ -64,17 +64,24 @@ func TestRollbackBeforeThePublicationErasesNothing(t *testing.T) {
 }
 
 func TestRollbackWithPowerLossOfSurvivorsErasesNothing(t *testing.T) {
-	requireShortRollbackErasesNothing(t, func(r *rollback) {
-		for node := range r.disks {
-			r.cluster.Fabric.Isolate(node.Name)
-		}
-		for _, node := range r.survivors {
-			crashedDisk := node.FS.(*disktest.FS).Crash(nil)
-			node.Kill()
-			node.FS = crashedDisk
-			node.Start()
-		}
-	})
+	requireShortRollbackErasesNothing(t, (*rollback).crashSurvivors)
+}
+
+// crashSurvivors isolates the other nodes, and restarts each survivor without its unsynced data.
+func (r *rollback) crashSurvivors() {
+	for node := range r.disks {
+		r.cluster.Fabric.Isolate(node.Name)
+	}
+	// Kill can wait for a stalled disk, so every disk is copied first.
+	var crashedDisks []*disktest.FS
+	for _, node := range r.survivors {
+		crashedDisks = append(crashedDisks, node.FS.(*disktest.FS).Crash(nil))
+	}
+	for index, node := range r.survivors {
+		node.Kill()
+		node.FS = crashedDisks[index]
+		node.Start()
+	}
 }
 
 func TestRollbackOfLastDeleteIsDetected(t *testing.T) {
