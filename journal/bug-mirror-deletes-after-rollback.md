@@ -56,7 +56,7 @@ state. If the rollback precedes the check, that passes, and the lost state is co
 comparison deletes, or lacks a key whose delete was lost. The feed's cursor normally reveals the rollback, but not while the backlog is
 full or after a crash. It was not reproduced on separate processes.
 
-Fix: a lookup after the check must return the same state, or the key is read again (`WITHOUT_CONFIRMATION`). The third read is not
+Fix: a lookup after the check must return the same state, or the key is read again (`WITHOUT_CONFIRMATION`). [An object](bug-mirror-copies-lost-delete.md) from the third read is not
 confirmed, because a busy key would otherwise never be copied. A lost state from that read is replaced by the next visit, which the earlier
 change causes. A listing reads each page before and after the check, and takes the keys of both.
 

@@ -1,7 +1,7 @@
 /*
  * The mirror's checkpoint, which proves that the source's history still contains what the destination has. Every event
  * changes the only key, and its ID stands for the feed's digest. A rollback reverts all coordinators, with or without
- * their memory. The model omits the third read of a key that keeps changing, which is not confirmed. Defining a
+ * their memory. The model omits the third read of a key that keeps changing, whose object is not confirmed. Defining a
  * WITHOUT_* macro removes one rule.
  */
 

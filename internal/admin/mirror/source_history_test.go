@@ -286,3 +286,34 @@ func TestKeyThatChangesDuringEveryCheckIsCopied(t *testing.T) {
 		require.Len(f, f.listETags("copy"), 1)
 	})
 }
+
+func TestDeleteThatIsRolledBackAfterTheLastReadOfABusyKeyIsNotCopied(t *testing.T) {
+	runWithBuckets(t, func(f *fixture) {
+		f.useSecondCluster()
+		m := &mirror{Config: f.config, checkRequests: make(chan chan<- error)}
+		visitResult := make(chan error)
+		go func() { visitResult <- m.visitKey(f.Context(), change{Key: "photo", Size: 1}) }()
+		var revert func()
+		for checkCount := 1; ; checkCount++ {
+			select {
+			case checkResult := <-m.checkRequests:
+				switch {
+				case checkCount < maxSourceReadCount-1:
+					f.put("photo", strings.NewReader(fmt.Sprint(checkCount)))
+				case checkCount == maxSourceReadCount-1:
+					revert = f.takeSnapshot()
+					require.NoError(f, f.store.Delete(f.Context(), "source", "photo", nil))
+				case checkCount == maxSourceReadCount:
+					revert()
+				}
+				checkResult <- nil
+			case err := <-visitResult:
+				require.NoError(f, err)
+				actual, err := f.config.Destination.Head(f.Context(), "photo")
+				require.NoError(f, err)
+				require.Equal(f, f.listETags("source")["photo"], actual.ETag)
+				return
+			}
+		}
+	})
+}

@@ -20,8 +20,8 @@ const (
 	// maxFailurePause idles a worker after a failure, which limits the reads of the source while the destination is down.
 	maxFailurePause    = time.Second
 	transferRetryDelay = 100 * time.Millisecond
-	// maxSourceReadCount bounds the reads of a key that keeps changing. The last needs no confirmation: the checkpoint
-	// then covers a change during the visit, whose event causes another visit.
+	// maxSourceReadCount is the read of a changing key from which an object needs no confirmation: the checkpoint then
+	// covers a change during the visit, whose event causes another visit. An absence always needs one.
 	maxSourceReadCount = 3
 )
 
@@ -118,7 +118,7 @@ func (m *mirror) openSource(ctx context.Context, key string, options *client.Get
 		if err != nil && !errors.Is(err, client.ErrKeyNotFound) {
 			return nil, fmt.Errorf("read the source: %w", err)
 		}
-		isAccepted := readCount == maxSourceReadCount
+		isAccepted := readCount >= maxSourceReadCount && object != nil
 		if err = m.verifySource(ctx); err == nil && !isAccepted {
 			isAccepted, err = m.isCurrentState(ctx, key, object)
 		}
