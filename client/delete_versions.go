@@ -43,7 +43,6 @@ func (c *Client) DeleteAllVersions(
 	group, listingContext := errgroup.WithContext(ctx)
 	group.SetLimit(bulkConcurrency)
 	job := versionDeletion{DeleteAllVersionsOptions: getOptions(options), client: c, bucket: bucket, group: group}
-	job.supportsVersions = sync.OnceValues(func() (bool, error) { return c.supportsVersionRequests(ctx) })
 	listingErr := job.startDeletes(WithIdempotencyToken(ctx, ""), listingContext, key)
 	err := cmp.Or(group.Wait(), listingErr)
 	return job.counts, err
@@ -55,8 +54,6 @@ type versionDeletion struct {
 	client *Client
 	bucket string
 	group  *errgroup.Group
-	// supportsVersions returns false at cluster version 0.
-	supportsVersions func() (bool, error)
 
 	mutex  sync.Mutex
 	counts VersionCounts
@@ -138,16 +135,20 @@ func (d *versionDeletion) startLatestDelete(ctx context.Context, key *keyDeletio
 func (d *versionDeletion) sendDelete(ctx context.Context, version ObjectInfo, condition Condition) error {
 	options := &DeleteOptions{VersionID: version.VersionID, Condition: condition}
 	if version.VersionID == NullVersionID {
-		switch isSupported, err := d.supportsVersions(); {
+		switch isSupported, err := d.client.supportsVersionRequests(ctx); {
 		case err != nil:
 			return err
-		case isSupported:
+		case isSupported && version.Version != unknownVersion:
 			options.Condition.IfVersion = version.Version
 		default:
 			options.IfUnversioned = true
 		}
 	}
-	return retryOverloaded(ctx, func() error { return d.client.Delete(ctx, d.bucket, version.Key, options) })
+	err := retryOverloaded(ctx, func() error { return d.client.Delete(ctx, d.bucket, version.Key, options) })
+	if errors.Is(err, ErrBucketVersioned) { // It matches ErrPreconditionFailed, but the version may still exist.
+		return newErrorf(ErrUnavailable, "versioning began after key %q was listed: repeat the deletion", version.Key)
+	}
+	return err
 }
 
 func (d *versionDeletion) deleteVersion(ctx context.Context, version ObjectInfo, condition Condition) error {

@@ -29,3 +29,37 @@ func TestCallRightAfterRaiseUsesTheNewVersion(t *testing.T) {
 		})
 	}
 }
+
+// deleteAllVersionsAcrossRaise puts 3 keys, and raises the version and enables versioning after the first one's delete.
+func (f *restoreFixture) deleteAllVersionsAcrossRaise(content []byte) error {
+	for _, key := range []string{"a", "b", "c"} {
+		f.putContent(key, content)
+	}
+	raiseAfterFirstDelete := func(listedCount int) {
+		if listedCount == 2 {
+			time.Sleep(time.Second)
+			require.NoError(f.t, f.admin.RaiseClusterVersion(f.t.Context(), protocol.SupportedClusterVersion))
+			require.NoError(f.t, f.store.SetVersioning(f.t.Context(), bucket, client.VersioningEnabled))
+		}
+	}
+	_, err := f.store.DeleteAllVersions(f.t.Context(), bucket, "",
+		&client.DeleteAllVersionsOptions{Recursive: true, OnProgress: raiseAfterFirstDelete})
+	return err
+}
+
+func TestDeleteAllVersionsFollowsARaiseDuringItsListing(t *testing.T) {
+	runWithRestorableCluster(t, version0Config, func(t *testing.T, f *restoreFixture) {
+		require.NoError(t, f.deleteAllVersionsAcrossRaise([]byte("photo")))
+		require.Zero(t, f.countObjects())
+	})
+}
+
+// At cluster version 0, a listing has no Version for an empty object.
+func TestDeleteAllVersionsFailsAfterARaiseIfItsListingLacksVersions(t *testing.T) {
+	runWithRestorableCluster(t, version0Config, func(t *testing.T, f *restoreFixture) {
+		require.ErrorContains(t, f.deleteAllVersionsAcrossRaise(nil), "versioning began")
+		_, err := f.store.DeleteAllVersions(t.Context(), bucket, "", &client.DeleteAllVersionsOptions{Recursive: true})
+		require.NoError(t, err)
+		require.Zero(t, f.countObjects())
+	})
+}
