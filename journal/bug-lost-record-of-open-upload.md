@@ -11,3 +11,8 @@ lost nor block `retained release`. Freeing such a row automatically was rejected
 **Test.** `TestUnreadableRecordOfOpenUploadIsReported`.
 
 **Cost.** `status` reports the chunk until the upload is aborted or expires.
+
+**Review.** The test used to require that no chunk is unreadable, and now accepts one that `fsck` names. No promise requires more. A restore
+returns rows whose replicas were erased since the backup, as it does for deleted keys, so `status` is right, and `fsck` now agrees with it.
+The record holds no content. `TestUploadWithUnreadableRecordCanBeCompleted` shows that the upload still completes with the right bytes, which
+also removes the chunk.

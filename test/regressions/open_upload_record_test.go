@@ -12,22 +12,38 @@ import (
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
 
-func TestUnreadableRecordOfOpenUploadIsReported(t *testing.T) {
+// restoreUploadWithErasedRecord returns an open upload whose failed completion's record was erased after the backup.
+func (f *restoreFixture) restoreUploadWithErasedRecord() (client.Upload, []client.Part) {
+	upload := f.createUpload("video")
+	parts := []client.Part{f.putPart(upload, 1, []byte("first")), f.putPart(upload, 2, []byte("second"))}
+	_, err := f.store.CompleteUpload(f.t.Context(), upload, parts, nil)
+	require.Error(f.t, err)
+	parts[0] = f.putPart(upload, 1, generateContent(1, client.MinPartBytes))
+	path, _ := f.createBackup()
+	_, err = f.store.CompleteUpload(f.t.Context(), upload, parts, nil)
+	require.NoError(f.t, err)
+	time.Sleep(time.Minute)
+	f.restoreCluster(path)
+	f.recoverWrites()
+	time.Sleep(time.Minute)
+	require.EqualValues(f.t, 1, f.getReport().Repair.Chunks.UnreadableCount)
+	return upload, parts
+}
+
+func TestUploadWithUnreadableRecordCanBeCompleted(t *testing.T) {
 	runWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *restoreFixture) {
-		upload := f.createUpload("video")
-		parts := []client.Part{f.putPart(upload, 1, []byte("first")), f.putPart(upload, 2, []byte("second"))}
+		upload, parts := f.restoreUploadWithErasedRecord()
 		_, err := f.store.CompleteUpload(t.Context(), upload, parts, nil)
-		require.Error(t, err)
-		parts[0] = f.putPart(upload, 1, generateContent(1, client.MinPartBytes))
-		path, _ := f.createBackup()
-		_, err = f.store.CompleteUpload(t.Context(), upload, parts, nil)
 		require.NoError(t, err)
 		time.Sleep(time.Minute)
-		f.restoreCluster(path)
-		f.recoverWrites()
-		time.Sleep(time.Minute)
-		require.EqualValues(t, 1, f.getReport().Repair.Chunks.UnreadableCount)
+		require.Zero(t, f.getReport().Repair.Chunks.UnreadableCount)
+		f.requireObject(bucket, "video", append(generateContent(1, client.MinPartBytes), "second"...))
+	})
+}
 
+func TestUnreadableRecordOfOpenUploadIsReported(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *restoreFixture) {
+		upload, _ := f.restoreUploadWithErasedRecord()
 		result, err := fsck.CheckCluster(t.Context(), f.admin, fsck.Options{OnProgress: ignoreProgress})
 		require.NoError(t, err)
 		require.Len(t, result.Problems, protocol.ReplicaCount)
