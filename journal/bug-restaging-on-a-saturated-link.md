@@ -64,5 +64,9 @@ The failures with 12 clients came after 7 s, which is the limit for waiting in t
 **Cost.** A put waits up to twice as long before it replaces two slow volumes at once.
 
 **Open.** One missing vote is slow only after twice the others' latency. If a transfer takes over a third of the deadline, the second then
-ends too late. `TestPutOnAVerySlowLinkReplacesAVolumeWithAStalledDisk` is expected to fail. Abandoning every vote 1 s after its payload's delivery
-was not tried: it would also repeat puts whose volumes are only busy.
+ends too late. `TestPutOnAVerySlowLinkReplacesAVolumeWithAStalledDisk` is expected to fail.
+
+**Failed attempt.** The client also abandoned a vote whose payload had been delivered for 1 s, once only 1 to 1.25 times the others' latency
+remained. That test then passed. But with a fast link and busy disks that voted after 7, 8 and 13 s, a put that had succeeded at 13 s was
+repeated at 11 s, and failed at its deadline. It was discarded. More probes could tell a slow link from busy disks, but not one busy disk
+from a stalled one, and a transfer of over half the deadline cannot be repeated at all.
