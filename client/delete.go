@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -58,6 +59,17 @@ func (c *Client) DeleteObject(
 	outcome, err := c.mutateInOrder(ctx, settings.getIdentity(bucket, key), owner, mutation)
 	result := DeleteResult{VersionID: VersionID(outcome.GetVersionId()), IsDeleteMarker: outcome.GetIsDeleteMarker()}
 	return result, exportError(err)
+}
+
+// HasDeleteResult reports whether the cluster has stored the result of this delete under the idempotency token of ctx,
+// so that a repetition would change nothing. It deletes nothing, and keeps that result for at least 12 more minutes.
+func (c *Client) HasDeleteResult(ctx context.Context, bucket, key string, options *DeleteOptions) (bool, error) {
+	token := getIdempotencyToken(ctx)
+	if token == "" {
+		return false, nil
+	}
+	outcome, err := c.renewOutcome(ctx, getOptions(options).getIdentity(bucket, key).deriveRequestID(token), time.Time{})
+	return outcome != nil, exportError(err)
 }
 
 // getIdentity tells apart the deletes of one key that a token may cover, as in S3's DeleteObjects. It omits the null

@@ -25,13 +25,24 @@ and `TestDeleteOfAKeyAndItsNullVersionWithDifferentConditionsExposesNoOlderVersi
 
 **Cost.** Such a pair takes three commits in sequence, or two without an invocation ID.
 
-**Open.** An earlier release stored no probe, and ran the two entries at once. If the null version's entry won or a condition failed, its
-result is stored and the second token is unused. An attempt in a versioned bucket that failed between the two entries leaves exactly the same.
-The first case forbids a marker and the second requires one, and neither the result nor the bucket records when versioning began, so no gateway
-can complete both correctly. The retry adds the marker, as it does for entries with different conditions. With suspended versioning, that
-destroys a newer put. `TestS3/TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterAnUpgrade` is expected to fail. A retry
-that a gateway of dc80f07 serves has the original bug too.
+## A retry across an upgrade
 
-Refusing such a retry requires telling an earlier release's stored result from this one's. A design that was not built stores
-`BUCKET_VERSIONED` under the request's token first. An earlier gateway that serves the retry would replay that, and report a null version as
-deleted that may not be, without any change of versioning.
+An earlier release stored no probe, and ran the two entries at once. If the null version's entry won or a condition failed, its
+result is stored and the second token is unused. An attempt in a versioned bucket that failed between the two entries leaves exactly the same.
+The first case forbids a marker and the second requires one, so no gateway can complete both correctly. The retry added the marker.
+
+**Rejected.** Storing `BUCKET_VERSIONED` under the request's token first would identify this release's attempts. An earlier gateway that
+serves the retry would replay that, and report a null version as deleted that may not be.
+
+**Fix.** Before any delete, the gateway looks up the entries' stored results. If there is none, it stores a probe under a third token, which
+no earlier release reads. If there is one, only that probe can show that versioning preceded it. Otherwise, in a versioned bucket, the key's
+entry repeats its stored marker or fails with `InvalidBucketState`. A first version accepted any such probe, which missed an attempt of an
+earlier release between two of this one.
+
+**Test.** In `TestS3`, `TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterAnUpgrade` fails without the fix, and
+`TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterAlternatingReleases` with the first version.
+`TestRetriedDeleteOfAKeyAndItsNullVersionRepeatsTheMarkerOfAnEarlierRelease` guards against a needless refusal. With a gateway of dc80f07 for
+the first attempt and suspended versioning, the retry destroyed 98 of 100 newer puts before, and none after, with 94 entries refused.
+
+**Cost.** Such a pair takes six commits instead of three, and the client has the method `HasDeleteResult`. A retry is also refused if
+versioning began during an attempt of this release that then failed. A retry that a gateway of dc80f07 serves still has that release's bug.

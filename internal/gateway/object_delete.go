@@ -131,6 +131,23 @@ func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]client.Del
 			phases[0] = append(phases[0], index)
 		}
 	}
+	isAmbiguousRetry := make([]bool, len(entries))
+	if r.getInvocationID() != "" {
+		_, err := runDeletes(r.ctx, len(phases[1]), func(position int) error {
+			index := phases[1][position]
+			related := []deleteEntry{entries[index]}
+			for _, nullIndex := range nullIndexesByKey[entries[index].Key] {
+				related = append(related, entries[nullIndex])
+			}
+			return r.accessKey.share.runBulkDelete(r.ctx, func() (err error) {
+				isAmbiguousRetry[index], err = h.detectUnversionedAttempt(r, related)
+				return err
+			})
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+	}
 	// Such a result is from before versioning began. An earlier release stored it without a versioning probe.
 	hasUnversionedResult := func(index int) bool { return entryErrors[index] == nil && results[index].VersionID == "" }
 	for phase, indexes := range phases {
@@ -139,7 +156,7 @@ func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]client.Del
 			needsProbe := phase == 1 && r.getInvocationID() != "" &&
 				!slices.ContainsFunc(nullIndexesByKey[entries[index].Key], hasUnversionedResult)
 			return r.accessKey.share.runBulkDelete(r.ctx, func() (err error) {
-				results[index], err = h.deleteEntry(r, entries[index], needsProbe)
+				results[index], err = h.deleteEntry(r, entries[index], needsProbe, isAmbiguousRetry[index])
 				return err
 			})
 		})
@@ -155,22 +172,70 @@ func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]client.Del
 	return results, entryErrors, nil
 }
 
-// selectKeyDeleteContext returns the context for a delete of key that follows one of its null version. Under one token
-// the two can be one mutation, which is right only without versioning. The versioning probe is a delete whose condition
-// never holds: it is ordered after the null version's delete, and every retry gets its stored result.
-func (h *handler) selectKeyDeleteContext(r *request, key string) (context.Context, error) {
-	err := h.client.Delete(r.ctx, r.bucket, key, &client.DeleteOptions{
+// newProbeOptions describes the versioning probe, a delete whose condition never holds.
+func newProbeOptions() *client.DeleteOptions {
+	return &client.DeleteOptions{
 		VersionID: client.NullVersionID, IfUnversioned: true, Condition: client.Condition{IfMatch: "*", IfAbsent: true},
-	})
-	switch {
+	}
+}
+
+// probeVersioning reports whether the bucket had versioning at the first call under the token of ctx.
+func (h *handler) probeVersioning(ctx context.Context, bucket, key string) (isVersioned bool, _ error) {
+	switch err := h.client.Delete(ctx, bucket, key, newProbeOptions()); {
 	case errors.Is(err, client.ErrBucketVersioned):
-		return r.withIdempotencyToken("/marker"), nil
+		return true, nil
 	case errors.Is(err, client.ErrPreconditionFailed), errors.Is(err, client.ErrVersionNotFound),
 		errors.Is(err, client.ErrKeyNotFound):
-		return r.ctx, nil
+		return false, nil
 	default:
+		return false, err
+	}
+}
+
+// detectUnversionedAttempt reports whether one of entries, which name one key, has a stored result that may be from
+// before versioning began. It must precede their deletes, because it stores a probe that precedes all those results.
+func (h *handler) detectUnversionedAttempt(r *request, entries []deleteEntry) (bool, error) {
+	key, probeContext := entries[0].Key, r.withIdempotencyToken("/begin")
+	for _, entry := range entries {
+		options, err := entry.parseOptions()
+		if err != nil {
+			continue
+		}
+		if hasResult, err := h.client.HasDeleteResult(r.ctx, r.bucket, key, &options); err != nil {
+			return false, err
+		} else if hasResult {
+			if hasProbe, err := h.client.HasDeleteResult(probeContext, r.bucket, key, newProbeOptions()); !hasProbe {
+				return true, err
+			}
+			wasVersioned, err := h.probeVersioning(probeContext, r.bucket, key)
+			return !wasVersioned, err
+		}
+	}
+	_, err := h.probeVersioning(probeContext, r.bucket, key)
+	return false, err
+}
+
+// selectKeyDeleteContext returns the context for a delete of key that follows one of its null version. Under one token
+// the two can be one mutation, which is right only without versioning. The versioning probe is ordered after the null
+// version's delete, and every retry gets its stored result. An earlier release stores no probe, so its attempt may have
+// deleted key before versioning began.
+func (h *handler) selectKeyDeleteContext(
+	r *request, key string, options client.DeleteOptions, isAmbiguousRetry bool,
+) (context.Context, error) {
+	isVersioned, err := h.probeVersioning(r.ctx, r.bucket, key)
+	if !isVersioned {
 		return r.ctx, err
 	}
+	ctx := r.withIdempotencyToken("/marker")
+	if !isAmbiguousRetry {
+		return ctx, nil
+	}
+	if hasResult, err := h.client.HasDeleteResult(ctx, r.bucket, key, &options); hasResult || err != nil {
+		return ctx, err
+	}
+	return ctx, s3error.InvalidBucketState.Errorf(
+		"an earlier attempt of this request may have deleted the key before versioning began, " +
+			"so this retry adds no delete marker: send a new request if the key is still to be deleted")
 }
 
 // newPartialDeleteError hides the code of cause, such as an overload, which would claim that the request had no effect.
@@ -209,18 +274,24 @@ func runDeletes(ctx context.Context, entryCount int, runDelete func(index int) e
 	return entryErrors, err
 }
 
-func (h *handler) deleteEntry(r *request, entry deleteEntry, needsProbe bool) (result client.DeleteResult, err error) {
-	var options client.DeleteOptions
+func (e deleteEntry) parseOptions() (options client.DeleteOptions, _ error) {
 	var conditionErr, versionErr error
-	if entry.ETag != nil {
-		options.Condition.IfMatch, conditionErr = parseExpectedETag(*entry.ETag)
+	if e.ETag != nil {
+		options.Condition.IfMatch, conditionErr = parseExpectedETag(*e.ETag)
 	}
-	if entry.VersionID != nil {
-		options.VersionID, versionErr = parseVersionID(*entry.VersionID)
+	if e.VersionID != nil {
+		options.VersionID, versionErr = parseVersionID(*e.VersionID)
 	}
+	return options, cmp.Or(conditionErr, versionErr, rejectElements(e.Unsupported))
+}
+
+func (h *handler) deleteEntry(
+	r *request, entry deleteEntry, needsProbe, isAmbiguousRetry bool,
+) (result client.DeleteResult, _ error) {
 	ctx := r.ctx
-	if err = cmp.Or(conditionErr, versionErr, rejectElements(entry.Unsupported)); err == nil && needsProbe {
-		ctx, err = h.selectKeyDeleteContext(r, entry.Key)
+	options, err := entry.parseOptions()
+	if err == nil && needsProbe {
+		ctx, err = h.selectKeyDeleteContext(r, entry.Key, options, isAmbiguousRetry)
 	}
 	if err == nil {
 		result, err = h.deleteIfGranted(ctx, r, entry.Key, options)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 const (
@@ -349,18 +349,56 @@ func (s *s3Suite) TestDeleteOfAKeyAndItsNullVersionWithDifferentConditionsExpose
 // The second release ran both entries at once under one token. The first request stores what its attempt stored if the
 // null version's entry won.
 func (s *s3Suite) TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterAnUpgrade() {
-	knownbug.ExpectFailure(s.T(), knownbug.Bug{
-		Title: "A DeleteObjects that is retried across an upgrade can hide a newer put", Failure: "NoSuchKey",
-	})
-	deleteEntries := func(entries string) {
-		s.requireStatus(200, s.sendSigned("POST", "?delete", "<Delete>"+entries+"</Delete>",
-			headers{"Amz-Sdk-Invocation-Id": s.bucket}))
+	deleteEntries := func(entries string) string {
+		return s.requireStatus(200, s.sendSigned("POST", "?delete", "<Delete>"+entries+"</Delete>",
+			headers{"Amz-Sdk-Invocation-Id": s.bucket})).body
 	}
 	const nullEntry = "<Object><Key>key</Key><VersionId>null</VersionId></Object>"
+	for _, status := range []types.BucketVersioningStatus{"Enabled", "Suspended"} {
+		s.bucket = s.createBucket()
+		s.putObject("key", []byte("old"))
+		deleteEntries(nullEntry)
+		s.setVersioning(status)
+		s.putObject("key", []byte("new"))
+		for range 2 {
+			result := deleteEntries(nullEntry + "<Object><Key>key</Key></Object>")
+			s.requireContent("key", []byte("new"))
+			s.Equal(1, strings.Count(result, "<Code>InvalidBucketState</Code>"), result)
+		}
+	}
+}
+
+// A failed attempt of this release precedes the one of the second release.
+func (s *s3Suite) TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterAlternatingReleases() {
+	const nullEntry = "<Object><Key>key</Key><VersionId>null</VersionId></Object>"
+	const document = "<Delete>" + nullEntry + "<Object><Key>key</Key></Object></Delete>"
+	header := headers{"Amz-Sdk-Invocation-Id": s.bucket}
+	blocked := s.startGateway(gateway.Config{
+		RequestLogger:   slog.New(slog.NewTextHandler(io.Discard, nil)),
+		WriteThroughLog: func(func()) error { return os.ErrDeadlineExceeded },
+	})
 	s.putObject("key", []byte("old"))
-	deleteEntries(nullEntry)
-	s.setVersioning("Enabled")
+	s.requireFailure("503 SlowDown",
+		s.sendRequest(s.signRequest(s.newRequest("POST", s.getURL(blocked, "?delete"), document, header))))
+	s.requireStatus(200, s.sendSigned("POST", "?delete", "<Delete>"+nullEntry+"</Delete>", header))
+	s.setVersioning("Suspended")
 	s.putObject("key", []byte("new"))
-	deleteEntries(nullEntry + "<Object><Key>key</Key></Object>")
+	s.Contains(s.requireStatus(200, s.sendSigned("POST", "?delete", document, header)).body, "InvalidBucketState")
+	s.requireContent("key", []byte("new"))
+}
+
+// The first two requests store what the second release stored for a whole attempt in a versioned bucket.
+func (s *s3Suite) TestRetriedDeleteOfAKeyAndItsNullVersionRepeatsTheMarkerOfAnEarlierRelease() {
+	const nullEntry, keyEntry = "<Object><Key>key</Key><VersionId>null</VersionId></Object>",
+		"<Object><Key>key</Key></Object>"
+	deleteEntries := func(entries, invocationID string) string {
+		return s.requireStatus(200, s.sendSigned("POST", "?delete", "<Delete>"+entries+"</Delete>",
+			headers{"Amz-Sdk-Invocation-Id": invocationID})).body
+	}
+	s.setVersioning("Enabled")
+	deleteEntries(nullEntry, s.bucket)
+	deleteEntries(keyEntry, s.bucket+"/marker")
+	s.putObject("key", []byte("new"))
+	s.NotContains(deleteEntries(nullEntry+keyEntry, s.bucket), "<Error>")
 	s.requireContent("key", []byte("new"))
 }
