@@ -1,6 +1,6 @@
 # The log omitted deletes
 
-**Found by** earlier reviews and checks. Expiries are open.
+**Found by** earlier reviews and checks.
 
 **Symptom.** Behind a slow reader or after a kill, a delete had taken effect without any record.
 
@@ -14,6 +14,9 @@ After 2 s it refuses the delete. Waiting for the record of the result would have
 
 **Cost.** One more record and up to one system call per delete. A blocked log stops its node's deletes.
 
-**What is open.** An error of the output does not stop a delete, because a full disk would prevent the deletes that free it. An expiry
-is still logged after it has applied, so `TestSlowReaderReceivesTheRecordOfEveryExpiry` is expected to fail. Logging its candidates
-beforehand was not tried.
+**Expiries** were still logged only after they had applied. The leader now writes the same record for each batch of candidates and waits for
+the output, so a blocked log also delays expiry, and each expiry has two records. `TestExpiryWaitsUntilTheLogHasItsRecord` fails without that.
+It replaces a test that required the buffer itself to drop nothing, which no bounded buffer that never blocks can do.
+
+**What is open.** An error of the output does not stop a delete, because a full disk would prevent the deletes that free it, which the
+guarantees require to work. `TestWriteThroughFailsIfTheOutputIsClosed` is expected to fail.

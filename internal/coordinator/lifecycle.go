@@ -16,6 +16,8 @@ func (l *leadership) runLifecycleRules(ctx context.Context) {
 		HasSpace:               func() bool { return l.checkCoordinatorSpace() == nil },
 		Metrics:                l.expiryMetrics,
 		Logger:                 l.config.Logger,
+		RequestLogger:          l.config.RequestLogger,
+		WriteThroughLog:        l.config.WriteThroughLog,
 		SubmitExpiry:           l.transactions.Expire,
 	})
 }

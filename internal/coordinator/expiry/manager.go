@@ -21,7 +21,7 @@ const (
 	progressInterval = time.Second
 )
 
-// Config has no optional field.
+// Config has no optional field except WriteThroughLog.
 type Config struct {
 	Store    *metadata.Store
 	Proposer *proposer.Proposer
@@ -35,6 +35,9 @@ type Config struct {
 	HasSpace func() bool
 	Metrics  *Metrics
 	Logger   *slog.Logger
+	// RequestLogger and WriteThroughLog are those of coordinator.Config.
+	RequestLogger   *slog.Logger
+	WriteThroughLog func(writeRecords func()) error
 }
 
 type manager struct {
