@@ -33,7 +33,7 @@ func (m *manager) logExpiries(
 			}
 		}
 		endTime := time.Now().Add(m.Store.GetPacer().ScalePause(time.Duration(cost) * time.Second / maxCostPerSecond))
-		if err := m.announceBatch(rules, expiries[:count]); err != nil {
+		if err := m.announceBatch(expiries[:count]); err != nil {
 			return err
 		}
 		if err := m.logBatch(ctx, expiries[:count]); err != nil {
@@ -47,13 +47,13 @@ func (m *manager) logExpiries(
 }
 
 // announceBatch returns nil once the request log's output has a record of each command, which Apply may still refuse.
-func (m *manager) announceBatch(rules []*protocol.LifecycleRule, batch []*protocol.ExpireByRule) error {
+func (m *manager) announceBatch(batch []*protocol.ExpireByRule) error {
 	if m.WriteThroughLog == nil || !m.RequestLogger.Enabled(context.Background(), slog.LevelInfo) {
 		return nil
 	}
 	return m.WriteThroughLog(func() {
 		for _, expiry := range batch {
-			writeRecord(m.RequestLogger, "delete begins", expiry, rules[expiry.RuleIndex].Id)
+			writeRecord(m.RequestLogger, "delete begins", expiry)
 		}
 	})
 }
@@ -84,14 +84,14 @@ func (m *manager) logBatch(ctx context.Context, batch []*protocol.ExpireByRule) 
 
 // LogRemoval writes the line of the request log for removal.
 func LogRemoval(logger *slog.Logger, removal state.Expiry) {
-	writeRecord(logger, "change", removal.Command, removal.RuleID)
+	writeRecord(logger, "change", removal.Command,
+		slog.String("kind", kindNames[removal.Command.Action]), slog.String("rule", removal.RuleID))
 }
 
-func writeRecord(logger *slog.Logger, message string, expiry *protocol.ExpireByRule, ruleID string) {
-	attributes := []slog.Attr{
+func writeRecord(logger *slog.Logger, message string, expiry *protocol.ExpireByRule, details ...slog.Attr) {
+	attributes := append([]slog.Attr{
 		slog.String("operation", "Expire"), slog.String("bucket", expiry.Bucket), slog.String("key", expiry.Key),
-		slog.String("kind", kindNames[expiry.Action]), slog.String("rule", ruleID),
-	}
+	}, details...)
 	if expiry.VersionId != "" {
 		attributes = append(attributes, slog.String("version_id", expiry.VersionId))
 	}
