@@ -17,9 +17,7 @@ instead would have kept a cluster from replacing them.
 **Uploads.** Independent testing of dff22978 aborted an upload in the fenced cluster, and completed it in the restored one. Creating and
 aborting an upload, and finishing a part, now wait for the same round (`TestFencedLeaderWithoutWitnessesChangesNoUpload`).
 
-**Open.** Such a leader still accepts an operator's commands, such as a new repair rate or data key. They were not gated, for lack of time
-to check which must work without volumes. `TestFencedLeaderWithoutWitnessesChangesNoSetting` is expected to fail.
-It also answers reads. To a leader that reaches no volume, a
+**Open.** Such a leader refuses [an operator's settings](bug-fenced-leader-accepts-settings.md), but still answers reads. To a leader that reaches no volume, a
 fence looks like an outage of all volumes, so the only remedy is to refuse every read during such an outage. That needs a call to a volume in
 each round of reads, or a lease that `restore` waits for. `TestFencedLeaderWithoutWitnessesAnswersNoRead` is expected to fail.
 

@@ -58,10 +58,10 @@ counts them. `TestRecoveryWithoutVolumesAppliesNoDiscardedDelete` is expected to
 
 A review found a case that needs no flag, and reproduced it with a cluster inside a test. If every voter stores a term, its election and its
 commits need no witness. While all volumes are down, none then learns of that term, and an old copy of the deposed leader's disk passes
-for the last leader's. The volumes and that directory are again the same as after an acknowledged delete. Requiring `--force` for every
-entry without a mark was not tried. `TestRecoveryAppliesNoDeleteThatWasDiscardedWhileAllVolumesWereDown` is expected to fail.
+for the last leader's. The volumes and that directory are again the same as after an acknowledged delete. From cluster version 2, such a write
+[needs `--force`](bug-recover-trusts-old-copy.md).
 
-**Model.** `spec/recover`, without the probe. It assumes that the witnesses know of every successor.
+**Model.** `spec/recover`, without the probe.
 
 **Cost.** `retained recover` also copies the objects that were deleted within the deletion grace before the backup. `recover` probes the
 old cluster twice, and needs `--force` if the survivor's last changes have no proof, which is common when it follows another restore or recovery.

@@ -42,6 +42,10 @@ func needsUnfencedVolume(mutation *protocol.Mutation) bool {
 	}
 }
 
+func (l *leadership) canBeFenced() bool {
+	return len(l.node.GetStatus().Witnesses) > 0
+}
+
 // checkUnfenced returns nil if a volume answers with a register of no other cluster. A restore reports a fence only
 // after it has enrolled every volume.
 func (l *leadership) checkUnfenced() error {
@@ -53,6 +57,5 @@ func (l *leadership) checkUnfenced() error {
 		return nil
 	}
 	return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
-		"all %d volumes are unreachable or fenced by a restore, but a change of buckets, uploads or access keys needs 1",
-		len(addresses))
+		"all %d volumes are unreachable or fenced by a restore, but this change needs 1", len(addresses))
 }

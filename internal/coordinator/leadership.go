@@ -112,6 +112,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		DescribeBrokenLinks: leader.describeBrokenLinks, CollectVoterViews: leader.collectVoterViews,
 		GetSlowReason: leader.getSlowReason, ListUncheckedVolumes: c.marks.listUncheckedVolumes,
 		DeletionGrace: c.config.DeletionGrace, CheckCoordinatorSpace: leader.checkCoordinatorSpace,
+		WaitForUnfencedVolume: leader.waitForUnfencedVolume,
 	}
 	return leader
 }

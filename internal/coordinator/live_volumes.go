@@ -49,19 +49,38 @@ type liveRounds struct {
 // call that begins after now. A heartbeat only shows that a volume was live earlier. A change of buckets, uploads
 // or access keys needs one unfenced volume, once the cluster has witnesses. It does not block.
 func (l *leadership) checkLiveVolumes(mutation *protocol.Mutation, callback proposer.Callback, propose func()) {
-	needsOneVolume := needsUnfencedVolume(mutation) && len(l.node.GetStatus().Witnesses) > 0
+	needsOneVolume := needsUnfencedVolume(mutation) && l.canBeFenced()
 	if _, writesObject := state.GetWrittenName(mutation); !writesObject && !needsOneVolume {
 		propose()
 		return
 	}
+	l.addLiveRoundWaiter(liveRoundWaiter{needsOneVolume, callback, propose})
+}
+
+// waitForUnfencedVolume is checkLiveVolumes for an operator's change of settings or volumes. It blocks.
+func (l *leadership) waitForUnfencedVolume() error {
+	if !l.canBeFenced() {
+		return nil
+	}
+	result := make(chan error, 1)
+	l.addLiveRoundWaiter(liveRoundWaiter{
+		needsOneVolume: true,
+		callback:       func(_ *protocol.Outcome, err error) { result <- err },
+		propose:        func() { result <- nil },
+	})
+	return <-result
+}
+
+func (l *leadership) addLiveRoundWaiter(waiter liveRoundWaiter) {
 	rounds := &l.liveRounds
 	rounds.mutex.Lock()
 	defer rounds.mutex.Unlock()
 	if len(rounds.waiters) >= maxLiveRoundWaiters {
-		callback(nil, protocol.Errorf(protocol.Code_OVERLOADED, "%d mutations wait for volumes", len(rounds.waiters)))
+		waiter.callback(nil,
+			protocol.Errorf(protocol.Code_OVERLOADED, "%d mutations wait for volumes", len(rounds.waiters)))
 		return
 	}
-	rounds.waiters = append(rounds.waiters, liveRoundWaiter{needsOneVolume, callback, propose})
+	rounds.waiters = append(rounds.waiters, waiter)
 	if !rounds.isRunning {
 		rounds.isRunning = true
 		l.goroutines.Go(l.runLiveRounds)

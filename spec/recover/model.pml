@@ -17,13 +17,20 @@ byte last_index, replicated_index, acknowledged_index, stored_commit_index;
 /* The successor keeps the entries up to term_end. */
 bool has_successor, is_end_recorded;
 byte term_end;
-/* The witnesses know whether a successor exists, until a restore resets their registers. */
-bool are_registers_reset;
+/*
+ * The witnesses know of a successor until a restore resets their registers, unless every voter has stored its term. The
+ * survivor is then an old copy.
+ */
+bool is_successor_witnessed, are_registers_reset;
+/* The volumes' highest mark. A write can be acknowledged without one. */
+byte marked_index;
 
 #ifdef WITH_FORCE_ONLY_FOR_KNOWN_SUCCESSOR
-#define NEEDS_FORCE (!is_end_recorded && has_successor && !are_registers_reset)
+#define NEEDS_FORCE (!is_end_recorded && is_successor_witnessed && !are_registers_reset)
+#elif defined(WITHOUT_MARK_FOR_WRITES)
+#define NEEDS_FORCE (!is_end_recorded && (is_successor_witnessed || are_registers_reset))
 #else
-#define NEEDS_FORCE (!is_end_recorded && (has_successor || are_registers_reset))
+#define NEEDS_FORCE (!is_end_recorded && last_index > MAX(marked_index, stored_commit_index))
 #endif
 
 hidden byte replayed_index;
@@ -35,6 +42,9 @@ inline recover_from_survivor() {
 #endif
 #ifdef WITH_STOP_AT_STORED_COMMIT
   :: has_successor && !is_end_recorded -> replayed_index = stored_commit_index
+#endif
+#ifdef WITH_STOP_AT_MARK
+  :: !is_end_recorded -> replayed_index = MAX(marked_index, stored_commit_index)
 #endif
   :: else -> replayed_index = last_index
   fi;
@@ -56,6 +66,8 @@ active proctype cluster() {
   STEP(acknowledged_index < replicated_index, acknowledged_index++)
   STEP(stored_commit_index < acknowledged_index, stored_commit_index++)
   STEP(!has_successor, has_successor = true; term_end = replicated_index)
+  STEP(marked_index < replicated_index, marked_index++)
+  STEP(has_successor, is_successor_witnessed = true)
   STEP(has_successor, is_end_recorded = true)
   STEP(true, are_registers_reset = true)
   STEP(true, recover_from_survivor())

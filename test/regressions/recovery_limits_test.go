@@ -3,6 +3,7 @@ package regressions
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/base/chunkcipher"
 	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/testutil/knownbug"
@@ -98,8 +101,6 @@ func TestRecoveryWithoutVolumesAppliesNoDiscardedDelete(t *testing.T) {
 
 // The deposed leader stores the next term, so the election needs no witness. The survivor is an older copy of its disk.
 func TestRecoveryAppliesNoDeleteThatWasDiscardedWhileAllVolumesWereDown(t *testing.T) {
-	const failure = "the failed delete took effect"
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "`recover` can apply a write that had failed", Failure: failure})
 	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
 		keys := f.putKeys("photo/", 1, 100)
 		time.Sleep(10 * time.Second)
@@ -129,11 +130,48 @@ func TestRecoveryAppliesNoDeleteThatWasDiscardedWhileAllVolumesWereDown(t *testi
 		startNodes(f.cluster.Volumes)
 		leader.FS = oldDisk
 		oldDirectory := f.keepOnlySurvivor(leader)
-		plan, err := recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(leader), oldDirectory)
+		_, err = recovery.RecoverCoordinator(t.Context(), f.newRecoveryConfig(leader), oldDirectory)
+		require.ErrorContains(t, err, "a later leader may have discarded 1 of its last entries")
+	})
+}
+
+// A write is acknowledged without a mark if the volumes do not store one in time, so a recovery must not omit it.
+func TestRecoveryKeepsAcknowledgedWriteWithoutMark(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		keys := f.putKeys("photo/", 2, 100)
+		time.Sleep(10 * time.Second)
+		leader, followers := f.splitCoordinators(f.getReport().Leader)
+		for _, node := range followers {
+			f.cluster.Fabric.SetDelay(leader.Name, node.Name, 40*time.Millisecond)
+		}
+		oldDisk := make(chan *disktest.FS, 1)
+		timer := time.AfterFunc(20*time.Millisecond, func() {
+			oldDisk <- leader.FS.(*disktest.FS).Crash(nil) // A later entry would store the commit index.
+			for _, node := range f.cluster.Volumes {
+				f.cluster.Fabric.Isolate(node.Name)
+			}
+		})
+		defer timer.Stop()
+		require.NoError(t, f.store.Delete(t.Context(), bucket, keys[1], nil))
+		leader.Kill()
+		leader.FS = <-oldDisk
+		oldDirectory := f.keepOnlySurvivor(leader)
+		killNodes(f.cluster.Volumes)
+		f.cluster.Fabric.Heal()
+		startNodes(f.cluster.Volumes)
+		time.Sleep(5 * time.Second)
+
+		config := f.newRecoveryConfig(leader)
+		_, err := recovery.RecoverCoordinator(t.Context(), config, oldDirectory)
+		require.ErrorContains(t, err, "a later leader may have discarded")
+		config.IsForced = true
+		plan, err := recovery.RecoverCoordinator(t.Context(), config, oldDirectory)
 		require.NoError(t, err)
+		require.True(t, plan.IsFenced)
 		f.startSuccessor(plan)
 		f.moveVolumes(f.cluster.Volumes...)
-		require.Zero(t, f.countUnreadableKeys(keys), failure)
+		require.Zero(t, f.countUnreadableKeys(keys[:1]))
+		f.requireAbsent(keys[1])
 	})
 }
 
@@ -213,33 +251,111 @@ func TestFencedLeaderWithoutWitnessesChangesNoUpload(t *testing.T) {
 }
 
 func TestFencedLeaderWithoutWitnessesChangesNoSetting(t *testing.T) {
-	const failure = "the fenced cluster changed its repair rate"
-	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "Fenced coordinators answer reads until they reach the witnesses", Failure: failure})
-	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 10}, func(t *testing.T, f *restoreFixture) {
 		f.restoreBesideIsolatedCoordinators()
 		for _, node := range f.cluster.Coordinators {
 			f.cluster.Fabric.Unblock(node.Name, "operator")
 			f.cluster.Fabric.Unblock("operator", node.Name)
 		}
-		require.Error(t, f.admin.SetRepairRate(t.Context(), 1<<20), failure)
+		const expected = "unreachable or fenced by a restore"
+		ctx, id := t.Context(), f.getReport().Volumes[0].ID
+		assert.ErrorContains(t, f.admin.SetRepairRate(ctx, 1<<20), expected, "SetRepairRate")
+		assert.ErrorContains(t, f.admin.SetDraining(ctx, id, true), expected, "SetDraining")
+		assert.ErrorContains(t, f.admin.RemoveVolume(ctx, id), expected, "RemoveVolume")
+		assert.ErrorContains(t, f.admin.SetRootKey(ctx, chunkcipher.GenerateRootKey()), expected, "SetRootKey")
+		_, err := routing.CallLeader(ctx, f.admin.Router, protocol.MethodRotateDataKey,
+			&protocol.RotateDataKey{Generation: 2})
+		assert.ErrorContains(t, err, expected, "RotateDataKey")
+	})
+}
+
+func TestOperatorManagesCoordinatorsAndMaintenanceWithoutVolumes(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		time.Sleep(3 * time.Second)
+		killNodes(f.cluster.Volumes)
+		f.createBackup()
+		_, err := routing.CallLeader(t.Context(), f.admin.Router, protocol.MethodSetMaintenance, &protocol.SetMaintenance{})
+		require.NoError(t, err)
+		require.NoError(t, f.admin.TransferLeadership(t.Context(), ""))
+
+		f.cluster.Volumes[0].Start()
+		require.NoError(t, f.admin.SetRepairRate(t.Context(), 1<<20))
+	})
+}
+
+// startAfterFenceOfHalf restarts the coordinators while half of the witnesses belong to another cluster. change runs
+// before the start, and gets the other half.
+func (f *fixture) startAfterFenceOfHalf(change func(unfenced []*clustertest.Node)) {
+	time.Sleep(10 * time.Second)
+	witnesses := slices.DeleteFunc(slices.Clone(f.cluster.Volumes), func(node *clustertest.Node) bool {
+		return !f.getVolumeReport(node).IsWitness
+	})
+	require.Len(f.t, witnesses, min(len(f.cluster.Volumes), 6))
+	killNodes(f.cluster.Coordinators)
+	time.Sleep(5 * time.Second)
+	successor := witness.NewClient(f.admin.RPC, func() protocol.ClusterID { return 1 })
+	for _, node := range witnesses[:len(witnesses)/2] {
+		require.Len(f.t, successor.Enroll(f.t.Context(), []string{node.Address}), 1)
+	}
+	change(witnesses[len(witnesses)/2:])
+	startNodes(f.cluster.Coordinators)
+	time.Sleep(time.Minute)
+}
+
+func TestCoordinatorsStartAfterFailedFenceOfThreeOfSixWitnesses(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 6}, func(t *testing.T, f *fixture) {
+		keys := f.putKeys("photo/", 1, 100)
+		f.startAfterFenceOfHalf(func([]*clustertest.Node) {})
+		require.Zero(t, f.countUnreadableKeys(keys))
+		require.NoError(t, f.cluster.WaitUntilWritable(6))
+		require.Zero(t, f.countUnreadableKeys(f.putKeys("later/", 10, 100)))
+	})
+}
+
+// The empty disk may replace the fourth witness that a forced restore has fenced.
+func TestEmptyDiskDoesNotProveThatFenceHasFailed(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 6}, func(t *testing.T, f *fixture) {
+		f.startAfterFenceOfHalf(func(unfenced []*clustertest.Node) {
+			unfenced[0].Kill()
+			unfenced[0].FS = disktest.New()
+			unfenced[0].Start()
+		})
+		_, err := f.store.List(t.Context(), bucket, nil)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+	})
+}
+
+// The witnesses' registers equal those of TestCoordinatorsStartAfterFailedFenceOfHalfOfWitnesses.
+func TestTwoOldDisksOfFourWitnessesDoNotUndoFence(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *restoreFixture) {
+		time.Sleep(10 * time.Second)
+		path, _ := f.createBackup()
+		killNodes(f.cluster.Coordinators)
+		time.Sleep(5 * time.Second)
+		oldDisks := map[*clustertest.Node]*disktest.FS{}
+		for _, node := range f.cluster.Volumes[:2] {
+			oldDisks[node] = node.FS.(*disktest.FS).Crash(nil)
+		}
+		require.NoError(t, f.restoreAtOtherAddress(path))
+		for node, oldDisk := range oldDisks {
+			node.Kill()
+			node.FS = oldDisk
+			node.Start()
+		}
+		startNodes(f.cluster.Coordinators)
+		time.Sleep(time.Minute)
+		_, err := f.store.List(t.Context(), bucket, nil)
+		require.ErrorIs(t, err, client.ErrUnavailable)
 	})
 }
 
 func TestCoordinatorsStartAfterFailedFenceOfHalfOfWitnesses(t *testing.T) {
 	const failure = "the coordinators did not start"
 	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "A failed restore that fences half of the witnesses needs an operator", Failure: failure})
+		knownbug.Bug{Title: "A failed restore that fences 2 of 4 witnesses needs an operator", Failure: failure})
 	runWithCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *fixture) {
 		keys := f.putKeys("photo/", 1, 100)
-		time.Sleep(10 * time.Second)
-		killNodes(f.cluster.Coordinators)
-		time.Sleep(5 * time.Second)
-		successor := witness.NewClient(f.admin.RPC, func() protocol.ClusterID { return 1 })
-		addresses := []string{f.cluster.Volumes[0].Address, f.cluster.Volumes[1].Address}
-		require.Len(t, successor.Enroll(t.Context(), addresses), 2)
-		startNodes(f.cluster.Coordinators)
-		time.Sleep(time.Minute)
+		f.startAfterFenceOfHalf(func([]*clustertest.Node) {})
 		require.Zero(t, f.countUnreadableKeys(keys), failure)
 	})
 }

@@ -1,6 +1,7 @@
 package regressions
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -76,6 +77,46 @@ func TestReinstatementKeepsOriginalIfVersioningBeganAfterBackup(t *testing.T) {
 				null, err := f.store.HeadVersion(t.Context(), bucket, "photo", client.NullVersionID)
 				require.NoError(t, err)
 				require.Equal(t, original.ETag, null.ETag)
+			})
+		})
+	}
+}
+
+// The marker appears after the last check of the null version. The delay lets the suspension precede the commit.
+func TestReinstatementKeepsNullVersionDuringSuspension(t *testing.T) {
+	for name, size := range map[string]int{"one chunk": 100, "two chunks": protocol.MaxChunkBytes + 1} {
+		t.Run(name, func(t *testing.T) {
+			runWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *restoreFixture) {
+				original := f.putContent("photo", []byte("original"))
+				require.NoError(t, f.store.SetVersioning(t.Context(), bucket, client.VersioningEnabled))
+				path, _ := f.createBackup()
+				f.putContent("photo", generateContent(1, size))
+				f.restoreCluster(path)
+				entries, summary := f.recoverWrites()
+				other := f.store
+				f.store = f.connectClient("delayed", 0)
+				for _, node := range f.cluster.Coordinators {
+					f.cluster.Fabric.SetDelay("delayed", node.Name, 50*time.Millisecond)
+				}
+				result := make(chan error, 1)
+				go func() {
+					for {
+						page, err := other.List(t.Context(), summary.Bucket, &client.ListOptions{Prefix: "_reinstated/"})
+						if err != nil || len(page.Objects) > 0 {
+							result <- errors.Join(err, other.SetVersioning(t.Context(), bucket, client.VersioningSuspended))
+							return
+						}
+						time.Sleep(5 * time.Millisecond)
+					}
+				}()
+				refusals := f.reinstate(entries["photo"]...)
+				require.NoError(t, <-result)
+
+				null, err := f.store.HeadVersion(t.Context(), bucket, "photo", client.NullVersionID)
+				require.NoError(t, err)
+				require.Equal(t, original.ETag, null.ETag)
+				require.Len(t, refusals, 1)
+				require.ErrorContains(t, refusals[0], "is not enabled")
 			})
 		})
 	}

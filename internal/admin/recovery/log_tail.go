@@ -17,7 +17,8 @@ const volumeCallTimeout = 2 * time.Second
 // replayLog applies the log in directory. Entries above the stored commit index may have been acknowledged, or a later
 // leader may have discarded them. They are applied up to the recorded end of their term. Without that record, they are
 // applied up to the first whose index a later term has used, or that would publish freed replicas. Each applied change
-// counts in unprovenTailCount, unless a mark or a recorded end covers it, or the log provably has the last term.
+// counts in unprovenTailCount, unless a mark or a recorded end covers it, or the log appears to have the last term.
+// From cluster version 2, that does not suffice for a client's write, unless the log is that of a sole voter.
 func (o *origin) replayLog(ctx context.Context, config Config, directory string) (err error) {
 	log, err := consensus.OpenStoppedLog(config.FS, directory, o.store)
 	if err != nil {
@@ -38,6 +39,7 @@ func (o *origin) replayLog(ctx context.Context, config Config, directory string)
 	_, latest := o.store.CheckMark(nil)
 	term, termID := o.store.GetAppliedState().Term, latest.GetTermId()
 	provenIndex, isLastWitnessedTerm := committedIndex, predecessor.IsWitnessed && !hasLaterTerm
+	var unprovenWriteCount uint64
 	err = log.ApplyTail(func(entry consensus.Entry) bool {
 		if entry.Term != term {
 			term, termID = entry.Term, 0
@@ -54,7 +56,7 @@ func (o *origin) replayLog(ctx context.Context, config Config, directory string)
 		switch {
 		case entry.Index <= committedIndex || slices.ContainsFunc(marks, coversEntry) || hasEnded && entry.Index <= endIndex:
 			// The entries before a committed one are committed.
-			provenIndex, o.unprovenTailCount = max(provenIndex, entry.Index), 0
+			provenIndex, o.unprovenTailCount, unprovenWriteCount = max(provenIndex, entry.Index), 0, 0
 			return true
 		case hasEnded, hasLaterTerm && entry.Index >= predecessor.LastIndex:
 			return false
@@ -64,6 +66,9 @@ func (o *origin) replayLog(ctx context.Context, config Config, directory string)
 		if slices.ContainsFunc(commands, func(command *protocol.Command) bool { return command.GetSetTermId() == nil }) {
 			o.unprovenTailCount++
 		}
+		if slices.ContainsFunc(commands, isWrite) {
+			unprovenWriteCount++
+		}
 		return true
 	})
 	// A later term would be known to every voter or to the witnesses (R17). The volumes expose an old copy of a voter.
@@ -71,6 +76,11 @@ func (o *origin) replayLog(ctx context.Context, config Config, directory string)
 		(predecessor.IsWitnessed || len(predecessor.Voters) == 1)
 	if excludesLaterTerm && findLastRecordedIndex(marks, termEnds) <= provenIndex {
 		o.unprovenTailCount = 0
+		// No volume knows a term that began and ended during an outage of all volumes. An acknowledged write has a mark
+		// from version 2, unless that call timed out, so one without a mark can be neither applied nor omitted safely.
+		if len(predecessor.Voters) > 1 && o.store.GetClusterVersion() >= protocol.ClusterVersion2 {
+			o.unprovenTailCount = unprovenWriteCount
+		}
 	}
 	o.compareMarks(marks)
 	o.appliedTailCount, o.omittedTailCount = tailCount-log.CountTail(), log.CountTail()
@@ -92,6 +102,10 @@ func decodeCommands(entry consensus.Entry) []*protocol.Command {
 		_ = commands[index].UnmarshalVT(encoded) // The state machine refuses a malformed command.
 	}
 	return commands
+}
+
+func isWrite(command *protocol.Command) bool {
+	return command.GetCommit() != nil || command.GetMutation() != nil
 }
 
 // commitsFreedWrite reports whether commands commit a transaction that some of its volumes lack, and that none is known

@@ -32,7 +32,7 @@ type Config struct {
 	Client       *rpc.Client
 	// SkipsFence leaves the old cluster's witnesses alone, so the operator must keep its coordinators from returning.
 	SkipsFence bool
-	// IsForced fences the known witnesses even if the old cluster may have others. The result does not count as fenced.
+	// IsForced fences the known witnesses even if the old cluster may have others, which does not count as fenced.
 	// Like SkipsFence, it also accepts log entries that a later leader may have discarded.
 	IsForced bool
 	// ConfirmPlan is called before anything but the staging directory changes. Its error cancels the recovery.
@@ -113,8 +113,8 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 	}
 	if state := source.store.GetAppliedState(); source.unprovenTailCount > 0 && !config.SkipsFence && !config.IsForced {
 		return nil, fmt.Errorf("the coordinator's log ends at index %d of term %d, and a later leader may have discarded "+
-			"%d of its last entries, because no volume has recorded the end of their term; use a later survivor or backup, "+
-			"or pass --force to apply them and never start the old coordinators again",
+			"%d of its last entries, because no volume has recorded the end of their term; use a later survivor or backup "+
+			"if one exists, and otherwise pass --force to apply them",
 			state.Index, state.Term, source.unprovenTailCount)
 	}
 	plan := newPlan(config, source, successor.ClusterID, predecessor)

@@ -157,13 +157,27 @@ func (c Cluster) selectHeaders(
 	}, err
 }
 
-// checkNullVersion refuses a put that would destroy a version that the recovered write may have kept. Replicas do not
-// record whether their bucket had versioning, and the restored setting may be outdated.
-func (c Cluster) checkNullVersion(ctx context.Context, recoveryBucket string, entry Entry, isForced bool) error {
+// selectCondition returns the condition of the put of entry, and whether its bucket has versioning enabled. If so, the
+// condition also fails after a suspension, under which the put would replace the null version.
+func (c Cluster) selectCondition(
+	ctx context.Context, entry Entry,
+) (condition client.Condition, isVersioned bool, err error) {
+	condition = client.Condition{IfMatch: entry.CurrentETag, IfAbsent: entry.CurrentETag == ""}
 	bucket, err := c.Store.GetBucket(ctx, entry.Bucket)
-	if err != nil || bucket.Versioning == client.VersioningEnabled {
-		return err
+	if err != nil || bucket.Versioning != client.VersioningEnabled {
+		return condition, false, err
 	}
+	page, err := c.Store.ListVersions(ctx, entry.Bucket,
+		&client.ListVersionsOptions{ListOptions: client.ListOptions{Prefix: entry.Key, Limit: 1}})
+	if len(page.Versions) > 0 && page.Versions[0].Key == entry.Key {
+		condition.IfLatestVersion = page.Versions[0].Version
+	}
+	return condition, true, err
+}
+
+// checkNullVersion refuses a put that, without versioning, would destroy a version that the recovered write may have
+// kept. Replicas do not record whether their bucket had versioning, and the restored setting may be outdated.
+func (c Cluster) checkNullVersion(ctx context.Context, recoveryBucket string, entry Entry, isForced bool) error {
 	switch null, err := c.inspectVersion(ctx, entry.getName(), protocol.NullVersionID); {
 	case null == nil:
 		return err
@@ -225,10 +239,18 @@ func (c Cluster) copyObject(ctx context.Context, source, marker objectName, entr
 	if l.headers, checkHeaders, err = c.selectHeaders(ctx, entry, l.headers); err != nil {
 		return err
 	}
-	condition := client.Condition{IfMatch: entry.CurrentETag, IfAbsent: entry.CurrentETag == ""}
+	condition, isVersioned, err := c.selectCondition(ctx, entry)
+	if err != nil {
+		return err
+	}
 	isMarked := false
 	err = c.writeObject(ctx, entry.getName(), l, object, condition, func() error {
-		if err := cmp.Or(c.checkNullVersion(ctx, source.bucket, entry, isForced), checkHeaders()); err != nil {
+		if !isVersioned {
+			if err := c.checkNullVersion(ctx, source.bucket, entry, isForced); err != nil {
+				return err
+			}
+		}
+		if err := checkHeaders(); err != nil {
 			return err
 		}
 		err := c.createMarker(ctx, marker)

@@ -152,12 +152,14 @@ func (c *Client) update(
 
 // checkFence sets the fields of outcome that describe applied, and notes if the cluster is superseded.
 func (c *Client) checkFence(applied []*consensuspb.Witness, received replies, outcome *Outcome) {
-	foreignCount := 0
+	foreignCount, intactCount := 0, 0
 	for _, witness := range applied {
 		if register := received[witness]; register != nil {
 			outcome.ReplyAddresses = append(outcome.ReplyAddresses, c.getAddress(witness))
 			if c.isForeign(register) {
 				foreignCount++
+			} else if register.RegisterId == witness.RegisterId {
+				intactCount++
 			}
 		}
 	}
@@ -169,6 +171,10 @@ func (c *Client) checkFence(applied []*consensuspb.Witness, received replies, ou
 	// A restore of an earlier release has fenced only a majority, so a minority must be unanimous.
 	outcome.IsUnfenced = setSize == 0 || unfencedCount > setSize/2 ||
 		foreignCount == 0 && unfencedCount >= getUnfencedQuorum(setSize)
+	// A successful restore fences more than half. Old disks can imitate at most toleratedLossCount intact registers.
+	if 2*foreignCount == setSize && 2*intactCount == setSize && intactCount > toleratedLossCount {
+		outcome.IsUnfenced = true
+	}
 }
 
 func (c *Client) isForeign(register *consensuspb.WitnessRegister) bool {

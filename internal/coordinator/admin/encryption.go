@@ -33,6 +33,12 @@ func (s *Service) GetEncryptionStatus() *protocol.EncryptionStatus {
 
 // SetRootKey serves protocol.MethodSetRootKey.
 func (s *Service) SetRootKey(ctx context.Context, request *protocol.SetRootKey) (*protocol.Empty, error) {
+	// Volumes that were refused for lack of the key cannot register their present addresses.
+	if s.missingRootKey.Load() == nil {
+		if err := s.WaitForUnfencedVolume(); err != nil {
+			return nil, err
+		}
+	}
 	// Changes that a restore or a rollback has undone may have set this key, and retired its first data keys.
 	mayHaveHadKey := s.Store.GetEncryptionStatus().IsRestored || s.missingRootKey.Load() != nil
 	if mayHaveHadKey && s.Store.GetClusterVersion() >= protocol.ClusterVersion2 {
@@ -44,6 +50,9 @@ func (s *Service) SetRootKey(ctx context.Context, request *protocol.SetRootKey) 
 
 // RotateDataKey serves protocol.MethodRotateDataKey.
 func (s *Service) RotateDataKey(ctx context.Context, request *protocol.RotateDataKey) (*protocol.Empty, error) {
+	if err := s.WaitForUnfencedVolume(); err != nil {
+		return nil, err
+	}
 	_, err := s.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_RotateDataKey{RotateDataKey: request}})
 	return &protocol.Empty{}, err
 }

@@ -41,6 +41,9 @@ type Service struct {
 	CollectVoterViews func(context.Context) (views []*liveness.VoterView, voterCount int)
 	// CheckCoordinatorSpace returns the error that puts get while the coordinators are full.
 	CheckCoordinatorSpace func() error
+	// WaitForUnfencedVolume precedes each change that would be lost if a restore had replaced this cluster (R17).
+	// Maintenance, records of backups and changes of the coordinators omit it, because they must work without volumes.
+	WaitForUnfencedVolume func() error
 	DeletionGrace         time.Duration
 
 	missingRootKey atomic.Pointer[missingRootKey]
@@ -52,6 +55,9 @@ func (s *Service) SetRepairRate(ctx context.Context, request *protocol.SetRepair
 	if rate := request.VolumeBytesPerSecond; rate != 0 && rate < repair.MinVolumeBytesPerSecond {
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"repair rate is %d bytes per second, expected at least %d", rate, repair.MinVolumeBytesPerSecond)
+	}
+	if err := s.WaitForUnfencedVolume(); err != nil {
+		return nil, err
 	}
 	return &protocol.Empty{}, s.Repair.UpdateSettings(ctx, func(settings *protocol.RepairSettings) {
 		settings.VolumeBytesPerSecond = request.VolumeBytesPerSecond
