@@ -17,11 +17,7 @@ import (
 func newBucketFeedCommand(cluster *clusterFlags, output *console.Printer) *cobra.Command {
 	command := newParentCommand("feed", "Enable, show and disable a bucket's change feed")
 	show := func(ctx context.Context, store *client.Client, bucket string) error {
-		info, err := store.GetFeed(ctx, bucket)
-		if err != nil {
-			return explainFeedError(err, bucket)
-		}
-		return printFeed(output, bucket, info)
+		return showFeed(ctx, store, bucket, output)
 	}
 	var options client.FeedOptions
 	enable := &cobra.Command{
@@ -31,10 +27,7 @@ func newBucketFeedCommand(cluster *clusterFlags, output *console.Printer) *cobra
   zalstore bucket feed enable photos --retention 72h --max-size 20GiB`,
 		Args: expectArguments(1, 1),
 		RunE: cluster.withBucket(func(ctx context.Context, store *client.Client, bucket string) error {
-			if err := store.EnableFeed(ctx, bucket, &options); err != nil {
-				return err
-			}
-			return show(ctx, store, bucket)
+			return enableFeed(ctx, store, bucket, &options, output)
 		}),
 	}
 	enable.Flags().DurationVar(&options.Retention, "retention", 0, "discard events of this age (24h in a new feed)")
@@ -57,6 +50,23 @@ func newBucketFeedCommand(cluster *clusterFlags, output *console.Printer) *cobra
 		}),
 	})
 	return command
+}
+
+func enableFeed(
+	ctx context.Context, store *client.Client, bucket string, options *client.FeedOptions, output *console.Printer,
+) error {
+	if err := store.EnableFeed(ctx, bucket, options); err != nil {
+		return err
+	}
+	return reportPartialEffect(showFeed(ctx, store, bucket, output), "the feed was enabled, but not read back")
+}
+
+func showFeed(ctx context.Context, store *client.Client, bucket string, output *console.Printer) error {
+	info, err := store.GetFeed(ctx, bucket)
+	if err != nil {
+		return explainFeedError(err, bucket)
+	}
+	return printFeed(output, bucket, info)
 }
 
 func printFeed(output *console.Printer, bucket string, info client.FeedInfo) error {

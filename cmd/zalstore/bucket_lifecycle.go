@@ -51,14 +51,19 @@ func (c lifecycleCommands) withUpdate(update lifecycleUpdate) runFunction {
 		if err != nil {
 			return err
 		}
-		err = store.UpdateLifecycle(ctx, bucket, func(lifecycle *client.Lifecycle) error {
+		return c.updateRules(ctx, store, bucket, func(lifecycle *client.Lifecycle) error {
 			return update(ctx, bucket, arguments[1:], lifecycle)
 		})
-		if err != nil {
-			return err
-		}
-		return c.showRules(ctx, store, bucket)
 	})
+}
+
+func (c lifecycleCommands) updateRules(
+	ctx context.Context, store *client.Client, bucket string, update func(*client.Lifecycle) error,
+) error {
+	if err := store.UpdateLifecycle(ctx, bucket, update); err != nil {
+		return err
+	}
+	return reportPartialEffect(c.showRules(ctx, store, bucket), "the rules were stored, but not read back")
 }
 
 func (c lifecycleCommands) newAddCommand() *cobra.Command {

@@ -1,6 +1,7 @@
 package regressions
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -118,5 +119,21 @@ func TestReleaseKeepsMovedReplicasUntilRepairHasReplacedThem(t *testing.T) {
 		require.NoError(t, f.releaseRetained(f.previewRelease(), true))
 		killNodes(volumes[1:3])
 		require.Zero(t, f.countUnreadableKeys(keys))
+	})
+}
+
+func TestReleaseThatFailsAfterErasingDoesNotDenyItsEffect(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
+		path, _ := f.createBackup()
+		f.putKeys("photo/", 1, 100)
+		f.restoreCluster(path)
+		err := fsck.ReleaseRetained(t.Context(), f.previewRelease(), true, func(message string) {
+			if strings.HasPrefix(message, "waiting until") {
+				f.cluster.Volumes[0].Kill()
+				time.Sleep(time.Second)
+			}
+		})
+		require.ErrorContains(t, err, "repeat the command")
+		require.NotEqual(t, protocol.Code_UNAVAILABLE, protocol.GetCode(err), "this code promises that nothing was erased")
 	})
 }

@@ -84,7 +84,8 @@ func ReleaseRetained(
 		err = visitVolumes(ctx, volumes, waitForSweep)
 	}
 	if err != nil {
-		return fmt.Errorf("%w; repeat the command to continue", err)
+		// The code of err may promise that nothing was erased, so it is not wrapped.
+		return fmt.Errorf("%s; repeat the command to continue", err.Error())
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -52,7 +53,10 @@ func (c *Client) addMember(
 	ctx, cancel := context.WithTimeoutCause(ctx, volumeContactTimeout,
 		fmt.Errorf("%s was added, but is not ready to lead", address))
 	defer cancel()
-	return WaitUntil(ctx, func() error { return c.checkVolumesReach(ctx, address) })
+	if err := WaitUntil(ctx, func() error { return c.checkVolumesReach(ctx, address) }); err != nil {
+		return errors.New(err.Error()) // The code of err may promise that nothing was added.
+	}
+	return nil
 }
 
 // checkNewCoordinator returns nil if a coordinator that can join the cluster is running at address. Any other would
