@@ -75,7 +75,8 @@ type UndeleteResult struct {
 
 // Undelete makes earlier versions current again, in a bucket whose versioning is enabled. It removes no version that
 // has content, and a concurrent write or delete of a key takes precedence. Keys are restored independently, so the
-// result is also valid with an error, and repeating the call does only the remaining work.
+// result is also valid with an error, and repeating the call with the result's LastVersionID does only the remaining
+// work.
 func (c *Client) Undelete(ctx context.Context, bucket, key string, options *UndeleteOptions) (UndeleteResult, error) {
 	job := &undeletion{
 		UndeleteOptions: getOptions(options), client: c, bucket: bucket,

@@ -27,9 +27,10 @@ func newUndeleteCommand() *cobra.Command {
 a deleted key gets its newest version back.
 
 A deleted key is restored by removing its delete markers, and an overwritten one by
-a copy. No content is removed, keys that change after the command has started are
-left alone, and repeating the command does only the remaining work. An age names
-another time in each run, so --recursive accepts one only with --dry-run.
+a copy. No content is removed, and keys that change after the command has started
+are left alone. To do only the remaining work of an interrupted run, repeat the
+command with the --last-version-id that its preview prints. An age names another
+time in each run, so --recursive accepts one only with --dry-run.
 
 It prints one line for each key, then the totals. --json prints JSON lines.`,
 		Example: `  zalstore undelete photos/2026/cat.jpg
@@ -48,11 +49,13 @@ It prints one line for each key, then the totals. --json prints JSON lines.`,
 	flags.BoolVar(&options.DeleteNewer, "delete-newer", false, "add a delete marker to keys that did not exist at --at")
 	flags.BoolVar(&options.KeepMarkers, "keep-markers", false, "copy deleted keys too, which gives them a new date")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "print every step, and change nothing")
-	setting.IgnoreVariables(flags, "at", "until", "delete-newer", "keep-markers")
+	flags.Func("last-version-id", "leave the keys that were changed after the start of the run that printed this `id`",
+		newVersionIDParser(&options.LastVersionID))
+	setting.IgnoreVariables(flags, "at", "until", "delete-newer", "keep-markers", "last-version-id")
 	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) (err error) {
 		options.At, options.Until = run.at.Time, run.until.Time
 		if options.Recursive && !options.DryRun && run.hasRelativeTime() {
-			return newUsageError("an age would name a later time if the command had to be repeated: run it%s",
+			return newUsageError("an age would name a later time if the command had to be repeated: run it with%s",
 				run.formatAbsoluteTimes())
 		}
 		if options.At.IsZero() && (options.Recursive || options.DeleteNewer) {
@@ -84,12 +87,14 @@ func (r *undeleteRun) hasRelativeTime() bool {
 	return r.at.IsRelative || r.until.IsRelative
 }
 
-// formatAbsoluteTimes returns " with" and the flags that replace the ages on the command line, or "" if it has none.
+// formatRepetitionFlags returns the flags that give a repetition this run's times and start, each after a space.
+func (r *undeleteRun) formatRepetitionFlags() string {
+	return r.formatAbsoluteTimes() + " --last-version-id " + string(r.options.LastVersionID)
+}
+
+// formatAbsoluteTimes returns the flags that replace the ages on the command line, each after a space.
 func (r *undeleteRun) formatAbsoluteTimes() string {
-	if !r.hasRelativeTime() {
-		return ""
-	}
-	text := " with"
+	text := ""
 	if r.at.IsRelative {
 		text += " --at " + r.at.Time.UTC().Format(time.RFC3339Nano)
 	}
@@ -109,6 +114,8 @@ func (r *undeleteRun) restoreKeys(ctx context.Context) error {
 		if countChangedKeys(plan) == 0 {
 			return r.reportNoChange(ctx, plan)
 		}
+		// A killed run prints no error, so the flags precede the first change.
+		preview += "\nIf it is interrupted, repeat the command with" + r.formatRepetitionFlags()
 		if err := r.confirmation.ConfirmPreview(ctx, r.newTotalsResult(plan), preview); err != nil {
 			return err
 		}
@@ -121,8 +128,8 @@ func (r *undeleteRun) restoreKeys(ctx context.Context) error {
 	case err != nil && options.DryRun:
 		return err
 	case err != nil:
-		return reportPartialEffect(err, "restored at least %s; repeat the command%s for the rest",
-			changedKeys, r.formatAbsoluteTimes())
+		return reportPartialEffect(err, "restored at least %s; repeat the command with%s for the rest",
+			changedKeys, r.formatRepetitionFlags())
 	case options.DryRun:
 		return r.printTotals("Would restore "+changedKeys, result)
 	default:

@@ -8,10 +8,14 @@ import (
 	"github.com/zalvora/zalstore/client"
 )
 
-// addVersionIDFlag refuses an empty value, which is an unset variable and must not select the current version.
 func addVersionIDFlag(command *cobra.Command, id *client.VersionID, usage string) {
-	command.PersistentFlags().Func("version-id", "`id` from 'ls --versions': "+usage, func(text string) error {
+	command.PersistentFlags().Func("version-id", "`id` from 'ls --versions': "+usage, newVersionIDParser(id))
+}
+
+// newVersionIDParser refuses an empty value, which is an unset variable and must not select the flag's default.
+func newVersionIDParser(id *client.VersionID) func(string) error {
+	return func(text string) error {
 		*id = client.VersionID(strings.ToLower(strings.TrimSpace(text)))
 		return id.Validate()
-	})
+	}
 }
