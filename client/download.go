@@ -19,6 +19,8 @@ const (
 	maxReadAheadDepth  = 16
 	// slowConsumeTime is the time per segment from which a consumer's read-ahead shrinks.
 	slowConsumeTime = 100 * time.Millisecond
+	// slowReadTime is the duration of a segment's read from which read-ahead only lengthens the queue of a slow link.
+	slowReadTime = 2 * time.Second
 
 	// Beyond readAheadUtilization of the download budget, nothing is read ahead.
 	readAheadUtilization = 0.25
@@ -33,6 +35,8 @@ type segment struct {
 	reservation memory.Reservation
 	// end is the position after data, within its chunk.
 	end position
+	// readTime is the time that the read took.
+	readTime time.Duration
 }
 
 func (s segment) release() {
@@ -72,6 +76,7 @@ type download struct {
 	readAheadDepth   int
 	lastReturnTime   time.Time
 	returnedCount    int
+	lastReadTime     time.Duration
 	// slowSegmentBytes, if not 0, is the size of the segments for a slow receiver, for which nothing is read ahead.
 	slowSegmentBytes int
 	// isServedLater means that memory was short, so Get read only one block. The download then counts towards the
@@ -102,12 +107,12 @@ func (d *download) isComplete() bool {
 }
 
 // readNext returns the next segment of an incomplete download. The caller releases it.
-func (d *download) readNext() (segment, error) {
+func (d *download) readNext() (next segment, _ error) {
 	hasToWait := len(d.readAhead) == 0 || len(d.readAhead[0]) == 0
 	switch {
 	case d.slowSegmentBytes > 0:
 		d.readAheadDepth = 0
-	case time.Since(d.lastReturnTime) >= slowConsumeTime:
+	case time.Since(d.lastReturnTime) >= slowConsumeTime || d.lastReadTime >= slowReadTime:
 		d.readAheadDepth /= 2
 	case hasToWait:
 		// A player closes its range at every seek, so no more is read ahead than has been sent.
@@ -115,7 +120,7 @@ func (d *download) readNext() (segment, error) {
 	}
 	d.returnedCount++
 	d.startReadAhead()
-	defer func() { d.lastReturnTime = time.Now() }()
+	defer func() { d.lastReturnTime, d.lastReadTime = time.Now(), next.readTime }()
 	if len(d.readAhead) == 0 {
 		return d.readInline()
 	}

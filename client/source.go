@@ -22,6 +22,9 @@ const minSilenceTimeout = time.Second
 // minRepeatedLookupTimeout is the time, above that of an election, that the lookup after such a read gets.
 const minRepeatedLookupTimeout = 1750 * time.Millisecond
 
+// maxInterruptionCount is the number of interrupted reads of a segment that restart protocol.UnavailableTimeout.
+const maxInterruptionCount = 8
+
 // errVersionReclaimed makes Get start over, or ends a download that has already returned bytes.
 var errVersionReclaimed = newErrorf(ErrUnreadable, "the version was replaced or deleted and is no longer readable")
 
@@ -58,6 +61,7 @@ type versionSource struct {
 func (s *versionSource) readSegment(
 	ctx context.Context, selection chunkRange, reservation memory.Reservation,
 ) (segment, error) {
+	startTime := time.Now()
 	payload, err := s.readBlocks(ctx, selection)
 	if err != nil {
 		reservation.Release()
@@ -66,6 +70,7 @@ func (s *versionSource) readSegment(
 	start, _ := selection.alignToBlocks()
 	return segment{
 		data: payload.Bytes()[selection.start-start : selection.end-start], owner: payload, reservation: reservation,
+		readTime: time.Since(startTime),
 	}, nil
 }
 
@@ -114,11 +119,14 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 		return nil, err
 	}
 	var backoff retry.Backoff
-	for startTime := time.Now(); ; {
+	for startTime, interruptionCount := time.Now(), 0; ; {
 		silenceTimeout := max(protocol.UnavailableTimeout-time.Since(startTime), minSilenceTimeout)
 		payload, readError := s.client.reader.Read(ctx, blocks, silenceTimeout)
 		if readError == nil || ctx.Err() != nil || protocol.GetCode(readError) == protocol.Code_OVERLOADED {
 			return payload, readError
+		}
+		if errors.Is(readError, chunkio.ErrInterrupted) && interruptionCount < maxInterruptionCount {
+			startTime, interruptionCount = time.Now(), interruptionCount+1
 		}
 		if err := backoff.Wait(ctx); err != nil {
 			return nil, err

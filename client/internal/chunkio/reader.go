@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/base/chunkcipher"
 	"github.com/zalvora/zalstore/internal/base/retry"
@@ -34,6 +35,10 @@ const (
 // ErrAllReplicasDamaged is wrapped by the error of a read that cannot succeed with the same replica names.
 var ErrAllReplicasDamaged = errors.New("every replica is missing or corrupt")
 
+// ErrInterrupted is wrapped by the error of a read that spent its time on a slow link or in a pause of this process,
+// which does not show that the replicas are unavailable.
+var ErrInterrupted = errors.New("read was interrupted")
+
 var errMismatchWithoutMAC = errors.New("a reply without a MAC has a wrong tag")
 
 func computeTransferTime(size, bytesPerSecond int) time.Duration {
@@ -48,6 +53,8 @@ type Reader struct {
 	reportLimiter *rate.Limiter
 	// queueProgressTime is the end of the last read that succeeded after queuedReadTime, or nil.
 	queueProgressTime atomic.Pointer[time.Time]
+	// slowTransferTime is the time.Duration of the last slow transfer, or 0 if a fast read has followed it.
+	slowTransferTime atomic.Int64
 }
 
 // NewReader returns a reader that logs damaged replicas to logger.
@@ -96,6 +103,8 @@ func (r *Reader) readReplicas(
 	for _, replica := range replicas {
 		healths = append(healths, r.volumes.getHealth(replica.VolumeId))
 	}
+	var progress readProgress
+	var pausedTime time.Duration
 	call := retry.HedgedCall[*protocol.ReadResponse]{
 		Targets:        healths,
 		Affinity:       uint64(selectReplica(blocks.Chunk.Checksum, blocks.Start, len(replicas))),
@@ -103,7 +112,7 @@ func (r *Reader) readReplicas(
 		Timeout:        protocol.BaseReadTimeout + computeTransferTime(size, protocol.MinTransferBytesPerSecond),
 		SilenceTimeout: silenceTimeout,
 		Start: func(index int, callback func(*protocol.ReadResponse, *buffer.Buffer, error)) rpc.Call {
-			return r.startRead(blocks, replicas[index], omitsMAC, callback)
+			return r.startRead(blocks, replicas[index], omitsMAC, &progress, callback)
 		},
 		Verify: func(reply retry.Reply[*protocol.ReadResponse]) error {
 			err := verifyReply(blocks, reply)
@@ -117,21 +126,41 @@ func (r *Reader) readReplicas(
 			}
 			return err
 		},
-		IsPermanent:    isDamage,
-		ExtendsTimeout: r.isQueueAdvancing,
+		IsPermanent: isDamage,
+		ExtendsTimeout: func(elapsed time.Duration) bool {
+			return r.isQueueAdvancing(elapsed) || !progress.isStalled(elapsed) && r.isLinkSlow() && elapsed < maxQueuedReadTime
+		},
+		PausedTime: &pausedTime,
+		// A hedge would share the slow link, and a cancelled reply is still sent.
+		PostponesHedge: func(elapsed time.Duration) bool {
+			progress.takeSample(elapsed)
+			return !progress.isStalled(elapsed) && elapsed < slowLinkHedgeFactor*time.Duration(r.slowTransferTime.Load())
+		},
 	}
 	startTime := time.Now()
 	reply, err := call.Run(ctx, &r.hedger)
 	if err == nil && time.Since(startTime) >= queuedReadTime {
 		r.queueProgressTime.Store(new(time.Now()))
 	}
-	if hasMismatch {
+	if progress.isSlowTransfer() {
+		r.slowTransferTime.Store(int64(time.Since(startTime) - pausedTime))
+	} else if err == nil && r.isLinkSlow() && time.Since(startTime) < progressInterval {
+		r.slowTransferTime.Store(0)
+	}
+	switch {
+	case hasMismatch:
 		reply.Payload.Release()
 		return nil, errMismatchWithoutMAC
-	} else if damagedCount == len(replicas) {
+	case damagedCount == len(replicas):
 		return nil, fmt.Errorf("%w: %w", ErrAllReplicasDamaged, err)
+	case err != nil && ctx.Err() == nil && (progress.isSlowTransfer() || pausedTime >= async.MinPauseDuration):
+		return nil, fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
 	return reply.Payload, err
+}
+
+func (r *Reader) isLinkSlow() bool {
+	return r.slowTransferTime.Load() != 0
 }
 
 func (r *Reader) isQueueAdvancing(elapsed time.Duration) bool {
@@ -146,7 +175,7 @@ func selectReplica(chunkChecksum uint32, offset, replicaCount int) int {
 }
 
 func (r *Reader) startRead(
-	blocks BlockRange, replica *protocol.Replica, omitsMAC bool,
+	blocks BlockRange, replica *protocol.Replica, omitsMAC bool, progress *readProgress,
 	callback func(*protocol.ReadResponse, *buffer.Buffer, error),
 ) rpc.Call {
 	peer, clusterID, err := r.volumes.findPeer(replica.VolumeId)
@@ -154,6 +183,7 @@ func (r *Reader) startRead(
 		callback(nil, nil, err)
 		return rpc.Call{}
 	}
+	progress.addPeer(peer)
 	size, isEncrypted := blocks.End-blocks.Start, len(blocks.Chunk.Encryption) > 0
 	return protocol.MethodRead.Start(peer.WithReplySize(size), &protocol.ReadRequest{
 		ClusterId: clusterID, VolumeId: replica.VolumeId, TransactionId: replica.TransactionId,

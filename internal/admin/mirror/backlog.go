@@ -54,6 +54,8 @@ type task struct {
 	// visitTime is the start of the last visit, which is in progress if isRunning.
 	visitTime time.Time
 	isRunning bool
+	// timeoutCount is the number of visits that have stalled. Only the worker that has taken the task uses it.
+	timeoutCount int
 }
 
 // taskQueue is a bounded queue of tasks. A task holds a slot until it has succeeded.

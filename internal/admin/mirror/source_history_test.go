@@ -231,7 +231,7 @@ func TestStateThatIsRolledBackBeforeItsCheckIsNotCopied(t *testing.T) {
 				f.useSecondCluster()
 				f.put("photo", strings.NewReader("photo"))
 				f.rollBackBeforeCheck(func() { applyChange(f) },
-					func(m *mirror) error { return m.visitKey(f.Context(), change{Key: "photo"}) })
+					func(m *mirror) error { return m.visitKey(f.Context(), change{Key: "photo"}, newWatchdog(0)) })
 				actual, err := f.config.Destination.Head(f.Context(), "photo")
 				require.NoError(f, err)
 				require.Equal(f, f.listETags("source")["photo"], actual.ETag)
@@ -276,7 +276,7 @@ func TestKeyThatChangesDuringEveryCheckIsCopied(t *testing.T) {
 	runWithBuckets(t, func(f *fixture) {
 		m := &mirror{Config: f.config, checkRequests: make(chan chan<- error)}
 		visitResult := make(chan error)
-		go func() { visitResult <- m.visitKey(f.Context(), change{Key: "photo"}) }()
+		go func() { visitResult <- m.visitKey(f.Context(), change{Key: "photo"}, newWatchdog(0)) }()
 		for index := range maxSourceReadCount {
 			checkResult := <-m.checkRequests
 			f.put("photo", strings.NewReader(fmt.Sprint(index)))
@@ -292,7 +292,7 @@ func TestDeleteThatIsRolledBackAfterTheLastReadOfABusyKeyIsNotCopied(t *testing.
 		f.useSecondCluster()
 		m := &mirror{Config: f.config, checkRequests: make(chan chan<- error)}
 		visitResult := make(chan error)
-		go func() { visitResult <- m.visitKey(f.Context(), change{Key: "photo", Size: 1}) }()
+		go func() { visitResult <- m.visitKey(f.Context(), change{Key: "photo", Size: 1}, newWatchdog(0)) }()
 		var revert func()
 		for checkCount := 1; ; checkCount++ {
 			select {

@@ -54,8 +54,13 @@ func (m *mirror) runWorker(ctx context.Context) error {
 			continue
 		}
 		m.backlog.beginVisit(t)
-		err := m.visitKey(ctx, c)
-		release()
+		watchdog := newWatchdog(t.timeoutCount)
+		err := m.visitKey(ctx, c, watchdog)
+		stallTime := watchdog.stop()
+		release(stallTime, err == nil)
+		if stallTime >= watchdog.timeout {
+			t.timeoutCount++
+		}
 		if err == nil {
 			m.backlog.finish(t)
 			m.counters.recordVisit(c)
@@ -72,13 +77,13 @@ func (m *mirror) runWorker(ctx context.Context) error {
 }
 
 // visitKey gives the destination a state that the key has had in the source since the call began.
-func (m *mirror) visitKey(runContext context.Context, c change) error {
+func (m *mirror) visitKey(runContext context.Context, c change, watchdog *stallWatchdog) error {
 	ctx, cancel := context.WithCancel(runContext)
 	defer cancel()
-	watchdog := time.AfterFunc(stallTimeout, cancel)
-	defer watchdog.Stop()
+	watchdog.start(cancel)
 
 	object, err := m.openSource(ctx, c.Key, &client.GetOptions{OmitContent: !c.needsContent(), IncludeParts: true})
+	watchdog.recordProgress()
 	switch {
 	case err != nil:
 		return err
@@ -98,9 +103,9 @@ func (m *mirror) visitKey(runContext context.Context, c change) error {
 			return err
 		}
 		c.Compares = false
-		watchdog.Stop()
+		watchdog.stop()
 		_ = object.Close() // The next read may need its buffers.
-		return m.visitKey(runContext, c)
+		return m.visitKey(runContext, c, watchdog)
 	}
 	if err := m.copyObject(ctx, object, watchedReader{object, watchdog}); err != nil {
 		return wrapWriteError(err)
@@ -175,7 +180,7 @@ func (m *mirror) reuseCopy(ctx context.Context, source client.ObjectInfo, hasCon
 
 // hasEqualContent reads both copies, because MD5 has known collisions. It returns false if either read fails, so an
 // unreadable object in the destination is replaced.
-func (m *mirror) hasEqualContent(ctx context.Context, source *client.Object, watchdog *time.Timer) bool {
+func (m *mirror) hasEqualContent(ctx context.Context, source *client.Object, watchdog *stallWatchdog) bool {
 	sourceHash, existingHash := sha256.New(), sha256.New()
 	if _, err := io.Copy(sourceHash, watchedReader{source, watchdog}); err != nil {
 		return false
@@ -221,15 +226,4 @@ func putParts(ctx context.Context, upload Upload, parts []client.Part, content i
 		}
 	}
 	return upload.Complete(ctx)
-}
-
-// watchedReader postpones watchdog while content is being read.
-type watchedReader struct {
-	content  io.Reader
-	watchdog *time.Timer
-}
-
-func (r watchedReader) Read(buffer []byte) (int, error) {
-	r.watchdog.Reset(stallTimeout)
-	return r.content.Read(buffer)
 }

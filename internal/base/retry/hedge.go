@@ -75,6 +75,8 @@ type HedgedCall[Response any] struct {
 	PausedTime *time.Duration
 	// ExtendsTimeout, if not nil, reports whether the call goes on although elapsed exceeds Timeout.
 	ExtendsTimeout func(elapsed time.Duration) bool
+	// PostponesHedge, if not nil, is called after every hedge delay, and reports whether a hedge would only add load.
+	PostponesHedge func(elapsed time.Duration) bool
 	// SilenceTimeout, if not 0, replaces Timeout while no target answers probes, which tells an outage from a slow
 	// transfer.
 	SilenceTimeout time.Duration
@@ -128,8 +130,12 @@ func (c *HedgedCall[Response]) Run(ctx context.Context, hedger *Hedger) (Reply[R
 			}
 		default:
 			waiter.ticker.Reset(delay)
-			if err := c.checkTimeouts(attempts, getElapsed()); err != nil {
+			elapsed := getElapsed()
+			if err := c.checkTimeouts(attempts, elapsed); err != nil {
 				return Reply[Response]{}, appendError(attempts.joinFailures(), err)
+			}
+			if c.PostponesHedge != nil && c.PostponesHedge(elapsed) {
+				continue
 			}
 			index := attempts.findHedgeTarget()
 			if len(waiter.Replies) == 0 && index >= 0 && (attempts.areUnresponsive() || hedger.budget.TryRetry()) {

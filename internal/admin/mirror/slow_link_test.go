@@ -1,0 +1,76 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/base/async"
+)
+
+// sharedLinkDestination divides a link equally among its puts, each of which needs it for transferSeconds.
+type sharedLinkDestination struct {
+	Destination
+	transferSeconds        float64
+	runningCount, putCount atomic.Int32
+}
+
+func (d *sharedLinkDestination) Put(ctx context.Context, source client.ObjectInfo, content io.Reader) error {
+	d.putCount.Add(1)
+	d.runningCount.Add(1)
+	defer d.runningCount.Add(-1)
+	for remaining := d.transferSeconds; remaining > 0; remaining -= 1 / float64(d.runningCount.Load()) {
+		if !async.Sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
+	}
+	return d.Destination.Put(ctx, source, content)
+}
+
+func TestBacklogIsCopiedOverASlowLink(t *testing.T) {
+	for name, test := range map[string]struct {
+		keyCount        int
+		transferSeconds float64
+	}{"many keys": {40, 4}, "one key that outlasts the timeout": {1, 90}} {
+		t.Run(name, func(t *testing.T) {
+			runWithBuckets(t, func(f *fixture) {
+				for index := range test.keyCount {
+					f.put(fmt.Sprint("photo", index), strings.NewReader("photo"))
+				}
+				link := &sharedLinkDestination{Destination: f.config.Destination, transferSeconds: test.transferSeconds}
+				f.config.Destination, f.config.Concurrency = link, test.keyCount
+				require.NoError(f, Run(f.Context(), f.config))
+				require.Len(f, f.listETags("copy"), test.keyCount)
+				require.LessOrEqual(f, int(link.putCount.Load()), 2*test.keyCount)
+			})
+		})
+	}
+}
+
+func TestLimitFallsOncePerOutageAndRecovers(t *testing.T) {
+	limit := newAdaptiveLimit(1, 64)
+	runRound := func(stallTime time.Duration, hasSucceeded bool) int {
+		var releases []releaseFunc
+		for release := limit.tryAcquire(1); release != nil; release = limit.tryAcquire(1) {
+			releases = append(releases, release)
+		}
+		for _, release := range releases {
+			release(stallTime, hasSucceeded)
+		}
+		return len(releases)
+	}
+	for _, expected := range []int{64, 8, 8} {
+		require.Equal(t, expected, runRound(stallTimeout, false))
+	}
+	for range 10 {
+		runRound(time.Second, true)
+	}
+	require.Equal(t, 64, runRound(time.Second, true))
+}
