@@ -85,9 +85,13 @@ func (c *Client) Undelete(ctx context.Context, bucket, key string, options *Unde
 	if err := job.start(ctx); err != nil {
 		return job.result, err
 	}
+	// An undecided put already has its version ID, so LastVersionID would not protect it if it took effect later.
+	if err := c.waitForLoggedPuts(ctx, bucket, key); err != nil {
+		return job.result, err
+	}
 	// Under the caller's token, a repetition would get stored outcomes and aborted uploads.
 	err := job.restoreKeys(WithIdempotencyToken(ctx, ""), key)
-	if count := job.result.KeyCounts[UndeleteSkipUnreadable]; err == nil && count > 0 {
+	if count := job.result.KeyCounts[UndeleteSkipUnreadable]; err == nil && count > 0 && !job.DryRun {
 		err = fmt.Errorf("%d keys were not restored: %w", count, ErrUnreadable)
 	}
 	return job.result, err

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -229,5 +230,32 @@ func TestUndeleteKeepsAKeyThatWasOverwrittenWhileVersioningWasSuspended(t *testi
 		store.putContent("cat", []byte("edited"))
 		store.setVersioning(client.VersioningEnabled)
 		require.Equal(t, actionsByKey{"cat": "skip-unknown"}, store.undeleteKeys("cat", options))
+	})
+}
+
+func TestUndeleteRevertsNoPutThatTakesEffectAfterItsDryRun(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		store.setVersioning(client.VersioningEnabled)
+		store.putContent("photo", []byte("original"))
+		options := client.UndeleteOptions{Recursive: true, At: markTime(), DryRun: true}
+		for _, volume := range store.cluster.Volumes {
+			store.cluster.Fabric.SetDelay(clientHost, volume.Name, 150*time.Millisecond)
+		}
+		var put sync.WaitGroup
+		put.Go(func() { store.putContent("photo", []byte("slow write")) })
+		time.Sleep(50 * time.Millisecond)
+		operator := store.connect(client.Config{})
+		operator.putContent("other", nil) // Its commit logs the slow put's Prepare.
+
+		plan, err := operator.Undelete(t.Context(), bucket, "", &options)
+		require.NoError(t, err)
+		contentAfterDryRun, err := operator.readContent("photo", nil)
+		require.NoError(t, err)
+		put.Wait()
+		options.DryRun, options.LastVersionID = false, plan.LastVersionID
+		result, err := operator.Undelete(t.Context(), bucket, "", &options)
+		require.NoError(t, err)
+		require.Equal(t, plan.KeyCounts[client.UndeleteCopy], result.KeyCounts[client.UndeleteCopy])
+		require.Equal(t, "slow write", string(contentAfterDryRun), "the dry run must wait for the undecided put")
 	})
 }

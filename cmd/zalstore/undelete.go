@@ -111,7 +111,7 @@ func (r *undeleteRun) restoreKeys(ctx context.Context) error {
 			return err
 		}
 		r.options.LastVersionID = plan.LastVersionID // The run then touches no key that the preview has not counted.
-		if countChangedKeys(plan) == 0 {
+		if countChangedKeys(plan) == 0 && plan.KeyCounts[client.UndeleteSkipUnreadable] == 0 {
 			return r.reportNoChange(ctx, plan)
 		}
 		// A killed run prints no error, so the flags precede the first change.
@@ -220,5 +220,6 @@ func (r *undeleteRun) formatTotals(title string, result client.UndeleteResult) s
 	addCount(client.UndeleteSkipNewer, "skipped: no object from that time")
 	addCount(client.UndeleteSkipUnknown, "skipped: may have existed at that time")
 	addCount(client.UndeleteSkipChanged, "skipped: changed after --until or during the command")
+	addCount(client.UndeleteSkipUnreadable, "skipped: the earlier version is unreadable")
 	return strings.Join(lines, "\n")
 }
