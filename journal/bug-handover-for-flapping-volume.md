@@ -11,6 +11,6 @@ and its end a tick earlier, so both comparisons could favour it, although it had
 
 **Fix.** The leader compares every 100 ms. It then handed over in none of 790 runs.
 
-**Test.** `TestAdvantageAtBothEdgesOfAnOutageConfirmsNoVoter`.
+**Test.** `TestAdvantageAtBothEdgesOfAnOutageConfirmsNoVoter`, which fails on the old logic.
 
 **Cost.** One more call to each voter before a transfer, which takes no longer than before.

@@ -148,8 +148,10 @@ type Config struct {
 	LogRetentionBytes int64
 	// IsDiskFull keeps the log at its size while it returns true. It may be nil.
 	IsDiskFull func() bool
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// GetAvailableBytes returns the disk space that an incoming checkpoint may use. It may be nil.
+	GetAvailableBytes func() int64
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Witness is a volume that holds a copy of the witness register (R17).

@@ -37,13 +37,29 @@ const (
 
 // copyCheckpoint replaces the state with a checkpoint of source.
 func (j *joiner) copyCheckpoint(ctx context.Context, source string) error {
+	if err := j.checkSpaceShortage(); err != nil {
+		return err
+	}
 	checkpoint, err := j.openCheckpoint(ctx, source)
 	if err != nil {
 		return err
 	}
 	j.config.Logger.Info("copying a checkpoint", "source", source, "index", checkpoint.Applied.Index, "bytes",
 		getCheckpointBytes(checkpoint))
-	fs, directory := j.config.FS, j.getPath(incomingDirectoryName, fmt.Sprintf("%016x", checkpoint.Id))
+	directory := j.getPath(incomingDirectoryName, fmt.Sprintf("%016x", checkpoint.Id))
+	if err := j.downloadCheckpoint(ctx, source, checkpoint, directory); err != nil {
+		return j.handleDownloadError(checkpoint, err)
+	}
+	j.checkpointID = checkpoint.Id
+	defer j.startLeaseRenewal(ctx, source, checkpoint)()
+	return j.storeLock.run(ctx, func() error { return j.restoreCheckpoint(ctx, directory) })
+}
+
+// downloadCheckpoint makes directory a durable copy of checkpoint. It changes nothing outside incomingDirectoryName.
+func (j *joiner) downloadCheckpoint(
+	ctx context.Context, source string, checkpoint *consensuspb.Checkpoint, directory string,
+) error {
+	fs := j.config.FS
 	if _, err := fs.Stat(directory); err != nil {
 		if err := errors.Join(j.removeIncomingCheckpoint(), disk.CreateDirectory(fs, directory)); err != nil {
 			return err
@@ -52,12 +68,7 @@ func (j *joiner) copyCheckpoint(ctx context.Context, source string) error {
 	if err := j.copyMissingFiles(ctx, source, checkpoint, directory); err != nil {
 		return err
 	}
-	if err := disk.SyncDirectory(fs, directory); err != nil {
-		return err
-	}
-	j.checkpointID = checkpoint.Id
-	defer j.startLeaseRenewal(ctx, source, checkpoint)()
-	return j.storeLock.run(ctx, func() error { return j.restoreCheckpoint(ctx, directory) })
+	return disk.SyncDirectory(fs, directory)
 }
 
 // startLeaseRenewal makes source retain the log after checkpoint until stop is called. Restoring a large checkpoint
@@ -101,13 +112,22 @@ func (j *joiner) openCheckpoint(ctx context.Context, source string) (*consensusp
 func (j *joiner) copyMissingFiles(
 	ctx context.Context, source string, checkpoint *consensuspb.Checkpoint, directory string,
 ) error {
+	var missingIndexes []int
+	var missingBytes int64
+	for fileIndex, file := range checkpoint.Files {
+		info, err := j.config.FS.Stat(j.config.FS.PathJoin(directory, file.Name))
+		if err != nil || info.Size() != file.Size {
+			missingIndexes, missingBytes = append(missingIndexes, fileIndex), missingBytes+file.Size
+		}
+	}
+	if !j.hasSpaceFor(missingBytes) {
+		return errTooFewFreeBytes
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentFileCount)
-	for fileIndex, file := range checkpoint.Files {
+	for _, fileIndex := range missingIndexes {
+		file := checkpoint.Files[fileIndex]
 		path := j.config.FS.PathJoin(directory, file.Name)
-		if info, err := j.config.FS.Stat(path); err == nil && info.Size() == file.Size {
-			continue
-		}
 		request := &consensuspb.ReadCheckpointRequest{CheckpointId: checkpoint.Id, FileIndex: uint32(fileIndex)}
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
@@ -139,7 +159,9 @@ func (j *joiner) copyFile(
 		if err == nil && request.Offset >= min(syncedOffset+maxUnsyncedFileBytes, size) {
 			syncedOffset, err = request.Offset, file.SyncData()
 		}
-		if err != nil {
+		if disk.IsFull(err) {
+			return fmt.Errorf("write %s: %w", partialPath, err) // The partial file is never used.
+		} else if err != nil {
 			// Another file's retryable error must not hide this one (R11).
 			return j.reportFailure(fmt.Errorf("write %s: %w", partialPath, err))
 		}

@@ -47,6 +47,8 @@ type joiner struct {
 	limiter   *rate.Limiter
 	// checkpointID is the last checkpoint that was restored.
 	checkpointID uint64
+	// shortage is nil unless the last checkpoint did not fit on the disk.
+	shortage *spaceShortage
 	// reportError tells the operator why coordinators did not answer the last attempt.
 	reportError error
 	// lastFailedReports holds each member's last report in an attempt that could not copy the log up to its floor.

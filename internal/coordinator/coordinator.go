@@ -170,6 +170,7 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		GetMonotonicTime:  c.config.GetMonotonicTime,
 		LogRetentionBytes: c.config.LogRetentionBytes,
 		IsDiskFull:        c.config.diskSpace.isFull.Load,
+		GetAvailableBytes: c.config.diskSpace.measureAvailableBytes,
 		Logger:            c.config.Logger,
 		Registerer:        c.config.Registerer,
 	})

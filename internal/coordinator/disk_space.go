@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -88,6 +89,16 @@ func (s *diskSpace) refresh() error {
 	freeBytes := usage.FreeBytes + reservedBytes - targetBytes
 	s.isFull.Store(freeBytes < min(minMarginBytes+s.dataBytes/marginDivisor, maxBytes) || usage.LacksInodes())
 	return errors.Join(err, s.reserve.Fill(targetBytes))
+}
+
+// measureAvailableBytes returns the free space including the reserve, or math.MaxInt64 if it is unknown.
+func (s *diskSpace) measureAvailableBytes() int64 {
+	usage, usageErr := disk.MeasureUsage(s.fs, s.directory)
+	reservedBytes, reserveErr := s.reserve.GetBytes()
+	if usageErr != nil || reserveErr != nil {
+		return math.MaxInt64
+	}
+	return usage.FreeBytes + reservedBytes
 }
 
 // sumFileSizes skips the files that are removed meanwhile or cannot be inspected.

@@ -6,12 +6,13 @@ import (
 	"strings"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // watchFullVoters stops the growth of the metadata while commits need a voter whose disk is full. A full leader hands
-// over to a voter that is not, so that one disk stops no puts.
+// over to a voter that is not, so that one disk stops no puts, unless that voter lacks the volumes for them.
 func (l *leadership) watchFullVoters(ctx context.Context) {
 	async.RunPeriodically(ctx, diskSpaceInterval, func() {
 		views, voterCount := l.collectVoterViews(ctx)
@@ -34,10 +35,20 @@ func (l *leadership) watchFullVoters(ctx context.Context) {
 			return
 		}
 		l.fullDisksError.Store(nil)
-		if index := slices.IndexFunc(otherAddresses, l.canTakeOver); isLeaderFull && index >= 0 {
-			l.transferLeadership(ctx, otherAddresses[index], "disk is full")
+		if !isLeaderFull {
+			return
+		}
+		if index := slices.IndexFunc(views, l.canReplaceFullLeader); index >= 0 {
+			l.transferLeadership(ctx, views[index].Address, "disk is full")
 		}
 	})
+}
+
+// canReplaceFullLeader excludes a voter whose watchVolumeShortage would transfer leadership back.
+func (l *leadership) canReplaceFullLeader(view *liveness.VoterView) bool {
+	volumes := l.liveness.GetSnapshot()
+	wouldStopPuts := volumes.CheckPuts("", isServing) == nil && !allowsPutsAtVoter(volumes, view)
+	return !view.IsDiskFull && !wouldStopPuts && l.canTakeOver(view.Address)
 }
 
 // checkCoordinatorSpace returns an error with Code_CLUSTER_FULL while the metadata must not grow.

@@ -43,14 +43,18 @@ func (l *leadership) watchVolumeShortage(ctx context.Context) {
 			return
 		}
 		l.transferToBestVoter(ctx, "too few volumes reach this coordinator", func(view *liveness.VoterView) int {
-			isServingThere := func(volume *liveness.Volume) bool { return view.IsServing[volume.VolumeId] }
 			volumes := l.liveness.GetSnapshot()
-			if volumes.CheckPuts("", isServing) == nil || volumes.CheckPuts("", isServingThere) != nil {
+			if volumes.CheckPuts("", isServing) == nil || !allowsPutsAtVoter(volumes, view) {
 				return 0
 			}
 			return 1
 		})
 	})
+}
+
+// allowsPutsAtVoter reports whether the volumes that reach the voter of view suffice for a put.
+func allowsPutsAtVoter(volumes *liveness.Snapshot, view *liveness.VoterView) bool {
+	return volumes.CheckPuts("", func(volume *liveness.Volume) bool { return view.IsServing[volume.VolumeId] }) == nil
 }
 
 func isServing(volume *liveness.Volume) bool {

@@ -102,3 +102,39 @@ func TestWitnessWithUnlinkedFilesIsReplaced(t *testing.T) {
 	getFailure := func(string) (time.Duration, bool) { return 0, false }
 	require.ElementsMatch(t, witnesses[1:], selectWitnesses(witnesses[:3], volumes, nil, getFailure))
 }
+
+// visitLayouts calls visit with every extension of domainSizes to at most 6 failure domains of at most 5 volumes.
+func visitLayouts(domainSizes []int, visit func(domainSizes []int)) {
+	for size := 1; len(domainSizes) < 6 && size <= slices.Min(append([]int{5}, domainSizes...)); size++ {
+		extended := append(slices.Clone(domainSizes), size)
+		visit(extended)
+		visitLayouts(extended, visit)
+	}
+}
+
+// A majority of any set survives the loss of every failure domain and one more volume only if, for some share, the set
+// has at most share witnesses per domain and at least 2*share+3 in total.
+func TestWitnessesSurviveLossOfDomainAndVolumeWheneverAnySetDoes(t *testing.T) {
+	visitLayouts(nil, func(domainSizes []int) {
+		var description string
+		for index, size := range domainSizes {
+			description += strings.Repeat(string(rune('a'+index))+" ", size)
+		}
+		isPossible := slices.ContainsFunc([]int{1, 2, 3, 4, 5}, func(share int) bool {
+			witnessCount := 0
+			for _, size := range domainSizes {
+				witnessCount += min(size, share)
+			}
+			return witnessCount >= 2*share+3
+		})
+		volumes := livenesstest.ParseSnapshot(description)
+		selected := selectWitnesses(nil, volumes, nil, func(string) (time.Duration, bool) { return 0, false })
+		domainCounts, maxLostCount := map[string]int{}, 0
+		for _, witness := range selected {
+			domain := volumes.GetVolume(witness.VolumeID).FailureDomain
+			domainCounts[domain]++
+			maxLostCount = max(maxLostCount, domainCounts[domain]+1)
+		}
+		require.Equal(t, isPossible, len(selected)-maxLostCount > len(selected)/2, "domain sizes %v", domainSizes)
+	})
+}

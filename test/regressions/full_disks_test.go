@@ -2,9 +2,11 @@ package regressions
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
@@ -170,10 +173,8 @@ func TestFullFollowerCatchesUpFromLogAfterShortOutage(t *testing.T) {
 	})
 }
 
-func TestFullFollowerCatchesUpAfterLongOutage(t *testing.T) {
-	const failure = "the full follower has exited"
-	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "A full coordinator cannot catch up from a checkpoint", Failure: failure})
+// runWithOutdatedFollower calls test with a stopped follower that needs a checkpoint of several MB.
+func runWithOutdatedFollower(t *testing.T, isFull bool, test func(*testing.T, *fixture, *clustertest.Node)) {
 	config := clustertest.Config{
 		VolumeCount: 3, ConfigureCoordinator: func(config *coordinator.Config) { config.LogRetentionBytes = 512 << 10 },
 	}
@@ -185,12 +186,69 @@ func TestFullFollowerCatchesUpAfterLongOutage(t *testing.T) {
 		}
 		time.Sleep(15 * time.Second)
 		_, followers := f.splitCoordinators()
-		exhaustDisks(t, "bytes", followers[0])
+		if isFull {
+			exhaustDisks(t, "bytes", followers[0])
+		}
 		followers[0].Kill()
 		f.deleteLongKeys(1000)
-		followers[0].Start()
+		test(t, f, followers[0])
+	})
+}
+
+func (f *fixture) getJoinError(node *clustertest.Node) string {
+	diagnosis, err := consensuspb.MethodDiagnose.Call(
+		f.t.Context(), f.admin.RPC.GetPeer(node.Address).WithAlias(), &consensuspb.Empty{})
+	require.NoError(f.t, err, "coordinator %s has exited", node.Name)
+	return diagnosis.JoinError
+}
+
+func TestFullFollowerCatchesUpAfterLongOutage(t *testing.T) {
+	const failure = "the full follower has not caught up"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "A full coordinator cannot catch up from a checkpoint", Failure: failure})
+	runWithOutdatedFollower(t, true, func(t *testing.T, f *fixture, follower *clustertest.Node) {
+		follower.Start()
 		time.Sleep(20 * time.Second)
-		require.NoError(t, followers[0].Stop(), failure)
+		require.True(t, f.getRaftReport(follower).IsFollowing, failure)
+	})
+}
+
+func TestFullFollowerWaitsForSpaceAndThenCopiesACheckpoint(t *testing.T) {
+	runWithOutdatedFollower(t, true, func(t *testing.T, f *fixture, follower *clustertest.Node) {
+		follower.Start()
+		time.Sleep(70 * time.Second)
+		require.Contains(t, f.getJoinError(follower), "lacks space for a checkpoint")
+		for _, node := range f.cluster.Coordinators {
+			// An offered checkpoint would keep its source from compacting the log.
+			for _, name := range []string{"checkpoint-in", "checkpoint-out"} {
+				_, err := node.FS.Stat(filepath.Join(node.DataDirectory, coordinator.ConsensusDirectoryName, name))
+				require.ErrorIs(t, err, os.ErrNotExist)
+			}
+		}
+		require.NoError(t, follower.FS.RemoveAll("other"))
+		time.Sleep(5 * time.Second)
+		require.True(t, f.getRaftReport(follower).IsFollowing)
+		require.NoError(t, follower.Stop())
+	})
+}
+
+func TestFollowerRetriesACheckpointAfterItsDiskFilledDuringTheCopy(t *testing.T) {
+	runWithOutdatedFollower(t, false, func(t *testing.T, f *fixture, follower *clustertest.Node) {
+		var isFull atomic.Bool
+		isFull.Store(true)
+		follower.FS.(*disktest.FS).SetInjector(func(operation disktest.Operation) error {
+			if isFull.Load() && operation.Kind == disktest.Write && strings.Contains(operation.Path, "checkpoint-in/") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		follower.Start()
+		time.Sleep(20 * time.Second)
+		require.Contains(t, f.getJoinError(follower), syscall.ENOSPC.Error())
+		isFull.Store(false)
+		time.Sleep(2 * time.Minute)
+		require.True(t, f.getRaftReport(follower).IsFollowing)
+		require.NoError(t, follower.Stop())
 	})
 }
 
@@ -339,5 +397,26 @@ func TestLeaderDoesNotHandOverToFullVoterThatReachesOneMoreVolume(t *testing.T) 
 		term := f.getRaftReport(leader).Term
 		time.Sleep(40 * time.Second)
 		require.Equal(t, term, f.getRaftReport(leader).Term)
+	})
+}
+
+func TestFullVoterLeadsWhileOnlyItReachesEnoughVolumes(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		leader, followers := f.splitCoordinators()
+		full := followers[0]
+		exhaustDisks(t, "bytes", full)
+		for _, node := range []*clustertest.Node{leader, followers[1]} {
+			f.cluster.Fabric.Block(f.cluster.Volumes[0].Name, node.Name)
+		}
+		time.Sleep(10 * time.Second)
+		term := f.getRaftReport(full).Term
+		time.Sleep(30 * time.Second)
+		f.putKeys("photo/", 3, 1000)
+		require.Equal(t, term, f.getRaftReport(full).Term)
+		require.True(t, f.getRaftReport(full).IsLeader)
+
+		f.cluster.Fabric.Unblock(f.cluster.Volumes[0].Name, followers[1].Name)
+		time.Sleep(20 * time.Second)
+		require.True(t, f.getRaftReport(followers[1]).IsLeader)
 	})
 }
