@@ -47,6 +47,13 @@ func (l *leadership) maintainWitnesses(ctx context.Context) {
 	announcer.announceMembership(ctx, l.liveness.GetSnapshot().Volumes, l.newMembership(nil))
 	async.RunPeriodically(ctx, witnessCheckInterval, func() {
 		current, volumes := l.node.GetStatus().Witnesses, l.liveness.GetSnapshot()
+		for _, volume := range volumes.Volumes {
+			// Its outage explains the failed enrollments, so they must not exclude the volume after its return.
+			hasAddress := func(witness consensus.Witness) bool { return witness.Address == volume.Address }
+			if !volume.IsLive && !volume.IsReplaced && !slices.ContainsFunc(current, hasAddress) {
+				l.node.ClearWitnessFailure(volume.Address)
+			}
+		}
 		selected := selectWitnesses(current, volumes, l.liveness.GetDownDuration, l.node.GetWitnessFailure)
 		announcer.announceMembership(ctx, volumes.Volumes, l.newMembership(selected))
 		if selected == nil {

@@ -3,9 +3,12 @@ package health
 import (
 	"fmt"
 	"strings"
+
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// describeLostWitnesses reports that the loss of a coordinator stops the cluster, or that it has.
+// describeLostWitnesses reports that the loss of a coordinator stops the cluster, or that it has. It also
+// reports a set whose majority depends on one failure domain although a better set exists.
 func describeLostWitnesses(r *Report) string {
 	var lostNames, missingVoters []string
 	witnessCount := 0
@@ -19,7 +22,7 @@ func describeLostWitnesses(r *Report) string {
 		}
 	}
 	if len(lostNames) <= witnessCount/2 {
-		return ""
+		return describeDomainWithoutWitness(r)
 	}
 	for _, coordinator := range r.Coordinators {
 		if coordinator.IsVoter && coordinator.State == StateDown {
@@ -40,4 +43,19 @@ func FormatLostWitnesses(witnessNames string, missingVoters []string) string {
 	}
 	return fmt.Sprintf("%s; start them or, if they will not return, run '%s'",
 		subject, strings.Join(append([]string{"zalstore coordinator resume"}, missingVoters...), " "))
+}
+
+func describeDomainWithoutWitness(r *Report) string {
+	var witnessDomains, candidateDomains []string
+	for _, volume := range r.Volumes {
+		if volume.IsWitness {
+			witnessDomains = append(witnessDomains, volume.FailureDomain)
+		} else if volume.State == StateWritable && volume.SlowReason == "" {
+			candidateDomains = append(candidateDomains, volume.FailureDomain)
+		}
+	}
+	if domain := protocol.FindDomainWithoutWitness(witnessDomains, candidateDomains); domain != "" {
+		return "failure domain " + domain + " has no witness yet, so the witnesses' majority depends on one other domain"
+	}
+	return ""
 }

@@ -51,3 +51,10 @@ func (c *Client) GetFailureDuration(address string) (duration time.Duration, isF
 	}
 	return period.endTime.Sub(period.startTime), true
 }
+
+// ClearFailure discards the failed enrollments of the volume at address.
+func (c *Client) ClearFailure(address string) {
+	c.failures.mutex.Lock()
+	defer c.failures.mutex.Unlock()
+	delete(c.failures.periods, address)
+}

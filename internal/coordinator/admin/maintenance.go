@@ -82,6 +82,19 @@ func (s *Service) canCommit(ctx context.Context, isRunning func(consensus.Witnes
 	if len(group.Witnesses) == 0 || quorum.HoldsForMajority(group.Witnesses, isRunning) {
 		return true
 	}
+	// Until the set is spread again, the stop of a failure domain and of its coordinator would stop all commits.
+	var witnessDomains, candidateDomains []string
+	for _, volume := range s.Liveness.GetSnapshot().Volumes {
+		domain := protocol.NormalizeFailureDomain(volume.FailureDomain)
+		if slices.ContainsFunc(group.Witnesses, func(w consensus.Witness) bool { return w.VolumeID == volume.VolumeId }) {
+			witnessDomains = append(witnessDomains, domain)
+		} else if volume.IsWritable && !volume.IsInMaintenance() {
+			candidateDomains = append(candidateDomains, domain)
+		}
+	}
+	if protocol.FindDomainWithoutWitness(witnessDomains, candidateDomains) != "" {
+		return false
+	}
 	// IsResponsive outlasts a voter's stop by seconds, and a voter answers before it takes part in Raft.
 	views, voterCount := s.CollectVoterViews(ctx)
 	return len(views)+1 == voterCount && !slices.ContainsFunc(group.Members, func(member consensus.Member) bool {
