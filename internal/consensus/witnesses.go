@@ -40,6 +40,12 @@ func (n *Node) enrollWitnesses(ctx context.Context, witnesses []Witness) ([]*con
 	if err != nil {
 		return nil, err
 	}
+	// Writes follow a volume to its new address, where another volume's register would never answer.
+	for _, witness := range witnesses {
+		if holderID := registers[witness.Address].GetVolumeId(); holderID != 0 && holderID != witness.VolumeID {
+			delete(registers, witness.Address)
+		}
+	}
 	registerIDs := map[Witness]uint64{}
 	for _, current := range n.getAppliedConfiguration().Witnesses {
 		registerIDs[Witness{VolumeID: current.VolumeId, Address: current.Address}] = current.RegisterId
@@ -111,11 +117,19 @@ func (n *Node) GetWitnessFailure(address string) (duration time.Duration, isFail
 }
 
 // ClaimWitness enrolls the register of the volume at address in this cluster, so that it counts for no other.
-func (n *Node) ClaimWitness(ctx context.Context, address string) error {
-	if len(n.witnesses.Enroll(ctx, []string{address})) == 0 {
-		return fmt.Errorf("witness %s is unreachable", address)
+// Once the cluster has witnesses, they must show that no restore has replaced it.
+func (n *Node) ClaimWitness(ctx context.Context, address string) (err error) {
+	addresses := []string{address}
+	var registers map[string]*consensuspb.WitnessRegister
+	if len(n.getAppliedConfiguration().Witnesses) == 0 {
+		registers = n.witnesses.Enroll(ctx, addresses)
+	} else {
+		registers, err = n.enrollRegisters(ctx, addresses, n.witnesses.ReadFences(ctx, addresses))
 	}
-	return nil
+	if err == nil && len(registers) == 0 {
+		return fmt.Errorf("witness %s is unreachable, or a restore has fenced it since its start", address)
+	}
+	return err
 }
 
 // renewWitnessRegisters logs a new register for each witness that has lost its own, so that it counts again.

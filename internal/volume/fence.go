@@ -19,10 +19,11 @@ func (v *volume) isFenced() bool {
 }
 
 // requiresNonce keeps a leader of an earlier release, which sets neither keeps_fence nor a nonce, from undoing a fence.
-// The leader of any release claims the register of a volume that registers as moving without a nonce.
-func (v *volume) requiresNonce(clusterID protocol.ClusterID) bool {
+// A leader without witnesses claims the register of a moving volume without a nonce. That must not undo a recent fence,
+// whose restore has run after the move was requested.
+func (v *volume) requiresNonce(clusterID protocol.ClusterID, isRecent bool) bool {
 	current := v.status.Load()
-	return clusterID == current.ClusterID && !current.registersAsMoving()
+	return clusterID == current.ClusterID && (isRecent || !current.registersAsMoving())
 }
 
 // registersAsMoving returns the value of RegisterVolume.IsMoving.

@@ -151,6 +151,7 @@ func Run(ctx context.Context, config Config) error {
 
 func (v *volume) runServices(ctx context.Context, listener net.Listener, register *witness.Witness) error {
 	register.CheckEnrollment, register.RequiresNonce, v.fence.register = v.checkEnrollment, v.requiresNonce, register
+	register.GetVolumeID = func() protocol.VolumeID { return v.status.Load().VolumeID }
 	server := rpc.NewServer(v.logger)
 	server.SetIdentity(v.config.AdvertiseAddress, nil)
 	server.RetireSharedSecretWhen(v.isSharedSecretRetired.Load)

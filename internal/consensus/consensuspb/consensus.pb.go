@@ -1628,8 +1628,10 @@ type WitnessRegister struct {
 	ClusterId protocol.ClusterID `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// In a reply, a number that changes at each enrollment and each start. Earlier releases leave it 0.
 	EnrollmentNonce uint64 `protobuf:"fixed64,5,opt,name=enrollment_nonce,json=enrollmentNonce,proto3" json:"enrollment_nonce,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a reply, the volume that holds the register. Earlier releases and unregistered volumes leave it 0.
+	VolumeId      protocol.VolumeID `protobuf:"varint,6,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessRegister) Reset() {
@@ -1693,6 +1695,13 @@ func (x *WitnessRegister) GetClusterId() protocol.ClusterID {
 func (x *WitnessRegister) GetEnrollmentNonce() uint64 {
 	if x != nil {
 		return x.EnrollmentNonce
+	}
+	return 0
+}
+
+func (x *WitnessRegister) GetVolumeId() protocol.VolumeID {
+	if x != nil {
+		return x.VolumeId
 	}
 	return 0
 }
@@ -2054,7 +2063,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vkeeps_fence\x18\x02 \x01(\bR\n" +
 	"keepsFence\x12%\n" +
-	"\x0eexpected_nonce\x18\x03 \x01(\x06R\rexpectedNonce\"\xcd\x01\n" +
+	"\x0eexpected_nonce\x18\x03 \x01(\x06R\rexpectedNonce\"\xea\x01\n" +
 	"\x0fWitnessRegister\x12\x1f\n" +
 	"\vregister_id\x18\x01 \x01(\x06R\n" +
 	"registerId\x12\x12\n" +
@@ -2062,7 +2071,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\bposition\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12)\n" +
-	"\x10enrollment_nonce\x18\x05 \x01(\x06R\x0fenrollmentNonce\"{\n" +
+	"\x10enrollment_nonce\x18\x05 \x01(\x06R\x0fenrollmentNonce\x12\x1b\n" +
+	"\tvolume_id\x18\x06 \x01(\rR\bvolumeId\"{\n" +
 	"\x10ReadIndexRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +

@@ -531,6 +531,7 @@ func (m *WitnessRegister) CloneVT() *WitnessRegister {
 	r.Position = m.Position.CloneVT()
 	r.ClusterId = m.ClusterId
 	r.EnrollmentNonce = m.EnrollmentNonce
+	r.VolumeId = m.VolumeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1349,6 +1350,9 @@ func (this *WitnessRegister) EqualVT(that *WitnessRegister) bool {
 		return false
 	}
 	if this.EnrollmentNonce != that.EnrollmentNonce {
+		return false
+	}
+	if this.VolumeId != that.VolumeId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2924,6 +2928,11 @@ func (m *WitnessRegister) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VolumeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeId))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.EnrollmentNonce != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EnrollmentNonce))
@@ -3718,6 +3727,9 @@ func (m *WitnessRegister) SizeVT() (n int) {
 	}
 	if m.EnrollmentNonce != 0 {
 		n += 9
+	}
+	if m.VolumeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VolumeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7164,6 +7176,25 @@ func (m *WitnessRegister) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EnrollmentNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeId", wireType)
+			}
+			m.VolumeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VolumeId |= protocol.VolumeID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

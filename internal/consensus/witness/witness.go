@@ -34,8 +34,10 @@ type Witness struct {
 	// CheckEnrollment, if set before Serve, can refuse to hand the register to a cluster. It must not block.
 	CheckEnrollment func(clusterID protocol.ClusterID) error
 	// RequiresNonce, if set before Serve, reports whether clusterID needs the nonce to take the register from another
-	// cluster. It must not block.
-	RequiresNonce func(clusterID protocol.ClusterID) bool
+	// cluster. isRecent means that it has been enrolled since Open. It must not block.
+	RequiresNonce func(clusterID protocol.ClusterID, isRecent bool) bool
+	// GetVolumeID, if set before Run, names the holder of the register in each reply. It must not block.
+	GetVolumeID func() protocol.VolumeID
 
 	fs        vfs.FS
 	directory string
@@ -48,7 +50,8 @@ type Witness struct {
 	sequence uint64
 	state    register
 	// enrollmentNonce changes at each start and each enrollment.
-	enrollmentNonce uint64
+	enrollmentNonce     uint64
+	isEnrolledSinceOpen bool
 }
 
 // Open loads the register from directory, which must exist. A missing or damaged register is empty, and so gets a new
@@ -111,9 +114,9 @@ func (w *Witness) Serve(server *rpc.Server) {
 					return
 				}
 			}
-			keepsFence := message.KeepsFence ||
-				message.ExpectedNonce == 0 && w.RequiresNonce != nil && w.RequiresNonce(message.ClusterId)
 			w.enqueueRequest(request{reply: reply, mutate: func(state *register) error {
+				keepsFence := message.KeepsFence ||
+					message.ExpectedNonce == 0 && w.RequiresNonce != nil && w.RequiresNonce(message.ClusterId, w.isEnrolledSinceOpen)
 				if keepsFence && state.clusterID != 0 && state.clusterID != message.ClusterId {
 					return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the register belongs to cluster %016x", state.clusterID)
 				}
@@ -121,7 +124,7 @@ func (w *Witness) Serve(server *rpc.Server) {
 					return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the register was enrolled after the caller's read")
 				}
 				state.enroll(message.ClusterId)
-				w.enrollmentNonce = consensuspb.GenerateID()
+				w.enrollmentNonce, w.isEnrolledSinceOpen = consensuspb.GenerateID(), true
 				return nil
 			}})
 		})
@@ -200,6 +203,9 @@ func (w *Witness) serveBatch(file vfs.File, first request) error {
 	for _, request := range batch {
 		response := w.state.toMessage()
 		response.EnrollmentNonce = w.enrollmentNonce
+		if w.GetVolumeID != nil {
+			response.VolumeId = w.GetVolumeID()
+		}
 		request.reply.Send(response, nil)
 	}
 	return nil
