@@ -24,11 +24,6 @@ func (c *Client) WaitForPendingPuts(ctx context.Context, bucket, prefix string) 
 	} else if !errors.Is(err, ErrKeyNotFound) && !errors.Is(err, ErrPreconditionFailed) {
 		return err
 	}
-	return c.waitForLoggedPuts(ctx, bucket, prefix)
-}
-
-// waitForLoggedPuts waits only for the puts whose Prepare is in the log, which a query's LastVersionId covers.
-func (c *Client) waitForLoggedPuts(ctx context.Context, bucket, prefix string) error {
 	query := &protocol.GetBucket{Bucket: bucket, IncludeLastVersionId: true, IncludePending: true, PendingPrefix: prefix}
 	var backoff retry.Backoff
 	for lastID := ""; ; {

@@ -82,11 +82,7 @@ func (c *Client) Undelete(ctx context.Context, bucket, key string, options *Unde
 		UndeleteOptions: getOptions(options), client: c, bucket: bucket,
 		result: UndeleteResult{KeyCounts: map[UndeleteAction]int{}},
 	}
-	if err := job.start(ctx); err != nil {
-		return job.result, err
-	}
-	// An undecided put already has its version ID, so LastVersionID would not protect it if it took effect later.
-	if err := c.waitForLoggedPuts(ctx, bucket, key); err != nil {
+	if err := job.start(ctx, key); err != nil {
 		return job.result, err
 	}
 	// Under the caller's token, a repetition would get stored outcomes and aborted uploads.
@@ -108,7 +104,7 @@ type undeletion struct {
 }
 
 // start checks the options and the bucket, and sets the result's LastVersionID.
-func (u *undeletion) start(ctx context.Context) error {
+func (u *undeletion) start(ctx context.Context, key string) error {
 	if limit := cmp.Or(u.Until.UTC(), time.Now().UTC()); u.At.After(limit) {
 		return newErrorf(ErrInvalidArgument, "the time to restore is %s, expected one before %s",
 			u.At.UTC().Format(time.RFC3339), limit.Format(time.RFC3339))
@@ -127,8 +123,10 @@ func (u *undeletion) start(ctx context.Context) error {
 		return newErrorf(ErrVersioningNotEnabled, "versioning of bucket %q is %s", u.bucket, versioning)
 	}
 	u.precedesBucket = u.At.Before(time.UnixMilli(result.Buckets[0].CreatedUnixMs))
-	u.result.LastVersionID = cmp.Or(u.LastVersionID, VersionID(result.LastVersionId))
-	return nil
+	if u.result.LastVersionID = u.LastVersionID; u.LastVersionID == "" {
+		u.result.LastVersionID, err = u.excludePendingPuts(ctx, key, VersionID(result.LastVersionId))
+	}
+	return err
 }
 
 // restoreKeys records the steps on the caller's goroutine.

@@ -233,10 +233,11 @@ func TestUndeleteKeepsAKeyThatWasOverwrittenWhileVersioningWasSuspended(t *testi
 	})
 }
 
-func TestUndeleteRevertsNoPutThatTakesEffectAfterItsDryRun(t *testing.T) {
+func TestUndeleteKeepsAPutThatWasUndecidedAtItsStart(t *testing.T) {
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
 		store.setVersioning(client.VersioningEnabled)
 		store.putContent("photo", []byte("original"))
+		store.putContent("deleted", []byte("original"))
 		options := client.UndeleteOptions{Recursive: true, At: markTime(), DryRun: true}
 		for _, volume := range store.cluster.Volumes {
 			store.cluster.Fabric.SetDelay(clientHost, volume.Name, 150*time.Millisecond)
@@ -245,17 +246,13 @@ func TestUndeleteRevertsNoPutThatTakesEffectAfterItsDryRun(t *testing.T) {
 		put.Go(func() { store.putContent("photo", []byte("slow write")) })
 		time.Sleep(50 * time.Millisecond)
 		operator := store.connect(client.Config{})
-		operator.putContent("other", nil) // Its commit logs the slow put's Prepare.
+		operator.deleteKeys("deleted") // It logs the slow put's Prepare, and gets a higher version ID.
 
 		plan, err := operator.Undelete(t.Context(), bucket, "", &options)
 		require.NoError(t, err)
-		contentAfterDryRun, err := operator.readContent("photo", nil)
-		require.NoError(t, err)
 		put.Wait()
 		options.DryRun, options.LastVersionID = false, plan.LastVersionID
-		result, err := operator.Undelete(t.Context(), bucket, "", &options)
-		require.NoError(t, err)
-		require.Equal(t, plan.KeyCounts[client.UndeleteCopy], result.KeyCounts[client.UndeleteCopy])
-		require.Equal(t, "slow write", string(contentAfterDryRun), "the dry run must wait for the undecided put")
+		require.Equal(t, actionsByKey{"photo": "skip-changed", "deleted": "unmark"}, operator.undeleteKeys("", options))
+		operator.requireContent("photo", []byte("slow write"))
 	})
 }

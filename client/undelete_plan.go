@@ -131,8 +131,7 @@ func (u *undeletion) selectAction(ctx context.Context, history keyHistory) (Unde
 // isProtected reports whether version was written, promoted or tagged after the start or after u.Until. A null version
 // precedes the start, when versioning was enabled, unless it has been suspended and enabled again since.
 func (u *undeletion) isProtected(version VersionInfo) bool {
-	return version.VersionID != NullVersionID && version.VersionID > u.result.LastVersionID ||
-		version.changeID > u.result.LastVersionID ||
+	return version.VersionID != NullVersionID && u.followsStart(version.VersionID) || u.followsStart(version.changeID) ||
 		!u.Until.IsZero() && (version.Modified.After(u.Until) || version.changed.After(u.Until))
 }
 

@@ -7,15 +7,20 @@ while the prompt waited. The preview counted 1 key, and the run restored 2: it c
 
 A put of one chunk gets its version ID when it begins. `LastVersionID` therefore covered it, as if it had preceded the start.
 
+## Failed attempt
+
+The first fix waited for such puts before the listing. The preview was then right, but independent testing of 72b98e85 showed that
+every such put was now reverted, also with `--yes`.
+
 ## Fix
 
-`Undelete` waits until the puts below its prefix that have such an ID are decided, and then lists. The put then precedes
-the preview, which counts its key. The tester's script now stops at its precondition, that the put is still undecided after the preview.
+The transaction ID in `LastVersionID` is lowered below the first undecided put of the prefix. Other changes are compared by their counter,
+so an earlier delete is still undone. The scripts of both testers then held.
 
 ## Test
 
-`client.TestUndeleteRevertsNoPutThatTakesEffectAfterItsDryRun` failed on the old logic.
+`client.TestUndeleteKeepsAPutThatWasUndecidedAtItsStart` failed on the old logic and with the first fix.
 
 ## Cost
 
-One more query for each call, and the wait for those puts.
+One more query. A put of one chunk that began after the oldest undecided one counts as later, and is reported as `skip-changed`.
