@@ -9,11 +9,11 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// A version ID has a transaction ID and a counter of equal length. A put of one chunk gets its ID when it begins, with the
-// counter 0. Every other change increments the counter when it takes effect.
+// A version ID has a transaction ID and a counter of equal length. A put of one chunk gets its ID when it begins, with
+// the counter 0. Every other change increments the counter when it takes effect.
 const transactionDigitCount = protocol.VersionIDLength / 2
 
-// excludePendingPuts lowers the transaction ID in lastID below the undecided puts of prefix, which may take effect later.
+// excludePendingPuts lowers the transaction ID in lastID below that of the first undecided put of prefix.
 func (u *undeletion) excludePendingPuts(ctx context.Context, prefix string, lastID VersionID) (VersionID, error) {
 	// A query reads the undecided puts before the last ID, so the query that returned lastID could have missed one.
 	result, err := u.client.query(ctx, &protocol.Query{Operation: &protocol.Query_GetBucket{

@@ -56,7 +56,8 @@ func TestRestartedMoveDoesNotUndoALaterFenceOfAClusterWithWitnesses(t *testing.T
 
 func TestRestartedMoveDoesNotUndoALaterFenceOfAClusterWithoutWitnesses(t *testing.T) {
 	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "A volume that restarts with an outdated move can undo a repeated restore's fence", Failure: undoneFenceFailure,
+		Title:   "A volume that restarts with an outdated move can undo a repeated restore's fence",
+		Failure: undoneFenceFailure,
 	})
 	checkFenceOfPendingMoves(t, 0, true)
 }
