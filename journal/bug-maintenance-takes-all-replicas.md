@@ -94,7 +94,5 @@ gets failed again. From cluster version 2 the leader logs the count in `RepairSe
 Copies therefore restart only when the logged rate changes, not on every change of those settings.
 Tests: `TestChunksLeaveMaintenanceAfterALeaderRestart` and `TestChunksLeaveMaintenanceAfterAFailover`.
 
-**Still open.** Cluster version 1 cannot log the count (`TestChunksLeaveMaintenanceAfterAFailoverAtClusterVersion1`, expected to fail). At version 2 the
-entry follows the copy by up to 0.25 s, or longer behind another change of volumes. A leader that stops before its first such entry leaves a count of 0,
-unless its successor makes such a copy too. Logging before the copy was rejected, because a last replica would wait for that entry and for the lock of
-the settings. Repeating `volume maintenance` before the stop counts those chunks.
+**Still open.** Cluster version 1 cannot log the count (`TestChunksLeaveMaintenanceAfterAFailoverAtClusterVersion1`, expected to fail). The race at version 2 is in
+[bug-maintenance-count-lost-at-failover.md](bug-maintenance-count-lost-at-failover.md).

@@ -27,6 +27,29 @@ func TestChunksLeaveMaintenanceAfterAFailoverAtClusterVersion1(t *testing.T) {
 	checkMaintenanceAcrossElection(t, 3, protocol.ClusterVersion1)
 }
 
+func TestNewLeaderReportsCopiesIntoMaintenanceThatEndedJustBeforeTheFailover(t *testing.T) {
+	config := configureEarlyLoss(4)
+	config.CoordinatorCount = 3
+	runWithCluster(t, config, func(t *testing.T, f *fixture) {
+		f.putKeysOnFirstVolumes(1, 100)
+		f.setMaintenance(time.Hour)
+		leader, err := f.cluster.FindLeader(t.Context())
+		require.NoError(t, err)
+		f.cluster.Volumes[2].Kill()
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "the chunk was not copied")
+			status, err := f.admin.GetLeaderStatus(t.Context())
+			require.NoError(t, err)
+			if status.Repair.CopiedCount > 0 {
+				break
+			}
+		}
+		leader.Kill()
+		time.Sleep(20 * time.Second)
+		require.Contains(t, f.describeProblems(), "only on volumes in maintenance", unreportedChunksFailure)
+	})
+}
+
 // checkMaintenanceAcrossElection kills the leader after repair has copied into maintenance, and before the lost volume
 // outside maintenance returns.
 func checkMaintenanceAcrossElection(t *testing.T, coordinatorCount int, version protocol.ClusterVersion) {

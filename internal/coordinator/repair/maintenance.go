@@ -16,13 +16,50 @@ func areAllInMaintenance(volumes *liveness.Snapshot, ids placement.ChunkVolumes)
 	})
 }
 
-// countCopyIntoMaintenance takes a committed copy, and counts it if it replaced the last replica outside maintenance.
-func (m *Manager) countCopyIntoMaintenance(job txn.Copy, destinationID protocol.VolumeID) {
+// isCopyIntoMaintenance reports whether job replaces the last replica outside maintenance by one inside.
+func (m *Manager) isCopyIntoMaintenance(job txn.Copy, destinationID protocol.VolumeID) bool {
 	volumes, ids := m.config.Liveness.GetSnapshot(), placement.GetChunkVolumes(job.Chunk)
-	if areAllInMaintenance(volumes, placement.ReplaceVolume(ids, job.Replaces.VolumeId, destinationID)) &&
-		!areAllInMaintenance(volumes, ids) {
+	return areAllInMaintenance(volumes, placement.ReplaceVolume(ids, job.Replaces.VolumeId, destinationID)) &&
+		!areAllInMaintenance(volumes, ids)
+}
+
+// countCopyIntoMaintenance takes a committed copy.
+func (m *Manager) countCopyIntoMaintenance(job txn.Copy, destinationID protocol.VolumeID) {
+	if m.isCopyIntoMaintenance(job, destinationID) {
 		m.maintenanceOnlyCount.Add(1)
 	}
+}
+
+// logCopiesIntoMaintenance includes copies in the logged count before they start, so that a leader that stops after
+// their commit cannot omit them. The caller calls release after countCopyIntoMaintenance.
+func (m *Manager) logCopiesIntoMaintenance(
+	ctx context.Context, copies []txn.Copy, destinationID protocol.VolumeID,
+) (release func()) {
+	var copyCount uint64
+	for _, job := range copies {
+		if m.isCopyIntoMaintenance(job, destinationID) {
+			copyCount++
+		}
+	}
+	if copyCount == 0 || m.config.Store.GetClusterVersion() < protocol.ClusterVersion2 {
+		return func() {}
+	}
+	m.runningMaintenanceCopyCount.Add(copyCount)
+	m.logMaintenanceOnlyBound(ctx) // A failure does not stop the copies, which may be of last replicas.
+	return func() { m.runningMaintenanceCopyCount.Add(-copyCount) }
+}
+
+// computeMaintenanceOnlyBound reads the running copies first, because a copy leaves them only after it is counted.
+func (m *Manager) computeMaintenanceOnlyBound() uint64 {
+	return m.runningMaintenanceCopyCount.Load() + m.countMaintenanceOnlyChunks()
+}
+
+func (m *Manager) logMaintenanceOnlyBound(ctx context.Context) (isLogged bool) {
+	err := m.UpdateSettings(ctx, func(settings *protocol.RepairSettings) {
+		settings.MaintenanceOnlyCount = m.computeMaintenanceOnlyBound()
+	})
+	m.logFailure(ctx, err, "count of the chunks that are only in maintenance was not logged")
+	return err == nil
 }
 
 // countMaintenanceOnlyChunks returns maintenanceOnlyCount, which it resets once too few volumes are in maintenance.
@@ -40,22 +77,16 @@ func (m *Manager) countMaintenanceOnlyChunks() uint64 {
 	return chunkCount
 }
 
-// logMaintenanceOnlyCount logs each change of that count for the next leader, until ctx is done. No copy waits for it.
+// logMaintenanceOnlyCount logs each change of computeMaintenanceOnlyBound for the next leader, until ctx is done.
 func (m *Manager) logMaintenanceOnlyCount(ctx context.Context) {
 	countBacklog := func() uint64 {
 		if m.config.Store.GetClusterVersion() < protocol.ClusterVersion2 ||
-			m.countMaintenanceOnlyChunks() == m.config.Store.GetRepairSettings().MaintenanceOnlyCount {
+			m.computeMaintenanceOnlyBound() == m.config.Store.GetRepairSettings().MaintenanceOnlyCount {
 			return 0
 		}
 		return 1
 	}
-	m.repeatPass(ctx, countBacklog, func(ctx context.Context) bool {
-		err := m.UpdateSettings(ctx, func(settings *protocol.RepairSettings) {
-			settings.MaintenanceOnlyCount = m.countMaintenanceOnlyChunks()
-		})
-		m.logFailure(ctx, err, "count of the chunks that are only in maintenance was not logged")
-		return err == nil
-	})
+	m.repeatPass(ctx, countBacklog, m.logMaintenanceOnlyBound)
 }
 
 // findMaintenanceWork returns the chunks of countMaintenanceOnlyChunks, while a volume outside maintenance is writable.

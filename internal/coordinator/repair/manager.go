@@ -50,6 +50,8 @@ type Manager struct {
 	// copyScanner runs at the rate of the copies that it feeds.
 	copyScanner *metadata.Scanner
 	changeLock  *semaphore.Weighted
+	// settingsLock is separate from changeLock, which can be held during a scan, because copies wait for it.
+	settingsLock *semaphore.Weighted
 
 	copiedCount     atomic.Uint64
 	copiedBytes     atomic.Uint64
@@ -57,6 +59,8 @@ type Manager struct {
 	noDestination   noDestinationCounts
 	// maintenanceOnlyCount bounds the chunks that copies have left only on volumes in maintenance.
 	maintenanceOnlyCount atomic.Uint64
+	// runningMaintenanceCopyCount is the number of copies in progress that would increase maintenanceOnlyCount.
+	runningMaintenanceCopyCount atomic.Uint64
 
 	// suspicions maps a suspicionKey to its last suspicion.
 	suspicions sync.Map
@@ -66,7 +70,10 @@ type Manager struct {
 // NewManager returns a manager that does nothing until Run is called.
 func NewManager(config Config) *Manager {
 	scanner := config.Store.NewScanner()
-	m := &Manager{config: config, copyScanner: scanner, changeLock: semaphore.NewWeighted(1)}
+	m := &Manager{
+		config: config, copyScanner: scanner,
+		changeLock: semaphore.NewWeighted(1), settingsLock: semaphore.NewWeighted(1),
+	}
 	m.maintenanceOnlyCount.Store(config.Store.GetRepairSettings().MaintenanceOnlyCount)
 	return m
 }
@@ -89,10 +96,10 @@ func (m *Manager) Run(ctx context.Context) {
 	tasks.Wait()
 }
 
-// RunExclusively serializes the functions that check the logged state of volumes or settings and then change it.
+// RunExclusively serializes the functions that check the logged state of volumes and then change it.
 func (m *Manager) RunExclusively(ctx context.Context, change func() error) error {
 	if err := m.changeLock.Acquire(ctx, 1); err != nil {
-		return protocol.Errorf(protocol.Code_UNAVAILABLE, "wait for another change of volumes or settings: %v", err)
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "wait for another change of volumes: %v", err)
 	}
 	defer m.changeLock.Release(1)
 	return change()
@@ -100,13 +107,15 @@ func (m *Manager) RunExclusively(ctx context.Context, change func() error) error
 
 // UpdateSettings logs the current settings as modified by update.
 func (m *Manager) UpdateSettings(ctx context.Context, update func(*protocol.RepairSettings)) error {
-	return m.RunExclusively(ctx, func() error {
-		settings := m.config.Store.GetRepairSettings().CloneVT()
-		update(settings)
-		_, err := m.config.Proposer.Apply(ctx,
-			&protocol.Command{Operation: &protocol.Command_SetRepairSettings{SetRepairSettings: settings}})
-		return err
-	})
+	if err := m.settingsLock.Acquire(ctx, 1); err != nil {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "wait for another change of the repair settings: %v", err)
+	}
+	defer m.settingsLock.Release(1)
+	settings := m.config.Store.GetRepairSettings().CloneVT()
+	update(settings)
+	_, err := m.config.Proposer.Apply(ctx,
+		&protocol.Command{Operation: &protocol.Command_SetRepairSettings{SetRepairSettings: settings}})
+	return err
 }
 
 func getVolumeBytesPerSecond(settings *protocol.RepairSettings) uint64 {

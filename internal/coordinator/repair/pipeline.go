@@ -259,6 +259,7 @@ func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
 	if len(copies) == 0 {
 		return
 	}
+	defer p.logCopiesIntoMaintenance(ctx, copies, batch.destinationID)()
 	startTime := time.Now()
 	for index, err := range p.config.Transactions.RunCopies(ctx, volumes.GetVolume(batch.destinationID).Route, copies) {
 		unlocks[index]()
