@@ -14,10 +14,7 @@ After 2 s it refuses the delete. Waiting for the record of the result would have
 
 **Cost.** One more record and up to one system call per delete. A blocked log stops its node's deletes.
 
-**Expiries** were still logged only after they had applied. The leader now writes the same record for each batch of candidates and waits for
-the output, so a blocked log also delays expiry, and each expiry has two records. `TestExpiryWaitsUntilTheLogHasItsRecord` fails without that.
-It replaces a test that required the buffer itself to drop nothing, which no bounded buffer that never blocks can do. The first version
-also put the kind and the rule into the new record, which doubled the counts of `TestLifecycleCommandsEmptyAVersionedBucket`. Only the result has them now.
+[Expiries](bug-log-omits-expiries.md) were fixed later.
 
 **What is open.** An error of the output does not stop a delete, because a full disk would prevent the deletes that free it, which the
 guarantees require to work. `TestWriteThroughFailsIfTheOutputIsClosed` is expected to fail.

@@ -79,5 +79,5 @@ destination. Evaluating `isLastResort` again would help only after the suspicion
 **Failed attempt.** A simulated cluster did not isolate this bug. The leader's probes waited in the slow volume's link queue, so its
 replicas were counted as unreadable, and the passes did not run in the same order.
 
-**Open.** A copy that has failed once is extended on its next destination, even if that is slow too. No fix was attempted: a slow source
-looks the same to the leader and needs that extension. `TestDrainAvoidsASecondSlowDestination` is expected to fail, and did in 8 of 10 runs.
+**Open.** A copy that has failed once is extended on its next destination, even if that is slow too. See
+[bug-slow-destination-is-not-avoided.md](bug-slow-destination-is-not-avoided.md).

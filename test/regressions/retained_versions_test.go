@@ -2,6 +2,7 @@ package regressions
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,5 +109,32 @@ func TestVersionsWrittenAfterBackupAreRecoveredAndTheirIDsNotReused(t *testing.T
 		f.requireObject(bucket, "photo", []byte("third"))
 		_, err := f.store.HeadVersion(t.Context(), bucket, "photo", first.VersionID)
 		require.NoError(t, err)
+	})
+}
+
+func TestMovedVersionThatAReinstatementMakesNoncurrentIsNotReleasedUnnoticed(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *restoreFixture) {
+		require.NoError(t, f.store.SetVersioning(t.Context(), bucket, client.VersioningEnabled))
+		key := f.putKeysOnFirstVolumes(1, 1000)[0]
+		moved, err := f.store.Head(t.Context(), bucket, key)
+		require.NoError(t, err)
+		path, _ := f.createBackup()
+		for _, node := range f.cluster.Volumes[:3] {
+			require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(node).ID, true))
+			require.NoError(t, f.admin.WaitForDrain(t.Context(), f.getVolumeReport(node), ignoreProgress))
+		}
+		later := f.putContent(key, []byte("later"))
+		time.Sleep(12 * time.Minute) // The deletion grace.
+		f.restoreCluster(path)
+
+		findLine := func(etag string) retained.Entry {
+			entries, _ := f.recoverWrites()
+			index := slices.IndexFunc(entries[key], func(entry retained.Entry) bool { return entry.ETag == etag })
+			require.GreaterOrEqual(t, index, 0, etag)
+			return entries[key][index]
+		}
+		require.Empty(t, f.reinstate(findLine(later.ETag)))
+		require.Error(t, f.previewRelease().CheckRelease(true), "the release is refused")
+		require.EqualValues(t, moved.VersionID, findLine(moved.ETag).NoncurrentVersionID)
 	})
 }

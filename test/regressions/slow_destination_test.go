@@ -91,3 +91,20 @@ func TestCopyOfALastReplicaDoesNotWaitForAnotherSource(t *testing.T) {
 		require.Less(t, time.Since(startTime), time.Second, "the copies from the slow source take 8 s")
 	})
 }
+
+func TestLaterDrainAvoidsASlowDestinationThatMeetsTheTimeout(t *testing.T) {
+	const failure = "the drain waits for the slow destination"
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A second slow volume can delay repair", Failure: failure, IsRace: true})
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 6}, func(t *testing.T, f *fixture) {
+		f.putKeysOnFirstVolumes(24, 4<<20)
+		nodes := f.cluster.Volumes
+		f.cluster.Fabric.SetImpairment(nodes[3].Name, rpctest.Impairment{BytesPerSecond: 700_000})
+		// The first drain shrinks the window of nodes[3], whose suspicion has expired before the second.
+		for _, drained := range nodes[:2] {
+			time.Sleep(2 * time.Minute)
+			require.NoError(t, f.admin.SetDraining(t.Context(), f.getVolumeReport(drained).ID, true))
+			time.Sleep(2*protocol.CopyTimeout + protocol.CopyStepTimeout)
+			require.Zero(t, f.getVolumeReport(drained).ReplicaCount, failure)
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // sharedLinkDestination divides a link equally among its puts, each of which needs it for transferSeconds.
@@ -41,17 +42,28 @@ func TestBacklogIsCopiedOverASlowLink(t *testing.T) {
 	}{"many keys": {40, 4}, "one key that outlasts the timeout": {1, 90}} {
 		t.Run(name, func(t *testing.T) {
 			runWithBuckets(t, func(f *fixture) {
-				for index := range test.keyCount {
-					f.put(fmt.Sprint("photo", index), strings.NewReader("photo"))
-				}
-				link := &sharedLinkDestination{Destination: f.config.Destination, transferSeconds: test.transferSeconds}
-				f.config.Destination, f.config.Concurrency = link, test.keyCount
-				require.NoError(f, Run(f.Context(), f.config))
-				require.Len(f, f.listETags("copy"), test.keyCount)
-				require.LessOrEqual(f, int(link.putCount.Load()), 2*test.keyCount)
+				require.LessOrEqual(f, f.countPutsOfBacklog(test.keyCount, test.transferSeconds), 2*test.keyCount)
 			})
 		})
 	}
+}
+
+func TestNoCopyOfABacklogIsRepeatedOnASlowLink(t *testing.T) {
+	const failure, keyCount = "copies were repeated", 40
+	knownbug.ExpectFailure(t, knownbug.Bug{Title: "A mirror repeats its first copies on a slow link", Failure: failure})
+	runWithBuckets(t, func(f *fixture) { require.Equal(f, keyCount, f.countPutsOfBacklog(keyCount, 4), failure) })
+}
+
+// countPutsOfBacklog mirrors keyCount keys at once over a sharedLinkDestination.
+func (f *fixture) countPutsOfBacklog(keyCount int, transferSeconds float64) int {
+	for index := range keyCount {
+		f.put(fmt.Sprint("photo", index), strings.NewReader("photo"))
+	}
+	link := &sharedLinkDestination{Destination: f.config.Destination, transferSeconds: transferSeconds}
+	f.config.Destination, f.config.Concurrency = link, keyCount
+	require.NoError(f, Run(f.Context(), f.config))
+	require.Len(f, f.listETags("copy"), keyCount)
+	return int(link.putCount.Load())
 }
 
 func TestLimitFallsOncePerOutageAndRecovers(t *testing.T) {

@@ -21,13 +21,16 @@ const (
 	countedVersionsPerCost = 5
 )
 
+// maxAnnouncementDuration is well below the timeout of the request log, which other deletes wait for too.
+const maxAnnouncementDuration = 250 * time.Millisecond
+
 // logExpiries returns nil once every command has applied, whether or not it was refused.
 func (m *manager) logExpiries(
 	ctx context.Context, rules []*protocol.LifecycleRule, expiries []*protocol.ExpireByRule,
 ) error {
 	for len(expiries) > 0 {
 		count, cost := 0, uint32(0)
-		for ; count < len(expiries) && cost < maxBatchCost; count++ {
+		for ; count < min(len(expiries), m.maxBatchCount) && cost < maxBatchCost; count++ {
 			if cost++; expiries[count].Action != protocol.LifecycleAction_EXPIRE_CURRENT { // No cache has its rows.
 				cost += 1 + rules[expiries[count].RuleIndex].KeptNoncurrentCount/countedVersionsPerCost
 			}
@@ -51,11 +54,18 @@ func (m *manager) announceBatch(batch []*protocol.ExpireByRule) error {
 	if m.WriteThroughLog == nil || !m.RequestLogger.Enabled(context.Background(), slog.LevelInfo) {
 		return nil
 	}
-	return m.WriteThroughLog(func() {
+	startTime := time.Now()
+	err := m.WriteThroughLog(func() {
 		for _, expiry := range batch {
 			writeRecord(m.RequestLogger, "delete begins", expiry)
 		}
 	})
+	if err != nil || time.Since(startTime) > maxAnnouncementDuration {
+		m.maxBatchCount = max(len(batch)/4, 1)
+	} else {
+		m.maxBatchCount = min(2*m.maxBatchCount, maxBatchCost)
+	}
+	return err
 }
 
 func (m *manager) logBatch(ctx context.Context, batch []*protocol.ExpireByRule) error {

@@ -47,13 +47,15 @@ type manager struct {
 	revision uint64
 	// queue holds the scans that are within a cycle. They take turns, one page each.
 	queue []*scan
+	// maxBatchCount follows the rate at which the request log's reader accepts records.
+	maxBatchCount int
 }
 
 // Run executes the lifecycle rules of all buckets until ctx, that of a leader's term, is done.
 func Run(ctx context.Context, config Config) {
 	// After a rollback, the volumes' marks must reach the log first, and suspend the rules (R20).
 	async.Sleep(ctx, protocol.HeartbeatTimeout)
-	m := manager{Config: config}
+	m := manager{Config: config, maxBatchCount: maxBatchCost}
 	async.RunPeriodically(ctx, pollInterval, func() {
 		if err := m.runInterval(ctx); err != nil && ctx.Err() == nil {
 			m.Logger.Debug("lifecycle scan was interrupted", "error", err)
