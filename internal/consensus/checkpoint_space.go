@@ -14,6 +14,8 @@ const (
 	// fullDiskRetryDelay follows a write that failed although the free bytes had sufficed, as with a quota or without
 	// inodes. It lets the source's lease expire.
 	fullDiskRetryDelay = 2 * checkpointIdleTimeout
+	// maxShortageAge is how long the size of a checkpoint is assumed to hold. Deletes can shrink it.
+	maxShortageAge = 10 * checkpointIdleTimeout
 )
 
 var errTooFewFreeBytes = errors.New("too few bytes are free")
@@ -22,7 +24,7 @@ var errTooFewFreeBytes = errors.New("too few bytes are free")
 // because the source could fail during the copy.
 type spaceShortage struct {
 	checkpointBytes int64
-	retryTime       time.Time
+	startTime       time.Time
 	cause           error
 }
 
@@ -30,10 +32,15 @@ func (j *joiner) hasSpaceFor(checkpointBytes int64) bool {
 	return j.config.GetAvailableBytes == nil || j.config.GetAvailableBytes() >= checkpointBytes+installBytes
 }
 
-// checkSpaceShortage returns a retryable error until the last checkpoint would fit. It calls no source, because a
+// checkSpaceShortage returns a retryable error while the last checkpoint would not fit. It calls no source, because a
 // source retains its log for every request of a checkpoint, and its own disk may be full too.
 func (j *joiner) checkSpaceShortage() error {
-	if s := j.shortage; s != nil && (time.Now().Before(s.retryTime) || !j.hasSpaceFor(s.checkpointBytes)) {
+	s := j.shortage
+	if s == nil {
+		return nil
+	}
+	age := time.Since(s.startTime)
+	if age < fullDiskRetryDelay && disk.IsFull(s.cause) || age < maxShortageAge && !j.hasSpaceFor(s.checkpointBytes) {
 		return s.newError()
 	}
 	j.shortage = nil
@@ -47,17 +54,14 @@ func (s *spaceShortage) newError() error {
 
 // handleDownloadError returns err, unless it is a lack of space. That discards the download and is retryable.
 func (j *joiner) handleDownloadError(checkpoint *consensuspb.Checkpoint, err error) error {
-	shortage := &spaceShortage{checkpointBytes: getCheckpointBytes(checkpoint), cause: err}
-	if disk.IsFull(err) {
-		shortage.retryTime = time.Now().Add(fullDiskRetryDelay)
-	} else if !errors.Is(err, errTooFewFreeBytes) {
+	if !disk.IsFull(err) && !errors.Is(err, errTooFewFreeBytes) {
 		return err
 	}
 	if err := j.removeIncomingCheckpoint(); err != nil {
 		return err
 	}
-	j.shortage = shortage
-	err = shortage.newError()
+	j.shortage = &spaceShortage{checkpointBytes: getCheckpointBytes(checkpoint), startTime: time.Now(), cause: err}
+	err = j.shortage.newError()
 	j.config.Logger.Error("catching up waits for disk space", "error", err)
 	return err
 }
