@@ -15,7 +15,7 @@ no contradiction in 60 commands.
 
 ## Tests
 
-The four tests whose names end in `DoesNotDenyItsEffect`, in `cmd/zalstore` and `test/regressions`. Each failed on the old logic.
+The tests whose names end in `DoesNotDenyItsEffect`, in `cmd/zalstore` and `test/regressions`. Each failed on the old logic.
 
 ## Cost
 

@@ -6,7 +6,7 @@ while all volumes were down, and `recover` from an old copy of the deposed leade
 **Cause.** A term that every voter stores needs no witness, so the witnesses' silence did not exclude it.
 
 **Fix.** From cluster version 2, a client's write above the stored commit index needs a mark or a recorded end of its term, unless the survivor
-is the sole voter. Otherwise `recover` refuses. If only this needs `--force`, the recovery still fences every volume.
+is the sole voter. Otherwise `recover` refuses. If only this needs `--force`, the recovery still fences every volume [if it can](bug-forced-recover-needs-every-volume.md).
 
 **Rejected.** Omitting such a write. It is acknowledged without a mark after 0.2 s, so `WITH_STOP_AT_MARK` in `spec/recover` loses it.
 

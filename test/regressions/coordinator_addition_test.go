@@ -20,3 +20,17 @@ func TestAdditionOfACoordinatorThatThenStopsDoesNotDenyItsEffect(t *testing.T) {
 		require.NotEqual(t, protocol.Code_UNAVAILABLE, protocol.GetCode(err), "this code promises that nothing was added")
 	})
 }
+
+func TestAdditionThatLosesTheMajorityDuringTheCatchUpDoesNotDenyItsEffect(t *testing.T) {
+	runWithCluster(t, clustertest.Config{}, func(t *testing.T, f *fixture) {
+		leader, followers := f.splitCoordinators()
+		node := f.cluster.AddCoordinator()
+		for _, member := range append(followers, leader) {
+			f.cluster.Fabric.BlockDials(node.Name, member.Name)
+		}
+		time.AfterFunc(10*time.Second, func() { killNodes(followers) })
+		err := f.admin.AddCoordinator(t.Context(), node.Address, ignoreProgress)
+		require.Error(t, err)
+		require.NotEqual(t, protocol.Code_UNAVAILABLE, protocol.GetCode(err), "this code promises that nothing was added")
+	})
+}

@@ -139,27 +139,7 @@ func TestRecoveryAppliesNoDeleteThatWasDiscardedWhileAllVolumesWereDown(t *testi
 func TestRecoveryKeepsAcknowledgedWriteWithoutMark(t *testing.T) {
 	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *restoreFixture) {
 		keys := f.putKeys("photo/", 2, 100)
-		time.Sleep(10 * time.Second)
-		leader, followers := f.splitCoordinators(f.getReport().Leader)
-		for _, node := range followers {
-			f.cluster.Fabric.SetDelay(leader.Name, node.Name, 40*time.Millisecond)
-		}
-		oldDisk := make(chan *disktest.FS, 1)
-		timer := time.AfterFunc(20*time.Millisecond, func() {
-			oldDisk <- leader.FS.(*disktest.FS).Crash(nil) // A later entry would store the commit index.
-			for _, node := range f.cluster.Volumes {
-				f.cluster.Fabric.Isolate(node.Name)
-			}
-		})
-		defer timer.Stop()
-		require.NoError(t, f.store.Delete(t.Context(), bucket, keys[1], nil))
-		leader.Kill()
-		leader.FS = <-oldDisk
-		oldDirectory := f.keepOnlySurvivor(leader)
-		killNodes(f.cluster.Volumes)
-		f.cluster.Fabric.Heal()
-		startNodes(f.cluster.Volumes)
-		time.Sleep(5 * time.Second)
+		leader, oldDirectory := f.keepSurvivorWithUnmarkedDelete(keys[1])
 
 		config := f.newRecoveryConfig(leader)
 		_, err := recovery.RecoverCoordinator(t.Context(), config, oldDirectory)
@@ -173,6 +153,47 @@ func TestRecoveryKeepsAcknowledgedWriteWithoutMark(t *testing.T) {
 		require.Zero(t, f.countUnreadableKeys(keys[:1]))
 		f.requireAbsent(keys[1])
 	})
+}
+
+func TestForcedRecoveryNeedsNoVolumeThatCannotBeFenced(t *testing.T) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 6}, func(t *testing.T, f *restoreFixture) {
+		leader, oldDirectory := f.keepSurvivorWithUnmarkedDelete(f.putKeys("photo/", 1, 100)[0])
+		config := f.newRecoveryConfig(leader)
+		config.IsForced = true
+		config.ConfirmPlan = func(*recovery.Plan) error {
+			f.cluster.Volumes[0].Kill() // Like one with a hung disk, it has answered the search.
+			return nil
+		}
+		plan, err := recovery.RecoverCoordinator(t.Context(), config, oldDirectory)
+		require.NoError(t, err)
+		require.False(t, plan.IsFenced)
+	})
+}
+
+// keepSurvivorWithUnmarkedDelete leaves only the leader's disk, whose log ends with an acknowledged delete of key.
+func (f *restoreFixture) keepSurvivorWithUnmarkedDelete(key string) (_ *clustertest.Node, oldDirectory string) {
+	time.Sleep(10 * time.Second)
+	leader, followers := f.splitCoordinators(f.getReport().Leader)
+	for _, node := range followers {
+		f.cluster.Fabric.SetDelay(leader.Name, node.Name, 40*time.Millisecond)
+	}
+	oldDisk := make(chan *disktest.FS, 1)
+	timer := time.AfterFunc(20*time.Millisecond, func() {
+		oldDisk <- leader.FS.(*disktest.FS).Crash(nil) // A later entry would store the commit index.
+		for _, node := range f.cluster.Volumes {
+			f.cluster.Fabric.Isolate(node.Name)
+		}
+	})
+	defer timer.Stop()
+	require.NoError(f.t, f.store.Delete(f.t.Context(), bucket, key, nil))
+	leader.Kill()
+	leader.FS = <-oldDisk
+	oldDirectory = f.keepOnlySurvivor(leader)
+	killNodes(f.cluster.Volumes)
+	f.cluster.Fabric.Heal()
+	startNodes(f.cluster.Volumes)
+	time.Sleep(5 * time.Second)
+	return leader, oldDirectory
 }
 
 // restoreBesideIsolatedCoordinators leaves the old coordinators running, and connected to all but the witnesses.

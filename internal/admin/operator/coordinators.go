@@ -46,7 +46,10 @@ func (c *Client) addMember(
 		}
 		return "adding " + address + " as a learner"
 	})()
-	if _, err := routing.CallLeader(ctx, c.Router, method, &protocol.CoordinatorRequest{Address: address}); err != nil {
+	_, err := routing.CallLeader(ctx, c.Router, method, &protocol.CoordinatorRequest{Address: address})
+	if protocol.GetCode(err) == protocol.Code_UNAVAILABLE { // The leader may have stepped down during the catch-up.
+		return fmt.Errorf("%s may have been added as a learner, so repeat the command; %s", address, err.Error())
+	} else if err != nil {
 		return err
 	}
 	// Volumes learn of a member from the others, so removing those too early would leave them without a coordinator.

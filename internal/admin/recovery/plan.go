@@ -39,8 +39,6 @@ type Plan struct {
 }
 
 func newPlan(config Config, source *origin, clusterID protocol.ClusterID, predecessor restore.PredecessorStatus) *Plan {
-	// A recovery that needs the force only for its last entries has found every volume, and fences all of them.
-	isFenceForced := config.IsForced && (predecessor.SearchError != nil || source.unprovenTailCount == 0)
 	return &Plan{
 		ClusterID: protocol.FormatClusterID(clusterID), OldClusterID: protocol.FormatClusterID(source.cluster.ClusterId),
 		Coordinators: config.Coordinators,
@@ -51,7 +49,7 @@ func newPlan(config Config, source *origin, clusterID protocol.ClusterID, predec
 		MayLoseWrites: !slices.Contains(predecessor.Voters, source.address) || predecessor.IsAhead ||
 			!predecessor.IsWitnessed || !source.hasWholeLog || source.lacksMark,
 		IsRolledBack: source.isRolledBack,
-		InDoubtCount: source.store.CountInDoubt(), IsFenced: !config.SkipsFence && !isFenceForced,
+		InDoubtCount: source.store.CountInDoubt(), IsFenced: !config.SkipsFence && !config.IsForced,
 		predecessor: predecessor, skipsFence: config.SkipsFence,
 	}
 }

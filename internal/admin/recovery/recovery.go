@@ -134,5 +134,10 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 	if err != nil || config.SkipsFence {
 		return plan, err
 	}
+	// A recovery that needs the force only for its last entries has found every volume, and fences all of them if it can.
+	if predecessor.SearchError == nil && source.unprovenTailCount > 0 && successor.Fence(ctx, true) == nil {
+		plan.IsFenced = true
+		return plan, nil
+	}
 	return plan, successor.Fence(ctx, plan.IsFenced)
 }
