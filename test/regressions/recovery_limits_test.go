@@ -272,7 +272,12 @@ func TestFencedLeaderWithoutWitnessesChangesNoUpload(t *testing.T) {
 }
 
 func TestFencedLeaderWithoutWitnessesChangesNoSetting(t *testing.T) {
-	runWithRestorableCluster(t, clustertest.Config{VolumeCount: 10}, func(t *testing.T, f *restoreFixture) {
+	t.Run("isolated", func(t *testing.T) { requireFencedLeaderChangesNoSetting(t, 3) })
+	t.Run("connected", func(t *testing.T) { requireFencedLeaderChangesNoSetting(t, 10) })
+}
+
+func requireFencedLeaderChangesNoSetting(t *testing.T, volumeCount int) {
+	runWithRestorableCluster(t, clustertest.Config{VolumeCount: volumeCount}, func(t *testing.T, f *restoreFixture) {
 		f.restoreBesideIsolatedCoordinators()
 		for _, node := range f.cluster.Coordinators {
 			f.cluster.Fabric.Unblock(node.Name, "operator")
