@@ -66,3 +66,15 @@ dc80f07 and 280b577 then ran alternately through S3, with real volumes. No reque
 | `--put-percent 12 --keys 2000` | tmpfs | 5,769; 11,248; 16,317 | 7,664; 14,161; 18,790 |
 
 The last row rises with each run, whichever commit it has, so it shows nothing about the fixes.
+
+## All fixes
+
+ce39a1b7 adds a checksum of each log entry, and new rules for hedged reads. It and dc80f07 ran the two mixes above alternately, in a tmpfs. No request failed.
+
+| `FLAGS` | dc80f07, operations/s | ce39a1b7 |
+|---|---|---|
+| `--size 4KB --put-percent 12 --keys 20000` | 54,885; 56,958; 71,249 | 50,569; 45,920; 75,414 |
+| `--put-percent 12 --keys 2000` | 5,853; 10,428; 14,610 | 7,284; 12,380; 16,386 |
+
+The median of the first row is 11% lower, as it was with the second sync alone, but the ranges overlap. The host withheld 46 to 156 s of CPU time from each run.
+The second row again rises with each run.
