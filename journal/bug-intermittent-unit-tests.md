@@ -8,5 +8,6 @@ Found by running each test many times.
 | `TestWrongNodeExecutesNothingAndIsLeft` | A panic with `-count 2`. | Each run registered the same method ID. | The method is a package variable. |
 | `TestCoordinatorWithoutRowDoesNotReportItsKeyAsAbsent`, `TestOutvotedLeaderReplacesItsStore` | The expected failure was missing in 2 of 614 runs. | A put returns before its commit is applied, so `removeObjectRow` sometimes removed nothing. | `stopAfterFlush` first lets a second of fake time pass, and `removeObjectRow` requires the row. |
 | `TestRecoveryDoesNotTrustTermsOfRollback` | `recover` asked for `--force` in 30 of 92 runs. | It killed the nodes in map order, so a follower could become the leader first, and the refusal was right. | It kills the followers first. A second test covers the deposed leader, with `--force`. |
+| `TestLifecycleUpdateThatIsNotReadBackDoesNotDenyItsEffect`, `TestEnabledFeedThatIsNotReadBackDoesNotDenyItsEffect` | No cut fell between the change and its read, in 2 of over 1,000 runs. | A new client occasionally needs fewer round trips, and the first success ended the series of cuts. | Each round trip is cut 4 times, and the series ends after 4 successes. |
 
 No assertion was removed or weakened.

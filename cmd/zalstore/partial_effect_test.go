@@ -11,23 +11,24 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// requireTrueExitCodes cuts the link of a command during each of its round trips, with a new bucket each time.
+// requireTrueExitCodes cuts the link of a command during each of its round trips, with a new bucket each time. A
+// new client occasionally needs fewer round trips, so each is cut several times, and one success does not end the loop.
 func requireTrueExitCodes(
 	f *removalFixture, runCommand func(store *client.Client, bucket string) error, hasEffect func(bucket string) bool,
 ) {
-	const replyDelay = 100 * time.Millisecond
-	failedReadCount := 0
-	for attempt := 0; ; attempt++ {
+	const replyDelay, cutsPerRoundTrip = 100 * time.Millisecond, 4
+	const cutInterval = replyDelay / cutsPerRoundTrip
+	failedReadCount, successCount := 0, 0
+	for attempt := 0; successCount < cutsPerRoundTrip; attempt++ {
 		name := fmt.Sprint("attempt-", attempt)
 		require.NoError(f.t, f.store.CreateBucket(f.t.Context(), name))
 		store := f.connectClient(name)
 		f.cluster.Fabric.SetDelay(f.cluster.Coordinators[0].Name, name, replyDelay)
-		timer := time.AfterFunc(replyDelay/2+time.Duration(attempt)*replyDelay, func() { f.cluster.Fabric.Isolate(name) })
+		timer := time.AfterFunc(cutInterval/2+time.Duration(attempt)*cutInterval, func() { f.cluster.Fabric.Isolate(name) })
 		err := runCommand(store, name)
 		if timer.Stop(); err == nil {
-			break
-		}
-		if exitCode := getExitCode(err, false); hasEffect(name) && exitCode != exitOutcomeUnknown {
+			successCount++
+		} else if exitCode := getExitCode(err, false); hasEffect(name) && exitCode != exitOutcomeUnknown {
 			require.Equal(f.t, exitFailure, exitCode, err)
 			failedReadCount++
 		}
