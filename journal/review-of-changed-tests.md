@@ -64,3 +64,18 @@ the product was broken on purpose and the test was run. The other verdicts come 
 | Lookups with an unapplied log at a start | `TestRestartedMemberHasNoValidPositionUntilItsLogIsApplied` | | Covered. It fails under mutation. |
 | The commit gate's unapplied voters | `TestUnanimousIndexCountsTheVotersOfEveryActiveConfiguration` | | **Covered only the function**, not its caller. `TestPromotionWithoutWitnessesCommitsOnlyOnceTheNewVoterHoldsIt` was added, and fails under mutation. |
 | `TestPowerLossOfAllNodes`, the simulation's `resumeIfBlocked`, `TestServiceResumesAfterLossOfLeaderAndWitnessMajority` | The first needs 1 witness instead of 2, and the second runs `coordinator resume` only for a sole coordinator. The third still runs it. | [bug-small-cluster-needs-operator.md](bug-small-cluster-needs-operator.md) | **Partly restored.** The known issue named only clusters of 3 or 4 volumes, and now names the others too. |
+
+## Tests that changed after fe93dba5
+
+The verdicts come from reading every changed line of the existing tests and models.
+
+| test | change | why | verdict |
+|---|---|---|---|
+| `TestFencedLeaderWithoutWitnessesChangesNoSetting` | 10 volumes instead of 3, and 5 settings instead of 1. It expects no failure. | Its bug was fixed. | **Had lost a case**: a leader that reaches no volume. It now has both setups, and passes. |
+| `TestSlowReaderReceivesTheRecordOfEveryExpiry`, an expected failure | Replaced by `TestExpiryWaitsUntilTheLogHasItsRecord`. | It required a bounded buffer to drop nothing. | As strict for the record before an expiry. The record of its result can still be dropped. |
+| `TestRecoveryAppliesNoDeleteThatWasDiscardedWhileAllVolumesWereDown` | Requires a refusal instead of a readable key. | The fix refuses. | As strict without `--force`. A forced recovery [still applies the delete](bug-recover-trusts-old-copy.md). |
+| `TestFullFollowerCatchesUpAfterLongOutage`, an expected failure | Requires that the follower catches up, not only that it runs. | It no longer exits. | Stricter. `TestFullFollowerWaitsForSpaceAndThenCopiesACheckpoint` has the former assertion. |
+| `TestCoordinatorStopsAfterItsRevertedLeaderHasCompactedTheReplacedEntries`, `TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterAnUpgrade` | One more case each, and no expected failure. | Their bugs were fixed or narrowed. | Stricter. |
+| `TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain` | Its enrollment has a nonce. | One without it is now refused. | As strict. `TestEnrollmentByLeaderOfEarlierReleaseKeepsFence` requires that refusal. |
+| `TestCoordinatorsStartAfterFailedFenceOfHalfOfWitnesses`, `TestUnreadableRecordOfOpenUploadIsReported`, the tests of rollbacks with a new disk or a power loss, and those of the mirror's checks | Share their setup with new cases, or follow a signature. | | As strict. |
+| The model `recover` | A successor can be unknown to the witnesses. Two more counterexamples. | It follows its fix. | Stricter. |
