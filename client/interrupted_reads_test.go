@@ -10,10 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
@@ -78,5 +80,59 @@ func TestGetSurvivesAPauseThatExpiresItsDials(t *testing.T) {
 			return network.Dial(ctx, address)
 		})
 		requireContentThrough(pausing, t, store, dialer, content)
+	})
+}
+
+func TestGetIsHedgedAgainAfterASlowLinkHasRecovered(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, store *fixture) {
+		content := generateContent(500_000)
+		store.putContent("key", content)
+		limiter := rate.NewLimiter(rate.Inf, slowReadBytes)
+		reader, err := client.New(client.Config{
+			Coordinators: store.cluster.CoordinatorAddresses, CacheBytes: client.CacheDisabled,
+			Dialer: slowDialer{store.cluster.NewNetwork("other-client"), limiter},
+		})
+		require.NoError(t, err)
+		defer reader.Close()
+		readKey := func() {
+			object, err := reader.Get(t.Context(), bucket, "key", nil)
+			require.NoError(t, err)
+			require.NoError(t, object.Close())
+		}
+		// One of the volumes is the first choice of the read.
+		for _, volume := range store.cluster.Volumes {
+			limiter.SetLimit(256 << 10)
+			readKey()
+			limiter.SetLimit(rate.Inf)
+			time.Sleep(time.Minute)
+			store.cluster.Fabric.Block(volume.Name, "other-client")
+			require.Less(t, measureDuration(readKey), 500*time.Millisecond)
+			store.cluster.Fabric.Heal()
+			time.Sleep(2 * time.Minute)
+		}
+	})
+}
+
+func TestUnreadableGetFailsInTimeBesideOtherGets(t *testing.T) {
+	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, store *fixture) {
+		lost, content := store.putContent("lost", generateContent(1000)), generateContent(100_000)
+		store.putContent("key", content)
+		volumes := store.cluster.Volumes
+		for _, volume := range volumes[:2] {
+			store.cluster.Fabric.Isolate(volume.Name)
+		}
+		require.NoError(t, store.cluster.LoseReplicas(volumes[2].Address, protocol.TransactionID(lost.Version)))
+		time.Sleep(time.Second)
+		reader := store.connect(client.Config{CacheBytes: client.CacheDisabled})
+		defer async.StartPeriodic(t.Context(), 100*time.Millisecond, func(context.Context) {
+			_, err := reader.readContent("key", nil)
+			assert.NoError(t, err)
+		})()
+		time.Sleep(time.Second)
+		duration := measureDuration(func() {
+			_, err := reader.readContent("lost", nil)
+			require.ErrorIs(t, err, client.ErrUnreadable)
+		})
+		require.Less(t, duration, 6*time.Second)
 	})
 }

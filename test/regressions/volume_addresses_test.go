@@ -244,3 +244,23 @@ func TestVolumeDisplacesCloneThatHasRegisteredWithAnotherAddress(t *testing.T) {
 		require.Zero(t, f.countUnreadableKeys(keys))
 	})
 }
+
+func TestVolumeThatNoCoordinatorCanDialRegistersAfterItsRestart(t *testing.T) {
+	const failure = "the restarted volume is refused"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "A volume that restarts while no coordinator can dial it can stay refused", Failure: failure})
+	runWithCluster(t, clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		node, leader := f.cluster.Volumes[0], f.cluster.Coordinators[0]
+		f.cluster.Fabric.BlockDials(leader.Name, node.Name)
+		f.cluster.Fabric.Block(node.Name, leader.Name) // The leader misses the close of the previous process.
+		require.NoError(t, node.Stop())
+		node.Name += "-restarted" // Its links are not blocked.
+		f.cluster.Fabric.BlockDials(leader.Name, node.Name)
+		node.Start()
+		time.Sleep(time.Minute)
+		for _, report := range f.getReport().Volumes {
+			require.True(t, report.IsLive, failure)
+		}
+	})
+}

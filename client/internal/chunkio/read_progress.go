@@ -16,13 +16,15 @@ const (
 	// slowLinkHedgeFactor times as long as the last read.
 	slowLinkStallTime   = 2 * time.Second
 	slowLinkHedgeFactor = 3
+	// maxSlowTransferAge is the idle time after which the link may have recovered.
+	maxSlowTransferAge = 5 * time.Second
 )
 
 // readProgress observes the bytes that arrive from the volumes which one read has called. Its times are measured from
 // the start of the read.
 type readProgress struct {
 	peers                    []rpc.Peer
-	byteCount                uint64
+	byteCount, fastReadCount uint64
 	sampleTime, progressTime time.Duration
 	advancedIntervalCount    int
 }
@@ -33,7 +35,8 @@ func (p *readProgress) addPeer(peer rpc.Peer) {
 	p.byteCount += peer.CountReceivedBytes()
 }
 
-func (p *readProgress) takeSample(elapsed time.Duration) {
+// takeSample ignores an interval in which fastReadCount has grown, because its bytes may be those of the other reads.
+func (p *readProgress) takeSample(elapsed time.Duration, fastReadCount uint64) {
 	if elapsed-p.sampleTime < progressInterval {
 		return
 	}
@@ -41,11 +44,11 @@ func (p *readProgress) takeSample(elapsed time.Duration) {
 	for _, peer := range p.peers {
 		byteCount += peer.CountReceivedBytes()
 	}
-	if byteCount >= p.byteCount+minProgressBytes {
+	if byteCount >= p.byteCount+minProgressBytes && fastReadCount == p.fastReadCount {
 		p.progressTime = elapsed
 		p.advancedIntervalCount++
 	}
-	p.byteCount, p.sampleTime = byteCount, elapsed
+	p.byteCount, p.fastReadCount, p.sampleTime = byteCount, fastReadCount, elapsed
 }
 
 func (p *readProgress) isSlowTransfer() bool {

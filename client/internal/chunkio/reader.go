@@ -55,6 +55,10 @@ type Reader struct {
 	queueProgressTime atomic.Pointer[time.Time]
 	// slowTransferTime is the time.Duration of the last slow transfer, or 0 if a fast read has followed it.
 	slowTransferTime atomic.Int64
+	// slowTransferEndTime is the end of that transfer, or nil.
+	slowTransferEndTime atomic.Pointer[time.Time]
+	// fastReadCount is the number of reads that succeeded within progressInterval.
+	fastReadCount atomic.Uint64
 }
 
 // NewReader returns a reader that logs damaged replicas to logger.
@@ -103,8 +107,9 @@ func (r *Reader) readReplicas(
 	for _, replica := range replicas {
 		healths = append(healths, r.volumes.getHealth(replica.VolumeId))
 	}
-	var progress readProgress
+	progress := readProgress{fastReadCount: r.fastReadCount.Load()}
 	var pausedTime time.Duration
+	startTime := time.Now()
 	call := retry.HedgedCall[*protocol.ReadResponse]{
 		Targets:        healths,
 		Affinity:       uint64(selectReplica(blocks.Chunk.Checksum, blocks.Start, len(replicas))),
@@ -133,19 +138,21 @@ func (r *Reader) readReplicas(
 		PausedTime: &pausedTime,
 		// A hedge would share the slow link, and a cancelled reply is still sent.
 		PostponesHedge: func(elapsed time.Duration) bool {
-			progress.takeSample(elapsed)
-			return !progress.isStalled(elapsed) && elapsed < slowLinkHedgeFactor*time.Duration(r.slowTransferTime.Load())
+			progress.takeSample(elapsed, r.fastReadCount.Load())
+			return !progress.isStalled(elapsed) && elapsed < slowLinkHedgeFactor*r.getSlowTransferTime(startTime)
 		},
 	}
-	startTime := time.Now()
 	reply, err := call.Run(ctx, &r.hedger)
 	if err == nil && time.Since(startTime) >= queuedReadTime {
 		r.queueProgressTime.Store(new(time.Now()))
 	}
 	if progress.isSlowTransfer() {
+		r.slowTransferEndTime.Store(new(time.Now()))
 		r.slowTransferTime.Store(int64(time.Since(startTime) - pausedTime))
-	} else if err == nil && r.isLinkSlow() && time.Since(startTime) < progressInterval {
-		r.slowTransferTime.Store(0)
+	} else if err == nil && time.Since(startTime) < progressInterval {
+		if r.fastReadCount.Add(1); r.isLinkSlow() {
+			r.slowTransferTime.Store(0)
+		}
 	}
 	switch {
 	case hasMismatch:
@@ -157,6 +164,14 @@ func (r *Reader) readReplicas(
 		return nil, fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
 	return reply.Payload, err
+}
+
+// getSlowTransferTime returns 0 if the last slow transfer is too old to describe a read that began at startTime.
+func (r *Reader) getSlowTransferTime(startTime time.Time) time.Duration {
+	if endTime := r.slowTransferEndTime.Load(); endTime == nil || startTime.Sub(*endTime) > maxSlowTransferAge {
+		return 0
+	}
+	return time.Duration(r.slowTransferTime.Load())
 }
 
 func (r *Reader) isLinkSlow() bool {

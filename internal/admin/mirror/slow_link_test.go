@@ -86,3 +86,35 @@ func TestLimitFallsOncePerOutageAndRecovers(t *testing.T) {
 	}
 	require.Equal(t, 64, runRound(time.Second, true))
 }
+
+func TestHungRequestsOfAPastOutageDelayNoOtherKey(t *testing.T) {
+	const failure = "the later key was not copied"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "Hung requests delay a mirror after its destination has recovered", Failure: failure})
+	runWithBuckets(t, func(f *fixture) {
+		for index := range 8 {
+			f.put(fmt.Sprint("photo", index), strings.NewReader("photo"))
+		}
+		f.config.Destination = hangingDestination{f.config.Destination, time.Now().Add(70 * time.Second)}
+		f.config.Concurrency = 16
+		defer f.start(func(client.ObjectInfo) {})()
+		time.Sleep(75 * time.Second)
+		f.put("later", strings.NewReader("photo"))
+		time.Sleep(10 * time.Second)
+		require.Contains(f, f.listETags("copy"), "later", failure)
+	})
+}
+
+// hangingDestination never answers the puts that begin before recoveryTime.
+type hangingDestination struct {
+	Destination
+	recoveryTime time.Time
+}
+
+func (d hangingDestination) Put(ctx context.Context, source client.ObjectInfo, content io.Reader) error {
+	if time.Now().Before(d.recoveryTime) {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return d.Destination.Put(ctx, source, content)
+}
