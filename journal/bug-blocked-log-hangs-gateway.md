@@ -14,22 +14,7 @@ requests were then refused, and the warning about a refusal was a blocking write
 
 **Cost.** A kill or a backlog can drop a gateway's warnings, as it does records of requests.
 
-## Coordinators and volumes
+## Later bugs
 
-**Found by** a review of that fix, and by independent testing of 270f05e4. Both wrote their records directly, so a node whose standard error was a
-full pipe stopped at its next record, such as that of an election. A gateway's change of readiness did the same to the refresh of its access keys.
-
-**Fix.** Every node's log passes through a bounded buffer. A caller waits up to 100 ms for its record, so that the records before a crash
-are normally written, and nobody waits while an earlier record is overdue.
-
-**Test.** `TestCoordinatorsAndVolumesWithABlockedLogServeRequests`, and `TestSyncWriter*` in `logging`.
-
-**Cost.** Behind a blocked reader, records beyond 8 MiB are dropped, and a stop takes 2 s longer.
-
-## A node that has failed
-
-**Found by** a review of that fix. The node waited to print its last error, so its supervisor never restarted it.
-
-**Fix.** It exits after 5 s. Other commands still wait, because their reader may be a pager. **Test.** `TestFailedNodeWithABlockedLogExits`.
-
-**Cost.** That error is then lost. The Go runtime prints a panic itself, without a timeout.
+- [A blocked log stopped coordinators and volumes](bug-blocked-log-hangs-nodes.md)
+- [A failed node with a blocked log never exited](bug-failed-node-waits-for-blocked-log.md)
