@@ -7,7 +7,7 @@ Found by independent testing of 073afa6; dc80f07 has it too. The coordinators of
 [ignored the nonce](bug-old-leader-undoes-fence.md).
 
 **Fix.** A leader with witnesses now enrolls it by the rule of `spec/reenrollment`, whose variant without the nonce is the counterexample. A restored cluster
-has no witnesses until 3 volumes have moved. The volume therefore refuses a claim without a nonce if another cluster has enrolled it since its start.
+has no witnesses until 3 volumes have moved. The volume therefore refuses a claim without a nonce if another cluster has enrolled it since its start (`spec/pendingmove`).
 The tester's script then held with 0, 2 and 3 moved volumes.
 
 **Still open.** A volume that restarts after the second restore with the first one's ID can join that cluster while it has no witnesses. The register does not record
