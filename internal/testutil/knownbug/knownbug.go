@@ -34,8 +34,9 @@ func ExpectFailure(t *testing.T, bug Bug) {
 		t.Skip("-short omits known bugs")
 	}
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	// The child inherits -cpu, because the race detector can crash in a synctest bubble that has several threads.
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+pattern,
-		"-test.timeout="+flag.Lookup("test.timeout").Value.String())
+		"-test.timeout="+flag.Lookup("test.timeout").Value.String(), "-test.cpu="+flag.Lookup("test.cpu").Value.String())
 	command.Env = append(os.Environ(), RunVariable+"=1")
 	output, err := command.CombinedOutput()
 	if message, isAccepted := bug.classifyResult(string(output), err == nil); isAccepted {
