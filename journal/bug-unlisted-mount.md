@@ -1,15 +1,6 @@
-# Unlisted mounts and erasure beside damage
+# A missing mount that nothing lists goes unnoticed
 
-Found by earlier reviews and checks. These are open.
-
-## Bugs
-
-| bug | what a fix needs | test, expected to fail |
-|---|---|---|
-| A missing mount is noticed only if `/etc/fstab` or a systemd unit lists it. | a record of the expected mount outside the data directory | `TestNewDirectoryNeedsAMountThatNothingLists` |
-| Deleted content stays beside a damaged replica or behind an unreadable footer. | erasing pages that may hold a chunk's last replica | `TestContentBesideAnUnreadableReplicaIsErasedInTime`, `TestContentBehindAnUnreadableFooterIsErasedInTime` |
-
-## Mounts
+Found by earlier reviews and checks, and still open. A fix needs a record of the expected mount outside the data directory.
 
 Nodes now also read the mount units in `/etc/systemd/system` and `/run/systemd/system`
 (`TestNewDirectoryNeedsAMountThatOnlySystemdLists`). An obsolete unit above a new data directory must be removed.
@@ -23,8 +14,4 @@ outlive the process. It was not kept, because it writes outside the data directo
 A record on the other coordinators, as for volumes, was not built. It could only replace a working member by a stopped one: to R16, a
 coordinator without its mount has an empty disk, and an old one once the mount returns, so a minority of them loses no write.
 
-## Erasure
-
-No deadline is possible without risking other data. A page can be freed only as a whole, and an unreadable one cannot be copied
-first, although it may become readable and hold a chunk's last replica. An unreadable footer hides whose bytes precede it, so they may
-be such a replica too. Volumes verify damaged replicas again at least every 2 minutes, which ends the wait after a transient error.
+**Expected failure.** `TestNewDirectoryNeedsAMountThatNothingLists`.
