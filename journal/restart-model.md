@@ -72,4 +72,4 @@ Run once with hash compaction (`-DHC4`), which can miss states with a small prob
 - **Formation can need a restart.** If the founder is wiped during formation and picks a second ID while another member
   acts on reports from before the wipe, that member enters Raft with the first ID and stays there. No second cluster
   forms and no data exists yet, so this was left at first.
-  It was fixed later ([bug-wiped-founder-stops-formation.md](bug-wiped-founder-stops-formation.md)).
+  It was fixed later ([bugs/wiped-founder-stops-formation.md](bugs/wiped-founder-stops-formation.md)).

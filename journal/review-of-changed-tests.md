@@ -13,7 +13,7 @@ the product was broken on purpose and the test was run. The other verdicts come 
 | `TestVolumeStopsWhileARepeatedCopyWaitsForAReadWorker` | `BlockCount` is 1, and the deadline 0.5 s instead of 1 s. | The deadline fell on the end of a read, and most reads waited for reply space. | Stricter. It fails under mutation only with `BlockCount`. |
 | `checkDownloadSurvivesRemovals` | Reads at 55 s of a grace of 60 s, while the removals wait. | It read after the removals, which now return when the grace has ended. | Stricter. All 4 cases fail under mutation. |
 | `TestVerifiedBackupCanBeRestored` | Pauses compactions. | One could rewrite the damaged block. | As strict. |
-| `TestUnknownVersionsAreRefused`, `TestWrongNodeExecutesNothingAndIsLeft`, `stopAfterFlush` | The setup no longer races. | [bug-intermittent-unit-tests.md](bug-intermittent-unit-tests.md) | As strict. |
+| `TestUnknownVersionsAreRefused`, `TestWrongNodeExecutesNothingAndIsLeft`, `stopAfterFlush` | The setup no longer races. | [bugs/intermittent-unit-tests.md](bugs/intermittent-unit-tests.md) | As strict. |
 | `history.Recorder.CheckExpiry` | Also waits for versions with a stored tag. | One could expire between two final reads. | Stricter. |
 | `history.checkKey` | First tries without unobserved puts of unknown outcome. | The full search timed out. | As strict, since no effect is a legal outcome. The history that timed out was never decided. |
 | `TestRecoveryDoesNotTrustTermsOfRollback` | Stops the followers first. A second test has a deposed survivor. | In map order a follower could become the leader, and `recover` now needs `--force` then. | As strict for the data. The second test always forced, and now does so only after that one refusal. |
@@ -39,7 +39,7 @@ the product was broken on purpose and the test was run. The other verdicts come 
 | The tests of slow copies in `gateway` | Durations follow `keepaliveInterval`. | It grew. | As strict. A new test bounds the interval. |
 | `TestLatin1HeaderIsStoredAsUTF8`, `TestInvalidTagsChangeNothing`, `TestInvalidLifecycleRulesChangeNothing` | Other expected answers. | They required a changed header, the refusal of a valid tag, and another error code. | As strict. |
 | `TestSeparationCopiesOnlyToGainADomain`, `TestGatewayDirectoryIsBoundedAndExpires`, the tests of version numbers, `.ci/test-races` | Follow the code, or split a run. | | As strict. |
-| `TestRestoreLeavesNoUnreadableRecordOfOpenUpload`, an expected failure | Became `TestUnreadableRecordOfOpenUploadIsReported`. | `fsck` now names the upload. | **Weaker**: it requires the unreadable chunk that it used to reject. No content is affected ([cost](bug-lost-record-of-open-upload.md)). |
+| `TestRestoreLeavesNoUnreadableRecordOfOpenUpload`, an expected failure | Became `TestUnreadableRecordOfOpenUploadIsReported`. | `fsck` now names the upload. | **Weaker**: it requires the unreadable chunk that it used to reject. No content is affected ([cost](bugs/lost-record-of-open-upload.md)). |
 | `TestExpiredCheckpointShowsARollbackWithinATerm`, `TestPutsBeforeTheConfirmationOfMaintenanceStayReadable`, both expected failures | Require a refusal. | The fixes refuse. | As strict. |
 | The 6 other expected failures that were renamed or removed | | Their bugs were fixed or narrowed. | Each has a successor. |
 | `TestFencedVolumeVotesOnlyIfItsLeaderContinues` | Became `TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain`. | It required that a fence ends by itself. | Stricter. It requires refusals for 2 minutes instead of 8 s. |
@@ -63,7 +63,7 @@ the product was broken on purpose and the test was run. The other verdicts come 
 | Every kind of file meets every damage | `scripts/simulate` sums its batches. | | Restored. CI runs the 2,000 seeds that it needs. |
 | Lookups with an unapplied log at a start | `TestRestartedMemberHasNoValidPositionUntilItsLogIsApplied` | | Covered. It fails under mutation. |
 | The commit gate's unapplied voters | `TestUnanimousIndexCountsTheVotersOfEveryActiveConfiguration` | | **Covered only the function**, not its caller. `TestPromotionWithoutWitnessesCommitsOnlyOnceTheNewVoterHoldsIt` was added, and fails under mutation. |
-| `TestPowerLossOfAllNodes`, the simulation's `resumeIfBlocked`, `TestServiceResumesAfterLossOfLeaderAndWitnessMajority` | The first needs 1 witness instead of 2, and the second runs `coordinator resume` only for a sole coordinator. The third still runs it. | [bug-small-cluster-needs-operator.md](bug-small-cluster-needs-operator.md) | **Partly restored.** The known issue named only clusters of 3 or 4 volumes, and now names the others too. |
+| `TestPowerLossOfAllNodes`, the simulation's `resumeIfBlocked`, `TestServiceResumesAfterLossOfLeaderAndWitnessMajority` | The first needs 1 witness instead of 2, and the second runs `coordinator resume` only for a sole coordinator. The third still runs it. | [bugs/small-cluster-needs-operator.md](bugs/small-cluster-needs-operator.md) | **Partly restored.** The known issue named only clusters of 3 or 4 volumes, and now names the others too. |
 
 ## Tests that changed after fe93dba5
 
@@ -73,7 +73,7 @@ The verdicts come from reading every changed line of the existing tests and mode
 |---|---|---|---|
 | `TestFencedLeaderWithoutWitnessesChangesNoSetting` | 10 volumes instead of 3, and 5 settings instead of 1. It expects no failure. | Its bug was fixed. | **Had lost a case**: a leader that reaches no volume. It now has both setups, and passes. |
 | `TestSlowReaderReceivesTheRecordOfEveryExpiry`, an expected failure | Replaced by `TestExpiryWaitsUntilTheLogHasItsRecord`. | It required a bounded buffer to drop nothing. | As strict for the record before an expiry. The record of its result can still be dropped. |
-| `TestRecoveryAppliesNoDeleteThatWasDiscardedWhileAllVolumesWereDown` | Requires a refusal instead of a readable key. | The fix refuses. | As strict without `--force`. A forced recovery [still applies the delete](bug-recover-trusts-old-copy.md). |
+| `TestRecoveryAppliesNoDeleteThatWasDiscardedWhileAllVolumesWereDown` | Requires a refusal instead of a readable key. | The fix refuses. | As strict without `--force`. A forced recovery [still applies the delete](bugs/recover-trusts-old-copy.md). |
 | `TestFullFollowerCatchesUpAfterLongOutage`, an expected failure | Requires that the follower catches up, not only that it runs. | It no longer exits. | Stricter. `TestFullFollowerWaitsForSpaceAndThenCopiesACheckpoint` has the former assertion. |
 | `TestCoordinatorStopsAfterItsRevertedLeaderHasCompactedTheReplacedEntries`, `TestRetriedDeleteOfAKeyAndItsNullVersionHidesNothingAfterAnUpgrade` | One more case each, and no expected failure. | Their bugs were fixed or narrowed. | Stricter. |
 | `TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain` | Its enrollment has a nonce. | One without it is now refused. | As strict. `TestEnrollmentByLeaderOfEarlierReleaseKeepsFence` requires that refusal. |
