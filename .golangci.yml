@@ -23,7 +23,7 @@ linters:
   exclusions:
     rules:
       - linters: [forbidigo]
-        path-except: ^(client|internal/(base/retry|gateway|routing|rpc))/
+        path-except: ^(client|internal/(gateway|routing|rpc|s3))/
     presets:
       - std-error-handling
 formatters:

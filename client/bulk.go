@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/base/retry"
+	"github.com/zalvora/zalstore/internal/rpc/retry"
 )
 
 const (

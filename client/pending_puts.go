@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc/retry"
 )
 
 const barrierKey = "zalstore-barrier"

@@ -11,9 +11,9 @@ import (
 	"github.com/zalvora/zalstore/client/internal/chunkio"
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/requesttrace"
-	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/rpc/retry"
 )
 
 type idempotencyTokenKey struct{}

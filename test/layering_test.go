@@ -26,8 +26,7 @@ var layers = [][]string{
 	{"consensus/quorum"},
 	{"consensus/consensuspb"},
 	{"protocol", "gateway/sigv4"},
-	{"gateway/s3error"},
-	{"base/monitor", "base/retry"},
+	{"s3"},
 	{"rpc"},
 	{"base"},
 }

@@ -3,7 +3,7 @@ package gateway
 import (
 	"net/http"
 
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // newAbsentConfiguration returns the operation that reads a configuration which no bucket can have. It gives the error

@@ -5,7 +5,7 @@ import (
 	"encoding/xml"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // Every bucket and object has the ACL "private": the cluster's owner has full control, and nobody else has any.

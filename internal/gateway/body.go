@@ -6,7 +6,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // bodyReader reads and counts the bytes of a request body. A failure of source is an *s3error.Error.

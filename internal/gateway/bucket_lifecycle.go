@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"github.com/zalvora/zalstore/internal/gateway/lifecyclexml"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"strconv"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // readBucketWithPolicy fails unless the bucket of r has a policy.

@@ -4,7 +4,7 @@ import (
 	"encoding/xml"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 var versioningStatuses = map[client.Versioning]string{

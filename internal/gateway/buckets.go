@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // owner is the one account that owns everything in a cluster.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // maxETagBytes exceeds every ETag of this store, and bounds the conditions that enter the log.

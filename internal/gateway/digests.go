@@ -13,7 +13,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/awschunked"
 	"github.com/zalvora/zalstore/internal/gateway/checksum"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // digests compares content, which it receives through Write, with the hashes that a request declares. Package client

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 const (

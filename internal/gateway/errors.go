@@ -8,8 +8,8 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/disconnect"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/gateway/socket"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // clientErrorCodes maps the errors of package client. The first match applies.

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // access is what an operation requires of its caller.

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 const copySourceHeader = "X-Amz-Copy-Source"

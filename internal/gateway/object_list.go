@@ -7,7 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 type objectEntry struct {

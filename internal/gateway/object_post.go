@@ -11,9 +11,9 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/postpolicy"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/gateway/sigv2"
 	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // postObject stores the file of a browser form.

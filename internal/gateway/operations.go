@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // operation is one action of the S3 API.

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/zalvora/zalstore/internal/gateway/checksum"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // boto3 silently omits If-Match and If-None-Match from a URL that it presigns with Signature Version 2. Any such URL

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 const (

@@ -1,8 +1,8 @@
 package routing
 
 import (
-	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc/retry"
 )
 
 // A read leaves the member that caches its row once that has half as many pending reads again as the alternative, plus

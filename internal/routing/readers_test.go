@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"github.com/zalvora/zalstore/internal/base/retry"
+	"github.com/zalvora/zalstore/internal/rpc/retry"
 )
 
 func TestReadsSpreadEvenlyOverTrustedMembers(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
-	"github.com/zalvora/zalstore/internal/base/retry"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
+	"github.com/zalvora/zalstore/internal/rpc/retry"
 )
 
 // volumeSet locates volumes and tracks their health. Readers and writers have one each, because a volume that is full

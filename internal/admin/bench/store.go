@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/base/retry"
+	"github.com/zalvora/zalstore/internal/rpc/retry"
 )
 
 // Store is one bucket, reached through one endpoint or client. Its methods are called concurrently.

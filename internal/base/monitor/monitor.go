@@ -15,19 +15,22 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // UserName is the HTTP basic authentication user of the protected endpoints.
 const UserName = "zalstore"
+
+// PasswordChecker authenticates the requests for protected paths. rpc.Secret implements it.
+type PasswordChecker interface {
+	MatchesPassword(password string) bool
+}
 
 // Server holds the monitoring state of one node.
 type Server struct {
 	// Registry is published at /metrics.
 	Registry *prometheus.Registry
 
-	secret rpc.Secret
+	secret PasswordChecker
 	mux    *http.ServeMux
 	// unreadyReason is nil while the node is ready.
 	unreadyReason atomic.Pointer[string]
@@ -35,7 +38,7 @@ type Server struct {
 }
 
 // NewServer returns a server on which /metrics, /healthz and /readyz are public and /debug/pprof/ is protected.
-func NewServer(secret rpc.Secret, role, version string) *Server {
+func NewServer(secret PasswordChecker, role, version string) *Server {
 	s := &Server{Registry: prometheus.NewRegistry(), secret: secret, mux: http.NewServeMux()}
 	s.unreadyReason.Store(new("the node is starting"))
 	s.Registry.MustRegister(

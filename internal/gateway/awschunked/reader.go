@@ -17,7 +17,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // NewConfiguration shows suspended rules as disabled. It fails for an age that is not whole days, because no number of

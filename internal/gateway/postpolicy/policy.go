@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // exemptFields need no condition, because the signer cannot know them before it has written the policy.

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // maxLifetime is the limit of Signature Version 4, plus the clock skew that it tolerates.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 const (

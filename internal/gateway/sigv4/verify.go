@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zalvora/zalstore/internal/gateway/s3error"
+	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
 // CDNHeader is added to a request by CloudFront, and changes nothing about it. It need not be signed.
