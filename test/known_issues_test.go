@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	knownIssuePattern = regexp.MustCompile(`(?m)^- \*\*(.+?)\.?\*\*`)
+	knownIssuePattern = regexp.MustCompile(`(?m)^\| \*\*(.+?)\.?\*\*`)
 	bugTitlePattern   = regexp.MustCompile(`\bTitle: +"(.+?)\.?"`)
 )
 
@@ -40,10 +40,7 @@ func TestKnownIssuesEqualTheExpectedFailures(t *testing.T) {
 	}))
 	slices.Sort(marked)
 
-	readme, err := fs.ReadFile(root, "README.md")
+	page, err := fs.ReadFile(root, "docs/known-issues.md")
 	require.NoError(t, err)
-	_, section, hasSection := strings.Cut(string(readme), "\n## Known issues\n")
-	require.True(t, hasSection)
-	section, _, _ = strings.Cut(section, "\n## ")
-	require.ElementsMatch(t, slices.Compact(marked), listCaptures(knownIssuePattern, section))
+	require.ElementsMatch(t, slices.Compact(marked), listCaptures(knownIssuePattern, string(page)))
 }

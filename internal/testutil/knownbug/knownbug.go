@@ -15,7 +15,7 @@ const RunVariable = "RUN_KNOWN_BUGS"
 
 // Bug describes how a test fails.
 type Bug struct {
-	// Title is the bold text of the bug's entry under "Known issues" in README.md.
+	// Title is the bold text of the bug's row in docs/known-issues.md.
 	Title string
 	// Failure is a part of the test's output that only this bug causes.
 	Failure string
