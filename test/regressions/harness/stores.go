@@ -1,0 +1,30 @@
+package harness
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/metadata"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+)
+
+// StoreFixture gives access to the stores and the files of the coordinators.
+type StoreFixture struct {
+	*Fixture
+	Stores *sync.Map
+}
+
+func RunWithStores(t *testing.T, test func(*testing.T, StoreFixture)) {
+	stores := new(sync.Map)
+	config := clustertest.Config{ConfigureCoordinator: func(config *coordinator.Config) {
+		address := config.ListenAddress
+		config.InspectStore = func(store *metadata.Store) { stores.Store(address, store) }
+	}}
+	RunWithCluster(t, config, func(t *testing.T, f *Fixture) { test(t, StoreFixture{f, stores}) })
+}
+
+func (f StoreFixture) GetStore(node *clustertest.Node) *metadata.Store {
+	store, _ := f.Stores.Load(node.Address)
+	return store.(*metadata.Store)
+}

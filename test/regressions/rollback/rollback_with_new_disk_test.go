@@ -1,0 +1,62 @@
+package rollback
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
+	"github.com/zalvora/zalstore/test/regressions/harness"
+)
+
+// requireNewDiskDoesNotRuleOutRollback reverts the coordinators to snapshotDelay after a restore, which precedes the
+// volumes' move, and then starts only a volume with an empty disk.
+func requireNewDiskDoesNotRuleOutRollback(t *testing.T, snapshotDelay time.Duration, emptyCoordinatorCount int) {
+	harness.RunWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *harness.RestoreFixture) {
+		path, _ := f.CreateBackup()
+		f.RestoreCoordinators(path)
+		time.Sleep(snapshotDelay)
+		r := &harness.Rollback{Fixture: f.Fixture, Disks: map[*clustertest.Node]*disktest.FS{}}
+		for _, node := range f.Cluster.Coordinators {
+			r.Disks[node] = node.FS.(*disktest.FS).Crash(nil)
+		}
+		for _, node := range f.Cluster.Coordinators[len(f.Cluster.Coordinators)-emptyCoordinatorCount:] {
+			r.Disks[node] = disktest.New()
+		}
+		f.MoveVolumes(f.Cluster.Volumes...)
+		key := f.PutKeys("new/", 1, harness.RollbackKeyBytes)[0]
+		time.Sleep(5 * time.Second)
+		harness.KillNodes(f.Cluster.Volumes)
+		revertNodes(r)
+		f.Cluster.Volumes[0].FS = disktest.New()
+		f.Cluster.Volumes[0].Start()
+		time.Sleep(10 * time.Second)
+
+		for range 5 {
+			_, err := f.ReadKey(key)
+			require.ErrorIs(t, err, client.ErrUnavailable, "the old metadata was served")
+		}
+	})
+}
+
+func TestNewDiskDoesNotRuleOutRollbackToBeforeTheMove(t *testing.T) {
+	requireNewDiskDoesNotRuleOutRollback(t, 10*time.Second, 0)
+}
+
+func TestEmptyCoordinatorDoesNotRuleOutRollbackToBeforeTheMove(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "Some rollbacks of all coordinators go unnoticed", Failure: "the old metadata was served", IsRace: true,
+	})
+	requireNewDiskDoesNotRuleOutRollback(t, 10*time.Second, 1)
+}
+
+func TestNewDiskDoesNotRuleOutRollbackToEmptyFollowers(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "Some rollbacks of all coordinators go unnoticed", Failure: "the old metadata was served", IsRace: true,
+	})
+	requireNewDiskDoesNotRuleOutRollback(t, 0, 0)
+}
