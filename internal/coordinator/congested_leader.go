@@ -21,7 +21,7 @@ const (
 // that receives no full packets.
 func (c *coordinator) ignoreCongestedLeaders(ctx context.Context) {
 	async.RunPeriodically(ctx, promptCallAge, func() {
-		congested := c.latencies.listCongested(listVoters(c.node.GetStatus().Members), c.config.AdvertiseAddress)
+		congested := c.latencies.listCongested(c.node.GetStatus().ListVoters(), c.config.AdvertiseAddress)
 		c.node.IgnoreLeaders(append(congested, c.getLinks().listBlackHoles()...))
 	})
 }

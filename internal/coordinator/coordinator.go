@@ -19,6 +19,7 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/expiry"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/registry"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/coordinator/statecheck"
 	"github.com/zalvora/zalstore/internal/metadata"
@@ -160,7 +161,9 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		OnLeadership:       c.changeLeadership,
 		OnLogRewritten:     c.config.countRestoredFile,
 		GetVolumeClusterID: func() protocol.ClusterID { return protocol.ClusterID(c.volumeClusterID.Load()) },
-		GetVolumeAddress:   c.getAnnouncedAddress,
+		GetVolumeAddress: func(id protocol.VolumeID) string {
+			return registry.GetAnnouncedAddress(c.store, c.liveness, id)
+		},
 		PrepareClusterVersion: func(version protocol.ClusterVersion) error {
 			return disk.RaiseDirectoryVersion(c.config.FS, c.config.DataDirectory,
 				string(manifest.RoleCoordinator), uint32(version))
@@ -264,7 +267,7 @@ func (c *coordinator) prepareToStop(ctx context.Context) {
 
 // transferLeadership transfers leadership, if this coordinator has it, to address or, if that is empty, to any member.
 func (c *coordinator) transferLeadership(ctx context.Context, address, reason string) {
-	if status := c.node.GetStatus(); !status.IsLeader || len(listVoters(status.Members)) == 1 {
+	if status := c.node.GetStatus(); !status.IsLeader || len(status.ListVoters()) == 1 {
 		return
 	}
 	c.config.Logger.Info("handing over leadership", "reason", reason)

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"slices"
 
-	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -29,7 +28,7 @@ func (c *coordinator) confirmErasure(
 		return nil, err
 	}
 	return &protocol.ConfirmErasureResponse{
-		ClusterId: status.ClusterID, Address: c.config.AdvertiseAddress, VoterAddresses: listVoters(status.Members),
+		ClusterId: status.ClusterID, Address: c.config.AdvertiseAddress, VoterAddresses: status.ListVoters(),
 		ErasableTransactionIds: ids,
 		IsRemoved: c.store.GetVolume(request.VolumeId).GetState() == protocol.VolumeState_VOLUME_REMOVED &&
 			c.store.GetReplicaCount(request.VolumeId) == 0 && isVerified,
@@ -73,13 +72,4 @@ func (c *coordinator) checkMayConfirm(request *protocol.ConfirmErasureRequest, w
 	default:
 		return c.checkNotRolledBack()
 	}
-}
-
-func listVoters(members []consensus.Member) (addresses []string) {
-	for _, member := range members {
-		if !member.IsLearner {
-			addresses = append(addresses, member.Address)
-		}
-	}
-	return addresses
 }

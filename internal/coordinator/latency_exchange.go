@@ -93,7 +93,7 @@ func (c *coordinator) runLatencyExchange(ctx context.Context) {
 		transferTime := c.latencies.slowTransferTime.Load()
 		c.latencies.report.Store(&protocol.CoordinatorLatency{
 			LogWriteMicros: logWrite.Microseconds(), ApplyMicros: apply.Microseconds(),
-			RoundTripMicros:   c.latencies.takeMajorityRoundTrip(after.Members).Microseconds(),
+			RoundTripMicros:   c.latencies.takeMajorityRoundTrip(after).Microseconds(),
 			WasSlowLeader:     transferTime != nil && time.Since(*transferTime) < slowLeaderExclusion,
 			UnreachableVoters: c.getLinks().listUnreachable(),
 		})
@@ -149,13 +149,13 @@ func (e *latencyExchange) beginCall(address string) *exchangePeer {
 }
 
 // takeMajorityRoundTrip returns the round trip to the most distant of the nearest majority of the voters.
-func (e *latencyExchange) takeMajorityRoundTrip(members []consensus.Member) time.Duration {
+func (e *latencyExchange) takeMajorityRoundTrip(status consensus.Status) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	maps.DeleteFunc(e.peers, func(address string, _ *exchangePeer) bool {
-		return !slices.ContainsFunc(members, func(member consensus.Member) bool { return member.Address == address })
+		return !slices.ContainsFunc(status.Members, func(member consensus.Member) bool { return member.Address == address })
 	})
-	voters := listVoters(members)
+	voters := status.ListVoters()
 	roundTrips := make([]time.Duration, max(len(voters), 1))
 	for index, address := range voters {
 		if peer := e.peers[address]; peer != nil {

@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
@@ -189,74 +187,7 @@ func (l *leadership) serveRegistration(request *protocol.RegisterVolume, reply r
 			return
 		}
 	}
-	if request.StoredEpoch == 0 || !l.node.MayHaveForked() {
-		l.registerVolume(request, reply)
-		return
-	}
-	l.goroutines.Go(func() {
-		if err := l.node.CheckVolumeRecord(context.Background(), request.Address); err != nil {
-			reply.Fail(protocol.WithCode(protocol.Code_UNAVAILABLE, err))
-			return
-		}
-		l.registerVolume(request, reply)
-	})
-}
-
-func (l *leadership) registerVolume(request *protocol.RegisterVolume, reply rpc.Reply[*protocol.RegisterResponse]) {
-	if err := l.prepareRootKey(request); err != nil {
-		reply.Fail(err)
-		return
-	}
-	needsRecord := l.needsDiskRecord(request)
-	finish := func(err error) {
-		if err == nil && needsRecord {
-			err = l.recordNewDisk(request)
-		}
-		if err != nil {
-			reply.Fail(err)
-			return
-		}
-		l.acceptRegistration(request, reply)
-	}
-	switch {
-	case l.takesOverAddress(request) || l.refusals.hasAddress(request.Address):
-		l.goroutines.Go(func() { finish(l.admitContestedRegistration(request)) })
-	case needsRecord:
-		l.goroutines.Go(func() { finish(l.admitRegistration(request, false)) })
-	default:
-		finish(l.admitRegistration(request, false))
-	}
-}
-
-func (l *leadership) acceptRegistration(request *protocol.RegisterVolume, reply rpc.Reply[*protocol.RegisterResponse]) {
-	l.refusals.remove(request.Address)
-	if !request.IsMoving {
-		l.logRegistration(request, reply)
-		return
-	}
-	l.goroutines.Go(func() {
-		if err := l.prepareMove(request); err != nil {
-			reply.Fail(protocol.WithCode(protocol.Code_UNAVAILABLE, err))
-			return
-		}
-		l.logRegistration(request, reply)
-	})
-}
-
-// prepareMove returns nil once a volume from another cluster may register in this term: no transaction ID on its disk
-// can be issued again, and it is no longer a witness of that cluster. Both calls have their own timeouts.
-func (l *leadership) prepareMove(request *protocol.RegisterVolume) error {
-	if lastTerm, _ := protocol.SplitTransactionID(request.LastTransactionId); lastTerm >= l.proposer.GetTerm() {
-		return errors.Join(fmt.Errorf("the volume has replicas of term %d, so a later term must begin", lastTerm),
-			l.node.RaiseTerm(context.Background(), lastTerm+1))
-	}
-	return l.node.ClaimWitness(context.Background(), request.Address)
-}
-
-func (l *leadership) logRegistration(request *protocol.RegisterVolume, reply rpc.Reply[*protocol.RegisterResponse]) {
-	command := &protocol.Command{Operation: &protocol.Command_RegisterVolume{RegisterVolume: request}}
-	l.proposer.Submit(command, func(outcome *protocol.Outcome, err error) {
-		response := &protocol.RegisterResponse{ClusterId: l.clusterID, Volume: outcome.GetVolume()}
-		sendReply(reply, response, proposer.RequireSuccess(outcome, err))
+	l.registry.Register(request, func(response *protocol.RegisterResponse, err error) {
+		sendReply(reply, response, err)
 	})
 }

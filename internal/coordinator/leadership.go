@@ -9,6 +9,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/coordinator/admin"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
+	"github.com/zalvora/zalstore/internal/coordinator/registry"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -23,6 +24,7 @@ type leadership struct {
 	proposer         *proposer.Proposer
 	transactions     *txn.Manager
 	repair           *repair.Manager
+	registry         *registry.Registry
 	admin            *admin.Service
 	mutationDuration prometheus.Observer
 	cancel           context.CancelFunc
@@ -33,9 +35,6 @@ type leadership struct {
 	// latencyReports signals each new report of this coordinator.
 	latencyReports async.Signal
 	partitions     partitionDetector
-	refusals       refusalLog
-	// isCheckingFork limits startForkCheck to one call at a time.
-	isCheckingFork atomic.Bool
 	liveRounds     liveRounds
 	issuedMarks    *issuedMarks
 	markSyncs      markSyncs
@@ -54,7 +53,8 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 	c.leadership.Store(leader)
 	c.lastLeaderTerm.Store(term)
 	for _, runTask := range []func(context.Context){
-		leader.transactions.Run, leader.repair.Run, leader.maintainWitnesses, leader.runExpiry, leader.runLeadershipChecks,
+		leader.transactions.Run, leader.repair.Run, leader.registry.MaintainWitnesses, leader.runExpiry,
+		leader.runLeadershipChecks,
 		leader.probeVolumes, leader.runLifecycleRules, leader.logTermID, leader.watchFullVoters,
 		leader.watchSlowCoordinators, leader.runByteCounts, leader.watchVolumeShortage, leader.limitSilentVolumes,
 		leader.enrollFencedVolumes,
@@ -105,10 +105,22 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		CollectVoterViews: leader.collectVoterViews,
 		Logger:            logger,
 	})
+	leader.registry = registry.New(registry.Config{
+		ClusterID:      leader.clusterID,
+		Address:        c.config.AdvertiseAddress,
+		Node:           c.node,
+		Store:          c.store,
+		Liveness:       c.liveness,
+		Proposer:       leader.proposer,
+		Client:         c.client,
+		PrepareRootKey: leader.prepareRootKey,
+		Goroutines:     &c.goroutines,
+		Logger:         c.config.Logger,
+	})
 	leader.admin = &admin.Service{
 		Node: c.node, StateChecker: c.stateChecker, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer,
 		Repair: leader.repair, Client: c.client, Transactions: leader.transactions,
-		Counter: c.repairCounter, ListRefusedRegistrations: leader.refusals.listMessages,
+		Counter: c.repairCounter, ListRefusedRegistrations: leader.registry.ListRefusals,
 		DescribeBrokenLinks: leader.describeBrokenLinks, CollectVoterViews: leader.collectVoterViews,
 		GetSlowReason: leader.getSlowReason, ListUncheckedVolumes: c.marks.listUncheckedVolumes,
 		DeletionGrace: c.config.DeletionGrace, CheckCoordinatorSpace: leader.checkCoordinatorSpace,

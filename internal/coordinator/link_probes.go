@@ -60,7 +60,7 @@ func (c *coordinator) runLinkProbes(ctx context.Context) {
 }
 
 func (c *coordinator) probeLinks(ctx context.Context, client *rpc.Client) *linkState {
-	addresses := slices.DeleteFunc(listVoters(c.node.GetStatus().Members),
+	addresses := slices.DeleteFunc(c.node.GetStatus().ListVoters(),
 		func(address string) bool { return address == c.config.AdvertiseAddress })
 	errs := make([]error, len(addresses))
 	var probes sync.WaitGroup

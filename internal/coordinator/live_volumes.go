@@ -139,7 +139,7 @@ func checkResponderCount(count int) error {
 
 // relayLiveRound reports whether the round of another voter has succeeded.
 func (l *leadership) relayLiveRound(ctx context.Context) bool {
-	addresses := slices.DeleteFunc(listVoters(l.node.GetStatus().Members),
+	addresses := slices.DeleteFunc(l.node.GetStatus().ListVoters(),
 		func(address string) bool { return address == l.config.AdvertiseAddress })
 	start := func(address string, callback func(*protocol.Empty, *buffer.Buffer, error)) rpc.Call {
 		peer := l.client.GetPeer(address).WithCluster(uint64(l.clusterID))

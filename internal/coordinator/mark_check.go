@@ -124,7 +124,7 @@ func (c *coordinator) inheritMarkCheck(ctx context.Context) {
 	if status.LeaderAddress == "" || c.store.GetAppliedState().Term != status.Term || c.marks.hasCheckedAll.Load() {
 		return
 	}
-	others := slices.DeleteFunc(listVoters(status.Members), func(address string) bool {
+	others := slices.DeleteFunc(status.ListVoters(), func(address string) bool {
 		return address == c.config.AdvertiseAddress
 	})
 	request := &protocol.ViewRequest{VolumesVersion: c.liveness.GetSnapshot().RoutesVersion}

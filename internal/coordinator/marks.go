@@ -47,7 +47,7 @@ func (l *leadership) exchangeMarks(heartbeat *protocol.Heartbeat, response *prot
 			response.Mark, response.MarkSignature = l.issueMark(heartbeat.VolumeId)
 		}
 		response.RootKeyHash = uint64(l.store.GetCurrentKeyID().RootKeyHash)
-		response.VoterAddresses = listVoters(l.node.GetStatus().Members)
+		response.VoterAddresses = l.node.GetStatus().ListVoters()
 		return
 	}
 	// This covers the time until the command applies, and a rollback to a version that has no such command.

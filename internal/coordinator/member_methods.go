@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/coordinator/registry"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -13,7 +14,10 @@ import (
 func (c *coordinator) registerMemberMethods() {
 	protocol.MethodGetView.HandleInline(c.server, c.serveView)
 	protocol.MethodCheckLiveVolumes.Handle(c.server, c.serveLiveRound)
-	protocol.MethodProbeAddress.Handle(c.server, c.probeAddress)
+	protocol.MethodProbeAddress.Handle(c.server,
+		func(ctx context.Context, request *protocol.ProbeAddressRequest) (*protocol.MembershipReport, error) {
+			return registry.ProbeAddress(ctx, c.client, request)
+		})
 	handleFromMemory(c.server, protocol.MethodHeartbeat, c.recordHeartbeat)
 	handleFromMemory(c.server, protocol.MethodGetActivity, c.getActivity)
 	handleFromMemory(c.server, protocol.MethodGetVersionReport, c.getVersionReport)
@@ -130,25 +134,12 @@ func (c *coordinator) recordHeartbeat(
 	}
 	response.Volume = c.store.GetVolume(heartbeat.VolumeId)
 	if leader := c.leadership.Load(); leader != nil {
-		leader.startForkCheck(heartbeat, response.Volume)
+		leader.registry.StartForkCheck(heartbeat, response.Volume)
 		leader.exchangeMarks(heartbeat, response)
 	}
 	c.reportVolumeProgress(heartbeat, response)
 	c.liveness.RecordHeartbeat(heartbeat, ctx.Done())
 	return response, nil
-}
-
-// startForkCheck reads the record of a volume that has a later epoch than logged, if the log may have forked. That
-// volume registers after each reply, but with the real leader if that has the higher term.
-func (l *leadership) startForkCheck(heartbeat *protocol.Heartbeat, logged *protocol.Volume) {
-	address := heartbeat.Address
-	if heartbeat.Epoch <= logged.GetEpoch() || address == "" || !l.node.MayHaveForked() || l.isCheckingFork.Swap(true) {
-		return
-	}
-	l.goroutines.Go(func() {
-		defer l.isCheckingFork.Store(false)
-		_ = l.node.CheckVolumeRecord(context.Background(), address) // A fork leaves Raft, and logs the reason.
-	})
 }
 
 // reportVolumeProgress tells a volume how far it has been, so that it notices a return to an earlier state (R12). The

@@ -78,8 +78,15 @@ func (c *coordinator) registerMetrics() {
 	}
 }
 
+func (c *coordinator) countRefusedVolumes() uint64 {
+	if leader := c.leadership.Load(); leader != nil {
+		return uint64(len(leader.registry.ListRefusals()))
+	}
+	return 0
+}
+
 func (c *coordinator) countVoters() uint64 {
-	return uint64(len(listVoters(c.node.GetStatus().Members)))
+	return uint64(len(c.node.GetStatus().ListVoters()))
 }
 
 func (c *coordinator) countWritableDomains() uint64 {

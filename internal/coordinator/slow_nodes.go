@@ -38,7 +38,7 @@ func (l *leadership) watchSlowCoordinators(ctx context.Context) {
 func (l *leadership) publishVerdict(ctx context.Context, detector *liveness.SlowCoordinatorDetector) {
 	address := l.config.AdvertiseAddress
 	reports, missingVolumeCounts := l.latencies.listReports(address)
-	verdict := detector.EvaluateReports(reports, listVoters(l.node.GetStatus().Members), address)
+	verdict := detector.EvaluateReports(reports, l.node.GetStatus().ListVoters(), address)
 	symptoms := l.partitions.findSymptoms(missingVolumeCounts)
 	for voter := range reports {
 		if targets := l.describeBrokenLinks(voter); targets != "" {

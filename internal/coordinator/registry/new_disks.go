@@ -1,4 +1,4 @@
-package coordinator
+package registry
 
 import (
 	"bytes"
@@ -16,23 +16,23 @@ import (
 // all later ones, which a recovery must search (R7) and fence (R17).
 
 // needsDiskRecord reports whether request would add a new disk to a cluster that has witnesses.
-func (l *leadership) needsDiskRecord(request *protocol.RegisterVolume) bool {
-	if request.StoredEpoch != 0 || request.IsMoving || request.SupportedVersion < l.proposer.GetClusterVersion() {
+func (r *Registry) needsDiskRecord(request *protocol.RegisterVolume) bool {
+	if request.StoredEpoch != 0 || request.IsMoving || request.SupportedVersion < r.config.Proposer.GetClusterVersion() {
 		return false
 	}
-	volumes := l.liveness.GetSnapshot().Volumes
+	volumes := r.config.Liveness.GetSnapshot().Volumes
 	isSameDisk := func(volume *liveness.Volume) bool { return bytes.Equal(volume.DiskId, request.DiskId) }
-	return len(volumes) > 0 && !slices.ContainsFunc(volumes, isSameDisk) && len(l.node.GetStatus().Witnesses) > 0
+	return len(volumes) > 0 && !slices.ContainsFunc(volumes, isSameDisk) && len(r.config.Node.GetStatus().Witnesses) > 0
 }
 
 // recordNewDisk asks a few live volumes, and then all, to record the disk of request.
-func (l *leadership) recordNewDisk(request *protocol.RegisterVolume) error {
+func (r *Registry) recordNewDisk(request *protocol.RegisterVolume) error {
 	addition := &protocol.Membership{
-		ClusterId: l.clusterID,
+		ClusterId: r.config.ClusterID,
 		Volumes:   newVolumeRecords([]*protocol.Volume{{DiskId: request.DiskId, Address: request.Address}}),
 	}
 	start := func(volume *liveness.Volume, callback func(*protocol.Empty, *buffer.Buffer, error)) rpc.Call {
-		return protocol.MethodRecordMembership.Start(l.client.GetPeer(volume.Address), addition, nil,
+		return protocol.MethodRecordMembership.Start(r.config.Client.GetPeer(volume.Address), addition, nil,
 			func(response *protocol.Empty, payload *buffer.Buffer, err error) {
 				// A cluster must be able to grow even if its volumes run an earlier release or have no space for the record.
 				if code := protocol.GetCode(err); code == protocol.Code_INTERNAL || code == protocol.Code_VOLUME_FULL {
@@ -49,7 +49,7 @@ func (l *leadership) recordNewDisk(request *protocol.RegisterVolume) error {
 		}
 		return false
 	}
-	volumes := l.liveness.GetSnapshot().Volumes
+	volumes := r.config.Liveness.GetSnapshot().Volumes
 	live := slices.DeleteFunc(slices.Clone(volumes), func(volume *liveness.Volume) bool { return !volume.IsLive })
 	live = live[:min(len(live), protocol.ReplicaCount)]
 	responses, _ := quorum.Gather(context.Background(), quorum.SyncTimeout, live, start, isRecorded)
@@ -62,6 +62,6 @@ func (l *leadership) recordNewDisk(request *protocol.RegisterVolume) error {
 	err := protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 		"%q at %q has a new disk, and no other volume answers to record it; start one, or use the address of a dead one",
 		request.Name, request.Address)
-	l.refusals.add(request.Address, err, minReportedConflictDuration)
+	r.refusals.add(request.Address, err, minReportedConflictDuration)
 	return err
 }

@@ -1,4 +1,4 @@
-package coordinator
+package registry
 
 import (
 	"context"
@@ -42,10 +42,10 @@ type membershipAnnouncer struct {
 }
 
 // newMembership returns what the volumes record. nextWitnesses, unless nil, is about to be proposed.
-func (l *leadership) newMembership(nextWitnesses []consensus.Witness) *protocol.Membership {
-	membership := l.node.GetMembership(l.proposer.GetTerm(), nextWitnesses)
-	membership.Volumes = newVolumeRecords(l.store.ListVolumes())
-	membership.EndedTerms = l.store.ListEndedTerms(maxRecordedTermCount)
+func (r *Registry) newMembership(nextWitnesses []consensus.Witness) *protocol.Membership {
+	membership := r.config.Node.GetMembership(r.config.Proposer.GetTerm(), nextWitnesses)
+	membership.Volumes = newVolumeRecords(r.config.Store.ListVolumes())
+	membership.EndedTerms = r.config.Store.ListEndedTerms(maxRecordedTermCount)
 	for _, term := range membership.EndedTerms {
 		term.ClusterId = membership.ClusterId
 	}

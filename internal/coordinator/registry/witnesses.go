@@ -1,4 +1,4 @@
-package coordinator
+package registry
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -39,44 +40,44 @@ type witnessCandidate struct {
 	domainUseCount int
 }
 
-// maintainWitnesses keeps the logged witness set on healthy volumes. The volumes learn of a set before it is logged, so
+// MaintainWitnesses keeps the logged witness set on healthy volumes. The volumes learn of a set before it is logged, so
 // that a restore of earlier metadata finds and fences it.
-func (l *leadership) maintainWitnesses(ctx context.Context) {
-	announcer := membershipAnnouncer{client: l.client, announcements: map[protocol.VolumeID]announcement{}}
+func (r *Registry) MaintainWitnesses(ctx context.Context) {
+	announcer := membershipAnnouncer{client: r.config.Client, announcements: map[protocol.VolumeID]announcement{}}
 	// A recovery from the previous leader needs the end of its term.
-	announcer.announceMembership(ctx, l.liveness.GetSnapshot().Volumes, l.newMembership(nil))
+	announcer.announceMembership(ctx, r.config.Liveness.GetSnapshot().Volumes, r.newMembership(nil))
 	async.RunPeriodically(ctx, witnessCheckInterval, func() {
-		current, volumes := l.node.GetStatus().Witnesses, l.liveness.GetSnapshot()
+		current, volumes := r.config.Node.GetStatus().Witnesses, r.config.Liveness.GetSnapshot()
 		for _, volume := range volumes.Volumes {
 			// Its outage explains the failed enrollments, so they must not exclude the volume after its return.
 			hasAddress := func(witness consensus.Witness) bool { return witness.Address == volume.Address }
 			if !volume.IsLive && !volume.IsReplaced && !slices.ContainsFunc(current, hasAddress) {
-				l.node.ClearWitnessFailure(volume.Address)
+				r.config.Node.ClearWitnessFailure(volume.Address)
 			}
 		}
-		selected := selectWitnesses(current, volumes, l.liveness.GetDownDuration, l.node.GetWitnessFailure)
-		announcer.announceMembership(ctx, volumes.Volumes, l.newMembership(selected))
+		selected := selectWitnesses(current, volumes, r.config.Liveness.GetDownDuration, r.config.Node.GetWitnessFailure)
+		announcer.announceMembership(ctx, volumes.Volumes, r.newMembership(selected))
 		if selected == nil {
 			return
 		}
 		changeContext, cancel := context.WithTimeout(ctx, witnessChangeTimeout)
 		defer cancel()
-		if err := l.node.SetWitnesses(changeContext, selected); err == nil {
-			l.config.Logger.Info("changed the witnesses", "witnesses", selected)
+		if err := r.config.Node.SetWitnesses(changeContext, selected); err == nil {
+			r.config.Logger.Info("changed the witnesses", "witnesses", selected)
 		} else if ctx.Err() == nil {
-			l.config.Logger.Warn("witnesses were not changed", "error", err)
+			r.config.Logger.Warn("witnesses were not changed", "error", err)
 		}
 	})
 }
 
-// getAnnouncedAddress returns the address of a running volume that has not registered yet, or "". Without a leader the
+// GetAnnouncedAddress returns the address of a running volume that has not registered yet, or "". Without a leader the
 // log cannot learn that a witness has moved. A refused clone has not registered either, so the original
 // gets time to appear.
-func (c *coordinator) getAnnouncedAddress(id protocol.VolumeID) string {
-	heartbeat := c.liveness.GetCurrentHeartbeat(id)
+func GetAnnouncedAddress(store *metadata.Store, tracker *liveness.Tracker, id protocol.VolumeID) string {
+	heartbeat := tracker.GetCurrentHeartbeat(id)
 	// The witness set follows a registration only with the next change of the configuration.
-	if heartbeat.GetEpoch() == 0 && c.liveness.IsSoleSender(id) ||
-		heartbeat.GetAddress() == c.store.GetVolume(id).GetAddress() {
+	if heartbeat.GetEpoch() == 0 && tracker.IsSoleSender(id) ||
+		heartbeat.GetAddress() == store.GetVolume(id).GetAddress() {
 		return heartbeat.GetAddress()
 	}
 	return ""
