@@ -3,8 +3,10 @@
 One Raft group reached 60,000 puts/s on coordinators with 8 cores ([runs](runs/separate-machines.md#saturation)), which is
 2.4 times the peak, so the metadata is not sharded. This is the design for the day on which that no longer suffices.
 
-A commit touches only its owner row, its key's lock queue and its request outcome, so keys
-divide among Raft groups without transactions across groups.
+A commit changes its owner row, its key's lock queue and its request outcome, which all belong to one key. It also changes rows
+that many keys share: its volumes' counters, its bucket's usage and its bucket's change feed. The first version of this design overlooked
+those. Keys divide among Raft groups without transactions across groups only if each group keeps its own counters and feed, and readers
+combine them. The steps below do not cover that.
 
 1. A root group keeps buckets, access keys, volume registrations and a versioned map from key hash ranges to groups.
    Uploads go to their key's group. A group refuses keys that it does not own, so clients may cache the map.

@@ -1,0 +1,184 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their measurements, what failed, and the choice. A file describes
+the code at the time of that decision. The [manual](../README.md#manual) describes today's product.
+
+[bugs/](bugs/README.md) has a file for each bug, and [runs/](runs/README.md) has the measurements.
+
+## Design and code structure
+
+- [The baseline](baseline.md)
+- [Sharding the metadata](sharding.md)
+- [The code layout and the ID types](code-layout.md)
+- [Rules, schema and store as three packages](metadata-layout.md)
+- [A review of packages and types](design-review.md)
+- [Design review of the control plane](design-review-control-plane.md)
+- [Design review of the data plane](design-review-data-plane.md)
+- [What breaks only at production scale](production-scale-audit.md)
+- [The cost of the safety rules](cost-of-the-safety-rules.md)
+
+## Writes
+
+- [Sequential or overlapped prepare](overlapped-prepare.md)
+- [Ordering a key's decisions](per-key-decision-order.md)
+- [Abandoned writes](abandoned-writes.md)
+- [State that a repeated write must not reuse or lose](repeated-writes.md)
+- [Entries that commit long after their proposal](overdue-entries.md)
+- [Modelling the write protocol](write-model.md)
+- [The leader's timeouts under load](leader-timeouts.md)
+- [The leader's limit was a mutex](leader-mutex.md)
+- [The CPU time of a commit](cost-of-a-commit.md)
+- [The apply goroutine limits commits](apply-throughput.md)
+- [Packets at the leader](write-pacing.md)
+- [MD5 in the put path](md5.md)
+
+## Reads
+
+- [What a lookup waits for](read-index.md)
+- [One round trip for a lookup](client-rounds.md)
+- [Lookups on the leader or on every coordinator](lookup-routing.md)
+- [Reading and storing object rows](metadata-read-path.md)
+- [Reads that reach the disk](metadata-on-disk.md)
+- [The size of the metadata cache](metadata-cache-size.md)
+- [Object rows without Pebble's block cache](table-index.md)
+- [Reads during a flush](pebble-flush-race.md)
+- [Direct reads and the volume's cache](direct-reads.md)
+- [CPU and disk reads on the payload path](payload-path.md)
+
+## Consensus, witnesses and failover
+
+- [Starting a coordinator on an old or empty disk](coordinator-start-and-witnesses.md)
+- [Modelling a coordinator's start on an old disk](restart-model.md)
+- [The cost of the witnesses while a coordinator is down](witness-write-latency.md)
+- [Resuming service after the loss of most witnesses](resuming-without-witnesses.md)
+- [Raft log format](raft-log-format.md)
+- [Catching up under load](catch-up-under-load.md)
+- [Election timing](election-timing.md)
+- [Returning to the baseline](leader-recovery.md)
+- [The backlog of an election](backlog-of-an-election.md)
+- [How a client leaves a failed or paused node](client-failover.md)
+- [Dates from a majority of clocks](dates.md)
+
+## Metadata store
+
+- [A coordinator that proves its state (R19)](metadata-self-check.md)
+- [Short-lived state in the metadata store](metadata-short-lived-state.md)
+- [Storage failures under the metadata store](metadata-storage-failures.md)
+- [Files that are deleted under a running coordinator](unlinked-coordinator-files.md)
+- [A coordinator's memory](coordinator-memory.md)
+- [Counting the bytes of a bucket](bucket-usage.md)
+
+## Volumes and erasure
+
+- [The volume's log: format, position and reclamation](volume-log.md)
+- [The volume index: in memory, not in Pebble](volume-index.md)
+- [Buffered or direct I/O for segments](direct-io.md)
+- [Allocation on an aged file system](aged-volumes.md)
+- [Starting a volume with a damaged file](volume-file-damage.md)
+- [A volume that checks its surroundings](volume-surroundings.md)
+- [Full disks](full-disks.md)
+- [Deletion queues](deletion-queues.md)
+- [Erasing a replica on the word of a majority](erasure-by-majority.md)
+- [Erasing and scrubbing under load](erasure-and-scrubbing.md)
+- [An old disk that lacks only deletions](old-disk-deletions.md)
+
+## Placement, liveness and repair
+
+- [Ranking volumes](placement-ranking.md)
+- [Placement by free space](free-space.md)
+- [Failure domains as an invariant](failure-domains.md)
+- [Avoiding slow volumes without skewing placement](write-avoidance.md)
+- [Judging volumes](volume-liveness.md)
+- [Sick nodes](sick-nodes.md)
+- [Scheduling repair](repair-scheduling.md)
+- [Repair beside the peak load](repair-pacing.md)
+- [Scans that survive elections, and the other jobs that read everything](logged-scans.md)
+- [Outages, counts and scans that do not restart](outages-and-scans.md)
+- [Scanning every version](scanning-versions.md)
+- [One pacer](one-pacer.md)
+- [Photos beside videos and background work](background-work.md)
+- [Checking a cluster that keeps changing](live-fsck.md)
+
+## Backups, restores and rollbacks
+
+- [Verifying a backup with the restore's own code](backup-verification.md)
+- [Restoring metadata without erasing replicas](restore.md)
+- [Recovering the writes that a restored backup lacks](recovering-retained-writes.md)
+- [Detecting a rollback of all coordinators](rollback-mark.md)
+
+## Overload and memory
+
+- [Admission control in the client](client-admission.md)
+- [Admission, slow clients and shares](admission-and-slow-clients.md)
+- [Queues that the limiter did not see](hidden-queues.md)
+- [Bounds on what one caller costs a gateway](gateway-bounds.md)
+- [Slow S3 clients and the gateway's sockets](slow-s3-clients.md)
+- [Buffer memory of uploads and downloads](client-memory.md)
+- [Memory of a video transfer](video-memory.md)
+- [The API at its limits](limits-of-the-api.md)
+
+## Network and runtime
+
+- [The HTTP server](http-server.md)
+- [Which socket tunings stay](socket-tuning.md)
+- [Packet loss on every link](packet-loss.md)
+- [Backing off from a peer that is too busy for handshakes](backing-off-from-a-busy-peer.md)
+- [Connections across a gateway's stop and a failure of DNS](stopping-gateways-and-dns-failures.md)
+- [The CPU time and the garbage of a request](cost-of-a-request.md)
+- [Garbage collection set the p99](gateway-garbage-collection.md)
+- [Go runtime settings of a node](go-runtime-settings.md)
+- [CPU time of an idle cluster](idle-cpu.md)
+
+## Security
+
+- [Encryption at rest](encryption.md)
+- [Ciphertext outside TLS](ciphertext-outside-tls.md)
+- [A credential for each role](role-credentials.md)
+- [Checking who answers](peer-identity.md)
+- [Where a bucket policy is evaluated](public-reads.md)
+- [A log of every write, on by default](request-log.md)
+
+## Features for applications
+
+- [What the gateway accepts and what it refuses](s3-strictness.md)
+- [Object versions](object-versions.md)
+- [Tags, and versions that never repeat](tags-and-versions.md)
+- [Undelete, and who may remove a version](undelete.md)
+- [Lifecycle expiry](lifecycle.md)
+- [The change feed](change-feed.md)
+- [The mirror](mirror.md)
+- [The photo-service features, tried as a user](photo-service.md)
+
+## Operation and upgrades
+
+- [Commands that know machines, and gateways in the status](machines-and-gateways-in-the-status.md)
+- [Settings that were not meant, and exits that were not restarted](settings-and-exit-codes.md)
+- [Following the manual under systemd](following-the-manual.md)
+- [Where the cluster version is logged](version-in-the-configuration.md)
+- [Old volumes and callers after the raise](old-programs-after-the-raise.md)
+- [Testing an upgrade against the real previous release](upgrade-test.md)
+
+## Tests and measurement
+
+- [Simulating whole clusters](simulation.md)
+- [Checking the promises from outside](fault-suite.md)
+- [Damaging every kind of file, and the gateway in the simulation](damage-to-every-file.md)
+- [Ports for multi-process tests](test-ports.md)
+- [The promise check on one machine](promise-check-on-one-machine.md)
+- [Checking the promises across an upgrade and with damaged files](promise-check-with-damaged-files.md)
+- [Checking the promises with encryption, role secrets and one-round-trip gets](promise-check-with-encryption.md)
+- [Checking the promises with versions, expiry and the change feed](promise-check-with-versions-and-expiry.md)
+- [Checking the promises again, and checking the checks](final-promise-check.md)
+- [The load generator](load-generator.md)
+- [Measuring faults on real processes](failure-benchmarks.md)
+- [Repeatable runs on separate machines](measuring-on-machines.md)
+- [Do the published figures still hold?](confirming-the-figures.md)
+
+## Reviews
+
+- [Review of the coordinators' new rules](review-of-the-coordinators.md)
+- [Review of the volumes, repair and the recovery tools](review-of-volumes-and-repair.md)
+- [Review of versions and expiry](review-of-versions-and-expiry.md)
+- [Review of encryption, credentials, the table index and one-round-trip lookups](review-of-encryption-and-credentials.md)
+- [Review of the request path and of changed tests](review-of-requests-and-tests.md)
+- [Review of the tests that changed after dc80f07](review-of-changed-tests.md)
