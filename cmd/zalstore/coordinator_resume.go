@@ -12,9 +12,10 @@ import (
 func newCoordinatorResumeCommand(cluster *clusterFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "resume [ADDRESS...]",
-		Short: "Resume service after the loss of most witnesses",
-		Long: `Resume service when most witnesses are gone, and a coordinator is gone too or all
-of them have restarted. Name each coordinator that will not return; it is removed.
+		Short: "Resume service after the loss of too many witnesses",
+		Long: `Resume service when too many witnesses are gone, and a coordinator is gone too or
+all of them have restarted. 'zalstore status' says when this is needed.
+Name each coordinator that will not return; it is removed.
 The others must be running, and be a majority. They continue from the most
 advanced of their logs, and choose new witnesses.
 

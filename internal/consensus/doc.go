@@ -53,7 +53,7 @@
 //
 // The witnesses are volumes that each hold a register of a term and a log position. They stand in for a coordinator
 // that is down. "The witnesses" means a majority of the applied set and of every later set in the log. Package
-// witness lowers some quorums of the sets of 3 and 4, so that they survive the loss of 2.
+// witness lowers some quorums of the sets of 3 and 4, so that they survive the loss of 2, and raises that of a start.
 //
 //   - An entry commits when every voter holds it, or a majority does and the witnesses have recorded it. The leader
 //     turns to them when a voter is 10 ms late, and refreshes them once a second.
@@ -61,6 +61,7 @@
 //   - A member that does not reach the witnesses writes to them through the other voters.
 //   - A starting coordinator that misses a voter adds the witnesses to its floor. If the leader did not answer, it then
 //     raises the term of the witnesses and of a majority of the voters, which deposes that leader.
+//     Both steps need 2 witnesses of every write quorum, which is more than a majority of an odd set or of 4.
 //   - One message raises the term of a member or a witness by at most 65,536. A witness fails a call that asks for
 //     more.
 //   - The log names each register by a random ID, so a witness with an empty disk does not count until it is logged
@@ -149,8 +150,8 @@
 //
 //   - At most a minority of the coordinators may have lost state and not yet caught up. Beyond that, witnesses that
 //     know a later position keep the cluster from starting, but this is not guaranteed.
-//   - A witness with an old disk cannot be detected. It matters only while a coordinator has lost state and another is
-//     unreachable. The models in spec/ state the exact bound.
+//   - A witness with an old disk cannot be detected. One in a set is harmless. More matter only while a coordinator
+//     has lost state and another is unreachable. The models in spec/ state the exact bound.
 //   - With a coordinator and most witnesses down, nothing commits until one of them returns or an operator resumes
 //     service. Until the first witnesses are logged, a start needs every coordinator.
 //   - A majority that keeps running answers reads until it reaches its fenced witnesses.

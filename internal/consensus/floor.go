@@ -62,8 +62,8 @@ func (j *joiner) reachFloor(ctx context.Context, active configurations, firstRep
 		}
 	}
 	if !voters.hasAll || !voters.hasRunningMajority || floor.leaderTerm != floor.term {
-		outcome := j.witnesses.Read(ctx, active, 0)
-		if err := j.checkWitnesses(outcome, voters); err != nil {
+		outcome := j.witnesses.Read(ctx, active)
+		if err := j.checkWitnesses(active, outcome, voters); err != nil {
 			return 0, err
 		}
 		if err := j.checkVotersAreCurrent(ctx, active, outcome, voters); err != nil {
@@ -148,12 +148,24 @@ func (j *joiner) checkVotersAreCurrent(
 		witness.FormatList(outcome.Missing))
 }
 
+// getWitnessQuorum returns the quorum that stands in for an unreachable voter. A node that catches up again after it
+// has joined has lost no state, so a witness with an old disk cannot make it forget a promise.
+func (j *joiner) getWitnessQuorum() witness.Quorum {
+	if j.hasJoined.Load() {
+		return witness.GetReadQuorum
+	}
+	return witness.GetStartQuorum
+}
+
 // checkWitnesses returns nil if enough witnesses have answered for the node to join with voters.
-func (j *joiner) checkWitnesses(outcome witness.Outcome, voters voterCount) error {
+func (j *joiner) checkWitnesses(active configurations, outcome witness.Outcome, voters voterCount) error {
 	var reason string
 	switch {
 	case j.witnesses.IsSuperseded():
 		return errSuperseded
+	case outcome.HasMajority && !voters.hasAll && !j.getWitnessQuorum().IsMet(active, outcome.Missing):
+		return newRetryableError("too few witnesses answer for a start while a coordinator is unreachable; start that "+
+			"coordinator or %s", witness.FormatList(outcome.Missing))
 	case outcome.HasMajority || voters.isWaived:
 		return nil
 	case !voters.hasAll:
@@ -190,9 +202,9 @@ func (j *joiner) checkWitnessesCanSubstitute(active configurations, rounds ...re
 // fenceTerms ends all terms below term, so that a leader which did not report cannot commit with an acknowledgment
 // that this node has forgotten. It then extends the log by whatever committed before the fence.
 func (j *joiner) fenceTerms(ctx context.Context, active configurations, term uint64) error {
-	outcome := j.witnesses.Read(ctx, active, term)
-	if !outcome.HasMajority {
-		return newRetryableError("most of the witnesses %q did not record term %d", active.listWitnessAddresses(), term)
+	outcome, ok := j.witnesses.RaiseTerm(ctx, active, term, j.getWitnessQuorum())
+	if !ok {
+		return newRetryableError("too few of the witnesses %q recorded term %d", active.listWitnessAddresses(), term)
 	}
 	// The members are fenced too, because the leader may have moved on to other witnesses.
 	received, ok := j.raiseMemberTerms(ctx, active.listMembers(), term, active.holdsForVoterMajorities)

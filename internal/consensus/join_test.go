@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,22 +69,52 @@ func TestKillTwoOfThreeAndRestartOne(t *testing.T) {
 	}
 }
 
-func TestTwoOfFiveCoordinatorsAndWitnessesDestroyed(t *testing.T) {
-	runWithCluster(t, 5, 5, func(_ *testing.T, c *cluster) {
-		leader, followers := c.waitForRoles()
-		// One surviving coordinator and one surviving witness know of the writes.
-		for _, name := range []string{followers[2].name, followers[3].name, c.witnesses[3].name, c.witnesses[4].name} {
-			c.fabric.Isolate(name)
-		}
-		c.write(20)
-		c.kill(c.members...)
-		c.killProcesses(c.witnesses[:2]...)
-		c.fabric.Heal()
-		c.start(followers[1:]...)
+// destroyTwoMembersAndWitnesses commits writes on bare majorities, cuts the power of all 5 members, and starts 3 of
+// them. Two of the members and two of the witnesses that hold the writes stay down.
+func (c *cluster) destroyTwoMembersAndWitnesses() (destroyed, survivors []*member) {
+	leader, followers := c.waitForRoles()
+	for _, isolated := range append(slices.Clone(c.witnesses[len(c.witnesses)-2:]),
+		&followers[2].process, &followers[3].process) {
+		c.fabric.Isolate(isolated.name)
+	}
+	c.write(20)
+	c.kill(c.members...)
+	c.killProcesses(c.witnesses[:2]...)
+	c.fabric.Heal()
+	c.start(followers[1:]...)
+	return []*member{leader, followers[0]}, followers[1:]
+}
+
+func TestTwoOfFiveCoordinatorsAndTwoOfSixWitnessesDestroyed(t *testing.T) {
+	runWithCluster(t, 5, 6, func(_ *testing.T, c *cluster) {
+		destroyed, _ := c.destroyTwoMembersAndWitnesses()
 		c.waitForConvergence()
 
-		c.restartOn(leader, disktest.New())
-		c.restartOn(followers[0], disktest.New())
+		for _, m := range destroyed {
+			c.restartOn(m, disktest.New())
+		}
+		c.waitForConvergence()
+	})
+}
+
+// The survivors cannot tell this from old disks of the one member and the one witness that know of the writes.
+func TestTwoOfFiveCoordinatorsAndWitnessesDestroyedLoseNothingAfterWaiver(t *testing.T) {
+	runWithCluster(t, 5, 5, func(t *testing.T, c *cluster) {
+		destroyed, survivors := c.destroyTwoMembersAndWitnesses()
+		c.requireUnavailable(survivors...)
+
+		waiver := abandon(destroyed...)
+		waiver.IsDiskCurrent = true
+		c.waive(survivors, waiver)
+		for _, m := range destroyed {
+			require.NoError(t, c.waitForLeader().getNode().RemoveMember(t.Context(), m.name))
+		}
+		c.waitForConvergence()
+
+		for _, m := range destroyed {
+			c.restartOn(m, disktest.New())
+			require.NoError(t, c.waitForLeader().getNode().AddMember(t.Context(), m.name))
+		}
 		c.waitForConvergence()
 	})
 }

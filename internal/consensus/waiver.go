@@ -79,7 +79,7 @@ func (n *Node) handleWaive(_ context.Context, request *consensuspb.Waiver) (*con
 
 func (n *Node) handleDiagnose(ctx context.Context, _ *consensuspb.Empty) (*consensuspb.Diagnosis, error) {
 	active := n.membership.Load().configurations
-	outcome := n.witnesses.Read(ctx, active, 0)
+	outcome := n.witnesses.Read(ctx, active)
 	diagnosis := &consensuspb.Diagnosis{
 		Report: n.newReport(), Configurations: active, MissingWitnesses: outcome.Missing,
 		HasWitnessMajority: outcome.HasMajority, IsSuperseded: n.witnesses.IsSuperseded(), WasEmpty: n.wasEmptyAtStart,

@@ -1,8 +1,10 @@
 package consensus_test
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/zalvora/zalstore/internal/testutil/disktest"
 	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
@@ -97,8 +99,57 @@ func TestCommitOnFourOfSixWitnessesSurvivesOldMemberAndWitnessDisks(t *testing.T
 }
 
 func TestCommitOnThreeOfFiveWitnessesSurvivesOldMemberAndWitnessDisks(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Old disks of a coordinator and a witness can lose writes in a small cluster", Failure: "Expected nil",
-	})
 	requireWitnessedCommitSurvives(t, 5, 3, 1)
+}
+
+func TestCommitOnTwoOfThreeWitnessesSurvivesOldMemberAndWitnessDisks(t *testing.T) {
+	requireWitnessedCommitSurvives(t, 3, 2, 1)
+}
+
+func TestCommitOnTwoOfFourWitnessesSurvivesOldMemberAndWitnessDisks(t *testing.T) {
+	requireWitnessedCommitSurvives(t, 4, 2, 1)
+}
+
+func TestCommitOnFourOfSevenWitnessesSurvivesOldMemberAndWitnessDisks(t *testing.T) {
+	requireWitnessedCommitSurvives(t, 7, 4, 1)
+}
+
+func TestRestartWithoutOneMemberNeedsExactlyTheStartQuorum(t *testing.T) {
+	for witnessCount, startQuorum := range map[int]int{3: 3, 4: 4, 5: 4, 6: 4, 7: 5, 8: 5, 9: 6, 12: 7} {
+		t.Run(fmt.Sprint(witnessCount), func(t *testing.T) {
+			t.Parallel()
+			runWithCluster(t, 3, witnessCount, func(_ *testing.T, c *cluster) {
+				c.write(3)
+				c.kill(c.members...)
+				c.killProcesses(c.witnesses[startQuorum-1:]...)
+				c.start(c.members[1:]...)
+				c.requireUnavailable(c.members[1:]...)
+				c.startWitness(c.witnesses[startQuorum-1])
+				c.waitForConvergence()
+			})
+		})
+	}
+}
+
+func TestEmptyMemberNeedsOnlyMostWitnessesIfEveryMemberAnswers(t *testing.T) {
+	runWithCluster(t, 3, 3, func(_ *testing.T, c *cluster) {
+		c.write(3)
+		c.kill(c.members...)
+		c.killProcesses(c.witnesses[0])
+		c.members[0].fs = disktest.New()
+		c.start(c.members...)
+		c.waitForConvergence()
+	})
+}
+
+// The follower leaves Raft to copy the log, but its process has lost no state.
+func TestLaggingFollowerNeedsOnlyMostWitnessesToCatchUp(t *testing.T) {
+	runWithCluster(t, 3, 3, func(_ *testing.T, c *cluster) {
+		_, followers := c.waitForRoles()
+		c.fabric.Isolate(followers[0].name)
+		c.write(200)
+		c.killProcesses(&followers[1].process, c.witnesses[0])
+		c.fabric.Heal()
+		c.waitForConvergence()
+	})
 }

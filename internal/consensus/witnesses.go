@@ -80,7 +80,7 @@ func (n *Node) enrollRegisters(
 		return nil, ErrNotLeader
 	}
 	// Enrolling would undo the fence of a successor, which this read detects.
-	outcome := n.witnesses.Read(ctx, configurations{n.getAppliedConfiguration()}, 0)
+	outcome := n.witnesses.Read(ctx, configurations{n.getAppliedConfiguration()})
 	if n.witnesses.IsSuperseded() {
 		return nil, errSuperseded
 	}

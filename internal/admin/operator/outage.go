@@ -2,7 +2,9 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/admin/health"
@@ -77,8 +79,18 @@ func (o outage) describeLostWitnesses() string {
 	switch {
 	case o.latest.GetIsSuperseded():
 		return "a restored cluster has replaced this one"
-	case o.latest == nil || o.latest.HasWitnessMajority || !o.holdsForVoterMajorities(hasLog):
+	case o.latest == nil || !o.holdsForVoterMajorities(hasLog):
 		return ""
 	}
-	return health.FormatLostWitnesses(witness.FormatList(o.latest.MissingWitnesses), o.listMissingVoters())
+	witnessNames, missingVoters := witness.FormatList(o.latest.MissingWitnesses), o.listMissingVoters()
+	switch {
+	case !o.latest.HasWitnessMajority:
+		return health.FormatLostWitnesses(witnessNames, missingVoters)
+	case len(missingVoters) > 0 && !o.holdsForVoterMajorities((*consensuspb.Report).GetHasJoined) &&
+		!witness.Quorum(witness.GetStartQuorum).IsMet(o.latest.Configurations, o.latest.MissingWitnesses):
+		return fmt.Sprintf("a coordinator has restarted, and too few witnesses answer (missing: %s) to stand in for "+
+			"coordinator %s; start them or, if they will not return, run 'zalstore coordinator resume %s'",
+			witnessNames, strings.Join(missingVoters, " and "), strings.Join(missingVoters, " "))
+	}
+	return ""
 }

@@ -24,7 +24,7 @@ type (
 // Outcome summarizes the replies of the witnesses.
 type Outcome struct {
 	// HasMajority means that a quorum of each configuration's witnesses replied with the logged register: the write
-	// quorum for Write, and otherwise the read quorum.
+	// quorum for Write, and otherwise at least the read quorum.
 	HasMajority bool
 	// IsUnfenced means that enough of the applied configuration's witnesses replied and belong to no other cluster.
 	IsUnfenced bool
@@ -45,15 +45,12 @@ func (o Outcome) IsAccepted(term uint64) bool {
 	return o.HasMajority && o.Term == term
 }
 
-func summarizeReplies(active []*consensuspb.Configuration, received replies, getQuorum func(setSize int) int) Outcome {
+func summarizeReplies(active []*consensuspb.Configuration, received replies, getQuorum Quorum) Outcome {
 	hasRegister := func(witness *consensuspb.Witness) bool {
 		return received[witness].GetRegisterId() == witness.RegisterId
 	}
 	var outcome Outcome
-	outcome.HasMajority = quorum.HoldsForAll(active, func(configuration *consensuspb.Configuration) bool {
-		setSize := len(configuration.Witnesses)
-		return setSize == 0 || quorum.Count(configuration.Witnesses, hasRegister) >= getQuorum(setSize)
-	})
+	outcome.HasMajority = getQuorum.holdsFor(active, hasRegister)
 	for witness, register := range received {
 		if hasRegister(witness) {
 			outcome.Term = max(outcome.Term, register.Term)
@@ -72,7 +69,7 @@ type Client struct {
 	rpc          *rpc.Client
 	getClusterID func() protocol.ClusterID
 	isSuperseded atomic.Bool
-	// isMajorityLost describes the last Write, Read or Probe that was not canceled.
+	// isMajorityLost describes the last Write, Read, RaiseTerm or Probe that was not canceled.
 	isMajorityLost atomic.Bool
 	failures       enrollmentFailures
 }
@@ -99,14 +96,22 @@ func (c *Client) Write(
 	return c.update(ctx, active, term, position, quorum.SyncTimeout, getWriteQuorum)
 }
 
-// Read raises the witnesses' term to minTerm and reads them. It waits briefly for more than a majority, because any
-// witness that has a record makes up for another whose disk is old.
-func (c *Client) Read(ctx context.Context, active []*consensuspb.Configuration, minTerm uint64) Outcome {
-	outcome := c.update(ctx, active, minTerm, nil, quorum.QueryTimeout, nil)
-	if !outcome.HasMajority && minTerm > 0 {
-		return c.update(ctx, active, minTerm, nil, quorum.SyncTimeout, getReadQuorum)
+// Read reads the witnesses. It waits briefly for all of them, because any witness that has a record makes up for
+// another whose disk is old.
+func (c *Client) Read(ctx context.Context, active []*consensuspb.Configuration) Outcome {
+	return c.update(ctx, active, 0, nil, quorum.QueryTimeout, nil)
+}
+
+// RaiseTerm is a Read that also raises the witnesses' term to at least term. It waits for required as long as a write
+// would, and reports whether that quorum has replied.
+func (c *Client) RaiseTerm(
+	ctx context.Context, active []*consensuspb.Configuration, term uint64, required Quorum,
+) (Outcome, bool) {
+	if outcome := c.update(ctx, active, term, nil, quorum.QueryTimeout, nil); required.IsMet(active, outcome.Missing) {
+		return outcome, true
 	}
-	return outcome
+	outcome := c.update(ctx, active, term, nil, quorum.SyncTimeout, required)
+	return outcome, outcome.HasMajority
 }
 
 // Probe reads the witnesses, and waits for every one of them as long as a write would.
@@ -124,7 +129,7 @@ func (c *Client) getAddress(witness *consensuspb.Witness) string {
 // update returns as soon as it has the quorum of getQuorum. If that is nil, it waits for all and needs a read quorum.
 func (c *Client) update(
 	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.Position,
-	timeout time.Duration, getQuorum func(setSize int) int,
+	timeout time.Duration, getQuorum Quorum,
 ) Outcome {
 	var witnesses []*consensuspb.Witness
 	for _, configuration := range active {
@@ -136,7 +141,7 @@ func (c *Client) update(
 	}
 	isEnough := func(received replies) bool { return summarizeReplies(active, received, getQuorum).HasMajority }
 	if getQuorum == nil {
-		isEnough, getQuorum = nil, getReadQuorum
+		isEnough, getQuorum = nil, GetReadQuorum
 	}
 	received, _ := quorum.Gather(ctx, timeout, witnesses, start, isEnough)
 	outcome := summarizeReplies(active, received, getQuorum)
