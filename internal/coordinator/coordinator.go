@@ -21,6 +21,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/registry"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
+	"github.com/zalvora/zalstore/internal/coordinator/rollback"
 	"github.com/zalvora/zalstore/internal/coordinator/statecheck"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/metadata/state"
@@ -55,7 +56,7 @@ type coordinator struct {
 	oldCallers                       oldCallerTable
 	latencies                        latencyExchange
 	links                            atomic.Pointer[linkState]
-	marks                            markCheck
+	marks                            *rollback.Checker
 
 	// leadership is nil unless this coordinator leads.
 	leadership     atomic.Pointer[leadership]
@@ -118,6 +119,10 @@ func runComponents(ctx context.Context, config Config) (err error) {
 	server.SetIdentity(config.AdvertiseAddress, func() uint64 { return uint64(c.node.GetClusterID()) })
 	c.lookups, c.queries = newReadPool(c.node, lookupPoolLimits), newReadPool(c.node, queryPoolLimits)
 	c.accessKeyReads = newReadPool(c.node, accessKeyPoolLimits)
+	c.marks = rollback.NewChecker(rollback.Config{
+		Address: config.AdvertiseAddress, Node: c.node, Store: c.store, Liveness: c.liveness, Client: c.client,
+		GetIssuer: c.getMarkIssuer,
+	})
 	c.repairCounter = repair.NewCounter(c.store, c.liveness, config.Logger)
 	c.expiryMetrics = expiry.NewMetrics(config.Registerer)
 	c.registerMetrics()
@@ -207,7 +212,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	c.goroutines.Go(func() { c.ignoreCongestedLeaders(componentContext) })
 	c.goroutines.Go(func() { c.client.KeepHostsResolved(componentContext, c.listNodeAddresses) })
 	c.goroutines.Go(func() { c.liveness.Run(componentContext) })
-	c.goroutines.Go(func() { c.runMarkCheck(componentContext) })
+	c.goroutines.Go(func() { c.marks.Run(componentContext) })
 	c.goroutines.Go(func() { c.repairCounter.Run(componentContext) })
 	c.goroutines.Go(func() { c.stateChecker.Run(componentContext) })
 	c.goroutines.Go(func() { c.lookups.run(componentContext) })
@@ -230,11 +235,7 @@ func (c *coordinator) checkReadiness(ctx context.Context) error {
 	if err := c.node.WaitForRead(ctx); err != nil {
 		return fmt.Errorf("cannot serve linearizable reads: %w", err)
 	}
-	// A deployment may start the volumes only once the coordinators are ready.
-	if c.marks.awaitsFirstVolume.Load() {
-		return nil
-	}
-	return c.checkMarksAreKnown()
+	return c.marks.CheckReadiness()
 }
 
 func (c *coordinator) setReadiness(cause error) {

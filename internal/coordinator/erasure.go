@@ -70,6 +70,6 @@ func (c *coordinator) checkMayConfirm(request *protocol.ConfirmErasureRequest, w
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "volume %d has seen changes that the metadata of %s lacks",
 			request.VolumeId, c.config.AdvertiseAddress)
 	default:
-		return c.checkNotRolledBack()
+		return c.marks.CheckNotRolledBack()
 	}
 }

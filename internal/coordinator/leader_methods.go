@@ -113,16 +113,7 @@ func (l *leadership) serveCommit(commit *protocol.Commit, reply rpc.Reply[*proto
 		volumeIDs = append(volumeIDs, vote.VolumeId)
 	}
 	l.transactions.Commit(commit, func(outcome *protocol.Outcome, err error) {
-		acknowledge := func() { sendReply(reply, outcome, err) }
-		switch {
-		case !l.needsMarkSync(outcome, err):
-			acknowledge()
-		case len(volumeIDs) < protocol.ReplicaCount:
-			// outcome is that of an earlier attempt, whose own sync may not have ended.
-			l.syncMarks(l.selectMarkVolumes(), protocol.RollbackVolumeCount, acknowledge)
-		default:
-			l.syncMarks(volumeIDs, len(volumeIDs), acknowledge)
-		}
+		l.markIssuer.SyncCommit(volumeIDs, outcome, err, func() { sendReply(reply, outcome, err) })
 	})
 }
 
@@ -168,15 +159,10 @@ func (l *leadership) servePositionedMutation(
 func (l *leadership) newMutationCallback(reply rpc.Reply[*protocol.Outcome]) proposer.Callback {
 	arrivalTime := time.Now()
 	return func(outcome *protocol.Outcome, err error) {
-		acknowledge := func() {
+		l.markIssuer.SyncMutation(outcome, err, func() {
 			sendReply(reply, outcome, err)
 			l.mutationDuration.Observe(time.Since(arrivalTime).Seconds())
-		}
-		if l.needsMarkSync(outcome, err) {
-			l.syncMarks(l.selectMarkVolumes(), protocol.RollbackVolumeCount, acknowledge)
-		} else {
-			acknowledge()
-		}
+		})
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/coordinator/registry"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
+	"github.com/zalvora/zalstore/internal/coordinator/rollback"
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -20,10 +21,10 @@ import (
 type leadership struct {
 	*coordinator
 	clusterID        protocol.ClusterID
-	termID           uint64
 	proposer         *proposer.Proposer
 	transactions     *txn.Manager
 	repair           *repair.Manager
+	markIssuer       *rollback.Issuer
 	registry         *registry.Registry
 	admin            *admin.Service
 	mutationDuration prometheus.Observer
@@ -36,8 +37,6 @@ type leadership struct {
 	latencyReports async.Signal
 	partitions     partitionDetector
 	liveRounds     liveRounds
-	issuedMarks    *issuedMarks
-	markSyncs      markSyncs
 	// fullDisksError is nil unless commits need a voter whose disk is full.
 	fullDisksError atomic.Pointer[error]
 }
@@ -53,11 +52,10 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 	c.leadership.Store(leader)
 	c.lastLeaderTerm.Store(term)
 	for _, runTask := range []func(context.Context){
-		leader.transactions.Run, leader.repair.Run, leader.registry.MaintainWitnesses, leader.runExpiry,
-		leader.runLeadershipChecks,
-		leader.probeVolumes, leader.runLifecycleRules, leader.logTermID, leader.watchFullVoters,
-		leader.watchSlowCoordinators, leader.runByteCounts, leader.watchVolumeShortage, leader.limitSilentVolumes,
-		leader.enrollFencedVolumes,
+		leader.transactions.Run, leader.repair.Run, leader.registry.MaintainWitnesses,
+		leader.markIssuer.LogTermID, leader.markIssuer.LimitSilentVolumes, leader.markIssuer.EnrollFencedVolumes,
+		leader.runLeadershipChecks, leader.watchSlowCoordinators, leader.watchVolumeShortage,
+		leader.runExpiry, leader.probeVolumes, leader.runLifecycleRules, leader.watchFullVoters, leader.runByteCounts,
 	} {
 		c.goroutines.Go(func() { runTask(ctx) })
 	}
@@ -69,24 +67,40 @@ func (c *coordinator) endLeadership() {
 	}
 }
 
+func (c *coordinator) getMarkIssuer() *rollback.Issuer {
+	if leader := c.leadership.Load(); leader != nil {
+		return leader.markIssuer
+	}
+	return nil
+}
+
 func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *leadership {
 	leader := &leadership{
 		coordinator:      c,
 		clusterID:        c.node.GetStatus().ClusterID,
-		termID:           generateTermID(),
-		issuedMarks:      newIssuedMarks(c.store.ListVolumes()),
 		proposer:         proposer.New(c.node, term),
 		mutationDuration: c.durations.WithLabelValues(operationMutation),
 		cancel:           cancel,
 		latencyReports:   async.NewSignal(),
 	}
 	logger := c.config.Logger.With("term", term)
+	leader.markIssuer = rollback.NewIssuer(rollback.IssuerConfig{
+		ClusterID:  leader.clusterID,
+		Checker:    c.marks,
+		Node:       c.node,
+		Store:      c.store,
+		Liveness:   c.liveness,
+		Proposer:   leader.proposer,
+		Client:     c.client,
+		Goroutines: &c.goroutines,
+		Logger:     c.config.Logger,
+	})
 	leader.transactions = txn.NewManager(txn.Config{
 		ClusterID:           leader.clusterID,
 		Proposer:            leader.proposer,
 		HasRecentHeartbeats: c.liveness.HasRecentHeartbeats,
 		GetVolumes:          c.liveness.GetSnapshot,
-		GetMark:             leader.issueMark,
+		GetMark:             leader.markIssuer.IssueMark,
 		Client:              c.client,
 		Logger:              logger,
 		PutDuration:         c.durations.WithLabelValues(operationPut),
@@ -122,7 +136,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Repair: leader.repair, Client: c.client, Transactions: leader.transactions,
 		Counter: c.repairCounter, ListRefusedRegistrations: leader.registry.ListRefusals,
 		DescribeBrokenLinks: leader.describeBrokenLinks, CollectVoterViews: leader.collectVoterViews,
-		GetSlowReason: leader.getSlowReason, ListUncheckedVolumes: c.marks.listUncheckedVolumes,
+		GetSlowReason: leader.getSlowReason, ListUncheckedVolumes: c.marks.ListUncheckedVolumes,
 		DeletionGrace: c.config.DeletionGrace, CheckCoordinatorSpace: leader.checkCoordinatorSpace,
 		WaitForUnfencedVolume: leader.waitForUnfencedVolume,
 	}

@@ -24,7 +24,7 @@ func (l *leadership) runLifecycleRules(ctx context.Context) {
 
 // acceptsDeletes waits for every volume's mark, because a rollback may have brought back a rule or a tag (R20).
 func (l *leadership) acceptsDeletes() bool {
-	return l.marks.hasCheckedAll.Load() && l.liveness.HasRecentHeartbeats() && l.checkNotRolledBack() == nil
+	return l.marks.HasCheckedAll() && l.liveness.HasRecentHeartbeats() && l.marks.CheckNotRolledBack() == nil
 }
 
 // logExpiries writes the removals that this coordinator has proposed, even if its term has ended, and those that it

@@ -67,9 +67,9 @@ func (c *coordinator) checkAnswer(request rpc.Message) error {
 	case *protocol.LookupRequest, *protocol.Query, *protocol.ReadFeedRequest, *protocol.GetLifecycleRequest:
 		return cmp.Or(
 			protocol.CheckSupportedVersion("gateway or client", getCallerVersion(request), c.store.GetClusterVersion()),
-			c.checkNotRolledBack())
+			c.marks.CheckNotRolledBack())
 	case *protocol.DataKey, *protocol.ListInventoryRequest, *protocol.GetInventoryRequest:
-		return c.checkNotRolledBack()
+		return c.marks.CheckNotRolledBack()
 	default:
 		return nil
 	}
@@ -98,7 +98,7 @@ func (c *coordinator) getGroupView() *protocol.View {
 	view := &protocol.View{
 		ClusterId: status.ClusterID, Term: status.Term, LeaderAddress: status.LeaderAddress, LogTime: status.LogTime,
 		ClusterVersion: status.ClusterVersion, IsDiskFull: c.config.diskSpace.isFull.Load(),
-		HasCheckedMarks: c.marks.hasCheckedAll.Load(), TermId: c.store.GetTermID(),
+		HasCheckedMarks: c.marks.HasCheckedAll(), TermId: c.store.GetTermID(),
 	}
 	// Clients take the log time from a view that names its sender, and a leader's clock starts only with its tasks.
 	if !status.IsLeader && status.LeaderAddress == c.config.AdvertiseAddress {
@@ -135,7 +135,7 @@ func (c *coordinator) recordHeartbeat(
 	response.Volume = c.store.GetVolume(heartbeat.VolumeId)
 	if leader := c.leadership.Load(); leader != nil {
 		leader.registry.StartForkCheck(heartbeat, response.Volume)
-		leader.exchangeMarks(heartbeat, response)
+		leader.markIssuer.ExchangeMarks(heartbeat, response)
 	}
 	c.reportVolumeProgress(heartbeat, response)
 	c.liveness.RecordHeartbeat(heartbeat, ctx.Done())

@@ -1,4 +1,4 @@
-package coordinator
+package rollback
 
 import (
 	"context"
@@ -27,16 +27,36 @@ type markSyncs struct {
 	failureCounts map[protocol.VolumeID]int
 }
 
-func (l *leadership) needsMarkSync(outcome *protocol.Outcome, err error) bool {
-	return err == nil && outcome.Code == protocol.Code_OK && l.proposer.GetClusterVersion() >= protocol.ClusterVersion2
+// SyncMutation calls acknowledge once enough volumes have a mark that covers a mutation with this result. It does not
+// block.
+func (i *Issuer) SyncMutation(outcome *protocol.Outcome, err error, acknowledge func()) {
+	i.SyncCommit(nil, outcome, err, acknowledge)
+}
+
+// SyncCommit is SyncMutation for a commit with the votes of volumeIDs.
+func (i *Issuer) SyncCommit(volumeIDs []protocol.VolumeID, outcome *protocol.Outcome, err error, acknowledge func()) {
+	switch {
+	case !i.needsMarkSync(outcome, err):
+		acknowledge()
+	case len(volumeIDs) < protocol.ReplicaCount:
+		// The outcome of such a commit is that of an earlier attempt, whose own sync may not have ended.
+		i.syncMarks(i.selectMarkVolumes(), protocol.RollbackVolumeCount, acknowledge)
+	default:
+		i.syncMarks(volumeIDs, len(volumeIDs), acknowledge)
+	}
+}
+
+func (i *Issuer) needsMarkSync(outcome *protocol.Outcome, err error) bool {
+	return err == nil && outcome.Code == protocol.Code_OK &&
+		i.config.Proposer.GetClusterVersion() >= protocol.ClusterVersion2
 }
 
 // selectMarkVolumes returns the volumes for a write without replicas. Witnesses come last, because a rollback is served
 // only if it includes them.
-func (l *leadership) selectMarkVolumes() []protocol.VolumeID {
-	witnesses := l.node.GetStatus().Witnesses
+func (i *Issuer) selectMarkVolumes() []protocol.VolumeID {
+	witnesses := i.config.Node.GetStatus().Witnesses
 	var selected, fallbacks []protocol.VolumeID
-	for _, volume := range l.liveness.GetSnapshot().Volumes {
+	for _, volume := range i.config.Liveness.GetSnapshot().Volumes {
 		isSame := func(witness consensus.Witness) bool { return witness.VolumeID == volume.VolumeId }
 		switch {
 		case !volume.IsLive || !volume.IsServing:
@@ -54,7 +74,7 @@ func (l *leadership) selectMarkVolumes() []protocol.VolumeID {
 
 // syncMarks calls done once requiredCount of volumeIDs have stored a mark of the applied state, or all of their calls
 // have ended. It does not block.
-func (l *leadership) syncMarks(volumeIDs []protocol.VolumeID, requiredCount int, done func()) {
+func (i *Issuer) syncMarks(volumeIDs []protocol.VolumeID, requiredCount int, done func()) {
 	if len(volumeIDs) == 0 {
 		done()
 		return
@@ -67,15 +87,15 @@ func (l *leadership) syncMarks(volumeIDs []protocol.VolumeID, requiredCount int,
 			once.Do(done)
 		}
 	}
-	for range l.addMarkWaiter(volumeIDs, countResult) {
+	for range i.addMarkWaiter(volumeIDs, countResult) {
 		countResult(false)
 	}
 }
 
 // addMarkWaiter ensures a later call to each of volumeIDs. waiter gets its result, except from skippedCount volumes
 // that have reached maxMarkSyncFailures.
-func (l *leadership) addMarkWaiter(volumeIDs []protocol.VolumeID, waiter func(isDurable bool)) (skippedCount int) {
-	syncs := &l.markSyncs
+func (i *Issuer) addMarkWaiter(volumeIDs []protocol.VolumeID, waiter func(isDurable bool)) (skippedCount int) {
+	syncs := &i.markSyncs
 	syncs.mutex.Lock()
 	defer syncs.mutex.Unlock()
 	if syncs.waiters == nil {
@@ -84,7 +104,7 @@ func (l *leadership) addMarkWaiter(volumeIDs []protocol.VolumeID, waiter func(is
 	}
 	for _, id := range volumeIDs {
 		if _, isRunning := syncs.waiters[id]; !isRunning {
-			l.goroutines.Go(func() { l.runMarkSyncs(id) })
+			i.config.Goroutines.Go(func() { i.runMarkSyncs(id) })
 		}
 		if syncs.failureCounts[id] < maxMarkSyncFailures {
 			syncs.waiters[id] = append(syncs.waiters[id], waiter)
@@ -117,12 +137,12 @@ func (s *markSyncs) takeWaiters(id protocol.VolumeID, isLast bool) []func(bool) 
 	return waiters
 }
 
-func (l *leadership) runMarkSyncs(id protocol.VolumeID) {
-	for waiters := l.markSyncs.takeWaiters(id, true); len(waiters) > 0; waiters = l.markSyncs.takeWaiters(id, true) {
-		isDurable := l.syncMark(id)
+func (i *Issuer) runMarkSyncs(id protocol.VolumeID) {
+	for waiters := i.markSyncs.takeWaiters(id, true); len(waiters) > 0; waiters = i.markSyncs.takeWaiters(id, true) {
+		isDurable := i.syncMark(id)
 		if !isDurable {
 			// The later waiters would otherwise wait for a second timeout.
-			waiters = append(waiters, l.markSyncs.takeWaiters(id, false)...)
+			waiters = append(waiters, i.markSyncs.takeWaiters(id, false)...)
 		}
 		for _, waiter := range waiters {
 			waiter(isDurable)
@@ -130,19 +150,19 @@ func (l *leadership) runMarkSyncs(id protocol.VolumeID) {
 	}
 }
 
-func (l *leadership) syncMark(id protocol.VolumeID) (isDurable bool) {
-	volume := l.liveness.GetSnapshot().GetVolume(id)
+func (i *Issuer) syncMark(id protocol.VolumeID) (isDurable bool) {
+	volume := i.config.Liveness.GetSnapshot().GetVolume(id)
 	if !volume.IsLive {
-		l.markSyncs.recordCall(id, false)
+		i.markSyncs.recordCall(id, false)
 		return false
 	}
-	request := &protocol.DecisionsRequest{ClusterId: l.clusterID, VolumeId: id}
-	if request.Mark, request.MarkSignature = l.issueMark(id); request.Mark == nil {
+	request := &protocol.DecisionsRequest{ClusterId: i.config.ClusterID, VolumeId: id}
+	if request.Mark, request.MarkSignature = i.IssueMark(id); request.Mark == nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), markSyncTimeout)
 	defer cancel()
-	_, err := protocol.MethodSyncMark.Call(ctx, l.client.GetPeer(volume.Address), request)
-	l.markSyncs.recordCall(id, err != nil)
+	_, err := protocol.MethodSyncMark.Call(ctx, i.config.Client.GetPeer(volume.Address), request)
+	i.markSyncs.recordCall(id, err != nil)
 	return err == nil
 }

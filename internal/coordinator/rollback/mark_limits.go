@@ -1,4 +1,4 @@
-package coordinator
+package rollback
 
 import (
 	"cmp"
@@ -67,31 +67,31 @@ func (m *issuedMarks) issueIndex(id protocol.VolumeID, appliedIndex uint64) (ind
 }
 
 // exceedsIssuedMark reports whether the heartbeat's mark is of this term, but later than any that its sender was given.
-func (l *leadership) exceedsIssuedMark(heartbeat *protocol.Heartbeat) bool {
-	return heartbeat.Mark.GetTermId() == l.termID && l.store.GetClusterVersion() >= protocol.ClusterVersion2 &&
-		heartbeat.Mark.Index > l.issuedMarks.updateRecord(heartbeat.VolumeId, func(*markRecord) {}).index
+func (i *Issuer) exceedsIssuedMark(heartbeat *protocol.Heartbeat) bool {
+	return heartbeat.Mark.GetTermId() == i.termID && i.config.Store.GetClusterVersion() >= protocol.ClusterVersion2 &&
+		heartbeat.Mark.Index > i.issuedMarks.updateRecord(heartbeat.VolumeId, func(*markRecord) {}).index
 }
 
-// limitSilentVolumes logs a limit for each volume that exchanges no marks, until ctx is done.
-func (l *leadership) limitSilentVolumes(ctx context.Context) {
+// LimitSilentVolumes logs a limit for each volume that exchanges no marks, until ctx is done.
+func (i *Issuer) LimitSilentVolumes(ctx context.Context) {
 	async.RunPeriodically(ctx, protocol.HeartbeatInterval, func() {
-		for _, volume := range l.liveness.GetSnapshot().Volumes {
-			l.updateMarkLimit(volume.VolumeId, false)
+		for _, volume := range i.config.Liveness.GetSnapshot().Volumes {
+			i.updateMarkLimit(volume.VolumeId, false)
 		}
 	})
 }
 
 // updateMarkLimit counts an exchange of marks or a tick, and starts the command that sets or clears the volume's limit
 // if one is due. It does not block.
-func (l *leadership) updateMarkLimit(id protocol.VolumeID, isExchange bool) {
+func (i *Issuer) updateMarkLimit(id protocol.VolumeID, isExchange bool) {
 	var change *protocol.SetMarkLimit
-	isSupported := l.store.GetClusterVersion() >= protocol.ClusterVersion2
-	l.issuedMarks.updateRecord(id, func(record *markRecord) {
+	isSupported := i.config.Store.GetClusterVersion() >= protocol.ClusterVersion2
+	i.issuedMarks.updateRecord(id, func(record *markRecord) {
 		if record.silentTicks++; isExchange {
 			record.silentTicks = 0
 		}
 		isSilent := record.silentTicks > markSilenceTicks
-		record.index = cmp.Or(record.index, l.issuedMarks.firstIndex)
+		record.index = cmp.Or(record.index, i.issuedMarks.firstIndex)
 		if !isSupported || record.index == 0 || record.isPending || isSilent == record.isLimited && !record.hasFailed {
 			return
 		}
@@ -104,8 +104,8 @@ func (l *leadership) updateMarkLimit(id protocol.VolumeID, isExchange bool) {
 		return
 	}
 	command := &protocol.Command{Operation: &protocol.Command_SetMarkLimit{SetMarkLimit: change}}
-	l.proposer.Submit(command, func(_ *protocol.Outcome, err error) {
-		l.issuedMarks.updateRecord(id, func(record *markRecord) {
+	i.config.Proposer.Submit(command, func(_ *protocol.Outcome, err error) {
+		i.issuedMarks.updateRecord(id, func(record *markRecord) {
 			record.isPending, record.hasFailed, record.isLimited = false, err != nil, change.Limit != 0 || err != nil
 		})
 	})
