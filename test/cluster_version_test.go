@@ -16,6 +16,6 @@ func TestNewClusterNeedsNoRaiseAndNoDismissal(t *testing.T) {
 	require.Equal(t, protocol.SupportedClusterVersion, report.ClusterVersion)
 	require.Empty(t, report.ListObstacles())
 	require.Empty(t, report.ListExclusions())
-	require.Contains(t, cluster.MustRun("cluster-version", "raise"), "already has version 2")
+	require.Contains(t, cluster.MustRun("cluster-version", "raise"), "already has version 3")
 	require.Equal(t, "No volume is ahead\n", cluster.MustRun("volume", "dismiss"))
 }

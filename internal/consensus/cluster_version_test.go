@@ -34,10 +34,10 @@ func (c *cluster) requireVersion(version protocol.ClusterVersion) (firstIndexes 
 
 func TestNewClusterHasHighestVersionFromFirstEntry(t *testing.T) {
 	runWithCluster(t, 3, 3, func(t *testing.T, c *cluster) {
-		require.Equal(t, []uint64{1, 1}, c.requireVersion(protocol.SupportedClusterVersion))
+		require.Equal(t, []uint64{1, 1, 1}, c.requireVersion(protocol.SupportedClusterVersion))
 		require.ErrorIs(t, c.raiseVersion(protocol.ClusterVersion0), consensus.ErrChangeRefused)
 		require.ErrorContains(t, c.raiseVersion(protocol.SupportedClusterVersion+1),
-			"supports cluster version 2, not 3")
+			"supports cluster version 3, not 4")
 	})
 }
 

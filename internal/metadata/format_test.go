@@ -112,7 +112,8 @@ func TestUnknownVersionsAreRefused(t *testing.T) {
 	require.NoError(t, f.Flush())
 	require.NoError(t, f.Close())
 	_, err = Open(f.getOptions())
-	require.ErrorContains(t, err, "metadata has format version 6, but this program supports only versions [3 4 5]")
+	require.ErrorContains(t, err, fmt.Sprintf(
+		"metadata has format version %d, but this program supports only versions [3 4 5 ", row.FormatVersion))
 }
 
 func TestTruncatedObjectRowIsAnError(t *testing.T) {

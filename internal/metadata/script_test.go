@@ -21,20 +21,21 @@ import (
 // addresses v1 to v4), in term 1 at log time 0. Each input line of a "run" directive is one step; see runStep.
 // Transaction IDs are written term.sequence, part IDs number#sequence, and version IDs term.sequence+counter.
 //
-// Each file runs a second time with a restart after every step, and must give the same output. It runs at
-// the cluster versions of its directory. A file in version2 replaces the one of the same name in version1 at version 2.
+// Each file runs a second time with a restart after every step, and must give the same output. It runs at the
+// cluster versions of its directory. A file in versionN replaces those of the same name from version N on.
 func TestScripts(t *testing.T) {
 	longtest.SkipIfShort(t)
 	versionsByDirectory := map[string][]protocol.ClusterVersion{
-		"scripts": {0, 1, 2}, "version0": {0}, "version1": {1, 2}, "version2": {2},
+		"scripts": {0, 1, 2, 3}, "version0": {0}, "version1": {1, 2, 3}, "version2": {2, 3}, "version3": {3},
 	}
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		versions := versionsByDirectory[filepath.Base(filepath.Dir(path))]
 		require.NotEmpty(t, versions)
-		if _, err := os.Stat(strings.Replace(path, "version1", "version2", 1)); err == nil && versions[0] == 1 {
-			versions = versions[:1]
-		}
-		for _, version := range versions {
+		for index, version := range versions {
+			replacement := fmt.Sprintf("testdata/scripts/version%d/%s", version, filepath.Base(path))
+			if _, err := os.Stat(replacement); err == nil && index > 0 {
+				break
+			}
 			newScript(t, testLimits, version).runFile(path, false)
 			newScript(t, testLimits, version).runFile(path, true)
 		}

@@ -11,8 +11,10 @@ const (
 	ClusterVersion1 ClusterVersion = 1
 	// ClusterVersion2 corrects rules of ClusterVersion1, which remains the behaviour of the second release.
 	ClusterVersion2 ClusterVersion = 2
+	// ClusterVersion3 holds every rule, field and format that the third release, at ClusterVersion2, lacks.
+	ClusterVersion3 ClusterVersion = 3
 	// SupportedClusterVersion is the highest version that this program supports.
-	SupportedClusterVersion = ClusterVersion2
+	SupportedClusterVersion = ClusterVersion3
 )
 
 // CheckSupportedVersion returns an error with Code_UNSUPPORTED_VERSION if supportedVersion is below clusterVersion.

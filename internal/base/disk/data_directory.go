@@ -16,7 +16,7 @@ const (
 	RoleFileName = "ROLE"
 	// A directory has firstDirectoryVersion plus the highest cluster version that its node has followed (R18).
 	firstDirectoryVersion = 1
-	lastDirectoryVersion  = 3
+	lastDirectoryVersion  = 4
 )
 
 // LockDataDirectory creates directory if necessary and locks it until the result is closed. It fails if another

@@ -17,7 +17,7 @@ func TestRaisedDirectoryIsRefusedAtTheFirstVersion(t *testing.T) {
 	_, err = disk.ReadStateFile(fs, "/data/ROLE", 1)
 	require.NoError(t, err)
 
-	require.ErrorContains(t, disk.RaiseDirectoryVersion(fs, "/data", "volume", 3), "cluster version is 3")
+	require.ErrorContains(t, disk.RaiseDirectoryVersion(fs, "/data", "volume", 4), "cluster version is 4")
 	require.NoError(t, disk.RaiseDirectoryVersion(fs, "/data", "volume", 1))
 	require.NoError(t, disk.RaiseDirectoryVersion(fs, "/data", "volume", 0), "a lower version changes nothing")
 	require.NoError(t, lock.Close())
@@ -26,9 +26,9 @@ func TestRaisedDirectoryIsRefusedAtTheFirstVersion(t *testing.T) {
 	require.ErrorContains(t, err, "format version is 2")
 	require.NoError(t, disk.CheckRole(fs, "/data", "volume"))
 
-	require.NoError(t, disk.WriteStateFile(fs, "/data/ROLE", 4, []byte("volume")))
+	require.NoError(t, disk.WriteStateFile(fs, "/data/ROLE", 5, []byte("volume")))
 	_, err = disk.LockDataDirectory(fs, "/data", "volume")
-	require.ErrorContains(t, err, "format version is 4")
+	require.ErrorContains(t, err, "format version is 5")
 }
 
 func TestRaiseReplacesADamagedRoleFile(t *testing.T) {

@@ -47,7 +47,6 @@ func validateAccessKey(creation *protocol.CreateAccessKey) error {
 		if err == nil && grant.Bucket != "*" {
 			err = protocol.ValidateBucketName(grant.Bucket)
 		}
-		err = cmp.Or(err, validateRange("bit set of a grant's actions", grant.Actions, 0, protocol.AllActions))
 	}
 	return err
 }

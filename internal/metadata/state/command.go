@@ -68,7 +68,7 @@ func (m *Machine) applyCommand(c *Command) *protocol.Outcome {
 func (m *Machine) applyMutation(c *Command, request *protocol.Request) *protocol.Outcome {
 	err := validateRequest(request)
 	if err == nil && c.operation != nil {
-		err = cmp.Or(m.validateTagSizeAtVersion(c.message.GetMutation()), c.operation.validate(&c.message))
+		err = cmp.Or(m.validateValuesAtVersion(c.message.GetMutation()), c.operation.validate(&c.message))
 	}
 	if err != nil {
 		return toRefusal(err)

@@ -74,20 +74,3 @@ func validateTagChange(change *protocol.SetObjectTags) error {
 		protocol.ValidateOptionalVersionID(change.VersionId),
 		validateRange("size of the tags", len(change.Tags), 0, protocol.MaxTagBytes))
 }
-
-// validateTagSizeAtVersion applies the lower limit of the cluster versions before 2. The rules' own validation has no
-// version, and allows the highest.
-func (m *Machine) validateTagSizeAtVersion(mutation *protocol.Mutation) error {
-	version := m.state.ClusterVersion
-	if version >= protocol.ClusterVersion2 {
-		return nil
-	}
-	tagBytes := len(mutation.GetSetObjectTags().GetTags())
-	for _, rule := range mutation.GetSetLifecycle().GetLifecycle().GetRules() {
-		tagBytes = max(tagBytes, len(rule.GetTags()))
-	}
-	return cmp.Or(
-		protocol.ValidateHeadersAtVersion(mutation.GetPutEmptyObject().GetHeaders(), version),
-		protocol.ValidateHeadersAtVersion(mutation.GetCreateUpload().GetUpload().GetHeaders(), version),
-		validateRange("size of the tags", tagBytes, 0, protocol.MaxHeaderBytes))
-}

@@ -46,14 +46,22 @@ var version1Fields = map[protoreflect.Name][]int32{
 	"LifecycleAction": {1, 2, 3}, "Scan": {1}, "Versioning": {1, 2},
 }
 
+// version2Fields holds what cluster version 2 adds. It never changes either.
+var version2Fields = map[protoreflect.Name][]int32{
+	"ChunkWrite": {16}, "Command": {33}, "DeleteBucket": {2}, "DismissMark": {2}, "ExpireByRule": {9, 10},
+	"Mutation": {100}, "RepairSettings": {3}, "SetMarkLimit": {1, 2}, "SetRootKey": {2}, "Vote": {6},
+}
+
 func getMinVersion(parent protoreflect.Descriptor, number int32) protocol.ClusterVersion {
 	switch {
 	case number <= version0Fields[parent.Name()], parent.Name() == "Command" && number == repairSettingsNumber:
 		return protocol.ClusterVersion0
 	case slices.Contains(version1Fields[parent.Name()], number):
 		return protocol.ClusterVersion1
-	default:
+	case slices.Contains(version2Fields[parent.Name()], number):
 		return protocol.ClusterVersion2
+	default:
+		return protocol.ClusterVersion3
 	}
 }
 
