@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
 const (

@@ -25,8 +25,7 @@ var layers = [][]string{
 	{"routing"},
 	{"consensus/quorum"},
 	{"consensus/consensuspb"},
-	{"protocol", "gateway/sigv4"},
-	{"s3"},
+	{"protocol", "s3"},
 	{"rpc"},
 	{"base"},
 }

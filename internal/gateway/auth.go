@@ -8,8 +8,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/zalvora/zalstore/internal/gateway/sigv2"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
 // sigv2Parameters are the query parameters of a Signature Version 2 URL. boto3 adds the last two, which only repeat

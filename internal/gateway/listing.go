@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
 // listing holds the parameters and result elements that all listings of keys have in common.

@@ -12,8 +12,8 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway/postpolicy"
 	"github.com/zalvora/zalstore/internal/gateway/sigv2"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
 // postObject stores the file of a browser form.

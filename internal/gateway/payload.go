@@ -10,8 +10,8 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/requesttrace"
 	"github.com/zalvora/zalstore/internal/gateway/awschunked"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
 // Values of x-amz-content-sha256 that select the aws-chunked encoding.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
 const volumeCheckInterval = 2 * time.Second

@@ -15,8 +15,8 @@ import (
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/requesttrace"
 	"github.com/zalvora/zalstore/internal/gateway/http1"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
 // request is one S3 request and its response.

@@ -10,7 +10,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
 func (s *s3Suite) TestGrantAllowsOnlyItsActions() {

@@ -16,7 +16,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/gateway"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 

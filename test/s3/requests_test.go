@@ -15,7 +15,7 @@ import (
 	"github.com/aws/smithy-go"
 
 	"github.com/zalvora/zalstore/internal/gateway/checksum"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 	"github.com/zalvora/zalstore/test/fixture"
 	"github.com/zalvora/zalstore/test/testcluster"
 )

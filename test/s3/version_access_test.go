@@ -10,7 +10,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/gateway"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
 func (s *s3Suite) TestReadWriteKeyCannotRemoveHistory() {

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/gateway/awschunked"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/redact"
-	"github.com/zalvora/zalstore/internal/gateway/sigv4"
+	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
 // S3Config describes one S3 endpoint, which is addressed in path style.
