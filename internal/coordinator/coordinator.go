@@ -18,6 +18,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/expiry"
+	"github.com/zalvora/zalstore/internal/coordinator/links"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/registry"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
@@ -54,8 +55,7 @@ type coordinator struct {
 	// lookups has its own workers, so that a long listing never delays a get.
 	lookups, queries, accessKeyReads *readPool
 	oldCallers                       oldCallerTable
-	latencies                        latencyExchange
-	links                            atomic.Pointer[linkState]
+	linkMonitor                      *links.Monitor
 	marks                            *rollback.Checker
 
 	// leadership is nil unless this coordinator leads.
@@ -109,7 +109,6 @@ func runComponents(ctx context.Context, config Config) (err error) {
 	// Raft batches by itself, so its messages bypass c.client, whose writes pause under the server's load.
 	raftClient := rpc.NewClient(config.Network)
 	defer raftClient.Close()
-	c.latencies.client, c.latencies.peers = raftClient, map[string]*exchangePeer{}
 	if err := c.openNode(raftClient); err != nil {
 		return fmt.Errorf("open consensus: %w", err)
 	}
@@ -122,6 +121,10 @@ func runComponents(ctx context.Context, config Config) (err error) {
 	c.marks = rollback.NewChecker(rollback.Config{
 		Address: config.AdvertiseAddress, Node: c.node, Store: c.store, Liveness: c.liveness, Client: c.client,
 		GetIssuer: c.getMarkIssuer,
+	})
+	c.linkMonitor = links.NewMonitor(links.Config{
+		Address: config.AdvertiseAddress, Network: config.Network, Node: c.node, Liveness: c.liveness,
+		Client: c.client, RaftClient: raftClient, GetSupervisor: c.getLinkSupervisor, Logger: config.Logger,
 	})
 	c.repairCounter = repair.NewCounter(c.store, c.liveness, config.Logger)
 	c.expiryMetrics = expiry.NewMetrics(config.Registerer)
@@ -207,10 +210,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	storage.Go(func() error { return c.node.Run(componentContext) })
 	storage.Go(func() error { return c.store.WaitForFailure(componentContext) })
 	c.goroutines.Go(func() { c.server.Serve(componentContext, listener) })
-	c.goroutines.Go(func() { c.runLatencyExchange(componentContext) })
-	c.goroutines.Go(func() { c.runLinkProbes(componentContext) })
-	c.goroutines.Go(func() { c.ignoreCongestedLeaders(componentContext) })
-	c.goroutines.Go(func() { c.client.KeepHostsResolved(componentContext, c.listNodeAddresses) })
+	c.goroutines.Go(func() { c.linkMonitor.Run(componentContext) })
 	c.goroutines.Go(func() { c.liveness.Run(componentContext) })
 	c.goroutines.Go(func() { c.marks.Run(componentContext) })
 	c.goroutines.Go(func() { c.repairCounter.Run(componentContext) })
@@ -249,7 +249,7 @@ func (c *coordinator) setReadiness(cause error) {
 // prepareToStop moves this coordinator's work elsewhere. The next leader inherits the in-doubt transactions.
 func (c *coordinator) prepareToStop(ctx context.Context) {
 	if ctx.Err() == nil {
-		c.transferLeadership(ctx, "", "coordinator is stopping")
+		c.linkMonitor.TransferLeadership(ctx, "", "coordinator is stopping")
 	}
 	c.lookups.stopAccepting()
 	c.queries.stopAccepting()
@@ -264,17 +264,4 @@ func (c *coordinator) prepareToStop(ctx context.Context) {
 		}
 		wasIdle = c.lookups.isIdle() && c.queries.isIdle() && c.accessKeyReads.isIdle()
 	})
-}
-
-// transferLeadership transfers leadership, if this coordinator has it, to address or, if that is empty, to any member.
-func (c *coordinator) transferLeadership(ctx context.Context, address, reason string) {
-	if status := c.node.GetStatus(); !status.IsLeader || len(status.ListVoters()) == 1 {
-		return
-	}
-	c.config.Logger.Info("handing over leadership", "reason", reason)
-	transferContext, cancel := context.WithTimeout(ctx, protocol.LeadershipTransferTimeout)
-	defer cancel()
-	if err := c.node.TransferLeadership(transferContext, address); err != nil && ctx.Err() == nil {
-		c.config.Logger.Warn("leadership was not handed over", "error", err)
-	}
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/zalvora/zalstore/internal/base/async"
-	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -15,7 +14,7 @@ import (
 // over to a voter that is not, so that one disk stops no puts, unless that voter lacks the volumes for them.
 func (l *leadership) watchFullVoters(ctx context.Context) {
 	async.RunPeriodically(ctx, diskSpaceInterval, func() {
-		views, voterCount := l.collectVoterViews(ctx)
+		views, voterCount := l.links.CollectVoterViews(ctx)
 		var fullAddresses, otherAddresses []string
 		addVoter := func(address string, isFull bool) {
 			if isFull {
@@ -38,17 +37,10 @@ func (l *leadership) watchFullVoters(ctx context.Context) {
 		if !isLeaderFull {
 			return
 		}
-		if index := slices.IndexFunc(views, l.canReplaceFullLeader); index >= 0 {
-			l.transferLeadership(ctx, views[index].Address, "disk is full")
+		if index := slices.IndexFunc(views, l.links.CanReplaceFullLeader); index >= 0 {
+			l.linkMonitor.TransferLeadership(ctx, views[index].Address, "disk is full")
 		}
 	})
-}
-
-// canReplaceFullLeader excludes a voter whose watchVolumeShortage would transfer leadership back.
-func (l *leadership) canReplaceFullLeader(view *liveness.VoterView) bool {
-	volumes := l.liveness.GetSnapshot()
-	wouldStopPuts := volumes.CheckPuts("", isServing) == nil && !allowsPutsAtVoter(volumes, view)
-	return !view.IsDiskFull && !wouldStopPuts && l.canTakeOver(view.Address)
 }
 
 // checkCoordinatorSpace returns an error with Code_CLUSTER_FULL while the metadata must not grow.

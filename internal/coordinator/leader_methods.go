@@ -124,7 +124,7 @@ func (l *leadership) serveAbort(abort *protocol.Abort, reply rpc.Reply[*protocol
 func (l *leadership) serveKeepalive(request *protocol.KeepaliveRequest, reply rpc.Reply[*protocol.Empty]) {
 	l.transactions.Keepalive(request.TransactionIds)
 	l.liveness.RecordVotes(request.VoteLatencies)
-	l.partitions.recordClientReport(request.SilentCoordinatorAddresses)
+	l.links.RecordClientReport(request.SilentCoordinatorAddresses)
 	reply.Send(&protocol.Empty{}, nil)
 }
 

@@ -6,8 +6,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/coordinator/admin"
+	"github.com/zalvora/zalstore/internal/coordinator/links"
+	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/coordinator/registry"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
@@ -25,18 +26,13 @@ type leadership struct {
 	transactions     *txn.Manager
 	repair           *repair.Manager
 	markIssuer       *rollback.Issuer
+	links            *links.Supervisor
 	registry         *registry.Registry
 	admin            *admin.Service
 	mutationDuration prometheus.Observer
 	cancel           context.CancelFunc
 
-	unreachableVolumeCount atomic.Uint64
-	// symptoms holds the slow and the partitioned coordinators by address.
-	symptoms atomic.Pointer[map[string]string]
-	// latencyReports signals each new report of this coordinator.
-	latencyReports async.Signal
-	partitions     partitionDetector
-	liveRounds     liveRounds
+	liveRounds liveRounds
 	// fullDisksError is nil unless commits need a voter whose disk is full.
 	fullDisksError atomic.Pointer[error]
 }
@@ -54,8 +50,7 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 	for _, runTask := range []func(context.Context){
 		leader.transactions.Run, leader.repair.Run, leader.registry.MaintainWitnesses,
 		leader.markIssuer.LogTermID, leader.markIssuer.LimitSilentVolumes, leader.markIssuer.EnrollFencedVolumes,
-		leader.runLeadershipChecks, leader.watchSlowCoordinators, leader.watchVolumeShortage,
-		leader.runExpiry, leader.probeVolumes, leader.runLifecycleRules, leader.watchFullVoters, leader.runByteCounts,
+		leader.links.Run, leader.runExpiry, leader.runLifecycleRules, leader.watchFullVoters, leader.runByteCounts,
 	} {
 		c.goroutines.Go(func() { runTask(ctx) })
 	}
@@ -74,6 +69,13 @@ func (c *coordinator) getMarkIssuer() *rollback.Issuer {
 	return nil
 }
 
+func (c *coordinator) getLinkSupervisor() *links.Supervisor {
+	if leader := c.leadership.Load(); leader != nil {
+		return leader.links
+	}
+	return nil
+}
+
 func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *leadership {
 	leader := &leadership{
 		coordinator:      c,
@@ -81,7 +83,6 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		proposer:         proposer.New(c.node, term),
 		mutationDuration: c.durations.WithLabelValues(operationMutation),
 		cancel:           cancel,
-		latencyReports:   async.NewSignal(),
 	}
 	logger := c.config.Logger.With("term", term)
 	leader.markIssuer = rollback.NewIssuer(rollback.IssuerConfig{
@@ -106,6 +107,22 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		PutDuration:         c.durations.WithLabelValues(operationPut),
 		SequenceOffset:      protocol.GenerateSequenceOffset(),
 	}, c.store.ListInDoubt())
+	leader.links = links.NewSupervisor(links.SupervisorConfig{
+		ClusterID:     leader.clusterID,
+		Address:       c.config.AdvertiseAddress,
+		Monitor:       c.linkMonitor,
+		Node:          c.node,
+		Store:         c.store,
+		Liveness:      c.liveness,
+		Client:        c.client,
+		RepairCounter: c.repairCounter,
+		// The repair manager needs the supervisor, and is created after it.
+		RecordUnreachableVolumes: func(volumes *liveness.Snapshot, ids []protocol.VolumeID) {
+			leader.repair.RecordUnreachableVolumes(volumes, ids)
+		},
+		NeedsNewTerm: leader.transactions.NeedsNewTerm,
+		Logger:       c.config.Logger,
+	})
 	leader.repair = repair.NewManager(repair.Config{
 		ClusterID:         leader.clusterID,
 		Store:             c.store,
@@ -116,7 +133,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Client:            c.client,
 		DeletionGrace:     c.config.DeletionGrace,
 		VolumeLostTimeout: c.config.VolumeLostTimeout,
-		CollectVoterViews: leader.collectVoterViews,
+		CollectVoterViews: leader.links.CollectVoterViews,
 		Logger:            logger,
 	})
 	leader.registry = registry.New(registry.Config{
@@ -135,8 +152,8 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Node: c.node, StateChecker: c.stateChecker, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer,
 		Repair: leader.repair, Client: c.client, Transactions: leader.transactions,
 		Counter: c.repairCounter, ListRefusedRegistrations: leader.registry.ListRefusals,
-		DescribeBrokenLinks: leader.describeBrokenLinks, CollectVoterViews: leader.collectVoterViews,
-		GetSlowReason: leader.getSlowReason, ListUncheckedVolumes: c.marks.ListUncheckedVolumes,
+		DescribeBrokenLinks: leader.links.DescribeBrokenLinks, CollectVoterViews: leader.links.CollectVoterViews,
+		GetSlowReason: leader.links.GetSlowReason, ListUncheckedVolumes: c.marks.ListUncheckedVolumes,
 		DeletionGrace: c.config.DeletionGrace, CheckCoordinatorSpace: leader.checkCoordinatorSpace,
 		WaitForUnfencedVolume: leader.waitForUnfencedVolume,
 	}

@@ -88,7 +88,7 @@ func (c *coordinator) getView(_ context.Context, request *protocol.ViewRequest) 
 	if view.VolumesVersion = volumes.RoutesVersion; view.VolumesVersion != request.VolumesVersion {
 		view.Volumes, view.InitialCoordinatorAddresses = volumes.Routes, c.node.GetStatus().InitialMembers
 	}
-	c.addSlowNodes(view)
+	c.linkMonitor.AddSlowNodes(view)
 	return view, nil
 }
 

@@ -85,6 +85,27 @@ func (c *coordinator) countRefusedVolumes() uint64 {
 	return 0
 }
 
+func (c *coordinator) countUnreachableVolumes() uint64 {
+	if leader := c.leadership.Load(); leader != nil {
+		return leader.links.CountUnreachableVolumes()
+	}
+	return 0
+}
+
+func (c *coordinator) countSlowCoordinators() uint64 {
+	if leader := c.leadership.Load(); leader != nil {
+		return leader.links.CountSlowCoordinators()
+	}
+	return 0
+}
+
+func (c *coordinator) countSlowVolumes() (count uint64) {
+	for _, volume := range c.liveness.GetSnapshot().Volumes {
+		count += toGauge(volume.SlowReason != "" && c.leadership.Load() != nil)
+	}
+	return count
+}
+
 func (c *coordinator) countVoters() uint64 {
 	return uint64(len(c.node.GetStatus().ListVoters()))
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/coordinator/links"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -45,7 +46,7 @@ func (c *coordinator) knowsOtherLeader(address string) bool {
 	if address == ownAddress {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), voterViewTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), links.ViewTimeout)
 	defer cancel()
 	view, err := protocol.MethodGetView.Call(ctx, c.client.GetPeer(address), &protocol.ViewRequest{})
 	return err == nil && view.LeaderAddress != "" && view.LeaderAddress != ownAddress &&

@@ -1,4 +1,4 @@
-package coordinator
+package links
 
 import (
 	"context"
@@ -14,7 +14,6 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // busyExchangeCount is the number of round trips to each voter per report while the log grows. With 10% of packet loss,
@@ -24,8 +23,6 @@ const busyExchangeCount = 50
 // latencyExchange holds what a coordinator learns by fetching the views of the other members: its round trips, their
 // latency reports and the leader's lists of slow nodes (R22).
 type latencyExchange struct {
-	// client is that of Raft, so a round trip includes the queues and retransmissions that Raft's messages meet.
-	client *rpc.Client
 	report atomic.Pointer[protocol.CoordinatorLatency]
 	// leaderView is the last view that a leader gave of itself. Only its lists of slow nodes are used.
 	leaderView atomic.Pointer[protocol.View]
@@ -74,43 +71,43 @@ func (p *exchangePeer) takeRoundTrip() time.Duration {
 	return time.Duration(seconds * float64(time.Second))
 }
 
-func (c *coordinator) runLatencyExchange(ctx context.Context) {
+func (m *Monitor) runLatencyExchange(ctx context.Context) {
 	for exchangeCount := 1; ctx.Err() == nil; {
-		before := c.node.GetStatus()
+		before := m.config.Node.GetStatus()
 		for index := range exchangeCount {
 			for _, member := range before.Members {
-				if member.Address != c.config.AdvertiseAddress && (index == 0 || !member.IsLearner) {
-					c.fetchPeerView(member.Address, before.ClusterID)
+				if member.Address != m.config.Address && (index == 0 || !member.IsLearner) {
+					m.fetchPeerView(member.Address, before.ClusterID)
 				}
 			}
 			async.Sleep(ctx, liveness.LatencyInterval/time.Duration(exchangeCount))
 		}
-		after := c.node.GetStatus()
+		after := m.config.Node.GetStatus()
 		if exchangeCount = 1; after.AppliedIndex > before.AppliedIndex+1 {
 			exchangeCount = busyExchangeCount
 		}
-		logWrite, apply := c.node.TakeMeanDurations()
-		transferTime := c.latencies.slowTransferTime.Load()
-		c.latencies.report.Store(&protocol.CoordinatorLatency{
+		logWrite, apply := m.config.Node.TakeMeanDurations()
+		transferTime := m.latencies.slowTransferTime.Load()
+		m.latencies.report.Store(&protocol.CoordinatorLatency{
 			LogWriteMicros: logWrite.Microseconds(), ApplyMicros: apply.Microseconds(),
-			RoundTripMicros:   c.latencies.takeMajorityRoundTrip(after).Microseconds(),
+			RoundTripMicros:   m.latencies.takeMajorityRoundTrip(after).Microseconds(),
 			WasSlowLeader:     transferTime != nil && time.Since(*transferTime) < slowLeaderExclusion,
-			UnreachableVoters: c.getLinks().listUnreachable(),
+			UnreachableVoters: m.getLinks().listUnreachable(),
 		})
-		if leader := c.leadership.Load(); leader != nil {
-			leader.latencyReports.Notify()
+		if supervisor := m.config.GetSupervisor(); supervisor != nil {
+			supervisor.latencyReports.Notify()
 		}
 	}
 }
 
-func (c *coordinator) fetchPeerView(address string, clusterID protocol.ClusterID) {
-	exchange := &c.latencies
+func (m *Monitor) fetchPeerView(address string, clusterID protocol.ClusterID) {
+	exchange := &m.latencies
 	peer := exchange.beginCall(address)
 	if peer == nil {
 		return
 	}
-	request := &protocol.ViewRequest{VolumesVersion: c.liveness.GetSnapshot().RoutesVersion}
-	protocol.MethodGetView.Start(exchange.client.GetPeer(address), request, nil,
+	request := &protocol.ViewRequest{VolumesVersion: m.config.Liveness.GetSnapshot().RoutesVersion}
+	protocol.MethodGetView.Start(m.config.RaftClient.GetPeer(address), request, nil,
 		func(view *protocol.View, _ *buffer.Buffer, err error) {
 			exchange.mutex.Lock()
 			defer exchange.mutex.Unlock()
@@ -123,7 +120,7 @@ func (c *coordinator) fetchPeerView(address string, clusterID protocol.ClusterID
 				peer.lateReplyTime = time.Now()
 			}
 			peer.startTime, peer.report = time.Time{}, view.Latency
-			peer.missingVolumeCount = countMissingVolumes(c.liveness.GetSnapshot(), view.Volumes)
+			peer.missingVolumeCount = countMissingVolumes(m.config.Liveness.GetSnapshot(), view.Volumes)
 			if view.LeaderAddress == address {
 				exchange.leaderView.Store(view)
 			}

@@ -1,4 +1,4 @@
-package coordinator
+package links
 
 import (
 	"context"
@@ -19,10 +19,10 @@ const (
 // ignoreCongestedLeaders replaces a leader behind a link that is far too narrow (R22). Its old messages keep arriving,
 // so no election timeout expires, and it cannot learn that it is slow or transfer leadership. The same holds for one
 // that receives no full packets.
-func (c *coordinator) ignoreCongestedLeaders(ctx context.Context) {
+func (m *Monitor) ignoreCongestedLeaders(ctx context.Context) {
 	async.RunPeriodically(ctx, promptCallAge, func() {
-		congested := c.latencies.listCongested(c.node.GetStatus().ListVoters(), c.config.AdvertiseAddress)
-		c.node.IgnoreLeaders(append(congested, c.getLinks().listBlackHoles()...))
+		congested := m.latencies.listCongested(m.config.Node.GetStatus().ListVoters(), m.config.Address)
+		m.config.Node.IgnoreLeaders(append(congested, m.getLinks().listBlackHoles()...))
 	})
 }
 

@@ -1,4 +1,4 @@
-package coordinator
+package links
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -21,35 +22,55 @@ const (
 	partitionDuration = 10 * time.Second
 )
 
+// TransferLeadership transfers leadership, if this coordinator has it, to address or, if that is empty, to any member.
+func (m *Monitor) TransferLeadership(ctx context.Context, address, reason string) {
+	if status := m.config.Node.GetStatus(); !status.IsLeader || len(status.ListVoters()) == 1 {
+		return
+	}
+	m.config.Logger.Info("handing over leadership", "reason", reason)
+	transferContext, cancel := context.WithTimeout(ctx, protocol.LeadershipTransferTimeout)
+	defer cancel()
+	if err := m.config.Node.TransferLeadership(transferContext, address); err != nil && ctx.Err() == nil {
+		m.config.Logger.Warn("leadership was not handed over", "error", err)
+	}
+}
+
 // runLeadershipChecks transfers leadership when another term or another member would serve better. Raft does not notice
 // a leader that reaches its followers but not the volumes.
-func (l *leadership) runLeadershipChecks(ctx context.Context) {
+func (s *Supervisor) runLeadershipChecks(ctx context.Context) {
 	async.RunPeriodically(ctx, leadershipCheckInterval, func() {
-		if l.transactions.NeedsNewTerm() {
-			l.transferLeadership(ctx, "", "term is running out of transaction IDs")
+		if s.config.NeedsNewTerm() {
+			s.config.Monitor.TransferLeadership(ctx, "", "term is running out of transaction IDs")
 		}
-		l.transferIfWitnessesAreMissed(ctx)
-		volumes := l.liveness.GetSnapshot()
-		if volumes.CheckPuts("", isServing) == nil && slices.ContainsFunc(volumes.Volumes, l.isPartitioned) {
-			l.transferToBestVoter(ctx, "more volumes reach another coordinator", l.countGainedVolumes)
+		s.transferIfWitnessesAreMissed(ctx)
+		volumes := s.config.Liveness.GetSnapshot()
+		if volumes.CheckPuts("", isServing) == nil && slices.ContainsFunc(volumes.Volumes, s.isPartitioned) {
+			s.transferToBestVoter(ctx, "more volumes reach another coordinator", s.countGainedVolumes)
 		}
 	})
 }
 
 // watchVolumeShortage transfers leadership if the volumes that reach a follower suffice for a put, and its own do not.
-func (l *leadership) watchVolumeShortage(ctx context.Context) {
+func (s *Supervisor) watchVolumeShortage(ctx context.Context) {
 	async.RunPeriodically(ctx, shortageCheckInterval, func() {
-		if l.liveness.GetSnapshot().CheckPuts("", isServing) == nil {
+		if s.config.Liveness.GetSnapshot().CheckPuts("", isServing) == nil {
 			return
 		}
-		l.transferToBestVoter(ctx, "too few volumes reach this coordinator", func(view *liveness.VoterView) int {
-			volumes := l.liveness.GetSnapshot()
+		s.transferToBestVoter(ctx, "too few volumes reach this coordinator", func(view *liveness.VoterView) int {
+			volumes := s.config.Liveness.GetSnapshot()
 			if volumes.CheckPuts("", isServing) == nil || !allowsPutsAtVoter(volumes, view) {
 				return 0
 			}
 			return 1
 		})
 	})
+}
+
+// CanReplaceFullLeader excludes a voter whose watchVolumeShortage would transfer leadership back.
+func (s *Supervisor) CanReplaceFullLeader(view *liveness.VoterView) bool {
+	volumes := s.config.Liveness.GetSnapshot()
+	wouldStopPuts := volumes.CheckPuts("", isServing) == nil && !allowsPutsAtVoter(volumes, view)
+	return !view.IsDiskFull && !wouldStopPuts && s.canTakeOver(view.Address)
 }
 
 // allowsPutsAtVoter reports whether the volumes that reach the voter of view suffice for a put.
@@ -62,19 +83,19 @@ func isServing(volume *liveness.Volume) bool {
 }
 
 // isPartitioned reports whether volume has been down at this coordinator for long enough to ask the others about it.
-func (l *leadership) isPartitioned(volume *liveness.Volume) bool {
-	return !volume.IsLost() && l.liveness.GetDownDuration(volume.VolumeId) >= partitionDuration
+func (s *Supervisor) isPartitioned(volume *liveness.Volume) bool {
+	return !volume.IsLost() && s.config.Liveness.GetDownDuration(volume.VolumeId) >= partitionDuration
 }
 
 // countGainedVolumes returns how many more volumes the voter of view would have as the leader. Every transfer raises
 // that number, so members with different partitions do not pass leadership back and forth.
-func (l *leadership) countGainedVolumes(view *liveness.VoterView) (count int) {
+func (s *Supervisor) countGainedVolumes(view *liveness.VoterView) (count int) {
 	if view.IsDiskFull { // It would hand over again.
 		return 0
 	}
-	for _, volume := range l.liveness.GetSnapshot().Volumes {
+	for _, volume := range s.config.Liveness.GetSnapshot().Volumes {
 		switch isLiveThere := view.IsLive[volume.VolumeId]; {
-		case isLiveThere && l.isPartitioned(volume):
+		case isLiveThere && s.isPartitioned(volume):
 			count++
 		case !isLiveThere && volume.IsLive:
 			count--
@@ -85,9 +106,9 @@ func (l *leadership) countGainedVolumes(view *liveness.VoterView) (count int) {
 
 // transferToBestVoter transfers leadership to the voter with the highest score, if some score stays positive for
 // minAdvantageDuration.
-func (l *leadership) transferToBestVoter(ctx context.Context, reason string, getScore func(*liveness.VoterView) int) {
-	if address := confirmBestVoter(ctx, func() string { return l.findBestVoter(ctx, getScore) }); address != "" {
-		l.transferLeadership(ctx, address, reason)
+func (s *Supervisor) transferToBestVoter(ctx context.Context, reason string, getScore func(*liveness.VoterView) int) {
+	if address := confirmBestVoter(ctx, func() string { return s.findBestVoter(ctx, getScore) }); address != "" {
+		s.config.Monitor.TransferLeadership(ctx, address, reason)
 	}
 }
 
@@ -106,12 +127,12 @@ func confirmBestVoter(ctx context.Context, findVoter func() string) string {
 
 // findBestVoter returns "" if no score is positive. Of equal scores it prefers a voter whose disk is not full, because
 // a full one hands over again.
-func (l *leadership) findBestVoter(ctx context.Context, getScore func(*liveness.VoterView) int) (bestAddress string) {
-	views, _ := l.collectVoterViews(ctx)
+func (s *Supervisor) findBestVoter(ctx context.Context, getScore func(*liveness.VoterView) int) (bestAddress string) {
+	views, _ := s.CollectVoterViews(ctx)
 	bestScore, isBestFull := 0, false
 	for _, view := range views {
 		score := getScore(view)
-		if (score > bestScore || score == bestScore && isBestFull) && l.canTakeOver(view.Address) {
+		if (score > bestScore || score == bestScore && isBestFull) && s.canTakeOver(view.Address) {
 			bestAddress, bestScore, isBestFull = view.Address, score, view.IsDiskFull
 		}
 	}
@@ -120,8 +141,8 @@ func (l *leadership) findBestVoter(ctx context.Context, getScore func(*liveness.
 
 // canTakeOver reports whether the voter at address answers in Raft. One that cannot dial the leader still answers
 // its calls.
-func (l *leadership) canTakeOver(address string) bool {
-	return slices.ContainsFunc(l.node.GetStatus().Members, func(member consensus.Member) bool {
+func (s *Supervisor) canTakeOver(address string) bool {
+	return slices.ContainsFunc(s.config.Node.GetStatus().Members, func(member consensus.Member) bool {
 		return member.Address == address && member.IsResponsive
 	})
 }

@@ -1,4 +1,4 @@
-package coordinator
+package links
 
 import (
 	"context"
@@ -10,22 +10,23 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const voterViewTimeout = time.Second
+// ViewTimeout bounds a call for the view of another coordinator.
+const ViewTimeout = time.Second
 
-// collectVoterViews asks the other voters which volumes they find live. It returns the views of those that answered,
+// CollectVoterViews asks the other voters which volumes they find live. It returns the views of those that answered,
 // and the number of voters including this one.
-func (l *leadership) collectVoterViews(ctx context.Context) (views []*liveness.VoterView, voterCount int) {
-	ctx, cancel := context.WithTimeout(ctx, voterViewTimeout)
+func (s *Supervisor) CollectVoterViews(ctx context.Context) (views []*liveness.VoterView, voterCount int) {
+	ctx, cancel := context.WithTimeout(ctx, ViewTimeout)
 	defer cancel()
-	members := l.node.GetStatus().Members
+	members := s.config.Node.GetStatus().Members
 	views = make([]*liveness.VoterView, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {
 		if member.IsLearner {
 			continue
 		}
-		if voterCount++; member.Address != l.config.AdvertiseAddress {
-			calls.Go(func() { views[index] = l.fetchVoterView(ctx, member.Address) })
+		if voterCount++; member.Address != s.config.Address {
+			calls.Go(func() { views[index] = s.fetchVoterView(ctx, member.Address) })
 		}
 	}
 	calls.Wait()
@@ -33,9 +34,9 @@ func (l *leadership) collectVoterViews(ctx context.Context) (views []*liveness.V
 }
 
 // fetchVoterView returns nil unless a member of this cluster answers at address.
-func (l *leadership) fetchVoterView(ctx context.Context, address string) *liveness.VoterView {
-	view, err := protocol.MethodGetView.Call(ctx, l.client.GetPeer(address), &protocol.ViewRequest{})
-	if err != nil || view.ClusterId != l.clusterID {
+func (s *Supervisor) fetchVoterView(ctx context.Context, address string) *liveness.VoterView {
+	view, err := protocol.MethodGetView.Call(ctx, s.config.Client.GetPeer(address), &protocol.ViewRequest{})
+	if err != nil || view.ClusterId != s.config.ClusterID {
 		return nil
 	}
 	result := &liveness.VoterView{

@@ -1,4 +1,4 @@
-package coordinator
+package links
 
 import (
 	"context"
@@ -19,17 +19,17 @@ const (
 )
 
 // probeVolumes finds the volumes that send heartbeats but do not answer the leader.
-func (l *leadership) probeVolumes(ctx context.Context) {
-	defer l.repairCounter.SetUnreachableVolumes(nil)
+func (s *Supervisor) probeVolumes(ctx context.Context) {
+	defer s.config.RepairCounter.SetUnreachableVolumes(nil)
 	async.RunPeriodically(ctx, volumeProbeInterval, func() {
-		volumes, addresses := l.liveness.GetSnapshot(), map[protocol.VolumeID]string{}
+		volumes, addresses := s.config.Liveness.GetSnapshot(), map[protocol.VolumeID]string{}
 		for _, volume := range volumes.Volumes {
 			// A volume that is ahead refuses the probe, and has its own metric.
 			if volume.IsLive && !volume.IsAhead() {
 				addresses[volume.VolumeId] = volume.Address
 			}
 		}
-		failures := routing.ProbeVolumes(ctx, l.client, l.clusterID, addresses)
+		failures := routing.ProbeVolumes(ctx, s.config.Client, s.config.ClusterID, addresses)
 		if ctx.Err() != nil {
 			return
 		}
@@ -37,51 +37,33 @@ func (l *leadership) probeVolumes(ctx context.Context) {
 		maps.DeleteFunc(failures, func(id protocol.VolumeID, err error) bool {
 			return !volumes.GetVolume(id).IsServing && routing.IsNotReadyRefusal(err)
 		})
-		l.unreachableVolumeCount.Store(uint64(len(failures)))
-		l.repair.RecordUnreachableVolumes(volumes, slices.Collect(maps.Keys(failures)))
+		s.unreachableVolumeCount.Store(uint64(len(failures)))
+		s.config.RecordUnreachableVolumes(volumes, slices.Collect(maps.Keys(failures)))
 		for id, err := range failures {
-			l.config.Logger.Warn("volume sends heartbeats but does not answer", "volume_id", id, "address", addresses[id],
+			s.config.Logger.Warn("volume sends heartbeats but does not answer", "volume_id", id, "address", addresses[id],
 				"error", err)
 		}
 		maps.DeleteFunc(addresses, func(id protocol.VolumeID, _ string) bool { return failures[id] == nil })
-		l.trackUnreachableVolumes(ctx, addresses)
+		s.trackUnreachableVolumes(ctx, addresses)
 	})
 }
 
 // trackUnreachableVolumes has the replicas of the volumes in addresses counted as unreadable, until a volume answers or
 // stores a put, which shows that clients reach it. It modifies addresses.
-func (l *leadership) trackUnreachableVolumes(ctx context.Context, addresses map[protocol.VolumeID]string) {
+func (s *Supervisor) trackUnreachableVolumes(ctx context.Context, addresses map[protocol.VolumeID]string) {
 	if len(addresses) == 0 {
-		l.repairCounter.SetUnreachableVolumes(nil)
+		s.config.RepairCounter.SetUnreachableVolumes(nil)
 	}
 	initialPositions, deadline := map[protocol.VolumeID]uint64{}, time.Now().Add(repeatedProbeDuration)
 	for id := range addresses {
-		_, initialPositions[id] = l.store.GetRequiredPosition(id)
+		_, initialPositions[id] = s.config.Store.GetRequiredPosition(id)
 	}
 	for len(addresses) > 0 && time.Now().Before(deadline) && async.Sleep(ctx, repeatedProbeInterval) {
-		failures := routing.ProbeVolumes(ctx, l.client, l.clusterID, addresses)
+		failures := routing.ProbeVolumes(ctx, s.config.Client, s.config.ClusterID, addresses)
 		maps.DeleteFunc(addresses, func(id protocol.VolumeID, _ string) bool {
-			_, position := l.store.GetRequiredPosition(id)
+			_, position := s.config.Store.GetRequiredPosition(id)
 			return failures[id] == nil || position != initialPositions[id]
 		})
-		l.repairCounter.SetUnreachableVolumes(slices.Collect(maps.Keys(addresses)))
+		s.config.RepairCounter.SetUnreachableVolumes(slices.Collect(maps.Keys(addresses)))
 	}
-}
-
-func (c *coordinator) countUnreachableVolumes() uint64 {
-	if leader := c.leadership.Load(); leader != nil {
-		return leader.unreachableVolumeCount.Load()
-	}
-	return 0
-}
-
-// listNodeAddresses returns the nodes that this coordinator would call as a candidate or the leader.
-func (c *coordinator) listNodeAddresses() (addresses []string) {
-	for _, member := range c.node.GetStatus().Members {
-		addresses = append(addresses, member.Address)
-	}
-	for _, volume := range c.liveness.GetSnapshot().Volumes {
-		addresses = append(addresses, volume.Address)
-	}
-	return addresses
 }

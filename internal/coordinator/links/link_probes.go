@@ -1,4 +1,4 @@
-package coordinator
+package links
 
 import (
 	"context"
@@ -45,34 +45,34 @@ func extendStreak(count int, holds bool) int {
 	return 0
 }
 
-func (c *coordinator) getLinks() *linkState {
-	if links := c.links.Load(); links != nil {
+func (m *Monitor) getLinks() *linkState {
+	if links := m.links.Load(); links != nil {
 		return links
 	}
 	return &linkState{}
 }
 
-func (c *coordinator) runLinkProbes(ctx context.Context) {
+func (m *Monitor) runLinkProbes(ctx context.Context) {
 	// A dropped packet blocks its connection, so no other call shares these.
-	client := rpc.NewClient(c.config.Network)
+	client := rpc.NewClient(m.config.Network)
 	defer client.Close()
-	async.RunPeriodically(ctx, linkProbeInterval, func() { c.links.Store(c.probeLinks(ctx, client)) })
+	async.RunPeriodically(ctx, linkProbeInterval, func() { m.links.Store(m.probeLinks(ctx, client)) })
 }
 
-func (c *coordinator) probeLinks(ctx context.Context, client *rpc.Client) *linkState {
-	addresses := slices.DeleteFunc(c.node.GetStatus().ListVoters(),
-		func(address string) bool { return address == c.config.AdvertiseAddress })
+func (m *Monitor) probeLinks(ctx context.Context, client *rpc.Client) *linkState {
+	addresses := slices.DeleteFunc(m.config.Node.GetStatus().ListVoters(),
+		func(address string) bool { return address == m.config.Address })
 	errs := make([]error, len(addresses))
 	var probes sync.WaitGroup
 	for index, address := range addresses {
 		probes.Go(func() {
-			errs[index] = routing.ProbeCoordinator(ctx, client, address, c.liveness.GetSnapshot().RoutesVersion)
+			errs[index] = routing.ProbeCoordinator(ctx, client, address, m.config.Liveness.GetSnapshot().RoutesVersion)
 		})
 	}
 	probes.Wait()
-	previous, unresponsive := c.getLinks(), c.latencies.listUnresponsive()
+	previous, unresponsive := m.getLinks(), m.latencies.listUnresponsive()
 	next := &linkState{
-		voters: map[string]voterLink{}, witnessFailureCount: extendStreak(previous.witnessFailureCount, c.missesWitnesses()),
+		voters: map[string]voterLink{}, witnessFailureCount: extendStreak(previous.witnessFailureCount, m.missesWitnesses()),
 	}
 	for index, address := range addresses {
 		link, hasFailed, isResponsive := previous.voters[address], errs[index] != nil, !slices.Contains(unresponsive, address)
@@ -85,10 +85,10 @@ func (c *coordinator) probeLinks(ctx context.Context, client *rpc.Client) *linkS
 	return next
 }
 
-func (c *coordinator) missesWitnesses() bool {
-	status, volumes := c.node.GetStatus(), c.liveness.GetSnapshot()
+func (m *Monitor) missesWitnesses() bool {
+	status, volumes := m.config.Node.GetStatus(), m.config.Liveness.GetSnapshot()
 	return status.IsLeader && quorum.HoldsForMajority(status.Witnesses, func(witness consensus.Witness) bool {
-		_, isFailing := c.node.GetWitnessFailure(witness.Address)
+		_, isFailing := m.config.Node.GetWitnessFailure(witness.Address)
 		return isFailing && volumes.GetVolume(witness.VolumeID).IsLive
 	})
 }
@@ -120,13 +120,13 @@ func (s *linkState) listBlackHoles() (addresses []string) {
 	return addresses
 }
 
-// describeBrokenLinks returns the running nodes that the voter at address cannot call, or "".
-func (l *leadership) describeBrokenLinks(address string) string {
-	links, ownAddress := l.getLinks(), l.config.AdvertiseAddress
+// DescribeBrokenLinks returns the running nodes that the voter at address cannot call, or "".
+func (s *Supervisor) DescribeBrokenLinks(address string) string {
+	links, ownAddress := s.config.Monitor.getLinks(), s.config.Address
 	isRunning := func(voter string) bool {
 		return voter == ownAddress || links.voters[voter].responsiveCount >= settledRoundCount
 	}
-	reports, _ := l.latencies.listReports(ownAddress)
+	reports, _ := s.latencies.listReports(ownAddress)
 	var targets []string
 	for _, target := range reports[address].GetUnreachableVoters() {
 		if isRunning(address) && isRunning(target) {
@@ -140,12 +140,12 @@ func (l *leadership) describeBrokenLinks(address string) string {
 }
 
 // transferIfWitnessesAreMissed acts once in slowLeaderExclusion, because the successor may have the same fault.
-func (l *leadership) transferIfWitnessesAreMissed(ctx context.Context) {
-	lastTime := l.latencies.slowTransferTime.Load()
-	if l.getLinks().witnessFailureCount < settledRoundCount ||
+func (s *Supervisor) transferIfWitnessesAreMissed(ctx context.Context) {
+	lastTime := s.latencies.slowTransferTime.Load()
+	if s.config.Monitor.getLinks().witnessFailureCount < settledRoundCount ||
 		lastTime != nil && time.Since(*lastTime) < slowLeaderExclusion {
 		return
 	}
-	l.latencies.slowTransferTime.Store(new(time.Now()))
-	l.transferLeadership(ctx, "", "most witnesses are live, but do not answer this coordinator")
+	s.latencies.slowTransferTime.Store(new(time.Now()))
+	s.config.Monitor.TransferLeadership(ctx, "", "most witnesses are live, but do not answer this coordinator")
 }
