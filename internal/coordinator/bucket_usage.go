@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -71,7 +72,8 @@ var (
 
 // bucketUsageCollector exports nothing on a follower, because a cluster may have 10,000 buckets.
 type bucketUsageCollector struct {
-	*coordinator
+	store    *metadata.Store
+	isLeader func() bool
 }
 
 func (bucketUsageCollector) Describe(descriptions chan<- *prometheus.Desc) {
@@ -81,7 +83,7 @@ func (bucketUsageCollector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (c bucketUsageCollector) Collect(samples chan<- prometheus.Metric) {
-	if c.leadership.Load() == nil {
+	if !c.isLeader() {
 		return
 	}
 	usages, _ := c.store.ListBucketUsage() // The store reports its own failure, and the other metrics stay readable.

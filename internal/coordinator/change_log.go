@@ -28,16 +28,16 @@ func describeChange(ctx context.Context, operation string, details []slog.Attr) 
 }
 
 // logChange records who has asked for a change, and its result.
-func (c *coordinator) logChange(ctx context.Context, operation string, err error, details ...slog.Attr) {
+func (l *leadership) logChange(ctx context.Context, operation string, err error, details ...slog.Attr) {
 	attributes := describeChange(ctx, operation, details)
 	if err != nil {
 		attributes = append(attributes, slog.String("error", protocol.GetCode(err).String()))
 	}
-	c.config.RequestLogger.LogAttrs(ctx, slog.LevelInfo, "change", attributes...)
+	l.config.RequestLogger.LogAttrs(ctx, slog.LevelInfo, "change", attributes...)
 }
 
 // logAdminCall omits the methods that change nothing, and the root key.
-func (c *coordinator) logAdminCall(ctx context.Context, methodName string, request any, err error) {
+func (l *leadership) logAdminCall(ctx context.Context, methodName string, request any, err error) {
 	if strings.HasPrefix(methodName, "Get") || strings.HasPrefix(methodName, "Preview") ||
 		methodName == protocol.MethodReportGateway.GetName() {
 		return
@@ -47,11 +47,11 @@ func (c *coordinator) logAdminCall(ctx context.Context, methodName string, reque
 		arguments, _ := protocol.JSONMessage{Message: request.(proto.Message)}.MarshalJSON()
 		details = append(details, newLoggedString("arguments", string(arguments)))
 	}
-	c.logChange(ctx, methodName, err, details...)
+	l.logChange(ctx, methodName, err, details...)
 }
 
 // logMutationOutcome returns callback, extended to log an administrative mutation, or a delete that no gateway logs.
-func (c *coordinator) logMutationOutcome(
+func (l *leadership) logMutationOutcome(
 	ctx context.Context, mutation *protocol.Mutation, isLogged bool, callback proposer.Callback,
 ) proposer.Callback {
 	if isLogged && isDeleteMutation(mutation) {
@@ -63,7 +63,7 @@ func (c *coordinator) logMutationOutcome(
 	}
 	return func(outcome *protocol.Outcome, err error) {
 		callback(outcome, err)
-		c.logChange(ctx, operation, proposer.RequireSuccess(outcome, err), details...)
+		l.logChange(ctx, operation, proposer.RequireSuccess(outcome, err), details...)
 	}
 }
 
@@ -84,23 +84,22 @@ func isDeleteMutation(mutation *protocol.Mutation) bool {
 	return mutation.GetDeleteObject() != nil || mutation.GetDeleteVersion() != nil
 }
 
-// logDeleteAhead calls propose, but for a delete that no gateway logs only once the log's output has a record of it.
+// logDeleteAhead calls proceed, but for a delete that no gateway logs only once the log's output has a record of it.
 // It does not block.
-func (l *leadership) logDeleteAhead(
-	ctx context.Context, mutation *protocol.Mutation, isLogged bool, callback proposer.Callback, propose func(),
-) {
+func (l *leadership) logDeleteAhead(pending pendingMutation, proceed func()) {
+	ctx, mutation := pending.connection, pending.mutation
 	logger, writeThrough := l.config.RequestLogger, l.config.WriteThroughLog
-	if isLogged || !isDeleteMutation(mutation) || writeThrough == nil || !logger.Enabled(ctx, slog.LevelInfo) {
-		propose()
+	if pending.isLogged || !isDeleteMutation(mutation) || writeThrough == nil || !logger.Enabled(ctx, slog.LevelInfo) {
+		proceed()
 		return
 	}
 	l.goroutines.Go(func() {
 		operation, details := describeMutation(mutation)
 		attributes := describeChange(ctx, operation, details)
 		if err := writeThrough(func() { logger.LogAttrs(ctx, slog.LevelInfo, "delete begins", attributes...) }); err != nil {
-			callback(nil, protocol.Errorf(protocol.Code_OVERLOADED, "the leader cannot log the delete: %v", err))
+			pending.callback(nil, protocol.Errorf(protocol.Code_OVERLOADED, "the leader cannot log the delete: %v", err))
 		} else {
-			propose()
+			proceed()
 		}
 	})
 }

@@ -1,29 +1,29 @@
 package coordinator
 
 import (
-	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // maxCompletionChecks bounds the completions whose chunk rows are being read.
 const maxCompletionChecks = 256
 
-// checkCompletion calls propose unless mutation completes an upload with a chunk that cannot be read, which would
+// checkCompletion calls proceed unless pending completes an upload with a chunk that cannot be read, which would
 // replace a readable object with an unreadable one. It does not block.
 //
 // The check is the leader's because the logged state cannot make it: after a restore that state still calls every
 // volume healthy, until the volume has registered and been audited.
-func (l *leadership) checkCompletion(mutation *protocol.Mutation, callback proposer.Callback, propose func()) {
+func (l *leadership) checkCompletion(pending pendingMutation, proceed func()) {
+	mutation, callback := pending.mutation, pending.callback
 	completion := mutation.GetCompleteUpload()
 	if completion == nil {
-		propose()
+		proceed()
 		return
 	}
 	// A volume serves only after its audit's marks have applied, so the snapshot must be older than the marks.
 	volumes := l.liveness.GetSnapshot()
 	isServing := func(id protocol.VolumeID) bool { return volumes.GetVolume(id).IsServing }
 	if !l.store.MayHaveUnreadableChunks(isServing) {
-		propose()
+		proceed()
 		return
 	}
 	if l.completionCheckCount.Add(1) > maxCompletionChecks {
@@ -37,7 +37,7 @@ func (l *leadership) checkCompletion(mutation *protocol.Mutation, callback propo
 		isReplaced := func(id protocol.VolumeID) bool { return volumes.GetVolume(id).IsReplaced }
 		switch err := l.store.CheckCompletion(completion, isServing, isReplaced); protocol.GetCode(err) {
 		case protocol.Code_OK:
-			propose()
+			proceed()
 		case protocol.Code_INVALID_PART:
 			// The refusal is logged, because an earlier attempt of the request may still apply (R5).
 			refusal := &protocol.RefuseRequest{Code: protocol.Code_INVALID_PART, Message: err.Error()}

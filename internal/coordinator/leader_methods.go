@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/coordinator/admin"
@@ -88,7 +87,7 @@ func handleAdmin[Request, Response rpc.Message](
 		}
 		response, err = handler(leader.admin, ctx, request)
 		err = proposer.ConvertError(err)
-		c.logAdminCall(ctx, method.GetName(), request, err)
+		leader.logAdminCall(ctx, method.GetName(), request, err)
 		return response, err
 	})
 }
@@ -128,42 +127,10 @@ func (l *leadership) serveKeepalive(request *protocol.KeepaliveRequest, reply rp
 	reply.Send(&protocol.Empty{}, nil)
 }
 
-func (l *leadership) serveMutation(
-	ctx context.Context, mutation *protocol.Mutation, reply rpc.Reply[*protocol.Outcome],
-) {
-	callback := l.logMutationOutcome(ctx, mutation, false, l.newMutationCallback(reply))
-	l.logDeleteAhead(ctx, mutation, false, callback, func() {
-		l.checkLiveVolumes(mutation, callback, func() {
-			l.checkCompletion(mutation, callback, func() { l.transactions.Mutate(mutation, callback) })
-		})
-	})
-}
-
 func (l *leadership) servePositionRequest(request *protocol.PositionRequest, reply rpc.Reply[*protocol.Position]) {
 	l.transactions.TakePosition(request, func(position *protocol.Position, err error) {
 		sendReply(reply, position, err)
 	})
-}
-
-func (l *leadership) servePositionedMutation(
-	ctx context.Context, request *protocol.PositionedMutation, reply rpc.Reply[*protocol.Outcome],
-) {
-	callback := l.logMutationOutcome(ctx, request.Mutation, request.IsLogged, l.newMutationCallback(reply))
-	l.logDeleteAhead(ctx, request.Mutation, request.IsLogged, callback, func() {
-		l.checkLiveVolumes(request.Mutation, callback, func() {
-			l.checkCompletion(request.Mutation, callback, func() { l.transactions.MutateAtPosition(request, callback) })
-		})
-	})
-}
-
-func (l *leadership) newMutationCallback(reply rpc.Reply[*protocol.Outcome]) proposer.Callback {
-	arrivalTime := time.Now()
-	return func(outcome *protocol.Outcome, err error) {
-		l.markIssuer.SyncMutation(outcome, err, func() {
-			sendReply(reply, outcome, err)
-			l.mutationDuration.Observe(time.Since(arrivalTime).Seconds())
-		})
-	}
 }
 
 func (l *leadership) serveRegistration(request *protocol.RegisterVolume, reply rpc.Reply[*protocol.RegisterResponse]) {

@@ -2,11 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/admin"
+	"github.com/zalvora/zalstore/internal/coordinator/expiry"
 	"github.com/zalvora/zalstore/internal/coordinator/links"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
@@ -14,13 +17,26 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/coordinator/rollback"
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
+	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // leadership is all that a coordinator holds for one term as the leader. It is discarded when the term ends, so no
 // timer or queue acts in a later one.
 type leadership struct {
-	*coordinator
+	// These belong to the coordinator, and outlive the term.
+	config               *Config
+	client               *rpc.Client
+	store                *metadata.Store
+	node                 *consensus.Node
+	liveness             *liveness.Tracker
+	marks                *rollback.Checker
+	linkMonitor          *links.Monitor
+	expiryMetrics        *expiry.Metrics
+	goroutines           *sync.WaitGroup
+	completionCheckCount *atomic.Int64
+
 	clusterID        protocol.ClusterID
 	proposer         *proposer.Proposer
 	transactions     *txn.Manager
@@ -78,7 +94,10 @@ func (c *coordinator) getLinkSupervisor() *links.Supervisor {
 
 func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *leadership {
 	leader := &leadership{
-		coordinator:      c,
+		config: &c.config, client: c.client, store: c.store, node: c.node, liveness: c.liveness, marks: c.marks,
+		linkMonitor: c.linkMonitor, expiryMetrics: c.expiryMetrics, goroutines: &c.goroutines,
+		completionCheckCount: &c.completionCheckCount,
+
 		clusterID:        c.node.GetStatus().ClusterID,
 		proposer:         proposer.New(c.node, term),
 		mutationDuration: c.durations.WithLabelValues(operationMutation),

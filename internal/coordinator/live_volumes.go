@@ -45,16 +45,17 @@ type liveRounds struct {
 	responderIDs []protocol.VolumeID
 }
 
-// checkLiveVolumes calls propose unless mutation writes an object and fewer than protocol.ReplicaCount volumes answer a
+// checkLiveVolumes calls proceed unless pending writes an object and fewer than protocol.ReplicaCount volumes answer a
 // call that begins after now. A heartbeat only shows that a volume was live earlier. A change of buckets, uploads
 // or access keys needs one unfenced volume, once the cluster has witnesses. It does not block.
-func (l *leadership) checkLiveVolumes(mutation *protocol.Mutation, callback proposer.Callback, propose func()) {
+func (l *leadership) checkLiveVolumes(pending pendingMutation, proceed func()) {
+	mutation, callback := pending.mutation, pending.callback
 	needsOneVolume := needsUnfencedVolume(mutation) && l.canBeFenced()
 	if _, writesObject := state.GetWrittenName(mutation); !writesObject && !needsOneVolume {
-		propose()
+		proceed()
 		return
 	}
-	l.addLiveRoundWaiter(liveRoundWaiter{needsOneVolume, callback, propose})
+	l.addLiveRoundWaiter(liveRoundWaiter{needsOneVolume, callback, proceed})
 }
 
 // waitForUnfencedVolume is checkLiveVolumes for an operator's change of settings or volumes. It blocks.
@@ -122,7 +123,8 @@ func (l *leadership) runLiveRound() error {
 			cancel()
 		}
 	})
-	l.liveRounds.responderIDs = l.callUntilEnoughAnswer(ctx, l.listLiveCandidates(l.liveRounds.responderIDs))
+	candidates := listLiveCandidates(l.liveness.GetSnapshot(), l.liveRounds.responderIDs)
+	l.liveRounds.responderIDs = callUntilEnoughAnswer(ctx, l.client, l.clusterID, candidates)
 	if err := checkResponderCount(len(l.liveRounds.responderIDs)); err != nil && !<-hasRelaySucceeded {
 		return err
 	}
@@ -152,13 +154,15 @@ func (l *leadership) relayLiveRound(ctx context.Context) bool {
 
 // serveLiveRound serves protocol.MethodCheckLiveVolumes.
 func (c *coordinator) serveLiveRound(ctx context.Context, _ *protocol.Empty) (*protocol.Empty, error) {
-	return &protocol.Empty{}, checkResponderCount(len(c.callUntilEnoughAnswer(ctx, c.listLiveCandidates(nil))))
+	candidates := listLiveCandidates(c.liveness.GetSnapshot(), nil)
+	responderIDs := callUntilEnoughAnswer(ctx, c.client, c.node.GetStatus().ClusterID, candidates)
+	return &protocol.Empty{}, checkResponderCount(len(responderIDs))
 }
 
 // listLiveCandidates returns the serving volumes: those of responderIDs, and then the others in random order.
-func (c *coordinator) listLiveCandidates(responderIDs []protocol.VolumeID) []*liveness.Volume {
+func listLiveCandidates(volumes *liveness.Snapshot, responderIDs []protocol.VolumeID) []*liveness.Volume {
 	var responders, others []*liveness.Volume
-	for _, volume := range c.liveness.GetSnapshot().Volumes {
+	for _, volume := range volumes.Volumes {
 		switch {
 		case !volume.IsServing:
 		case slices.Contains(responderIDs, volume.VolumeId):
@@ -172,10 +176,9 @@ func (c *coordinator) listLiveCandidates(responderIDs []protocol.VolumeID) []*li
 }
 
 // callUntilEnoughAnswer returns up to protocol.ReplicaCount of candidates that have answered an empty poll.
-func (c *coordinator) callUntilEnoughAnswer(
-	ctx context.Context, candidates []*liveness.Volume,
+func callUntilEnoughAnswer(
+	ctx context.Context, client *rpc.Client, clusterID protocol.ClusterID, candidates []*liveness.Volume,
 ) (responderIDs []protocol.VolumeID) {
-	clusterID := c.node.GetStatus().ClusterID
 	timeout, hedge := time.After(liveRoundTimeout), time.Tick(liveRoundHedgeDelay)
 	var calls []rpc.Call
 	defer func() {
@@ -188,7 +191,7 @@ func (c *coordinator) callUntilEnoughAnswer(
 	startCalls := func(count int) {
 		for ; count > 0 && len(candidates) > 0; count, candidates = count-1, candidates[1:] {
 			request := &protocol.PollVotesRequest{ClusterId: clusterID, VolumeId: candidates[0].VolumeId}
-			call := protocol.MethodPollVotes.Start(c.client.GetPeer(candidates[0].Address), request, nil,
+			call := protocol.MethodPollVotes.Start(client.GetPeer(candidates[0].Address), request, nil,
 				func(_ *protocol.PollVotesResponse, _ *buffer.Buffer, err error) {
 					if err == nil || protocol.GetCode(err) == protocol.Code_OVERLOADED {
 						replies <- request.VolumeId

@@ -74,7 +74,8 @@ func (c *coordinator) registerMetrics() {
 	c.registerRiskMetrics(factory)
 	c.registerSpaceMetrics(factory)
 	if c.config.Registerer != nil {
-		c.config.Registerer.MustRegister(bucketUsageCollector{c}, repairCollector{getStatus: c.getRepairStatus})
+		usage := bucketUsageCollector{store: c.store, isLeader: func() bool { return c.leadership.Load() != nil }}
+		c.config.Registerer.MustRegister(usage, repairCollector{getStatus: c.getRepairStatus})
 	}
 }
 
