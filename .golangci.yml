@@ -6,6 +6,7 @@ linters:
     - copyloopvar
     - durationcheck
     - errorlint
+    - exhaustive
     - forbidigo
     - gocritic
     - intrange
@@ -16,6 +17,8 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    exhaustive:
+      explicit-exhaustive-switch: true
     forbidigo:
       forbid:
         - pattern: ^context\.Cause$

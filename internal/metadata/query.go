@@ -50,7 +50,7 @@ func (s *Store) findFirstPendingPut(query *protocol.GetBucket) string {
 		return ""
 	}
 	for _, prepare := range s.ListInDoubt() {
-		if owner := prepare.Write.Owner; prepare.Replaces == nil && owner.UploadId == 0 && owner.Bucket == query.Bucket &&
+		if owner := prepare.Write.Owner; prepare.IsClientWrite() && owner.UploadId == 0 && owner.Bucket == query.Bucket &&
 			strings.HasPrefix(owner.Key, query.PendingPrefix) {
 			return schema.VersionID{TransactionID: prepare.TransactionId}.String()
 		}

@@ -69,7 +69,7 @@ func (s *Service) waitForWritesOn(ctx context.Context, isStopped func(protocol.V
 		writes = slices.DeleteFunc(writes, func(write *protocol.Prepare) bool { return !isInDoubt[write.TransactionId] })
 	}
 	for _, write := range writes {
-		if write.Replaces == nil {
+		if write.IsClientWrite() {
 			putCount++
 		}
 	}

@@ -21,7 +21,7 @@ func (p *Proposer) IsUndatable(command *protocol.Command) bool {
 func storesDate(command *protocol.Command, logTime int64) bool {
 	switch operation := command.Operation.(type) {
 	case *protocol.Command_Prepare:
-		return operation.Prepare.Replaces == nil
+		return operation.Prepare.IsClientWrite()
 	case *protocol.Command_Commit:
 		return operation.Commit.TransactionId != 0 && operation.Commit.Request != nil &&
 			operation.Commit.Request.DeadlineLogTime >= logTime

@@ -31,9 +31,9 @@ type Copy struct {
 var errCopyOfLeader = protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 	"transaction is a copy, which only the leader decides")
 
-// isCopy is false for nil.
-func (t *transaction) isCopy() bool {
-	return t != nil && t.prepare.Replaces != nil
+// isDecidedByLeader is false for nil.
+func (t *transaction) isDecidedByLeader() bool {
+	return t != nil && !t.prepare.IsClientWrite()
 }
 
 // RunCopies runs one transaction per copy to its end, and returns their errors by index. It blocks. After an error the

@@ -132,7 +132,7 @@ func (m *Manager) Run(ctx context.Context) {
 // transaction that is not in doubt is proposed too, because only the state machine knows its request's outcome.
 func (m *Manager) Commit(commit *protocol.Commit, callback proposer.Callback) {
 	m.combiner.Run(func() {
-		if txn := m.transactions[commit.TransactionId]; txn.isCopy() {
+		if txn := m.transactions[commit.TransactionId]; txn.isDecidedByLeader() {
 			callback(nil, errCopyOfLeader)
 		} else {
 			m.commitInOrder(txn, commit, callback)
@@ -154,7 +154,7 @@ func (m *Manager) commitInOrder(txn *transaction, commit *protocol.Commit, callb
 func (m *Manager) Abort(abort *protocol.Abort, callback proposer.Callback) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.transactions[abort.TransactionId].isCopy() {
+	if m.transactions[abort.TransactionId].isDecidedByLeader() {
 		callback(nil, errCopyOfLeader)
 	} else {
 		m.proposeAbort(abort, callback)

@@ -25,7 +25,7 @@ func newTransactionTable(prepares []*protocol.Prepare) transactionTable {
 // GetLockName returns the key on whose lock a transaction queues. Copies and the chunks of uploads take no lock.
 func GetLockName(prepare *protocol.Prepare) (name ObjectName, takesLock bool) {
 	owner := prepare.Write.Owner
-	return ObjectName{owner.Bucket, owner.Key}, owner.UploadId == 0 && prepare.Replaces == nil
+	return ObjectName{owner.Bucket, owner.Key}, owner.UploadId == 0 && prepare.IsClientWrite()
 }
 
 func (t *transactionTable) add(prepare *protocol.Prepare) {

@@ -77,16 +77,25 @@ func (m *Machine) commitTransaction(commit *protocol.Commit) *protocol.Outcome {
 		}
 		return newAborted(commit.TransactionId, "it is not in doubt")
 	}
-	decide := m.decideWrite
-	if prepare.Replaces != nil {
-		decide = m.decideCopy
-	}
-	outcome, isCommitted := decide(prepare, commit.Votes)
+	outcome, isCommitted := m.decideTransaction(prepare, commit.Votes)
 	if isCommitted {
 		m.recordVotes(prepare, commit.Votes)
 	}
 	m.recordDecision(prepare, isCommitted, outcome)
 	return outcome
+}
+
+func (m *Machine) decideTransaction(
+	prepare *protocol.Prepare, votes []*protocol.Vote,
+) (outcome *protocol.Outcome, isCommitted bool) {
+	//exhaustive:enforce
+	switch prepare.GetKind() {
+	case protocol.KindClientWrite:
+		return m.decideWrite(prepare, votes)
+	case protocol.KindRepairCopy:
+		return m.decideCopy(prepare, votes)
+	}
+	return newAborted(prepare.TransactionId, "its kind has no commit rule"), false
 }
 
 // decideWrite writes the owner row of a client's transaction, if its request, votes and conditions allow it.
@@ -129,9 +138,18 @@ func (m *Machine) validatePrepare(prepare *protocol.Prepare) error {
 	if err := validateRange("chunk size", write.Size, 1, protocol.MaxChunkBytes); err != nil {
 		return err
 	}
-	if prepare.Replaces != nil {
+	//exhaustive:enforce
+	switch prepare.GetKind() {
+	case protocol.KindClientWrite:
+		return m.validateClientWrite(prepare)
+	case protocol.KindRepairCopy:
 		return validateVolumeIDs(prepare.VolumeIds, 1)
 	}
+	return fmt.Errorf("transaction kind %d has no validation rule", prepare.GetKind())
+}
+
+func (m *Machine) validateClientWrite(prepare *protocol.Prepare) error {
+	write := prepare.Write
 	chunkIndex := write.Owner.ChunkIndex
 	if m.isCompletionRecord(write.Owner) {
 		chunkIndex = 0 // The index of a record is a checksum.

@@ -1,0 +1,26 @@
+package protocol
+
+// TransactionKind determines how a transaction is validated and what its commit changes. It is derived from the fields
+// of Prepare, and is not stored. Precede each switch over it with //exhaustive:enforce.
+type TransactionKind uint8
+
+const (
+	// KindClientWrite stores a new chunk for a client's request.
+	KindClientWrite TransactionKind = iota + 1
+	// KindRepairCopy replaces one replica of an existing chunk (R13).
+	KindRepairCopy
+)
+
+// GetKind returns the kind of the transaction.
+func (p *Prepare) GetKind() TransactionKind {
+	if p.Replaces != nil {
+		return KindRepairCopy
+	}
+	return KindClientWrite
+}
+
+// IsClientWrite reports whether the transaction belongs to a client's request. No other kind takes a key lock, stores
+// a date or an outcome, or accepts a client's decision.
+func (p *Prepare) IsClientWrite() bool {
+	return p.GetKind() == KindClientWrite
+}
