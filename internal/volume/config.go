@@ -13,6 +13,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
+	"github.com/zalvora/zalstore/internal/volume/statefile"
 )
 
 // Config configures a volume. DataDirectory, Network, ListenAddress and Coordinators are required.
@@ -32,7 +33,7 @@ type Config struct {
 	FailureDomain string
 	// CapacityBytes limits the disk space that the volume uses. 0 means the capacity of the file system.
 	CapacityBytes int64
-	// MoveToClusterID, if not 0, moves a volume of another cluster to this one. See retention.go.
+	// MoveToClusterID, if not 0, moves a volume of another cluster to this one. See cluster/retention.go.
 	MoveToClusterID protocol.ClusterID
 	// SegmentBytes, WriteCacheBytes and ReadCacheBytes are those of chunkstore.Options.
 	SegmentBytes    int64
@@ -80,4 +81,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("volume capacity is %d bytes, expected 0 or more", c.CapacityBytes)
 	}
 	return nil
+}
+
+func (c *Config) getDirectory() statefile.Directory {
+	return statefile.Directory{FS: c.FS, Path: c.DataDirectory}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
 
 // maxCopyBytes bounds the payload that the copies in progress hold in memory.
@@ -18,16 +19,12 @@ const sourceRefreshInterval = 5 * time.Second
 
 // refreshSources lets the router learn the other volumes, so that it resolves their names before a copy needs them.
 func (v *volume) refreshSources(ctx context.Context) {
-	async.RunPeriodically(ctx, sourceRefreshInterval, func() {
-		if v.rpcClient.ResolvesNames() && v.canCallCoordinators() {
-			v.router.RequestViews()
-		}
-	})
+	async.RunPeriodically(ctx, sourceRefreshInterval, v.member.RefreshVolumeAddresses)
 }
 
 // handleCopy stages a replica that it reads from another volume (R13).
 func (v *volume) handleCopy(ctx context.Context, request *protocol.CopyRequest) (*protocol.Vote, error) {
-	if _, err := v.admitRequest(request.Stage, accessVote); err != nil {
+	if _, err := v.admitRequest(request.Stage, cluster.AccessVote); err != nil {
 		return nil, err
 	}
 	if request.Size == 0 || request.Size > protocol.MaxChunkBytes || len(request.Sources) == 0 {
@@ -86,7 +83,7 @@ func (v *volume) readCopy(ctx context.Context, request *protocol.CopyRequest) (*
 func (v *volume) handleExtendCopies(
 	_ context.Context, request *protocol.ExtendCopiesRequest,
 ) (*protocol.ExtendCopiesResponse, error) {
-	if _, err := v.admitRequest(request, accessVote); err != nil {
+	if _, err := v.admitRequest(request, cluster.AccessVote); err != nil {
 		return nil, err
 	}
 	response := &protocol.ExtendCopiesResponse{}

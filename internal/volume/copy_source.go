@@ -10,7 +10,6 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -83,7 +82,7 @@ func (r *copyReader) readRange(ctx context.Context, offset int) (_ *buffer.Buffe
 			continue
 		}
 		r.sources = slices.DeleteFunc(r.sources, isFailed)
-		routing.NotifyLeader(v.router, protocol.MethodReportDamage, &protocol.MarkDamaged{
+		v.member.NotifyDamage(&protocol.MarkDamaged{
 			VolumeId: source.Replica.GetVolumeId(),
 			Replicas: []*protocol.OwnedReplica{{TransactionId: source.Replica.GetTransactionId(), Owner: r.request.Stage.Owner}},
 		})

@@ -7,6 +7,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
+	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
 
 // handleApplyDecisions takes a discard, which only an old leader sends, as a reason to ask (R20).
@@ -14,12 +15,12 @@ func (v *volume) handleApplyDecisions(
 	_ context.Context, request *protocol.DecisionsRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Empty],
 ) {
 	payload.Release()
-	store, err := v.admitRequest(request, accessMaintain)
+	store, err := v.admitRequest(request, cluster.AccessMaintain)
 	if err != nil {
 		reply.Fail(err)
 		return
 	}
-	v.history.Load().observeCommits(request)
+	v.member.ObserveCommits(request)
 	store.Publish(request.PublishTransactionIds)
 	if len(request.DiscardTransactionIds) > 0 {
 		async.TrySend(v.discards, request.DiscardTransactionIds)
@@ -31,7 +32,7 @@ func (v *volume) handleApplyDecisions(
 func (v *volume) handleDeleteReplicas(
 	ctx context.Context, request *protocol.DeleteReplicasRequest,
 ) (*protocol.Empty, error) {
-	store, err := v.admitRequest(request, accessMaintain)
+	store, err := v.admitRequest(request, cluster.AccessMaintain)
 	if err != nil {
 		return nil, err
 	}
@@ -51,5 +52,5 @@ func (v *volume) handleDeleteReplicas(
 	if err := store.Sync(ctx); err != nil {
 		return nil, err
 	}
-	return &protocol.Empty{}, v.recordDeletions(ctx, request)
+	return &protocol.Empty{}, v.member.RecordDeletions(ctx, request)
 }

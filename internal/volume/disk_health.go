@@ -27,15 +27,15 @@ func (v *volume) getStallDuration() time.Duration {
 	return v.probe.GetStallDuration()
 }
 
-func (v *volume) isDiskHung() bool {
+func (v *volume) IsDiskHung() bool {
 	return v.getStallDuration() >= protocol.HungDiskTimeout
 }
 
-func (v *volume) isDiskStalled(usage chunkstore.Usage) bool {
+func (v *volume) IsDiskStalled(usage chunkstore.Usage) bool {
 	return usage.IsStalled || v.probe.GetStallDuration() >= chunkstore.StallTimeout
 }
 
-func (v *volume) hasUnlinkedFiles() bool {
+func (v *volume) HasUnlinkedFiles() bool {
 	return v.linkedContext.Err() != nil
 }
 
@@ -54,7 +54,7 @@ func (v *volume) tolerateUnlinkedFiles(err error) error {
 	}
 	v.logger.Error("files were unlinked; do not stop this volume until its replicas are repaired", "error", err)
 	v.markUnlinked()
-	v.announceStatus()
+	v.member.AnnounceStatus()
 	return nil
 }
 
@@ -66,13 +66,13 @@ func (v *volume) registerDiskMetrics() {
 	addGauge("disk_stall_seconds", "Time for which a read or a step of the probe has been waiting for the disk.",
 		func() float64 { return v.getStallDuration().Seconds() })
 	addGauge("unlinked_files", "1 if files of the volume were unlinked while it was running.", func() float64 {
-		if v.hasUnlinkedFiles() {
+		if v.HasUnlinkedFiles() {
 			return 1
 		}
 		return 0
 	})
 	addGauge("scrub_pass_age_seconds", "Time since the scrubber began its current pass.",
-		func() float64 { return v.getScrubPassAge().Seconds() })
+		func() float64 { return v.GetScrubPassAge().Seconds() })
 	addGauge("garbage_age_seconds", "Time since the oldest removal of a replica whose bytes are still on the disk.",
-		func() float64 { return v.getUsage().GarbageAge.Seconds() })
+		func() float64 { return v.GetUsage().GarbageAge.Seconds() })
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
 
 const (
@@ -63,15 +64,15 @@ func (v *volume) readFooters(ctx context.Context, ids []protocol.TransactionID) 
 func (v *volume) handleCheckReplicas(
 	ctx context.Context, request *protocol.CheckReplicasRequest,
 ) (*protocol.CheckReplicasResponse, error) {
-	store, err := v.admitRequest(request, accessMaintain)
-	if opened := v.store.Load(); opened != nil && request.DiskHash == protocol.HashDiskID(v.status.Load().DiskID[:]) {
+	store, err := v.admitRequest(request, cluster.AccessMaintain)
+	if opened := v.store.Load(); opened != nil && request.DiskHash == protocol.HashDiskID(v.member.GetStatus().DiskID[:]) {
 		store, err = opened, nil
 	}
 	if err != nil {
 		return nil, err
 	}
 	// The epoch is read first, so that the checks reflect every loss that its registration reported.
-	response := &protocol.CheckReplicasResponse{Epoch: v.status.Load().epoch}
+	response := &protocol.CheckReplicasResponse{Epoch: v.member.GetStatus().Epoch}
 	faults, err := inspectReplicas(ctx, request.TransactionIds, func(id protocol.TransactionID) (fault error) {
 		if request.VerifyPayload {
 			_, fault = store.Verify(id)
@@ -96,13 +97,13 @@ func (v *volume) handleCheckReplicas(
 func (v *volume) handleListReplicas(
 	_ context.Context, request *protocol.ListReplicasRequest,
 ) (*protocol.ListReplicasResponse, error) {
-	store, err := v.admitRequest(request, accessMaintain)
+	store, err := v.admitRequest(request, cluster.AccessMaintain)
 	if err != nil {
 		return nil, err
 	}
 	response := &protocol.ListReplicasResponse{
-		LastRetainedTransactionId: v.getLastRetainedID(), RetainedSizes: map[protocol.TransactionID]uint32{},
-		HasUnscannedExtents: store.HasUnscannedExtents(), IsSweeping: v.isSweepRecorded(),
+		LastRetainedTransactionId: v.member.GetLastRetainedID(), RetainedSizes: map[protocol.TransactionID]uint32{},
+		HasUnscannedExtents: store.HasUnscannedExtents(), IsSweeping: v.member.Sweep.IsRecorded(),
 	}
 	if request.StartAfterTransactionId == math.MaxUint64 {
 		return v.addRecordedVolumes(response), nil
@@ -122,7 +123,7 @@ func (v *volume) handleListReplicas(
 
 func (v *volume) addRecordedVolumes(page *protocol.ListReplicasResponse) *protocol.ListReplicasResponse {
 	if page.LastRetainedTransactionId != 0 && len(page.TransactionIds) == 0 {
-		page.RecordedVolumes = v.membership.Load().GetVolumes()
+		page.RecordedVolumes = v.member.GetRecordedVolumes()
 	}
 	return page
 }
@@ -130,7 +131,7 @@ func (v *volume) addRecordedVolumes(page *protocol.ListReplicasResponse) *protoc
 func (v *volume) handleReadOwners(
 	ctx context.Context, request *protocol.ReadOwnersRequest,
 ) (*protocol.ReadOwnersResponse, error) {
-	if _, err := v.admitRequest(request, accessMaintain); err != nil {
+	if _, err := v.admitRequest(request, cluster.AccessMaintain); err != nil {
 		return nil, err
 	}
 	return v.readFooters(ctx, request.TransactionIds)

@@ -15,9 +15,8 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
+	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
-
-var errLostIdentity = errors.New("has a chunk store but no identity")
 
 // recoverIdentityAsWitness serves the witness register during recoverIdentity, because the election of a leader may
 // need it (R16). It closes listener.
@@ -62,10 +61,12 @@ func recoverIdentity(ctx context.Context, config Config) error {
 		return err
 	}
 	config.Logger.Error("the lost identity was recovered; all replicas are retained")
-	return identityFile.write(config.FS, config.DataDirectory, storedIdentity{identity: recovered})
+	return cluster.StoreRecoveredIdentity(config.getDirectory(), recovered)
 }
 
-func requestIdentity(ctx context.Context, config Config, store *chunkstore.Store) (identity, error) {
+func requestIdentity(
+	ctx context.Context, config Config, store *chunkstore.Store,
+) (*protocol.RegisterResponse, error) {
 	client := rpc.NewClient(config.Network)
 	defer client.Close()
 	router := routing.New(client, config.Coordinators)
@@ -73,9 +74,9 @@ func requestIdentity(ctx context.Context, config Config, store *chunkstore.Store
 	for lastID := protocol.TransactionID(0); ; {
 		request := &protocol.IdentifyDiskRequest{Address: config.AdvertiseAddress, Replicas: listOwnersAfter(store, lastID)}
 		if len(request.Replicas) == 0 {
-			return identity{}, fmt.Errorf("the metadata lists none of its replicas on a volume at %q", request.Address)
+			return nil, fmt.Errorf("the metadata lists none of its replicas on a volume at %q", request.Address)
 		}
-		callContext, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
+		callContext, cancel := context.WithTimeout(ctx, cluster.CoordinatorCallTimeout)
 		response, err := routing.CallLeader(callContext, router, protocol.MethodIdentifyDisk, request)
 		cancel()
 		if code := protocol.GetCode(err); code == protocol.Code_UNAVAILABLE || code == protocol.Code_OUTCOME_UNKNOWN {
@@ -85,13 +86,10 @@ func requestIdentity(ctx context.Context, config Config, store *chunkstore.Store
 			}
 		}
 		if err != nil {
-			return identity{}, err
+			return nil, err
 		}
-		if volume := response.Volume; volume != nil {
-			// Without a volume ID, the first registration is a move, which begins the retention and the audit.
-			recovered := identity{ClusterID: response.ClusterId}
-			copy(recovered.DiskID[:], volume.DiskId)
-			return recovered, nil
+		if response.Volume != nil {
+			return response, nil
 		}
 		lastID = request.Replicas[len(request.Replicas)-1].TransactionId
 	}

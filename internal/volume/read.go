@@ -9,6 +9,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
+	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
 
 const (
@@ -39,7 +40,7 @@ func (v *volume) handleRead(
 	ctx context.Context, request *protocol.ReadRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.ReadResponse],
 ) {
 	payload.Release()
-	if _, err := v.admitRequest(request, accessRead); err != nil {
+	if _, err := v.admitRequest(request, cluster.AccessRead); err != nil {
 		reply.Fail(err)
 		return
 	}

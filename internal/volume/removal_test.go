@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
 
 func TestRemovalErasesSegmentsBehindSymbolicLink(t *testing.T) {
@@ -17,8 +18,8 @@ func TestRemovalErasesSegmentsBehindSymbolicLink(t *testing.T) {
 	require.NoError(t, os.WriteFile(unrelatedPath, nil, 0o600))
 	require.NoError(t, os.Symlink(linkTarget, filepath.Join(dataDirectory, StoreDirectoryName)))
 
-	v := &volume{config: Config{FS: disk.OS, DataDirectory: dataDirectory}}
-	require.ErrorContains(t, v.eraseIfRemoved(errRemovalConfirmed), "has erased its replicas")
+	config := Config{FS: disk.OS, DataDirectory: dataDirectory}
+	require.ErrorContains(t, eraseIfRemoved(config, cluster.ErrRemovalConfirmed), "has erased its replicas")
 	require.NoFileExists(t, segmentPath)
 	require.FileExists(t, unrelatedPath)
 }

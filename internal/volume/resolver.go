@@ -3,13 +3,12 @@ package volume
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
 
 const (
@@ -21,7 +20,7 @@ const (
 // runResolver is the only loop that asks about replicas (R6). It serves staged replicas whose decision was an abort or
 // was lost, the sweep, the discards of an old leader, and the scrubber.
 func (v *volume) runResolver(ctx context.Context) {
-	v.loadSweepRequest()
+	v.member.Sweep.Load()
 	var currentSweep sweep
 	// IDs rise with time, so the replicas up to the last one that was staged a round ago are overdue.
 	var lastOverdueID protocol.TransactionID = math.MaxUint64
@@ -33,7 +32,7 @@ func (v *volume) runResolver(ctx context.Context) {
 		select {
 		case <-stagedTicker.C:
 			v.stagedAge.update(v.store.Load())
-			if v.canResolve() {
+			if v.member.CanResolve() {
 				lastOverdueID, err = v.resolveStagedReplicas(ctx, lastOverdueID)
 			}
 		case <-sweepTimer.C:
@@ -53,14 +52,9 @@ func (v *volume) runResolver(ctx context.Context) {
 	}
 }
 
-// canResolve is false for a volume that is ahead, because no answer about its replicas can be trusted (R20).
-func (v *volume) canResolve() bool {
-	return v.canCallCoordinators() && v.status.Load().markState == protocol.MarkState_MARK_CONTAINED
-}
-
 // submitForResolution waits until the resolver takes replicas, which it then asks about once.
 func (v *volume) submitForResolution(ctx context.Context, replicas []*protocol.OwnedReplica) {
-	if len(replicas) == 0 || !v.canResolve() {
+	if len(replicas) == 0 || !v.member.CanResolve() {
 		return
 	}
 	select {
@@ -82,7 +76,7 @@ func (v *volume) resolveStagedReplicas(
 	}
 	for batch := range slices.Chunk(ids, resolveBatchReplicas) {
 		// Publishing needs no majority, so the lack of one does not end the round.
-		if _, err = v.resolveStoredReplicas(ctx, batch); err != nil && !errors.Is(err, errNoMajority) {
+		if _, err = v.resolveStoredReplicas(ctx, batch); err != nil && !errors.Is(err, cluster.ErrNoMajority) {
 			break
 		}
 	}
@@ -107,7 +101,7 @@ func (v *volume) resolveReplicas(ctx context.Context, replicas []*protocol.Owned
 		return 0, nil
 	}
 	unauditedIDs := v.findUnauditedLosses(replicas)
-	resolutions, err := v.requestResolutions(ctx, replicas)
+	resolutions, err := v.member.RequestResolutions(ctx, replicas)
 	if err != nil {
 		return 0, err
 	}
@@ -141,22 +135,6 @@ func (v *volume) findUnauditedLosses(replicas []*protocol.OwnedReplica) map[prot
 		}
 	}
 	return ids
-}
-
-func (v *volume) requestResolutions(
-	ctx context.Context, replicas []*protocol.OwnedReplica,
-) ([]protocol.Resolution, error) {
-	ctx, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
-	defer cancel()
-	current := v.status.Load()
-	response, err := routing.CallAny(ctx, v.router, protocol.MethodResolve, &protocol.ResolveRequest{
-		ClusterId: current.ClusterID, VolumeId: current.VolumeID, Replicas: replicas,
-	})
-	if err == nil && (response.ClusterId != current.ClusterID || len(response.Resolutions) != len(replicas)) {
-		return nil, fmt.Errorf("cluster %016x returned %d resolutions, expected %d from cluster %016x",
-			response.ClusterId, len(response.Resolutions), len(replicas), current.ClusterID)
-	}
-	return response.GetResolutions(), err
 }
 
 // eraseDeadReplicas has the voters look up the owners of replicas.

@@ -7,6 +7,7 @@ import (
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/chunkstore/index"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/volume/statefile"
 )
 
 // The scrubber is paced by cost: a replica's payload, plus replicaOverheadBytes for its disk read and its lookup.
@@ -29,7 +30,7 @@ const (
 )
 
 // scrubFile holds the pass in progress. Losing it only starts a new pass.
-var scrubFile = stateFile[scrubPass]{name: "scrub", formatVersion: 1}
+var scrubFile = statefile.File[scrubPass]{Name: "scrub", FormatVersion: 1}
 
 // scrubPass covers the replicas that existed at its start. Later ones belong to the next pass, so it ends at any rate
 // of puts.

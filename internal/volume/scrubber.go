@@ -8,7 +8,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
 
 const (
@@ -26,13 +26,13 @@ func (v *volume) runScrubber(ctx context.Context, recoveredUsage chunkstore.Usag
 		source: v.store.Load(), startupBytes: min(computeScrubCost(recoveredUsage), maxStartupScrubBytes),
 	}
 	var err error
-	if schedule.pass, err = scrubFile.read(v.config.FS, v.config.DataDirectory); err != nil {
+	if schedule.pass, err = scrubFile.Read(v.config.getDirectory()); err != nil {
 		v.saveScrubPass(schedule.pass)
 	}
 	savedPass, saveTime := schedule.pass, time.Now()
 	v.publishScrubStart(schedule.pass, v.config.GetWallTime())
 	for delay := scrubRetryInterval; async.Sleep(ctx, delay); {
-		if delay = scrubRetryInterval; !v.canCallCoordinators() {
+		if delay = scrubRetryInterval; !v.member.CanCallCoordinators() {
 			continue
 		}
 		startTime, wallTime := time.Now(), v.config.GetWallTime()
@@ -44,7 +44,7 @@ func (v *volume) runScrubber(ctx context.Context, recoveredUsage chunkstore.Usag
 			v.submitForResolution(ctx, replicas)
 		}
 		// A retention ignores deletions, and the sweep at its end can precede their removal from the queue.
-		if v.getLastRetainedID() != 0 {
+		if v.member.GetLastRetainedID() != 0 {
 			schedule.requestResolution()
 		}
 		if schedule.pass != savedPass && time.Since(saveTime) >= scrubSaveInterval {
@@ -52,7 +52,7 @@ func (v *volume) runScrubber(ctx context.Context, recoveredUsage chunkstore.Usag
 			savedPass, saveTime = schedule.pass, time.Now()
 		}
 		// The schedule makes up for the lost time in the second half of the pass.
-		if v.getScrubPassAge() < protocol.ScrubPeriod/2 {
+		if v.GetScrubPassAge() < protocol.ScrubPeriod/2 {
 			interval = v.store.Load().GetPacer().ScalePause(interval)
 		}
 		delay = interval - time.Since(startTime)
@@ -62,9 +62,9 @@ func (v *volume) runScrubber(ctx context.Context, recoveredUsage chunkstore.Usag
 // saveScrubPass stores the start of pass by the present wall clock, which may have stepped since.
 func (v *volume) saveScrubPass(pass scrubPass) {
 	if pass.StartUnixSeconds != 0 {
-		pass.StartUnixSeconds = v.config.GetWallTime().Add(-v.getScrubPassAge()).Round(time.Second).Unix()
+		pass.StartUnixSeconds = v.config.GetWallTime().Add(-v.GetScrubPassAge()).Round(time.Second).Unix()
 	}
-	if err := scrubFile.write(v.config.FS, v.config.DataDirectory, pass); err != nil {
+	if err := scrubFile.Write(v.config.getDirectory(), pass); err != nil {
 		v.logger.Warn("scrub progress was not recorded", "error", err)
 	}
 }
@@ -84,8 +84,8 @@ func (v *volume) publishScrubStart(pass scrubPass, now time.Time) {
 	}
 }
 
-// getScrubPassAge returns for how long the scrubber's current pass has lasted by both clocks, downtime included.
-func (v *volume) getScrubPassAge() time.Duration {
+// GetScrubPassAge returns for how long the scrubber's current pass has lasted by both clocks, downtime included.
+func (v *volume) GetScrubPassAge() time.Duration {
 	if start := v.scrubStart.Load(); start != nil {
 		return min(v.config.GetWallTime().Sub(start.wallTime), time.Since(start.monotonicTime))
 	}
@@ -96,15 +96,15 @@ func (v *volume) getScrubPassAge() time.Duration {
 // verifies them again, reports them for repair and has them resolved.
 func (v *volume) runDamageChecks(ctx context.Context) {
 	var checkedCount int64
-	var checkedStatus status
+	var checkedStatus cluster.Status
 	interval, checkTime := minDamageCheckInterval, time.Now()
 	for async.Sleep(ctx, minDamageCheckInterval) {
-		damagedCount, current := v.getUsage().DamagedReplicaCount, *v.status.Load()
+		damagedCount, current := v.GetUsage().DamagedReplicaCount, *v.member.GetStatus()
 		if damagedCount > checkedCount || current != checkedStatus {
 			interval = minDamageCheckInterval
 		}
 		checkedCount, checkedStatus = damagedCount, current
-		if time.Since(checkTime) < interval || !v.canCallCoordinators() {
+		if time.Since(checkTime) < interval || !v.member.CanCallCoordinators() {
 			continue
 		}
 		if err := v.checkDamagedReplicas(ctx); err != nil && ctx.Err() == nil {
@@ -123,7 +123,7 @@ func (v *volume) checkDamagedReplicas(ctx context.Context) error {
 		}
 		replicas, damaged := v.verifyReplicas(ids)
 		v.submitForResolution(ctx, replicas)
-		if err := v.reportDamage(ctx, damaged); err != nil {
+		if err := v.member.ReportDamage(ctx, damaged); err != nil {
 			return err
 		}
 		if !async.Sleep(ctx, computeScrubDelay(costBytes, fastScrubBytesPerSecond)) {
@@ -141,7 +141,7 @@ func (v *volume) verifyReplicas(ids []protocol.TransactionID) (resolvable, damag
 		description, err := store.Verify(id)
 		if description.Owner == nil {
 			// The replica is gone, or its footer is lost.
-			if protocol.GetCode(err) != protocol.Code_REPLICA_NOT_FOUND && id > v.getLastRetainedID() &&
+			if protocol.GetCode(err) != protocol.Code_REPLICA_NOT_FOUND && id > v.member.GetLastRetainedID() &&
 				!store.HasReplica(id) && v.areLossesAudited() {
 				resolvable = append(resolvable, &protocol.OwnedReplica{TransactionId: id, IsAuditedWithoutOwner: true})
 			}
@@ -158,19 +158,8 @@ func (v *volume) verifyReplicas(ids []protocol.TransactionID) (resolvable, damag
 	return resolvable, damaged
 }
 
-func (v *volume) reportDamage(ctx context.Context, damaged []*protocol.OwnedReplica) error {
-	if len(damaged) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, coordinatorCallTimeout)
-	defer cancel()
-	_, err := routing.CallLeader(ctx, v.router, protocol.MethodReportDamage,
-		&protocol.MarkDamaged{VolumeId: v.status.Load().VolumeID, Replicas: damaged})
-	return err
-}
-
 // areLossesAudited reports whether every audit that the store has requested has finished.
 func (v *volume) areLossesAudited() bool {
 	// A registration suspends voting before it clears the loss count, so the status must be read last.
-	return v.store.Load().GetPosition().UnauditedLossCount == 0 && v.status.Load().access == accessVote
+	return v.store.Load().GetPosition().UnauditedLossCount == 0 && v.member.GetStatus().CanVote()
 }

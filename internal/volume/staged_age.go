@@ -27,3 +27,8 @@ func (m *stagedAgeMonitor) update(store *chunkstore.Store) {
 	}
 	m.isOverdue.Store(oldestID != 0 && time.Since(m.firstSeen) > protocol.StagedReplicaDeadline)
 }
+
+// IsResolutionOverdue reports whether a replica has stayed staged for protocol.StagedReplicaDeadline.
+func (v *volume) IsResolutionOverdue() bool {
+	return v.stagedAge.isOverdue.Load()
+}

@@ -5,9 +5,11 @@ import (
 	"errors"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/base/chunkcipher"
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
+	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
 
 func (v *volume) handleStage(
@@ -23,7 +25,7 @@ func (v *volume) handleStage(
 			return
 		}
 		if request.NeedsSignature {
-			vote.Signature = vote.ComputeSignature(v.status.Load().DiskID[:], request.ClusterId, request.TransactionId)
+			vote.Signature = vote.ComputeSignature(v.member.GetStatus().DiskID[:], request.ClusterId, request.TransactionId)
 		}
 		reply.Send(vote, nil)
 	})
@@ -34,21 +36,19 @@ func (v *volume) stageReplica(
 	request *protocol.StageRequest, payload *buffer.Buffer, hints chunkstore.StageHints,
 	done func(*protocol.Vote, error),
 ) {
-	store, err := v.admitRequest(request, accessVote)
+	store, err := v.admitRequest(request, cluster.AccessVote)
 	if err == nil {
-		err = v.checkTerm(request.TransactionId)
+		err = v.member.CheckTerm(request.TransactionId)
+	}
+	var hash chunkcipher.RootKeyHash
+	if err == nil {
+		hash, err = v.member.FindUnrecordedRootKey(request.Seal)
 	}
 	if err != nil {
 		done(nil, err)
 		return
 	}
-	if hash := v.findUnrecordedRootKey(request.Seal); hash != 0 {
-		// With a foreign hash, the volume's own cluster would refuse it at its next start.
-		if expected := v.history.Load().rootKeyHash; expected != 0 && uint64(hash) != expected {
-			done(nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "seal has root key %016x, expected %016x",
-				uint64(hash), expected))
-			return
-		}
+	if hash != 0 {
 		payload.Retain()
 		resume := func(err error) {
 			defer payload.Release()
@@ -58,7 +58,7 @@ func (v *volume) stageReplica(
 			}
 			v.stageReplica(request, payload, hints, done)
 		}
-		if err := v.queueReadJob(func() { resume(v.replaceRootKeyHash(context.Background(), 0, hash)) }); err != nil {
+		if err := v.queueReadJob(func() { resume(v.member.RecordRootKey(context.Background(), hash)) }); err != nil {
 			resume(err)
 		}
 		return
@@ -78,29 +78,20 @@ func (v *volume) stageReplica(
 	})
 }
 
-// checkTerm refuses a replica that would stay pending for ever, and keep the volume from moving to a restored cluster.
-func (v *volume) checkTerm(id protocol.TransactionID) error {
-	term, _ := protocol.SplitTransactionID(id)
-	if limit := v.lastKnownTerm.Load() + protocol.MaxTermDistance/2; term > limit {
-		return protocol.Errorf(protocol.Code_UNAVAILABLE, "transaction has term %d, expected at most %d", term, limit)
-	}
-	return nil
-}
-
 // castVote votes for a replica that is durable.
 func (v *volume) castVote(checksum uint32) (*protocol.Vote, error) {
 	// Reading the position before the status keeps it at or below the one that a concurrent registration reports.
 	position := v.store.Load().GetPosition()
-	current := v.status.Load()
-	if err := current.checkAccess(accessVote); err != nil {
+	current := v.member.GetStatus()
+	if err := current.CheckAccess(cluster.AccessVote); err != nil {
 		return nil, err
 	}
-	if v.hasUnlinkedFiles() {
+	if v.HasUnlinkedFiles() {
 		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "files of volume %d were unlinked", current.VolumeID)
 	}
 	v.metrics.votes.Inc()
 	return &protocol.Vote{
-		VolumeId: current.VolumeID, Epoch: current.epoch, LogPosition: position.Sequence, Checksum: checksum,
+		VolumeId: current.VolumeID, Epoch: current.Epoch, LogPosition: position.Sequence, Checksum: checksum,
 		SupportedVersion: protocol.SupportedClusterVersion,
 	}, nil
 }
@@ -131,7 +122,7 @@ func (v *volume) repeatVote(request *protocol.StageRequest) (*protocol.Vote, err
 func (v *volume) handlePollVotes(
 	ctx context.Context, request *protocol.PollVotesRequest,
 ) (*protocol.PollVotesResponse, error) {
-	if _, err := v.admitRequest(request, accessVote); err != nil {
+	if _, err := v.admitRequest(request, cluster.AccessVote); err != nil {
 		return nil, err
 	}
 	votes, err := inspectReplicas(ctx, request.TransactionIds, func(id protocol.TransactionID) *protocol.Vote {

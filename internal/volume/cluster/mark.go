@@ -1,26 +1,28 @@
-package volume
+package cluster
 
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/volume/statefile"
 )
 
-// handleSyncMark waits for a heartbeat's reply for markPollCount times markPollInterval.
+// syncMark waits for a heartbeat's reply for markPollCount times markPollInterval.
 const (
 	markPollInterval = 10 * time.Millisecond
 	markPollCount    = 20
 )
 
-var markFile = stateFile[storedMark]{name: "mark", formatVersion: 1, optionalBytes: 8}
+var markFile = statefile.File[storedMark]{Name: "mark", FormatVersion: 1, OptionalBytes: 8}
 
 // storedMark is the content of markFile. Its zero value means no mark.
 type storedMark struct {
@@ -59,7 +61,7 @@ func (h *knownHistory) observeCommits(request *protocol.DecisionsRequest) {
 	}
 }
 
-func newKnownHistory(state storedState, clusterID protocol.ClusterID) *knownHistory {
+func newKnownHistory(state StoredState, clusterID protocol.ClusterID) *knownHistory {
 	stored := state.mark
 	if stored.ClusterID != clusterID || stored.TermID == 0 {
 		return &knownHistory{isLost: state.hasNoMarkFile && state.isRaised && state.identity.ClusterID == clusterID}
@@ -69,17 +71,41 @@ func newKnownHistory(state storedState, clusterID protocol.ClusterID) *knownHist
 }
 
 // readMark returns no mark if the file is missing or damaged. The other volumes' marks still reveal a rollback.
-func readMark(fs vfs.FS, directory string) (mark storedMark, isMissing bool, err error) {
-	mark, err = markFile.read(fs, directory)
+func readMark(directory statefile.Directory) (mark storedMark, isMissing bool, err error) {
+	mark, err = markFile.Read(directory)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
 		return storedMark{}, true, nil
 	}
 	return mark, false, err
 }
 
+// markTracker holds the volume's knownHistory, and keeps its mark durable.
+type markTracker struct {
+	directory statefile.Directory
+	logger    *slog.Logger
+	history   atomic.Pointer[knownHistory]
+	changes   async.Signal
+	// lock guards durableMark and its file.
+	lock        *semaphore.Weighted
+	durableMark storedMark
+}
+
+func newMarkTracker(config Config, stored StoredState, clusterID protocol.ClusterID) *markTracker {
+	tracker := &markTracker{
+		directory: config.Directory, logger: config.Logger, changes: async.NewSignal(),
+		lock: semaphore.NewWeighted(1), durableMark: stored.mark,
+	}
+	tracker.history.Store(newKnownHistory(stored, clusterID))
+	return tracker
+}
+
+func (t *markTracker) getHistory() *knownHistory {
+	return t.history.Load()
+}
+
 // advanceHistory takes the mark and the voters from the response to a heartbeat that carried the mark of sent. The
 // leader has checked only that mark, so the response is ignored if another has replaced it since.
-func (v *volume) advanceHistory(sent *knownHistory, response *protocol.HeartbeatResponse) {
+func (t *markTracker) advanceHistory(sent *knownHistory, response *protocol.HeartbeatResponse) {
 	if len(response.VoterAddresses) == 0 {
 		return
 	}
@@ -88,87 +114,74 @@ func (v *volume) advanceHistory(sent *knownHistory, response *protocol.Heartbeat
 	if response.Mark != nil {
 		next.mark, next.signature = response.Mark, response.MarkSignature
 	}
-	if v.history.CompareAndSwap(sent, next) && response.Mark != nil {
+	if t.history.CompareAndSwap(sent, next) && response.Mark != nil {
 		next.observeCommits(sent.published.Load())
-		v.markChanges.Notify()
+		t.changes.Notify()
 	}
 }
 
-// runMarkWriter keeps the mark durable. It is apart from the heartbeats, which a slow disk must not delay.
-func (v *volume) runMarkWriter(ctx context.Context) {
+// runWriter keeps the mark durable. It is apart from the heartbeats, which a slow disk must not delay.
+func (t *markTracker) runWriter(ctx context.Context) {
 	for isFailing := false; ; {
 		select {
-		case <-v.markChanges:
+		case <-t.changes:
 		case <-ctx.Done():
 			return
 		}
-		err := v.writeMark(ctx)
+		err := t.writeMark(ctx)
 		if err != nil && !isFailing && ctx.Err() == nil {
-			v.logger.Warn("mark was not recorded", "error", err)
+			t.logger.Warn("mark was not recorded", "error", err)
 		}
 		isFailing = err != nil
 	}
 }
 
 // writeMark makes the current mark durable.
-func (v *volume) writeMark(ctx context.Context) error {
-	if err := v.markLock.Acquire(ctx, 1); err != nil {
+func (t *markTracker) writeMark(ctx context.Context) error {
+	if err := t.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer v.markLock.Release(1)
-	mark, signature := v.history.Load().getLatestMark()
+	defer t.lock.Release(1)
+	mark, signature := t.history.Load().getLatestMark()
 	next := storedMark{
 		ClusterID: mark.GetClusterId(), TermID: mark.GetTermId(), Index: mark.GetIndex(), Signature: signature,
 	}
-	if next == v.durableMark {
+	if next == t.durableMark {
 		return nil
 	}
-	err := markFile.write(v.config.FS, v.config.DataDirectory, next)
+	err := markFile.Write(t.directory, next)
 	if err == nil {
-		v.durableMark = next
+		t.durableMark = next
 	}
 	return err
 }
 
-// handleSyncMark returns once the mark of request, or a later one of its term, is durable. It requests a heartbeat for
+// reset durably forgets the history.
+func (t *markTracker) reset(ctx context.Context) error {
+	t.history.Store(&knownHistory{})
+	return t.writeMark(ctx)
+}
+
+// syncMark returns once the mark of request, or a later one of its term, is durable. It requests a heartbeat for
 // the first mark of a term, because the leader must check the previous one.
-func (v *volume) handleSyncMark(ctx context.Context, request *protocol.DecisionsRequest) (*protocol.Empty, error) {
-	if _, err := v.admitRequest(request, accessMaintain); err != nil {
-		return nil, err
-	}
+func (t *markTracker) syncMark(ctx context.Context, request *protocol.DecisionsRequest, requestHeartbeat func()) error {
 	for pollCount := range markPollCount {
-		history := v.history.Load()
+		history := t.history.Load()
 		history.observeCommits(request)
 		if mark, _ := history.getLatestMark(); mark.GetTermId() == request.Mark.GetTermId() &&
 			mark.GetIndex() >= request.Mark.GetIndex() {
-			return &protocol.Empty{}, v.writeMark(ctx)
+			return t.writeMark(ctx)
 		}
 		if history.isLost {
 			break // It gets no mark until the leader has checked those of all other volumes.
 		}
 		if pollCount == 0 {
-			v.heartbeatRequests.Notify()
+			requestHeartbeat()
 		}
 		if !async.Sleep(ctx, markPollInterval) {
 			break
 		}
 	}
-	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "the volume has no mark of term ID %016x",
+	return protocol.Errorf(protocol.Code_UNAVAILABLE, "the volume has no mark of term ID %016x",
 		request.Mark.GetTermId())
-}
-
-// forgetHistory lets a dismissed volume follow metadata that lacks what the volume has seen. That metadata calls the
-// newer replicas dead, so all replicas are retained first, as in a move to a restored cluster.
-func (v *volume) forgetHistory(ctx context.Context, lastID protocol.TransactionID) error {
-	if err := v.retainReplicas(lastID); err != nil {
-		return err
-	}
-	if err := v.resetDeletions(ctx); err != nil {
-		return err
-	}
-	if err := v.replaceMembership(ctx, &protocol.Membership{}); err != nil {
-		return err
-	}
-	v.history.Store(&knownHistory{})
-	return v.writeMark(ctx)
 }

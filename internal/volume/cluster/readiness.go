@@ -1,4 +1,4 @@
-package volume
+package cluster
 
 import (
 	"errors"
@@ -11,29 +11,29 @@ import (
 var errStopping = errors.New("the volume is stopping")
 
 // checkReadiness returns the reason why the volume cannot do its work, or nil.
-func (v *volume) checkReadiness() error {
-	switch heardTime := *v.leaderHeardTime.Load(); {
-	case v.isStopping.Load():
+func (m *Member) checkReadiness() error {
+	switch heardTime := *m.leaderHeardTime.Load(); {
+	case m.isStopping.Load():
 		return errStopping
-	case v.hasUnlinkedFiles():
+	case m.disk.HasUnlinkedFiles():
 		return errors.New("files of the data directory were unlinked")
-	case v.isDiskHung():
+	case m.disk.IsDiskHung():
 		return fmt.Errorf("a disk operation has not completed for %v", protocol.HungDiskTimeout)
 	case !heardTime.IsZero() && time.Since(heardTime) >= failureLogInterval:
 		return fmt.Errorf("no coordinator with a leader has answered a heartbeat for %v", failureLogInterval)
-	case v.isFenced():
-		return v.newFenceError()
+	case m.isFenced():
+		return m.newFenceError()
 	default:
-		return v.status.Load().checkAccess(accessVote)
+		return m.status.Load().CheckAccess(AccessVote)
 	}
 }
 
 // publishReadiness reports the result of checkReadiness, and returns its text.
-func (v *volume) publishReadiness() (unreadyReason string) {
-	v.readinessMutex.Lock()
-	defer v.readinessMutex.Unlock()
-	err := v.checkReadiness()
-	if v.config.SetReadiness(err); err != nil {
+func (m *Member) publishReadiness() (unreadyReason string) {
+	m.readinessMutex.Lock()
+	defer m.readinessMutex.Unlock()
+	err := m.checkReadiness()
+	if m.config.SetReadiness(err); err != nil {
 		return err.Error()
 	}
 	return ""

@@ -1,17 +1,19 @@
-package volume
+package cluster
 
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/volume/statefile"
 )
 
-var deletionsFile = stateFile[deletionProgress]{name: "deletions", formatVersion: 1}
+var deletionsFile = statefile.File[deletionProgress]{Name: "deletions", FormatVersion: 1}
 
 // deletionProgress shows whether a disk is older than a deletion that its volume has confirmed. Deletions do not
 // advance the log position, so such a disk may need no audit. Progress that is lost costs only a sweep.
@@ -23,8 +25,8 @@ type deletionProgress struct {
 }
 
 // readDeletionProgress returns the zero value if the file is missing or corrupt.
-func readDeletionProgress(fs vfs.FS, directory string) (deletionProgress, error) {
-	progress, err := deletionsFile.read(fs, directory)
+func readDeletionProgress(directory statefile.Directory) (deletionProgress, error) {
+	progress, err := deletionsFile.Read(directory)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
 		return deletionProgress{}, nil
 	}
@@ -43,30 +45,40 @@ func (p deletionProgress) addRequest(request *protocol.DeleteReplicasRequest) (n
 	return p, hasGap
 }
 
-// recordDeletions advances the progress past request, whose removals are durable. It tolerates failed writes, because
+// deletionRecord holds the content of deletionsFile.
+type deletionRecord struct {
+	directory statefile.Directory
+	logger    *slog.Logger
+	sweep     *SweepRequest
+	// lock guards progress and its file.
+	lock     *semaphore.Weighted
+	progress deletionProgress
+}
+
+// advance moves the progress past request, whose removals are durable. It tolerates failed writes, because
 // a full disk must still confirm deletions.
-func (v *volume) recordDeletions(ctx context.Context, request *protocol.DeleteReplicasRequest) error {
-	if err := v.deletionsLock.Acquire(ctx, 1); err != nil {
+func (r *deletionRecord) advance(ctx context.Context, request *protocol.DeleteReplicasRequest) error {
+	if err := r.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer v.deletionsLock.Release(1)
-	next, hasGap := v.deletions.addRequest(request)
-	if next == v.deletions || hasGap && !v.requestSweep(ctx) {
+	defer r.lock.Release(1)
+	next, hasGap := r.progress.addRequest(request)
+	if next == r.progress || hasGap && !r.sweep.record(ctx) {
 		return ctx.Err()
 	}
-	v.deletions = next
-	if err := deletionsFile.write(v.config.FS, v.config.DataDirectory, next); err != nil {
-		v.logger.Warn("deletion progress was not recorded", "error", err)
+	r.progress = next
+	if err := deletionsFile.Write(r.directory, next); err != nil {
+		r.logger.Warn("deletion progress was not recorded", "error", err)
 	}
 	return nil
 }
 
-// resetDeletions forgets the progress, because the queues of metadata that was rolled back use positions again.
-func (v *volume) resetDeletions(ctx context.Context) error {
-	if err := v.deletionsLock.Acquire(ctx, 1); err != nil {
+// reset forgets the progress, because the queues of metadata that was rolled back use positions again.
+func (r *deletionRecord) reset(ctx context.Context) error {
+	if err := r.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer v.deletionsLock.Release(1)
-	v.deletions = deletionProgress{}
-	return deletionsFile.write(v.config.FS, v.config.DataDirectory, v.deletions)
+	defer r.lock.Release(1)
+	r.progress = deletionProgress{}
+	return deletionsFile.Write(r.directory, r.progress)
 }

@@ -1,18 +1,17 @@
-package volume
+package cluster
 
 import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/zalvora/zalstore/internal/base/chunkcipher"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/volume/statefile"
 )
 
-// storedState is the content of a volume's state files.
-type storedState struct {
+// StoredState is the content of a volume's state files.
+type StoredState struct {
 	identity         storedIdentity
 	lastRetainedID   protocol.TransactionID
 	hasRetentionFile bool
@@ -23,37 +22,38 @@ type storedState struct {
 	isRaised         bool
 }
 
-// loadStoredState is readStoredState that first gives a new directory its identity, and repairs the mirrored files.
-func loadStoredState(fs vfs.FS, directory string) (storedState, error) {
-	if err := ensureIdentity(fs, directory); err != nil {
-		return storedState{}, err
+// LoadStoredState is readStoredState that first gives a new directory its identity, and repairs the mirrored files.
+// storeName is the subdirectory of the chunk store.
+func LoadStoredState(directory statefile.Directory, storeName string) (StoredState, error) {
+	if err := ensureIdentity(directory, storeName); err != nil {
+		return StoredState{}, err
 	}
-	err := errors.Join(identityFile.repair(fs, directory), repairRetention(fs, directory),
-		rootKeyFile.repair(fs, directory))
+	err := errors.Join(identityFile.Repair(directory), repairRetention(directory),
+		rootKeyFile.Repair(directory))
 	if err != nil {
-		return storedState{}, err
+		return StoredState{}, err
 	}
-	stored, err := readStoredState(fs, directory)
+	stored, err := readStoredState(directory)
 	if err == nil {
-		stored.isRaised, err = disk.IsDirectoryRaised(fs, directory)
+		stored.isRaised, err = disk.IsDirectoryRaised(directory.FS, directory.Path)
 	}
 	return stored, err
 }
 
-func readStoredState(fs vfs.FS, directory string) (stored storedState, err error) {
-	if stored.identity, err = identityFile.read(fs, directory); err != nil {
+func readStoredState(directory statefile.Directory) (stored StoredState, err error) {
+	if stored.identity, err = identityFile.Read(directory); err != nil {
 		return stored, err
 	}
-	if stored.lastRetainedID, stored.hasRetentionFile, err = readRetention(fs, directory); err != nil {
+	if stored.lastRetainedID, stored.hasRetentionFile, err = readRetention(directory); err != nil {
 		return stored, err
 	}
-	if stored.rootKeyHash, err = readRootKeyHash(fs, directory); err != nil {
+	if stored.rootKeyHash, err = readRootKeyHash(directory); err != nil {
 		return stored, err
 	}
-	if stored.mark, stored.hasNoMarkFile, err = readMark(fs, directory); err != nil {
+	if stored.mark, stored.hasNoMarkFile, err = readMark(directory); err != nil {
 		return stored, err
 	}
-	stored.deletions, err = readDeletionProgress(fs, directory)
+	stored.deletions, err = readDeletionProgress(directory)
 	return stored, err
 }
 
@@ -73,9 +73,9 @@ type State struct {
 	RootKeyHash string `json:"root_key_hash"`
 }
 
-// ReadState reads the state files in dataDirectory.
-func ReadState(fs vfs.FS, dataDirectory string) (State, error) {
-	stored, err := readStoredState(fs, dataDirectory)
+// ReadState reads the state files in directory.
+func ReadState(directory statefile.Directory) (State, error) {
+	stored, err := readStoredState(directory)
 	if err != nil {
 		return State{}, err
 	}

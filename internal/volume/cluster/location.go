@@ -1,17 +1,18 @@
-package volume
+package cluster
 
 import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/volume/statefile"
 )
 
 // locationSpreadSeconds spreads the registrations after a raise, because each pauses the volume's votes.
 const locationSpreadSeconds = 300
 
-func locateDirectory(config Config) *protocol.DirectoryLocation {
-	path, pathInFileSystem := disk.LocateDirectory(config.FS, config.DataDirectory)
+func locateDirectory(directory statefile.Directory) *protocol.DirectoryLocation {
+	path, pathInFileSystem := disk.LocateDirectory(directory.FS, directory.Path)
 	if path == "" {
 		return nil
 	}
@@ -25,8 +26,8 @@ type locationUpdate struct {
 }
 
 // isDue reports whether the volume with the status current and the logged state logged should register now.
-func (u *locationUpdate) isDue(current *status, logged *protocol.Volume) bool {
-	if current.clusterVersion == protocol.ClusterVersion0 || logged.GetEpoch() != current.epoch ||
+func (u *locationUpdate) isDue(current *Status, logged *protocol.Volume) bool {
+	if current.clusterVersion == protocol.ClusterVersion0 || logged.GetEpoch() != current.Epoch ||
 		logged.GetLocation() != nil {
 		u.dueTime = time.Time{}
 		return false

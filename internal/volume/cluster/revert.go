@@ -1,4 +1,4 @@
-package volume
+package cluster
 
 import "github.com/zalvora/zalstore/internal/protocol"
 
@@ -13,17 +13,17 @@ type heartbeatExchange struct {
 // isReverted reports whether the cluster has seen this process further along than it is now, as after the return to a
 // snapshot of a running machine (R12). New writes can hide the gap in the log position, and a partition the gap in the
 // heartbeats, but a volume that sends no heartbeats gets no writes.
-func (v *volume) isReverted(exchange heartbeatExchange) bool {
-	epoch, response := v.status.Load().epoch, exchange.response
+func (m *Member) isReverted(exchange heartbeatExchange) bool {
+	epoch, response := m.status.Load().Epoch, exchange.response
 	if epoch == 0 || exchange.heartbeat.GetEpoch() != epoch {
 		return false
 	}
-	return response.HighestSequence > v.heartbeatSequence.Load() ||
-		response.RequiredEpoch == epoch && response.RequiredLogPosition > v.store.Load().GetPosition().Sequence
+	return response.HighestSequence > m.heartbeatSequence.Load() ||
+		response.RequiredEpoch == epoch && response.RequiredLogPosition > m.store.GetPosition().Sequence
 }
 
 // hasStaleEpoch reports whether the logged epoch is not the volume's. It is lower after a rollback of the coordinators.
-func (v *volume) hasStaleEpoch(exchange heartbeatExchange) bool {
-	epoch, loggedEpoch := v.status.Load().epoch, exchange.response.GetVolume().GetEpoch()
+func (m *Member) hasStaleEpoch(exchange heartbeatExchange) bool {
+	epoch, loggedEpoch := m.status.Load().Epoch, exchange.response.GetVolume().GetEpoch()
 	return loggedEpoch > epoch || loggedEpoch < epoch && exchange.isFromLeader && exchange.heartbeat.Epoch == epoch
 }

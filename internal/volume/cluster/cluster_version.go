@@ -1,0 +1,55 @@
+package cluster
+
+import (
+	"log/slog"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/volume/statefile"
+)
+
+// directoryFormat holds what a cluster must support to use the data directory: its version and its root key.
+type directoryFormat struct {
+	directory statefile.Directory
+	logger    *slog.Logger
+	// lock guards the directory version and the changes of rootKeyHash, which is the content of rootKeyFile.
+	lock        *semaphore.Weighted
+	rootKeyHash atomic.Uint64
+	// isSharedSecretRetired is set for ever once the directory is raised.
+	isSharedSecretRetired atomic.Bool
+}
+
+func newDirectoryFormat(config Config, stored StoredState) *directoryFormat {
+	format := &directoryFormat{directory: config.Directory, logger: config.Logger, lock: semaphore.NewWeighted(1)}
+	format.rootKeyHash.Store(uint64(stored.rootKeyHash))
+	format.isSharedSecretRetired.Store(stored.isRaised || stored.rootKeyHash != 0)
+	return format
+}
+
+// adoptClusterVersion makes the data directory unusable for a release that does not support the version in view (R18).
+// next is the volume's status. A failure is repeated at the next heartbeat.
+func (f *directoryFormat) adoptClusterVersion(next *Status, view *protocol.View) {
+	if view.GetClusterId() != next.ClusterID || view.GetClusterVersion() <= next.clusterVersion {
+		return
+	}
+	if !f.lock.TryAcquire(1) {
+		return
+	}
+	defer f.lock.Release(1)
+	if err := f.raiseDirectory(view.ClusterVersion); err != nil {
+		f.logger.Warn("directory version was not raised", "error", err)
+		return
+	}
+	next.clusterVersion = view.ClusterVersion
+}
+
+// raiseDirectory needs the lock. It also retires the shared secret, even for a cluster that is later restored at
+// version 0: a coordinator of the first release would register the volume without its root key (R25).
+func (f *directoryFormat) raiseDirectory(version protocol.ClusterVersion) error {
+	f.isSharedSecretRetired.Store(true)
+	return disk.RaiseDirectoryVersion(f.directory.FS, f.directory.Path, string(manifest.RoleVolume), uint32(version))
+}
