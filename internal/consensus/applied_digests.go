@@ -4,7 +4,7 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
 const (

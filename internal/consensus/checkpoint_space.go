@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
 // VersionLimits lets a test stand in for an earlier release. A nil field means protocol.SupportedClusterVersion.

@@ -6,8 +6,8 @@ import (
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
-	"github.com/zalvora/zalstore/internal/consensus/quorum"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
+	"github.com/zalvora/zalstore/internal/quorum"
 )
 
 // getMemberID derives a Raft node ID from an address, so that a member with an empty disk knows its ID. The result

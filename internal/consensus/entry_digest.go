@@ -8,7 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
 // Raft assumes that a term and an index determine an entry. A leader that is reverted with its memory breaks that, and

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
-	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/consensus/witness"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
+	"github.com/zalvora/zalstore/internal/quorum"
 )
 
 // witnessStartDelay gives witnesses that restart together with the coordinators time to come up.

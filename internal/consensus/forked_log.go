@@ -7,8 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
-	"github.com/zalvora/zalstore/internal/consensus/quorum"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
+	"github.com/zalvora/zalstore/internal/quorum"
 )
 
 // A sole voter without witnesses has nobody to ask whether its disk is an old copy (R16), so it can fork the log. Such

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
-	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
+	"github.com/zalvora/zalstore/internal/quorum"
 )
 
 func newMemberSet(configuration *consensuspb.Configuration) *protocol.MemberSet {

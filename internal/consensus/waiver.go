@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
 // waiver lets the surviving voters stand for all voters in R16 and R17, so that they need no witness. It lives in

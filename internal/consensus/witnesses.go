@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/consensus/witness"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
 // registerRenewalTicks is the interval at which the leader looks for witnesses that have lost their register.

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/zalvora/zalstore/internal/admin/backup/backupfile"
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
 // comparedTailBytes covers the end of a table's index, its properties and its footer.

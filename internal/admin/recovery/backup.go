@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"github.com/zalvora/zalstore/internal/admin/backup/backupfile"
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
 // RestoreBackup creates a cluster from the backup at path.

@@ -3,7 +3,7 @@ package readindex
 import (
 	"sync/atomic"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
 // A scope has two of the 2^slotBits slots. With 500 unapplied writes, 2 in 10,000 other scopes share both with them.

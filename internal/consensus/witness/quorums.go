@@ -3,9 +3,9 @@ package witness
 import (
 	"slices"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
-	"github.com/zalvora/zalstore/internal/consensus/quorum"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
+	"github.com/zalvora/zalstore/internal/quorum"
 )
 
 // The quorums are majorities, except in the sets of 3 and 4, whose majority does not survive toleratedLossCount. Every

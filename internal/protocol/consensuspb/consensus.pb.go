@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: internal/consensus/consensuspb/consensus.proto
+// source: internal/protocol/consensuspb/consensus.proto
 
 package consensuspb
 
@@ -33,7 +33,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[0]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +45,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[0]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +58,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{0}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -88,7 +88,7 @@ type AppliedMark struct {
 
 func (x *AppliedMark) Reset() {
 	*x = AppliedMark{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[1]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +100,7 @@ func (x *AppliedMark) String() string {
 func (*AppliedMark) ProtoMessage() {}
 
 func (x *AppliedMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[1]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +113,7 @@ func (x *AppliedMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedMark.ProtoReflect.Descriptor instead.
 func (*AppliedMark) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *AppliedMark) GetTermId() uint64 {
@@ -150,7 +150,7 @@ type EntryDigest struct {
 
 func (x *EntryDigest) Reset() {
 	*x = EntryDigest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +162,7 @@ func (x *EntryDigest) String() string {
 func (*EntryDigest) ProtoMessage() {}
 
 func (x *EntryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +175,7 @@ func (x *EntryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDigest.ProtoReflect.Descriptor instead.
 func (*EntryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EntryDigest) GetTerm() uint64 {
@@ -213,7 +213,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +225,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +238,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Cluster) GetClusterId() protocol.ClusterID {
@@ -273,7 +273,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +285,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +298,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Identity) GetCluster() *Cluster {
@@ -327,7 +327,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +339,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +352,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Witness) GetVolumeId() protocol.VolumeID {
@@ -394,7 +394,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +406,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +419,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Configuration) GetIndex() uint64 {
@@ -479,7 +479,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +491,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +504,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupState) GetVersion() uint32 {
@@ -550,7 +550,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +562,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +575,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 type RaftMessage struct {
@@ -604,7 +604,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +616,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +629,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftMessage) GetClusterId() protocol.ClusterID {
@@ -724,7 +724,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +736,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +749,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportRequest) GetClusterId() protocol.ClusterID {
@@ -824,7 +824,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +836,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +849,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetCluster() *Cluster {
@@ -984,7 +984,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +996,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1009,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Diagnosis) GetReport() *Report {
@@ -1076,7 +1076,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1088,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1101,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Waiver) GetStartId() uint64 {
@@ -1140,7 +1140,7 @@ type FetchEntriesRequest struct {
 
 func (x *FetchEntriesRequest) Reset() {
 	*x = FetchEntriesRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1152,7 @@ func (x *FetchEntriesRequest) String() string {
 func (*FetchEntriesRequest) ProtoMessage() {}
 
 func (x *FetchEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1165,7 @@ func (x *FetchEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchEntriesRequest.ProtoReflect.Descriptor instead.
 func (*FetchEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchEntriesRequest) GetClusterId() protocol.ClusterID {
@@ -1211,7 +1211,7 @@ type FetchEntriesResponse struct {
 
 func (x *FetchEntriesResponse) Reset() {
 	*x = FetchEntriesResponse{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1223,7 @@ func (x *FetchEntriesResponse) String() string {
 func (*FetchEntriesResponse) ProtoMessage() {}
 
 func (x *FetchEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1236,7 @@ func (x *FetchEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchEntriesResponse.ProtoReflect.Descriptor instead.
 func (*FetchEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchEntriesResponse) GetIsCompacted() bool {
@@ -1280,7 +1280,7 @@ type OpenCheckpointRequest struct {
 
 func (x *OpenCheckpointRequest) Reset() {
 	*x = OpenCheckpointRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1292,7 @@ func (x *OpenCheckpointRequest) String() string {
 func (*OpenCheckpointRequest) ProtoMessage() {}
 
 func (x *OpenCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1305,7 @@ func (x *OpenCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*OpenCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenCheckpointRequest) GetClusterId() protocol.ClusterID {
@@ -1339,7 +1339,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1351,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1364,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -1392,7 +1392,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1404,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1417,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -1454,7 +1454,7 @@ type ReadCheckpointRequest struct {
 
 func (x *ReadCheckpointRequest) Reset() {
 	*x = ReadCheckpointRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1466,7 @@ func (x *ReadCheckpointRequest) String() string {
 func (*ReadCheckpointRequest) ProtoMessage() {}
 
 func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1479,7 @@ func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadCheckpointRequest) GetCheckpointId() uint64 {
@@ -1521,7 +1521,7 @@ type ReadCheckpointResponse struct {
 
 func (x *ReadCheckpointResponse) Reset() {
 	*x = ReadCheckpointResponse{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1533,7 @@ func (x *ReadCheckpointResponse) String() string {
 func (*ReadCheckpointResponse) ProtoMessage() {}
 
 func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1546,7 @@ func (x *ReadCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*ReadCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadCheckpointResponse) GetChecksum() uint64 {
@@ -1569,7 +1569,7 @@ type EnrollWitnessRequest struct {
 
 func (x *EnrollWitnessRequest) Reset() {
 	*x = EnrollWitnessRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1581,7 @@ func (x *EnrollWitnessRequest) String() string {
 func (*EnrollWitnessRequest) ProtoMessage() {}
 
 func (x *EnrollWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1594,7 @@ func (x *EnrollWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollWitnessRequest.ProtoReflect.Descriptor instead.
 func (*EnrollWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EnrollWitnessRequest) GetClusterId() protocol.ClusterID {
@@ -1636,7 +1636,7 @@ type WitnessRegister struct {
 
 func (x *WitnessRegister) Reset() {
 	*x = WitnessRegister{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1648,7 @@ func (x *WitnessRegister) String() string {
 func (*WitnessRegister) ProtoMessage() {}
 
 func (x *WitnessRegister) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1661,7 @@ func (x *WitnessRegister) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRegister.ProtoReflect.Descriptor instead.
 func (*WitnessRegister) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WitnessRegister) GetRegisterId() uint64 {
@@ -1720,7 +1720,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1732,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1745,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadIndexRequest) GetClusterId() protocol.ClusterID {
@@ -1788,7 +1788,7 @@ type ReadIndexReply struct {
 
 func (x *ReadIndexReply) Reset() {
 	*x = ReadIndexReply{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1800,7 @@ func (x *ReadIndexReply) String() string {
 func (*ReadIndexReply) ProtoMessage() {}
 
 func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1813,7 @@ func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
 func (*ReadIndexReply) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadIndexReply) GetNonce() uint64 {
@@ -1854,7 +1854,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[25]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1866,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[25]
+	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1879,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MemberState) GetMemberId() uint64 {
@@ -1924,11 +1924,11 @@ func (x *MemberState) GetMark() *AppliedMark {
 	return nil
 }
 
-var File_internal_consensus_consensuspb_consensus_proto protoreflect.FileDescriptor
+var File_internal_protocol_consensuspb_consensus_proto protoreflect.FileDescriptor
 
-const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
+const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	".internal/consensus/consensuspb/consensus.proto\x12\x15zalstore.consensus.v1\"4\n" +
+	"-internal/protocol/consensuspb/consensus.proto\x12\x15zalstore.consensus.v1\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"P\n" +
@@ -2089,22 +2089,22 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x06R\bvoterIds\x12#\n" +
 	"\roverdue_index\x18\x05 \x01(\x04R\foverdueIndex\x126\n" +
-	"\x04mark\x18\x06 \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04markB<Z:github.com/zalvora/zalstore/internal/consensus/consensuspbb\x06proto3"
+	"\x04mark\x18\x06 \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04markB;Z9github.com/zalvora/zalstore/internal/protocol/consensuspbb\x06proto3"
 
 var (
-	file_internal_consensus_consensuspb_consensus_proto_rawDescOnce sync.Once
-	file_internal_consensus_consensuspb_consensus_proto_rawDescData []byte
+	file_internal_protocol_consensuspb_consensus_proto_rawDescOnce sync.Once
+	file_internal_protocol_consensuspb_consensus_proto_rawDescData []byte
 )
 
-func file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP() []byte {
-	file_internal_consensus_consensuspb_consensus_proto_rawDescOnce.Do(func() {
-		file_internal_consensus_consensuspb_consensus_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_consensus_consensuspb_consensus_proto_rawDesc)))
+func file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP() []byte {
+	file_internal_protocol_consensuspb_consensus_proto_rawDescOnce.Do(func() {
+		file_internal_protocol_consensuspb_consensus_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_protocol_consensuspb_consensus_proto_rawDesc), len(file_internal_protocol_consensuspb_consensus_proto_rawDesc)))
 	})
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescData
+	return file_internal_protocol_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
-var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
+var file_internal_protocol_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_protocol_consensuspb_consensus_proto_goTypes = []any{
 	(*Position)(nil),               // 0: zalstore.consensus.v1.Position
 	(*AppliedMark)(nil),            // 1: zalstore.consensus.v1.AppliedMark
 	(*EntryDigest)(nil),            // 2: zalstore.consensus.v1.EntryDigest
@@ -2132,7 +2132,7 @@ var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*ReadIndexReply)(nil),         // 24: zalstore.consensus.v1.ReadIndexReply
 	(*MemberState)(nil),            // 25: zalstore.consensus.v1.MemberState
 }
-var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
+var file_internal_protocol_consensuspb_consensus_proto_depIdxs = []int32{
 	3,  // 0: zalstore.consensus.v1.Identity.cluster:type_name -> zalstore.consensus.v1.Cluster
 	5,  // 1: zalstore.consensus.v1.Configuration.witnesses:type_name -> zalstore.consensus.v1.Witness
 	6,  // 2: zalstore.consensus.v1.GroupState.configuration:type_name -> zalstore.consensus.v1.Configuration
@@ -2163,27 +2163,27 @@ var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	0,  // [0:23] is the sub-list for field type_name
 }
 
-func init() { file_internal_consensus_consensuspb_consensus_proto_init() }
-func file_internal_consensus_consensuspb_consensus_proto_init() {
-	if File_internal_consensus_consensuspb_consensus_proto != nil {
+func init() { file_internal_protocol_consensuspb_consensus_proto_init() }
+func file_internal_protocol_consensuspb_consensus_proto_init() {
+	if File_internal_protocol_consensuspb_consensus_proto != nil {
 		return
 	}
-	file_internal_consensus_consensuspb_consensus_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_protocol_consensuspb_consensus_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_consensus_consensuspb_consensus_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_consensuspb_consensus_proto_rawDesc), len(file_internal_protocol_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_consensus_consensuspb_consensus_proto_goTypes,
-		DependencyIndexes: file_internal_consensus_consensuspb_consensus_proto_depIdxs,
-		MessageInfos:      file_internal_consensus_consensuspb_consensus_proto_msgTypes,
+		GoTypes:           file_internal_protocol_consensuspb_consensus_proto_goTypes,
+		DependencyIndexes: file_internal_protocol_consensuspb_consensus_proto_depIdxs,
+		MessageInfos:      file_internal_protocol_consensuspb_consensus_proto_msgTypes,
 	}.Build()
-	File_internal_consensus_consensuspb_consensus_proto = out.File
-	file_internal_consensus_consensuspb_consensus_proto_goTypes = nil
-	file_internal_consensus_consensuspb_consensus_proto_depIdxs = nil
+	File_internal_protocol_consensuspb_consensus_proto = out.File
+	file_internal_protocol_consensuspb_consensus_proto_goTypes = nil
+	file_internal_protocol_consensuspb_consensus_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: internal/consensus/consensuspb/witness_relay.proto
+// source: internal/protocol/consensuspb/witness_relay.proto
 
 package consensuspb
 
@@ -36,7 +36,7 @@ type WitnessWrite struct {
 
 func (x *WitnessWrite) Reset() {
 	*x = WitnessWrite{}
-	mi := &file_internal_consensus_consensuspb_witness_relay_proto_msgTypes[0]
+	mi := &file_internal_protocol_consensuspb_witness_relay_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +48,7 @@ func (x *WitnessWrite) String() string {
 func (*WitnessWrite) ProtoMessage() {}
 
 func (x *WitnessWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_witness_relay_proto_msgTypes[0]
+	mi := &file_internal_protocol_consensuspb_witness_relay_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +61,7 @@ func (x *WitnessWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessWrite.ProtoReflect.Descriptor instead.
 func (*WitnessWrite) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_witness_relay_proto_rawDescGZIP(), []int{0}
+	return file_internal_protocol_consensuspb_witness_relay_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *WitnessWrite) GetClusterId() protocol.ClusterID {
@@ -103,7 +103,7 @@ type WitnessWriteResult struct {
 
 func (x *WitnessWriteResult) Reset() {
 	*x = WitnessWriteResult{}
-	mi := &file_internal_consensus_consensuspb_witness_relay_proto_msgTypes[1]
+	mi := &file_internal_protocol_consensuspb_witness_relay_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +115,7 @@ func (x *WitnessWriteResult) String() string {
 func (*WitnessWriteResult) ProtoMessage() {}
 
 func (x *WitnessWriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_witness_relay_proto_msgTypes[1]
+	mi := &file_internal_protocol_consensuspb_witness_relay_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +128,7 @@ func (x *WitnessWriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessWriteResult.ProtoReflect.Descriptor instead.
 func (*WitnessWriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_witness_relay_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_consensuspb_witness_relay_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *WitnessWriteResult) GetTerm() uint64 {
@@ -138,11 +138,11 @@ func (x *WitnessWriteResult) GetTerm() uint64 {
 	return 0
 }
 
-var File_internal_consensus_consensuspb_witness_relay_proto protoreflect.FileDescriptor
+var File_internal_protocol_consensuspb_witness_relay_proto protoreflect.FileDescriptor
 
-const file_internal_consensus_consensuspb_witness_relay_proto_rawDesc = "" +
+const file_internal_protocol_consensuspb_witness_relay_proto_rawDesc = "" +
 	"\n" +
-	"2internal/consensus/consensuspb/witness_relay.proto\x12\x15zalstore.consensus.v1\x1a.internal/consensus/consensuspb/consensus.proto\"\xcc\x01\n" +
+	"1internal/protocol/consensuspb/witness_relay.proto\x12\x15zalstore.consensus.v1\x1a-internal/protocol/consensuspb/consensus.proto\"\xcc\x01\n" +
 	"\fWitnessWrite\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12L\n" +
@@ -150,28 +150,28 @@ const file_internal_consensus_consensuspb_witness_relay_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12;\n" +
 	"\bposition\x18\x04 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\bposition\"(\n" +
 	"\x12WitnessWriteResult\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04termB<Z:github.com/zalvora/zalstore/internal/consensus/consensuspbb\x06proto3"
+	"\x04term\x18\x01 \x01(\x04R\x04termB;Z9github.com/zalvora/zalstore/internal/protocol/consensuspbb\x06proto3"
 
 var (
-	file_internal_consensus_consensuspb_witness_relay_proto_rawDescOnce sync.Once
-	file_internal_consensus_consensuspb_witness_relay_proto_rawDescData []byte
+	file_internal_protocol_consensuspb_witness_relay_proto_rawDescOnce sync.Once
+	file_internal_protocol_consensuspb_witness_relay_proto_rawDescData []byte
 )
 
-func file_internal_consensus_consensuspb_witness_relay_proto_rawDescGZIP() []byte {
-	file_internal_consensus_consensuspb_witness_relay_proto_rawDescOnce.Do(func() {
-		file_internal_consensus_consensuspb_witness_relay_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_witness_relay_proto_rawDesc), len(file_internal_consensus_consensuspb_witness_relay_proto_rawDesc)))
+func file_internal_protocol_consensuspb_witness_relay_proto_rawDescGZIP() []byte {
+	file_internal_protocol_consensuspb_witness_relay_proto_rawDescOnce.Do(func() {
+		file_internal_protocol_consensuspb_witness_relay_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_protocol_consensuspb_witness_relay_proto_rawDesc), len(file_internal_protocol_consensuspb_witness_relay_proto_rawDesc)))
 	})
-	return file_internal_consensus_consensuspb_witness_relay_proto_rawDescData
+	return file_internal_protocol_consensuspb_witness_relay_proto_rawDescData
 }
 
-var file_internal_consensus_consensuspb_witness_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
-var file_internal_consensus_consensuspb_witness_relay_proto_goTypes = []any{
+var file_internal_protocol_consensuspb_witness_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_protocol_consensuspb_witness_relay_proto_goTypes = []any{
 	(*WitnessWrite)(nil),       // 0: zalstore.consensus.v1.WitnessWrite
 	(*WitnessWriteResult)(nil), // 1: zalstore.consensus.v1.WitnessWriteResult
 	(*Configuration)(nil),      // 2: zalstore.consensus.v1.Configuration
 	(*Position)(nil),           // 3: zalstore.consensus.v1.Position
 }
-var file_internal_consensus_consensuspb_witness_relay_proto_depIdxs = []int32{
+var file_internal_protocol_consensuspb_witness_relay_proto_depIdxs = []int32{
 	2, // 0: zalstore.consensus.v1.WitnessWrite.configurations:type_name -> zalstore.consensus.v1.Configuration
 	3, // 1: zalstore.consensus.v1.WitnessWrite.position:type_name -> zalstore.consensus.v1.Position
 	2, // [2:2] is the sub-list for method output_type
@@ -181,27 +181,27 @@ var file_internal_consensus_consensuspb_witness_relay_proto_depIdxs = []int32{
 	0, // [0:2] is the sub-list for field type_name
 }
 
-func init() { file_internal_consensus_consensuspb_witness_relay_proto_init() }
-func file_internal_consensus_consensuspb_witness_relay_proto_init() {
-	if File_internal_consensus_consensuspb_witness_relay_proto != nil {
+func init() { file_internal_protocol_consensuspb_witness_relay_proto_init() }
+func file_internal_protocol_consensuspb_witness_relay_proto_init() {
+	if File_internal_protocol_consensuspb_witness_relay_proto != nil {
 		return
 	}
-	file_internal_consensus_consensuspb_consensus_proto_init()
+	file_internal_protocol_consensuspb_consensus_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_witness_relay_proto_rawDesc), len(file_internal_consensus_consensuspb_witness_relay_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_consensuspb_witness_relay_proto_rawDesc), len(file_internal_protocol_consensuspb_witness_relay_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_consensus_consensuspb_witness_relay_proto_goTypes,
-		DependencyIndexes: file_internal_consensus_consensuspb_witness_relay_proto_depIdxs,
-		MessageInfos:      file_internal_consensus_consensuspb_witness_relay_proto_msgTypes,
+		GoTypes:           file_internal_protocol_consensuspb_witness_relay_proto_goTypes,
+		DependencyIndexes: file_internal_protocol_consensuspb_witness_relay_proto_depIdxs,
+		MessageInfos:      file_internal_protocol_consensuspb_witness_relay_proto_msgTypes,
 	}.Build()
-	File_internal_consensus_consensuspb_witness_relay_proto = out.File
-	file_internal_consensus_consensuspb_witness_relay_proto_goTypes = nil
-	file_internal_consensus_consensuspb_witness_relay_proto_depIdxs = nil
+	File_internal_protocol_consensuspb_witness_relay_proto = out.File
+	file_internal_protocol_consensuspb_witness_relay_proto_goTypes = nil
+	file_internal_protocol_consensuspb_witness_relay_proto_depIdxs = nil
 }

@@ -3,7 +3,7 @@ package quorum
 import (
 	"slices"
 
-	"github.com/zalvora/zalstore/internal/consensus/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
 // FindConfirmedLeader returns the state whose commit index states prove to be a read index, or nil if more of them are
