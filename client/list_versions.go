@@ -25,7 +25,6 @@ type VersionInfo struct {
 
 	// These are the fields of protocol.Object that Undelete needs.
 	isFirst  bool
-	changeID VersionID
 	changed  time.Time
 	revision Version
 
@@ -77,8 +76,8 @@ func (c *Client) ListVersions(
 			return VersionInfo{
 				ObjectInfo: decodeObject(object.Key, object), IsLatest: object.IsLatest(),
 				NoncurrentSince: decodeOptionalDate(object.NoncurrentUnixMs),
-				isFirst:         object.IsFirstVersion, changeID: VersionID(object.ChangeId),
-				changed: decodeOptionalDate(object.ChangedUnixMs), revision: Version(object.Revision),
+				isFirst:         object.IsFirstVersion,
+				changed:         decodeOptionalDate(object.ChangedUnixMs), revision: Version(object.Revision),
 				absentSince: decodeOptionalDate(object.AbsentSinceUnixMs),
 				hiddenDates: convertSlice(object.HiddenUnixMs, time.UnixMilli),
 			}

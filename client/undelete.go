@@ -19,11 +19,10 @@ type UndeleteOptions struct {
 	// At is the time whose versions become current again. If it is zero, each deleted key gets its newest object,
 	// however long ago it was deleted, and other keys stay.
 	At time.Time
-	// Until, if not zero, protects the keys that have changed after it.
+	// Until protects the keys that have changed after it. At and Recursive require it, so that a repetition of the call
+	// reverts no later write. It is compared with the cluster's dates, and must not be in the cluster's future. The call
+	// waits until it is 2 s old.
 	Until time.Time
-	// LastVersionID, from the result of an earlier call such as a dry run, protects the keys that have changed
-	// after the start of that call. If it is empty, the start of this call counts.
-	LastVersionID VersionID
 	// DeleteNewer adds a delete marker to each key that had a marker at the time At, or whose first version is later. Only
 	// cluster version 2 records that a version is the first. That proves nothing if a key of the bucket was erased between
 	// At and that version.
@@ -52,7 +51,7 @@ const (
 	// UndeleteSkipUnknown leaves a key that may have had an object at UndeleteOptions.At. That may have been removed
 	// since, which matters only with UndeleteOptions.DeleteNewer, or have been promoted over 16 times since.
 	UndeleteSkipUnknown UndeleteAction = "skip-unknown"
-	// UndeleteSkipChanged leaves a key that has changed after the start or after UndeleteOptions.Until.
+	// UndeleteSkipChanged leaves a key that has changed after UndeleteOptions.Until, or since it was listed.
 	UndeleteSkipChanged UndeleteAction = "skip-changed"
 	// UndeleteSkipUnreadable leaves a key whose version could not be read for a copy.
 	UndeleteSkipUnreadable UndeleteAction = "skip-unreadable"
@@ -69,20 +68,17 @@ type UndeleteStep struct {
 type UndeleteResult struct {
 	KeyCounts   map[UndeleteAction]int
 	CopiedBytes int64
-	// LastVersionID separates the versions that existed at the start from later ones, without a clock.
-	LastVersionID VersionID
 }
 
 // Undelete makes earlier versions current again, in a bucket whose versioning is enabled. It removes no version that
 // has content, and a concurrent write or delete of a key takes precedence. Keys are restored independently, so the
-// result is also valid with an error, and repeating the call with the result's LastVersionID does only the remaining
-// work.
+// result is also valid with an error, and repeating the call with the same options does only the remaining work.
 func (c *Client) Undelete(ctx context.Context, bucket, key string, options *UndeleteOptions) (UndeleteResult, error) {
 	job := &undeletion{
 		UndeleteOptions: getOptions(options), client: c, bucket: bucket,
 		result: UndeleteResult{KeyCounts: map[UndeleteAction]int{}},
 	}
-	if err := job.start(ctx, key); err != nil {
+	if err := job.start(ctx); err != nil {
 		return job.result, err
 	}
 	// Under the caller's token, a repetition would get stored outcomes and aborted uploads.
@@ -103,17 +99,31 @@ type undeletion struct {
 	precedesBucket bool
 }
 
-// start checks the options and the bucket, and sets the result's LastVersionID.
-func (u *undeletion) start(ctx context.Context, key string) error {
-	if limit := cmp.Or(u.Until.UTC(), time.Now().UTC()); u.At.After(limit) {
+func (o *UndeleteOptions) validate() error {
+	switch {
+	case o.Until.IsZero() && (o.Recursive || !o.At.IsZero()):
+		return newErrorf(ErrInvalidArgument,
+			"UndeleteOptions.At and Recursive require Until, a time after the last change to revert")
+	case o.At.After(o.Until):
 		return newErrorf(ErrInvalidArgument, "the time to restore is %s, expected one before %s",
-			u.At.UTC().Format(time.RFC3339), limit.Format(time.RFC3339))
+			o.At.UTC().Format(time.RFC3339Nano), o.Until.UTC().Format(time.RFC3339Nano))
+	default:
+		return nil
 	}
-	if err := cmp.Or(validateBucketName(u.bucket), u.LastVersionID.validateIfSet()); err != nil {
+}
+
+// start checks the options and the bucket, and returns once no further write can precede u.Until.
+func (u *undeletion) start(ctx context.Context) error {
+	if err := cmp.Or(u.validate(), validateBucketName(u.bucket)); err != nil {
 		return err
 	}
+	if !u.Until.IsZero() {
+		if err := u.client.waitUntilDatesExceed(ctx, u.Until); err != nil {
+			return err
+		}
+	}
 	result, err := u.client.query(ctx, &protocol.Query{
-		Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: u.bucket, IncludeLastVersionId: true}},
+		Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: u.bucket}},
 	})
 	if err != nil {
 		return exportError(err)
@@ -123,10 +133,7 @@ func (u *undeletion) start(ctx context.Context, key string) error {
 		return newErrorf(ErrVersioningNotEnabled, "versioning of bucket %q is %s", u.bucket, versioning)
 	}
 	u.precedesBucket = u.At.Before(time.UnixMilli(result.Buckets[0].CreatedUnixMs))
-	if u.result.LastVersionID = u.LastVersionID; u.LastVersionID == "" {
-		u.result.LastVersionID, err = u.excludePendingPuts(ctx, key, VersionID(result.LastVersionId))
-	}
-	return err
+	return nil
 }
 
 // restoreKeys records the steps on the caller's goroutine.

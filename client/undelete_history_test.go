@@ -66,9 +66,9 @@ func TestUndeleteYieldsToPromotionsAndChangesOfTags(t *testing.T) {
 					options.Until = markTime()
 					changeKeys()
 				case "preview":
-					preview, err := store.Undelete(t.Context(), bucket, "", &client.UndeleteOptions{Recursive: true, DryRun: true})
-					require.NoError(t, err)
-					options.LastVersionID = preview.LastVersionID
+					options.Until, options.DryRun = time.Now(), true
+					require.Equal(t, actionsByKey{"promoted": "copy", "tagged": "copy"}, store.undeleteKeys("", options))
+					options.DryRun = false
 					changeKeys()
 				default:
 					caller = store.connectWithListingHook(changeKeys)
@@ -248,10 +248,10 @@ func TestUndeleteKeepsAPutThatWasUndecidedAtItsStart(t *testing.T) {
 		operator := store.connect(client.Config{})
 		operator.deleteKeys("deleted") // It logs the slow put's Prepare, and gets a higher version ID.
 
-		plan, err := operator.Undelete(t.Context(), bucket, "", &options)
-		require.NoError(t, err)
+		options.Until = time.Now()
+		operator.undeleteKeys("", options)
 		put.Wait()
-		options.DryRun, options.LastVersionID = false, plan.LastVersionID
+		options.DryRun = false
 		require.Equal(t, actionsByKey{"photo": "skip-changed", "deleted": "unmark"}, operator.undeleteKeys("", options))
 		operator.requireContent("photo", []byte("slow write"))
 	})

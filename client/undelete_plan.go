@@ -128,11 +128,10 @@ func (u *undeletion) selectAction(ctx context.Context, history keyHistory) (Unde
 	return action, nil
 }
 
-// isProtected reports whether version was written, promoted or tagged after the start or after u.Until. A null version
-// precedes the start, when versioning was enabled, unless it has been suspended and enabled again since.
+// isProtected reports whether version was written, promoted or tagged after u.Until. It compares dates, because a put's
+// date is that of its commit, whereas its version ID is assigned when it begins.
 func (u *undeletion) isProtected(version VersionInfo) bool {
-	return version.VersionID != NullVersionID && u.followsStart(version.VersionID) || u.followsStart(version.changeID) ||
-		!u.Until.IsZero() && (version.Modified.After(u.Until) || version.changed.After(u.Until))
+	return !u.Until.IsZero() && (version.Modified.After(u.Until) || version.changed.After(u.Until))
 }
 
 // areVersionsEqual recognizes the copy that an earlier call has made.

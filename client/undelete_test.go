@@ -24,8 +24,12 @@ func markTime() time.Time {
 
 type actionsByKey = map[string]client.UndeleteAction
 
+// undeleteKeys passes the current time for a missing Until that options require.
 func (f *fixture) undeleteKeys(key string, options client.UndeleteOptions) actionsByKey {
 	f.t.Helper()
+	if options.Until.IsZero() && (options.Recursive || !options.At.IsZero()) {
+		options.Until = time.Now()
+	}
 	actions := actionsByKey{}
 	options.OnStep = func(step client.UndeleteStep) error {
 		actions[step.Object.Key] = step.Action
@@ -195,7 +199,7 @@ func TestInterruptedUndeleteContinuesAcrossPages(t *testing.T) {
 		}
 		errInterrupted := errors.New("interrupted")
 		result, err := store.Undelete(t.Context(), bucket, "", &client.UndeleteOptions{
-			Recursive: true, OnStep: func(client.UndeleteStep) error { return errInterrupted },
+			Recursive: true, Until: time.Now(), OnStep: func(client.UndeleteStep) error { return errInterrupted },
 		})
 		require.ErrorIs(t, err, errInterrupted)
 		remaining := store.undeleteKeys("", client.UndeleteOptions{Recursive: true})
@@ -213,6 +217,7 @@ func TestUnreadableVersionDoesNotStopUndelete(t *testing.T) {
 		options := &client.UndeleteOptions{Recursive: true, At: markTime()}
 		store.putContent("lost", []byte("mistake"))
 		store.putContent("readable", []byte("mistake"))
+		options.Until = markTime()
 		for _, volume := range volumes {
 			require.NoError(t, store.cluster.LoseReplicas(volume.Address, protocol.TransactionID(lost.Version)))
 		}

@@ -21,7 +21,7 @@ func TestRecursiveUndeleteNeedsATimeThatARepetitionKeeps(t *testing.T) {
 	cluster := startCluster(t, smallCluster)
 	cluster.MustRun("bucket", "versioning", "enable", "photos")
 	mustPutText(t, cluster, "cat", "photo")
-	cluster.MustRun("undelete", "-r", "photos", "--at", "45m", "--dry-run")
+	cluster.MustRun("undelete", "-r", "photos", "--at", "45m", "--until", "30m", "--dry-run")
 	result := cluster.Run("undelete", "-r", "photos", "--at", "45m", "--until", "30m", "--yes")
 	requireFailure(t, result, exitUsage, "an age")
 	times := regexp.MustCompile(`with --at (\S+Z) --until (\S+Z)`).FindStringSubmatch(result.Stderr)
@@ -29,39 +29,25 @@ func TestRecursiveUndeleteNeedsATimeThatARepetitionKeeps(t *testing.T) {
 	cluster.MustRun("undelete", "-r", "photos", "--at", times[1], "--until", times[2], "--yes")
 }
 
-// undeleteAndOverwrite restores a deleted key and then overwrites it. It returns the command line and its preview.
-func undeleteAndOverwrite(t *testing.T, cluster *testcluster.Cluster) (arguments []string, preview string) {
+func TestUndeleteThatIsRepeatedUnchangedKeepsLaterWrites(t *testing.T) {
+	cluster := startCluster(t, smallCluster)
 	cluster.MustRun("bucket", "versioning", "enable", "photos")
 	mustPutText(t, cluster, "cat", "restored")
 	object, err := cluster.NewClient().Head(t.Context(), "photos", "cat")
 	require.NoError(t, err)
 	time.Sleep(time.Until(object.Modified.Add(time.Second)))
-	arguments = []string{"undelete", "-r", "photos", "--at", object.Modified.Format(time.RFC3339Nano), "--yes"}
+	arguments := []string{"undelete", "-r", "photos", "--at", object.Modified.Format(time.RFC3339Nano), "--yes"}
 	cluster.MustRun("rm", "photos/cat")
-	result := cluster.Run(arguments...)
-	require.Zero(t, result.ExitCode, result.Stderr)
-	require.Equal(t, "restored", cluster.MustRun("get", "photos/cat", "-"))
-	mustPutText(t, cluster, "cat", "later write")
-	return arguments, result.Stderr
-}
-
-func TestUndeleteThatIsRepeatedAsAdvisedKeepsLaterWrites(t *testing.T) {
-	cluster := startCluster(t, smallCluster)
-	arguments, preview := undeleteAndOverwrite(t, cluster)
-	_, advice, _ := strings.Cut(preview, "repeat the command with")
-	cluster.MustRun(append(arguments, strings.Fields(advice)...)...)
-	require.Equal(t, "later write", cluster.MustRun("get", "photos/cat", "-"))
-}
-
-func TestUndeleteThatIsRepeatedUnchangedKeepsLaterWrites(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title:   "Repeating `undelete` without the flag from its preview reverts later writes",
-		Failure: "the later write was reverted",
-	})
-	cluster := startCluster(t, smallCluster)
-	arguments, _ := undeleteAndOverwrite(t, cluster)
+	refusal := cluster.Run(arguments...)
+	requireFailure(t, refusal, exitUsage, "--at needs --until")
+	suggestedFlag := regexp.MustCompile(`--until \S+Z`).FindString(refusal.Stderr)
+	arguments = append(arguments, strings.Fields(suggestedFlag)...)
 	cluster.MustRun(arguments...)
-	require.Equal(t, "later write", cluster.MustRun("get", "photos/cat", "-"), "the later write was reverted")
+	require.Equal(t, "restored", cluster.MustRun("get", "photos/cat", "-"))
+
+	mustPutText(t, cluster, "cat", "later write")
+	require.Contains(t, cluster.MustRun(arguments...), "1 skipped: changed after --until")
+	require.Equal(t, "later write", cluster.MustRun("get", "photos/cat", "-"))
 }
 
 func TestWatchRepeatsTheLinesThatAKilledPipelineHasNotProcessed(t *testing.T) {

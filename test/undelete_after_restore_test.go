@@ -19,7 +19,7 @@ func TestUndeleteKeepsAKeyThatARestoreHadLost(t *testing.T) {
 	moveVolumes(t, cluster, restoreOnEmptyDisks(cluster, backupPath).ClusterID)
 	mustPutText(t, cluster, "lost", "photo")
 
-	options := &client.UndeleteOptions{At: beforeRestore, DeleteNewer: true}
+	options := &client.UndeleteOptions{At: beforeRestore, Until: time.Now(), DeleteNewer: true}
 	result, err := cluster.NewClient().Undelete(t.Context(), "photos", "lost", options)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, result.KeyCounts[client.UndeleteSkipUnknown], result.KeyCounts)

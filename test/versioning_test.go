@@ -44,16 +44,24 @@ func TestProcedureForAMistakenDelete(t *testing.T) {
 
 	requireFailure(t, cluster.Run("undelete", "-r", "photos/album/"), exitUsage, "need --at")
 	requireFailure(t, cluster.Run("undelete", "-r", "photos", "--at", "2026-05-01 09:30:00"), exitUsage, "zone")
-	requireFailure(t, cluster.Run("undelete", "-r", "photos", "--at", "2999-01-01T00:00:00Z"), exitFailure, "2999")
-	requireFailure(t, cluster.Run("undelete", "-r", "photos/albun/", "--at", at), exitNotFound, "no versions")
+	const futureTime = "2999-01-01T00:00:00Z"
+	requireFailure(t, cluster.Run("undelete", "-r", "photos", "--at", at, "--until", futureTime), exitFailure,
+		"after the cluster's current time")
 	requireFailure(t, cluster.Run("undelete", "photos/album"), exitNotFound, "no versions")
-	requireFailure(t, cluster.Run("undelete", "photos/album/a", "--at", "24h"), exitNotFound, "no object from that time")
-	requireFailure(t, cluster.Run("undelete", "-r", "photos/album/", "--at", at), exitFailure, "This restores 2 keys")
-	require.Contains(t, cluster.MustRun("undelete", "-r", "photos", "--at", at, "--dry-run"), "album/b")
+	until := time.Now().Format(time.RFC3339Nano)
+	runUndelete := func(arguments ...string) testcluster.Result {
+		return cluster.Run(append([]string{"undelete", "--until", until}, arguments...)...)
+	}
+	requireFailure(t, runUndelete("-r", "photos", "--at", futureTime), exitFailure, "2999")
+	requireFailure(t, runUndelete("-r", "photos/albun/", "--at", at), exitNotFound, "no versions")
+	requireFailure(t, runUndelete("photos/album/a", "--at", "24h"), exitNotFound, "no object from that time")
+	requireFailure(t, runUndelete("-r", "photos/album/", "--at", at), exitFailure, "This restores 2 keys")
+	require.Contains(t, cluster.MustRun("undelete", "-r", "photos", "--at", at, "--until", until, "--dry-run"), "album/b")
 	require.Empty(t, cluster.MustRun("ls", "photos"))
 
-	require.Contains(t, cluster.MustRun("undelete", "-r", "photos/album/", "--at", at, "--yes"), "Restored 2 keys")
-	require.Contains(t, cluster.MustRun("undelete", "-r", "photos/album/", "--at", at), "Nothing to restore")
+	arguments := []string{"undelete", "-r", "photos/album/", "--at", at, "--until", until}
+	require.Contains(t, cluster.MustRun(append(arguments, "--yes")...), "Restored 2 keys")
+	require.Contains(t, cluster.MustRun(arguments...), "Nothing to restore")
 	requireObjects(t, cluster, map[string][]byte{"album/a": []byte("a"), "album/b": []byte("b")})
 }
 

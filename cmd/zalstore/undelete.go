@@ -23,18 +23,18 @@ func newUndeleteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "undelete BUCKET/KEY",
 		Short: "Restore a key or a prefix of a versioned bucket to an earlier time",
-		Long: `Make the versions from the time --at current again, after a preview. Without --at,
-a deleted key gets its newest version back.
+		Long: `Make the versions from the time --at current again, after a preview. Keys that were
+changed after the time --until are left alone. Without --at, a deleted key gets its
+newest version back.
 
 A deleted key is restored by removing its delete markers, and an overwritten one by
-a copy. No content is removed, and keys that change after the command has started
-are left alone. To do only the remaining work of an interrupted run, repeat the
-command with the --last-version-id that its preview prints. An age names another
-time in each run, so --recursive accepts one only with --dry-run.
+a copy. No content is removed. To do only the remaining work of an interrupted run,
+repeat the command. An age names another time in each run, so --recursive accepts
+one only with --dry-run.
 
 It prints one line for each key, then the totals. --json prints JSON lines.`,
 		Example: `  zalstore undelete photos/2026/cat.jpg
-  zalstore undelete --recursive photos/albums/7/ --at 2026-05-01T09:30:00Z
+  zalstore undelete --recursive photos/albums/7/ --at 2026-05-01T09:30:00Z --until 2026-05-01T09:45:00Z
   zalstore undelete --recursive photos --at 45m --until 30m --dry-run`,
 		Args: expectArguments(1, 1),
 	}
@@ -45,21 +45,15 @@ It prints one line for each key, then the totals. --json prints JSON lines.`,
 	flags.Var(&run.at, "at",
 		"restore the state of this time: 2026-05-01T09:30:00Z, or an age such as 45m")
 	flags.Var(&run.until, "until",
-		"leave the keys that were changed after this time (default now)")
+		"leave the keys that were changed after this time; required with --at")
 	flags.BoolVar(&options.DeleteNewer, "delete-newer", false, "add a delete marker to keys that did not exist at --at")
 	flags.BoolVar(&options.KeepMarkers, "keep-markers", false, "copy deleted keys too, which gives them a new date")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "print every step, and change nothing")
-	flags.Func("last-version-id", "leave the keys that were changed after the start of the run that printed this `id`",
-		newVersionIDParser(&options.LastVersionID))
-	setting.IgnoreVariables(flags, "at", "until", "delete-newer", "keep-markers", "last-version-id")
+	setting.IgnoreVariables(flags, "at", "until", "delete-newer", "keep-markers")
 	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) (err error) {
 		options.At, options.Until = run.at.Time, run.until.Time
-		if options.Recursive && !options.DryRun && run.hasRelativeTime() {
-			return newUsageError("an age would name a later time if the command had to be repeated: run it with%s",
-				run.formatAbsoluteTimes())
-		}
-		if options.At.IsZero() && (options.Recursive || options.DeleteNewer) {
-			return newUsageError("--recursive and --delete-newer need --at, a time just before the mistake")
+		if err = run.validateTimes(); err != nil {
+			return err
 		}
 		if run.bucket, run.key, err = parseSelectionPath(arguments[0], options.Recursive); err != nil {
 			return err
@@ -83,23 +77,46 @@ type undeleteRun struct {
 	at, until    setting.PastTime
 }
 
+// validateTimes refuses flags under which a repetition of the command would revert other changes than this run.
+func (r *undeleteRun) validateTimes() error {
+	switch options := r.options; {
+	case options.At.IsZero() && (options.Recursive || options.DeleteNewer):
+		return newUsageError("--recursive and --delete-newer need --at, a time just before the mistake")
+	case !options.At.IsZero() && options.Until.IsZero():
+		return newUsageError("--at needs --until, a time just after the mistake; for every change up to now, "+
+			"run it with%s --until %s", r.formatAbsoluteTimes(), formatTimeFlag(time.Now().Truncate(time.Millisecond)))
+	case options.Recursive && !options.DryRun && r.hasRelativeTime():
+		return newUsageError("an age would name a later time if the command had to be repeated: run it with%s",
+			r.formatAbsoluteTimes())
+	default:
+		return nil
+	}
+}
+
 func (r *undeleteRun) hasRelativeTime() bool {
 	return r.at.IsRelative || r.until.IsRelative
 }
 
-// formatRepetitionFlags returns the flags that give a repetition this run's times and start, each after a space.
-func (r *undeleteRun) formatRepetitionFlags() string {
-	return r.formatAbsoluteTimes() + " --last-version-id " + string(r.options.LastVersionID)
+func formatTimeFlag(instant time.Time) string {
+	return instant.UTC().Format(time.RFC3339Nano)
+}
+
+// formatRepetition returns the instruction for a repetition with this run's times.
+func (r *undeleteRun) formatRepetition() string {
+	if r.hasRelativeTime() {
+		return "repeat the command with" + r.formatAbsoluteTimes()
+	}
+	return "repeat the command"
 }
 
 // formatAbsoluteTimes returns the flags that replace the ages on the command line, each after a space.
 func (r *undeleteRun) formatAbsoluteTimes() string {
 	text := ""
 	if r.at.IsRelative {
-		text += " --at " + r.at.Time.UTC().Format(time.RFC3339Nano)
+		text += " --at " + formatTimeFlag(r.at.Time)
 	}
 	if r.until.IsRelative {
-		text += " --until " + r.until.Time.UTC().Format(time.RFC3339Nano)
+		text += " --until " + formatTimeFlag(r.until.Time)
 	}
 	return text
 }
@@ -110,12 +127,11 @@ func (r *undeleteRun) restoreKeys(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.options.LastVersionID = plan.LastVersionID // The run then touches no key that the preview has not counted.
 		if countChangedKeys(plan) == 0 && plan.KeyCounts[client.UndeleteSkipUnreadable] == 0 {
 			return r.reportNoChange(ctx, plan)
 		}
-		// A killed run prints no error, so the flags precede the first change.
-		preview += "\nIf it is interrupted, repeat the command with" + r.formatRepetitionFlags()
+		// A killed run prints no error, so the instruction precedes the first change.
+		preview += "\nIf it is interrupted, " + r.formatRepetition()
 		if err := r.confirmation.ConfirmPreview(ctx, r.newTotalsResult(plan), preview); err != nil {
 			return err
 		}
@@ -128,8 +144,7 @@ func (r *undeleteRun) restoreKeys(ctx context.Context) error {
 	case err != nil && options.DryRun:
 		return err
 	case err != nil:
-		return reportPartialEffect(err, "restored at least %s; repeat the command with%s for the rest",
-			changedKeys, r.formatRepetitionFlags())
+		return reportPartialEffect(err, "restored at least %s; %s for the rest", changedKeys, r.formatRepetition())
 	case options.DryRun:
 		return r.printTotals("Would restore "+changedKeys, result)
 	default:
@@ -219,7 +234,7 @@ func (r *undeleteRun) formatTotals(title string, result client.UndeleteResult) s
 	addCount(client.UndeleteDelete, "by adding a delete marker")
 	addCount(client.UndeleteSkipNewer, "skipped: no object from that time")
 	addCount(client.UndeleteSkipUnknown, "skipped: may have existed at that time")
-	addCount(client.UndeleteSkipChanged, "skipped: changed after --until or during the command")
+	addCount(client.UndeleteSkipChanged, "skipped: changed after --until, or since the listing")
 	addCount(client.UndeleteSkipUnreadable, "skipped: the earlier version is unreadable")
 	return strings.Join(lines, "\n")
 }

@@ -26,6 +26,7 @@ func TestUnreadableVersionOfEqualContentDoesNotStopUndelete(t *testing.T) {
 		time.Sleep(time.Second)
 		putPhoto("lost")
 		require.NoError(t, f.store.Delete(t.Context(), "photos", "deleted", nil))
+		options.Until = time.Now()
 		for _, volume := range f.cluster.Volumes {
 			require.NoError(t, f.cluster.LoseReplicas(volume.Address, protocol.TransactionID(lost.Version)))
 		}

@@ -1,10 +1,14 @@
 /*
  * What undelete concludes from a key's versions at cluster version 2. Each operation has its own date, which also
  * identifies the version that it writes. A version keeps 1 hidden interval instead of 16. Defining a WITHOUT_* macro
- * removes one rule.
+ * removes one rule. With RUNS, the model is that of repetition.pml instead.
  */
 
 #include "../common.pml"
+
+#ifdef RUNS
+#include "repetition.pml"
+#else
 
 #ifndef OPERATIONS
 #define OPERATIONS 8
@@ -127,3 +131,5 @@ active proctype cluster() {
     GOAL(later_promotion_refused, REVISION != listed_revision && LATEST.date == listed_revision))
   od
 }
+
+#endif

@@ -19,9 +19,10 @@ func BenchmarkAccount(b *testing.B) {
 		photos := site.putPhotos(b, bucket, count, smallBytes)
 		at := takeRestoreTime()
 		site.deletePhotos(b, bucket, photos)
+		until := takeUntilTime()
 
 		measureCount(b, "list-versions", 3*count, func() (int, error) { return driver.countVersions(ctx, bucket) })
-		measureDuration(b, "undelete", func() error { return driver.undeleteAccount(ctx, bucket, at) })
+		measureDuration(b, "undelete", func() error { return driver.undeleteAccount(ctx, bucket, at, until) })
 		site.requirePhotos(b, bucket, photos)
 		if driver, isNative := driver.(nativeDriver); isNative {
 			measureCount(b, "usage", count, func() (int, error) { return driver.getObjectCount(ctx, bucket) })
@@ -38,6 +39,12 @@ func takeRestoreTime() time.Time {
 	const margin = 200 * time.Millisecond
 	time.Sleep(2 * margin)
 	return time.Now().Add(-margin)
+}
+
+// takeUntilTime is takeRestoreTime for a time that is old enough for undelete to start without a wait.
+func takeUntilTime() time.Time {
+	defer time.Sleep(2500 * time.Millisecond)
+	return takeRestoreTime()
 }
 
 func measureCount(b *testing.B, name string, expected int, getCount func() (int, error)) {
@@ -57,7 +64,8 @@ func BenchmarkOverwrittenAlbum(b *testing.B) {
 		photos := site.putPhotos(b, bucket, scaleCount(albumPhotoCount), photoBytes)
 		at := takeRestoreTime()
 		site.putPhotos(b, bucket, len(photos), smallBytes)
-		measureDuration(b, "undelete", func() error { return driver.undeleteAccount(b.Context(), bucket, at) })
+		until := takeUntilTime()
+		measureDuration(b, "undelete", func() error { return driver.undeleteAccount(b.Context(), bucket, at, until) })
 		site.requirePhotos(b, bucket, photos)
 	})
 }
@@ -69,7 +77,7 @@ func BenchmarkDeletedAlbum(b *testing.B) {
 	photos := site.putPhotos(b, bucket, scaleCount(albumPhotoCount), photoBytes)
 	for _, method := range []string{"remove-markers", "keep-markers"} {
 		site.deletePhotos(b, bucket, photos)
-		options := client.UndeleteOptions{Recursive: true, Until: takeRestoreTime()}
+		options := client.UndeleteOptions{Recursive: true, Until: takeUntilTime()}
 		options.KeepMarkers = method == "keep-markers"
 		measureDuration(b, method, func() error {
 			_, err := site.store.Undelete(b.Context(), bucket, accountPrefix, &options)

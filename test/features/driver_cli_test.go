@@ -73,9 +73,10 @@ func (d cliDriver) countVersions(ctx context.Context, bucket string) (int, error
 	return d.countLines(ctx, "ls", "--recursive", "--versions", "--json", bucket+"/"+accountPrefix)
 }
 
-func (d cliDriver) undeleteAccount(ctx context.Context, bucket string, at time.Time) error {
+func (d cliDriver) undeleteAccount(ctx context.Context, bucket string, at, until time.Time) error {
 	_, err := d.runCommand(ctx, nil,
-		"undelete", "--recursive", "--yes", bucket+"/"+accountPrefix, "--at", at.Format(time.RFC3339Nano))
+		"undelete", "--recursive", "--yes", bucket+"/"+accountPrefix, "--at", at.Format(time.RFC3339Nano),
+		"--until", until.Format(time.RFC3339Nano))
 	return err
 }
 

@@ -49,8 +49,8 @@ func (d goDriver) countVersions(ctx context.Context, bucket string) (count int, 
 	return count, nil
 }
 
-func (d goDriver) undeleteAccount(ctx context.Context, bucket string, at time.Time) error {
-	_, err := d.store.Undelete(ctx, bucket, accountPrefix, &client.UndeleteOptions{Recursive: true, At: at})
+func (d goDriver) undeleteAccount(ctx context.Context, bucket string, at, until time.Time) error {
+	_, err := d.store.Undelete(ctx, bucket, accountPrefix, &client.UndeleteOptions{Recursive: true, At: at, Until: until})
 	return err
 }
 

@@ -99,7 +99,7 @@ func (d s3Driver) countVersions(ctx context.Context, bucket string) (count int, 
 }
 
 // undeleteAccount removes all delete markers, because S3 has no operation that returns to a time.
-func (d s3Driver) undeleteAccount(ctx context.Context, bucket string, _ time.Time) error {
+func (d s3Driver) undeleteAccount(ctx context.Context, bucket string, _, _ time.Time) error {
 	return d.visitVersionPages(ctx, bucket, func(page *s3.ListObjectVersionsOutput) error {
 		return d.deleteVersions(ctx, bucket, nil, page.DeleteMarkers)
 	})

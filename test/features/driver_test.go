@@ -17,7 +17,7 @@ type driver interface {
 	getTags(ctx context.Context, bucket, key string) (map[string]string, error)
 	// countVersions lists the versions and delete markers.
 	countVersions(ctx context.Context, bucket string) (int, error)
-	undeleteAccount(ctx context.Context, bucket string, at time.Time) error
+	undeleteAccount(ctx context.Context, bucket string, at, until time.Time) error
 	eraseAccount(ctx context.Context, bucket string) error
 }
 

@@ -37,7 +37,7 @@ func TestDeleteOfTheNullVersionAppliesOnceAcrossTheRaise(t *testing.T) {
 	})
 }
 
-func TestStartOfUndeleteDependsOnNoClock(t *testing.T) {
+func TestUndeleteComparesUntilWithTheClusterTime(t *testing.T) {
 	for _, clusterClockError := range []time.Duration{-time.Hour, time.Hour} {
 		t.Run(clusterClockError.String(), func(t *testing.T) {
 			harness.RunWithClockErrors(t, func(t *testing.T, f *harness.Fixture, setError harness.SetClockError) {
@@ -55,9 +55,15 @@ func TestStartOfUndeleteDependsOnNoClock(t *testing.T) {
 				deleteLastKey := sync.OnceValue(func() error {
 					return f.Store.Delete(t.Context(), harness.Bucket, "c-concurrent", nil)
 				})
-				_, err := f.Store.Undelete(t.Context(), harness.Bucket, "", &client.UndeleteOptions{
-					Recursive: true, OnStep: func(client.UndeleteStep) error { return deleteLastKey() },
-				})
+				clusterTime := time.Now().Add(clusterClockError)
+				options := &client.UndeleteOptions{
+					Recursive: true, Until: clusterTime.Add(time.Minute),
+					OnStep: func(client.UndeleteStep) error { return deleteLastKey() },
+				}
+				_, err := f.Store.Undelete(t.Context(), harness.Bucket, "", options)
+				require.ErrorIs(t, err, client.ErrInvalidArgument)
+				options.Until = clusterTime
+				_, err = f.Store.Undelete(t.Context(), harness.Bucket, "", options)
 				require.NoError(t, err)
 				_, err = f.Store.Head(t.Context(), harness.Bucket, "a-mistake")
 				require.NoError(t, err)
@@ -101,7 +107,7 @@ func TestUndeleteSeesEveryKeyOfALargePrefix(t *testing.T) {
 			})
 		}
 		require.NoError(t, writers.Wait())
-		result, err := f.Store.Undelete(t.Context(), harness.Bucket, "", &client.UndeleteOptions{Recursive: true})
+		result, err := f.Store.Undelete(t.Context(), harness.Bucket, "", &client.UndeleteOptions{Recursive: true, Until: time.Now()})
 		require.NoError(t, err)
 		require.Equal(t, map[client.UndeleteAction]int{"unmark": keyCount}, result.KeyCounts)
 		info, err := f.Store.GetBucket(t.Context(), harness.Bucket)
