@@ -11,7 +11,7 @@ Each test failed before its fix.
 | Fault | Fix | Test |
 |---|---|---|
 | `undelete --at` took the newest version that was old enough. If the next one had been removed, it restored content that was already overwritten or deleted at that time. | The time must also precede the version's noncurrent date. | `TestUndeleteRestoresNoVersionThatWasAlreadyNoncurrent` |
-| `undelete` took its start from the local clock. One that was ahead reverted a concurrent delete, and one that was behind skipped the mistake. | The start is the watermark and the version counter, which bound all existing IDs. | `TestStartOfUndeleteDependsOnNoClock` |
+| `undelete` took its start from the local clock. One that was ahead reverted a concurrent delete, and one that was behind skipped the mistake. | The start is the watermark and the version counter, which bound all existing IDs. [A required `--until`](bugs/undelete-skips-overwrites.md) later replaced it. | `TestUndeleteComparesUntilWithTheClusterTime` |
 | After the newest version was removed, `If-Modified-Since` with its date gave 304, so a cache kept the removed photo. | The promoted row stores when that happened. Dates up to then count as outdated, except its own. | `TestDateConditionsSeeThePromotionOfAVersion` |
 | A delete of `versionId=null` changed its request ID at the raise. Its retry removed a later write. | The ID never contains `null`. A DeleteObjects that lists a key both ways gives the marker a token of its own. | `TestDeleteOfTheNullVersionAppliesOnceAcrossTheRaise` |
 | After the leader's death, its successor knew two clocks, and one that was a year ahead dated every object. | Leaders send their clock too, and a new leader keeps the samples of the last 10 s. | `TestOneWrongClockDatesNoObjectAfterTheLeaderDies` |

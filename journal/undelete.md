@@ -21,7 +21,8 @@ busy machine, they took 0.4 to 0.8 s and 1.7 to 4.0 s ([runs](runs/features.md))
   and a new photo a moment later.
 - The condition covers only the time since the listing, and a large prefix takes long to list. `Until` covers the time
   since the start, and so also keeps the run within its preview. It first compared the local clock with the cluster's
-  dates, and now uses version IDs ([review-of-versions-and-expiry.md](review-of-versions-and-expiry.md)).
+  dates, and then used version IDs ([review-of-versions-and-expiry.md](review-of-versions-and-expiry.md)). Now the caller
+  must name it, and it is checked against the cluster's time ([undelete-skips-overwrites.md](bugs/undelete-skips-overwrites.md)).
 - A repetition recognizes its own copy by ETag, size, headers and checksum. A multipart object is copied part by part,
   or its ETag would differ and every run would copy it again.
 - A prefix needs `--at`. Otherwise every photo that its owner had ever deleted would come back.

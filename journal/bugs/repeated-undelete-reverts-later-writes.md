@@ -8,21 +8,16 @@ The later puts remained as noncurrent versions.
 
 Each run protects the keys that change after its own start. The command line could not name the start of an earlier run.
 
+## First fix
+
+The preview and the error printed `--last-version-id` with the run's start, and the manual advised repeating with it. A version
+ID needs no clock. The tester's script, which follows the advice, then saw no write reverted. But a repetition without the flag
+was the same request as a deliberate second restoration to that time, so the cluster could not tell them apart.
+
 ## Fix
 
-The preview and the error print `--last-version-id` with the run's start, and the manual advises repeating with it. A version
-ID needs no clock. The tester's script, which follows the advice, then saw no write reverted.
+[`--at` requires `--until`](undelete-skips-overwrites.md), and the flag is gone.
 
-## Still open
+## Test
 
-A repetition without the flag or `--until` is the same request as a deliberate second restoration to that time, so the
-cluster cannot tell them apart. Requiring `--until` would close the gap, but break the released example. It was not built.
-
-## Tests
-
-`test.TestUndeleteThatIsRepeatedAsAdvisedKeepsLaterWrites` failed on the old logic.
-`test.TestUndeleteThatIsRepeatedUnchangedKeepsLaterWrites` is expected to fail.
-
-## Cost
-
-One more flag.
+`test.TestUndeleteThatIsRepeatedUnchangedKeepsLaterWrites`.

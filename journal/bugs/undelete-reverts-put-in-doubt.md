@@ -24,3 +24,4 @@ so an earlier delete is still undone. The scripts of both testers then held.
 ## Cost
 
 One more query. A put of one chunk that began after the oldest undecided one counts as later, and is reported as `skip-changed`.
+That cost was [a wrong answer](undelete-skips-overwrites.md), so the comparison of dates has replaced this fix.

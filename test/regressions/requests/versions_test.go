@@ -107,7 +107,8 @@ func TestUndeleteSeesEveryKeyOfALargePrefix(t *testing.T) {
 			})
 		}
 		require.NoError(t, writers.Wait())
-		result, err := f.Store.Undelete(t.Context(), harness.Bucket, "", &client.UndeleteOptions{Recursive: true, Until: time.Now()})
+		result, err := f.Store.Undelete(t.Context(), harness.Bucket, "",
+			&client.UndeleteOptions{Recursive: true, Until: time.Now()})
 		require.NoError(t, err)
 		require.Equal(t, map[client.UndeleteAction]int{"unmark": keyCount}, result.KeyCounts)
 		info, err := f.Store.GetBucket(t.Context(), harness.Bucket)
