@@ -13,7 +13,7 @@ import (
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
-// The test follows "Most or all coordinators are lost" and "Recover writes after a restore" in docs/operations.md.
+// The test follows the first two procedures of docs/disaster-recovery.md.
 func TestRestoreProcedureRecoversLaterWrites(t *testing.T) {
 	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
 	contents, store := putObjects(t, cluster, 3), cluster.NewClient()

@@ -14,7 +14,7 @@ import (
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
-// These tests follow "The coordinators were rolled back" in docs/operations.md.
+// These tests follow "The coordinators were rolled back" in docs/disaster-recovery.md.
 
 // snapshotNodes restarts nodes, and returns a function that restarts them on the data directories of that moment.
 func snapshotNodes(cluster *testcluster.Cluster, nodes []*testcluster.Node) (revertNodes func()) {

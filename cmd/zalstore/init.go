@@ -18,7 +18,7 @@ Copy to each machine only the files of its role:
   gateway:     cluster.json client.secret gateway.env
 
 cluster.secret permits everything, and stays with the operator. root.key decrypts every
-object, so keep a copy safe.
+object, so keep a copy safe. client.secret can read, erase and publish every object.
 
 On every machine, as root, with the unpacked release archive and its files:
 

@@ -16,7 +16,7 @@ type Check struct {
 	// Describe returns one line for the operator, or "" if the condition is absent.
 	Describe func(*Report) string
 	// Alert names the rule in deploy/prometheus that fires for the same condition, and Procedure the heading in
-	// docs/operations.md that says what to do.
+	// docs/operations.md, docs/troubleshooting.md or docs/disaster-recovery.md that says what to do.
 	Alert, Procedure string
 }
 

@@ -38,7 +38,8 @@ func readAlertRules(t *testing.T, groupPrefix string) map[string]string {
 // test/deployment that the alerts fire.
 func TestEveryCheckHasMetricAlertAndProcedure(t *testing.T) {
 	rules, metrics := readAlertRules(t, "zalstore-"), readProjectFile(t, "docs/configuration.md")
-	manual := readProjectFile(t, "docs/operations.md")
+	manual := readProjectFile(t, "docs/operations.md") + readProjectFile(t, "docs/troubleshooting.md") +
+		readProjectFile(t, "docs/disaster-recovery.md")
 	alertTests := readProjectFile(t, "test/deployment/testdata/alerts_test.yml")
 	for index, check := range Checks {
 		names := regexp.MustCompile(`zalstore_\w+`).FindAllString(rules[check.Alert], -1)

@@ -18,7 +18,7 @@ import (
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
-// The test follows "Dead disk or machine" and then "All replicas of a key are lost" in docs/operations.md.
+// The test replaces a disk, and then follows "All replicas of a key are lost" in docs/disaster-recovery.md.
 func TestLostKeysListsKeysOfReplacedDisks(t *testing.T) {
 	harness.RunWithCluster(t, clustertest.Config{VolumeCount: 4}, func(t *testing.T, f *harness.Fixture) {
 		keys := f.PutKeys("photo/", 2000, 100)
