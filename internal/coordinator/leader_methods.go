@@ -107,8 +107,8 @@ func (l *leadership) serveBegin(request *protocol.BeginRequest, reply rpc.Reply[
 
 func (l *leadership) serveCommit(commit *protocol.Commit, reply rpc.Reply[*protocol.Outcome]) {
 	l.removeUnsignedVotes(commit)
-	volumeIDs := make([]protocol.VolumeID, 0, protocol.ReplicaCount)
-	for _, vote := range commit.Votes[:min(len(commit.Votes), protocol.ReplicaCount)] {
+	volumeIDs := make([]protocol.VolumeID, 0, protocol.VolumeQuorumSize)
+	for _, vote := range commit.Votes[:min(len(commit.Votes), protocol.VolumeQuorumSize)] {
 		volumeIDs = append(volumeIDs, vote.VolumeId)
 	}
 	l.transactions.Commit(commit, func(outcome *protocol.Outcome, err error) {

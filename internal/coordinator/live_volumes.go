@@ -45,9 +45,9 @@ type liveRounds struct {
 	responderIDs []protocol.VolumeID
 }
 
-// checkLiveVolumes calls proceed unless pending writes an object and fewer than protocol.ReplicaCount volumes answer a
-// call that begins after now. A heartbeat only shows that a volume was live earlier. A change of buckets, uploads
-// or access keys needs one unfenced volume, once the cluster has witnesses. It does not block.
+// checkLiveVolumes calls proceed unless pending writes an object and fewer than protocol.MinLiveVolumeCount volumes
+// answer a call that begins after now. A heartbeat only shows that a volume was live earlier. A change of buckets,
+// uploads or access keys needs one unfenced volume, once the cluster has witnesses. It does not block.
 func (l *leadership) checkLiveVolumes(pending pendingMutation, proceed func()) {
 	mutation, callback := pending.mutation, pending.callback
 	needsOneVolume := needsUnfencedVolume(mutation) && l.canBeFenced()
@@ -132,9 +132,9 @@ func (l *leadership) runLiveRound() error {
 }
 
 func checkResponderCount(count int) error {
-	if count < protocol.ReplicaCount {
+	if count < protocol.MinLiveVolumeCount {
 		return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
-			"%d volumes are live, but a write needs %d", count, protocol.ReplicaCount)
+			"%d volumes are live, but a write needs %d", count, protocol.MinLiveVolumeCount)
 	}
 	return nil
 }
@@ -175,7 +175,7 @@ func listLiveCandidates(volumes *liveness.Snapshot, responderIDs []protocol.Volu
 	return append(responders, others...)
 }
 
-// callUntilEnoughAnswer returns up to protocol.ReplicaCount of candidates that have answered an empty poll.
+// callUntilEnoughAnswer returns up to protocol.MinLiveVolumeCount of candidates that answered an empty poll.
 func callUntilEnoughAnswer(
 	ctx context.Context, client *rpc.Client, clusterID protocol.ClusterID, candidates []*liveness.Volume,
 ) (responderIDs []protocol.VolumeID) {
@@ -202,7 +202,8 @@ func callUntilEnoughAnswer(
 			calls = append(calls, call)
 		}
 	}
-	for startCalls(protocol.ReplicaCount); remainingCount > 0 && len(responderIDs) < protocol.ReplicaCount; {
+	startCalls(protocol.MinLiveVolumeCount)
+	for remainingCount > 0 && len(responderIDs) < protocol.MinLiveVolumeCount {
 		select {
 		case id := <-replies:
 			if remainingCount--; id != 0 {
@@ -211,7 +212,7 @@ func callUntilEnoughAnswer(
 				startCalls(1)
 			}
 		case <-hedge:
-			startCalls(protocol.ReplicaCount)
+			startCalls(protocol.MinLiveVolumeCount)
 		case <-ctx.Done():
 			return responderIDs
 		case <-timeout:

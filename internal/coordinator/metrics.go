@@ -132,7 +132,7 @@ func (c *coordinator) countRetainingVolumes() (count uint64) {
 
 func (c *coordinator) countPutsInDoubt() (count uint64) {
 	for _, prepare := range c.store.ListInDoubt() {
-		if prepare.Replaces == nil {
+		if prepare.IsClientWrite() {
 			count++
 		}
 	}

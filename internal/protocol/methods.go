@@ -18,7 +18,7 @@ var (
 		8, "ListInventory", rpc.Bulk, rpc.TrustedToCoordinator)
 	MethodGetInventory = rpc.NewMethod[GetInventoryRequest, Inventory](
 		9, "GetInventory", rpc.Bulk, rpc.TrustedToCoordinator)
-	// MethodCheckLiveVolumes fails unless ReplicaCount volumes answer a new call of the coordinator.
+	// MethodCheckLiveVolumes fails unless MinLiveVolumeCount volumes answer a new call of the coordinator.
 	MethodCheckLiveVolumes = rpc.NewMethod[Empty, Empty](145, "CheckLiveVolumes", rpc.Control, rpc.TrustedToCoordinator)
 )
 

@@ -12,7 +12,7 @@ const (
 	// voterSearchInterval exceeds an ordinary election, and leaves a call time to use the result.
 	voterSearchInterval = 2 * protocol.ElectionTimeout
 	// voterSearchVolumeCount volumes include one that has not been lost.
-	voterSearchVolumeCount = protocol.ReplicaCount
+	voterSearchVolumeCount = protocol.VolumeQuorumSize
 )
 
 // voterSearch asks volumes for the voters while polls find no leader, because all known coordinators may have been

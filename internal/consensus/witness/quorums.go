@@ -10,7 +10,7 @@ import (
 
 // The quorums are majorities, except in the sets of 3 and 4, whose majority does not survive toleratedLossCount. Every
 // write quorum intersects every read quorum, and every fence quorum every unfenced quorum.
-const toleratedLossCount = protocol.ReplicaCount - 1
+const toleratedLossCount = protocol.ToleratedVolumeLossCount
 
 // Quorum returns how many of setSize witnesses must reply.
 type Quorum func(setSize int) int

@@ -14,7 +14,7 @@ type freshness struct {
 	// tickTimes holds the times of the last ticks, oldest first. A heartbeat may have waited in its socket during a
 	// pause, so it is dated by the oldest, after which this process has run for at least one whole tick.
 	tickTimes [3]time.Time
-	// expiry is the time at which fewer than protocol.ReplicaCount serving volumes have a recent heartbeat.
+	// expiry is the time at which fewer than protocol.MinLiveVolumeCount serving volumes have a recent heartbeat.
 	expiry atomic.Pointer[time.Time]
 }
 
@@ -29,7 +29,7 @@ func (f *freshness) recordTick() {
 
 // updateFreshness requires t.mutex.
 func (t *Tracker) updateFreshness() {
-	var latest [protocol.ReplicaCount]time.Time
+	var latest [protocol.MinLiveVolumeCount]time.Time
 	for _, volume := range t.volumes {
 		if history := t.getHistory(volume.VolumeId); history.health.IsServing && history.heartbeatTime.After(latest[0]) {
 			latest[0] = history.heartbeatTime
@@ -39,7 +39,7 @@ func (t *Tracker) updateFreshness() {
 	t.freshness.expiry.Store(new(latest[0].Add(protocol.HeartbeatTimeout)))
 }
 
-// HasRecentHeartbeats reports whether protocol.ReplicaCount serving volumes have sent a heartbeat within
+// HasRecentHeartbeats reports whether protocol.MinLiveVolumeCount serving volumes have sent a heartbeat within
 // protocol.HeartbeatTimeout, including any time for which this coordinator was paused.
 func (t *Tracker) HasRecentHeartbeats() bool {
 	expiry := t.freshness.expiry.Load()

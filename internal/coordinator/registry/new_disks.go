@@ -51,7 +51,7 @@ func (r *Registry) recordNewDisk(request *protocol.RegisterVolume) error {
 	}
 	volumes := r.config.Liveness.GetSnapshot().Volumes
 	live := slices.DeleteFunc(slices.Clone(volumes), func(volume *liveness.Volume) bool { return !volume.IsLive })
-	live = live[:min(len(live), protocol.ReplicaCount)]
+	live = live[:min(len(live), protocol.VolumeQuorumSize)]
 	responses, _ := quorum.Gather(context.Background(), quorum.SyncTimeout, live, start, isRecorded)
 	if !isRecorded(responses) {
 		responses, _ = quorum.Gather(context.Background(), quorum.SyncTimeout, volumes, start, nil)

@@ -148,7 +148,7 @@ func (c *Checker) checkMarks(
 	switch count := uint64(len(mayBeAhead)); {
 	case c.awaitsFirstVolume.Load():
 	// The cluster must do without as many lost or drained volumes as its fault bound allows.
-	case areAllLost && len(uncheckedNames) < protocol.ReplicaCount && !hasUnloggedMark:
+	case areAllLost && len(uncheckedNames) <= protocol.ToleratedVolumeLossCount && !hasUnloggedMark:
 		c.setComplete()
 	case count == 0 || count+c.config.Store.CountAheadVolumes() < protocol.RollbackVolumeCount:
 		c.hasCheckedRunning.Store(true)

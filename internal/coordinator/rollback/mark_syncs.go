@@ -38,7 +38,7 @@ func (i *Issuer) SyncCommit(volumeIDs []protocol.VolumeID, outcome *protocol.Out
 	switch {
 	case !i.needsMarkSync(outcome, err):
 		acknowledge()
-	case len(volumeIDs) < protocol.ReplicaCount:
+	case len(volumeIDs) < protocol.VolumeQuorumSize:
 		// The outcome of such a commit is that of an earlier attempt, whose own sync may not have ended.
 		i.syncMarks(i.selectMarkVolumes(), protocol.RollbackVolumeCount, acknowledge)
 	default:
@@ -63,13 +63,13 @@ func (i *Issuer) selectMarkVolumes() []protocol.VolumeID {
 		case !volume.IsPreferred || slices.ContainsFunc(witnesses, isSame):
 			fallbacks = append(fallbacks, volume.VolumeId)
 		default:
-			if selected = append(selected, volume.VolumeId); len(selected) == protocol.ReplicaCount {
+			if selected = append(selected, volume.VolumeId); len(selected) == protocol.VolumeQuorumSize {
 				return selected
 			}
 		}
 	}
 	selected = append(selected, fallbacks...)
-	return selected[:min(len(selected), protocol.ReplicaCount)]
+	return selected[:min(len(selected), protocol.VolumeQuorumSize)]
 }
 
 // syncMarks calls done once requiredCount of volumeIDs have stored a mark of the applied state, or all of their calls

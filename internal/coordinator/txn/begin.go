@@ -62,7 +62,8 @@ func (m *Manager) placeWrite(request *protocol.BeginRequest) (placedWrite, error
 	avoided := avoidance{request: request, volumes: volumes}
 	ids := volumes.SelectForPut(write, avoided.getTier)
 	if len(ids) < protocol.ReplicaCount || volumes.Domains.CountSpanned(ids) < volumes.Domains.CountRequiredForPut() {
-		return placedWrite{}, cmp.Or(volumes.CheckWritable(write.Size), newTooFewVolumesError(len(ids), "writable"))
+		return placedWrite{}, cmp.Or(volumes.CheckWritable(write.Size),
+			newTooFewVolumesError(len(ids), "writable", protocol.ReplicaCount))
 	}
 	return placedWrite{avoided: avoided, txn: &transaction{
 		prepare:      &protocol.Prepare{Write: write, VolumeIds: ids},
@@ -152,7 +153,7 @@ func (m *Manager) NeedsNewTerm() bool {
 	return m.lastSequence > protocol.MaxSequence/2
 }
 
-func newTooFewVolumesError(count int, requirement string) error {
+func newTooFewVolumesError(count int, requirement string, requiredCount int) error {
 	return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
-		"%d volumes are %s, but a write needs %d", count, requirement, protocol.ReplicaCount)
+		"%d volumes are %s, but a write needs %d", count, requirement, requiredCount)
 }

@@ -118,12 +118,13 @@ func (m *Manager) checkMutation(mutation *protocol.Mutation) (queueName, error) 
 	if !writesKey {
 		return queueName{}, nil
 	}
-	if count := m.config.GetVolumes().ServingCount; count < protocol.ReplicaCount {
-		return queueName{}, newTooFewVolumesError(count, "live")
+	if count := m.config.GetVolumes().ServingCount; count < protocol.MinLiveVolumeCount {
+		return queueName{}, newTooFewVolumesError(count, "live", protocol.MinLiveVolumeCount)
 	}
 	if !m.config.HasRecentHeartbeats() {
 		return queueName{}, protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
-			"fewer than %d volumes have sent a heartbeat within %v", protocol.ReplicaCount, protocol.HeartbeatTimeout)
+			"fewer than %d volumes have sent a heartbeat within %v",
+			protocol.MinLiveVolumeCount, protocol.HeartbeatTimeout)
 	}
 	return queueName{bucket: name.Bucket, key: name.Key}, nil
 }
