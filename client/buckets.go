@@ -87,7 +87,7 @@ func (c *Client) mutateBucket(ctx context.Context, bucket string, fields identit
 	if err := c.checkWriteAdmission(ctx, nil); err != nil {
 		return err
 	}
-	_, err := c.mutateInOrder(ctx, append(fields, bucket), &protocol.Owner{Bucket: bucket}, mutation)
+	_, err := c.mutateOnce(ctx, append(fields, bucket), &protocol.Owner{Bucket: bucket}, mutation, nil)
 	return exportError(err)
 }
 

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/replay"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -56,7 +57,12 @@ func (c *Client) DeleteObject(
 	if mutation == nil {
 		return DeleteResult{}, err
 	}
-	outcome, err := c.mutateInOrder(ctx, settings.getIdentity(bucket, key), owner, mutation)
+	fields := settings.getIdentity(bucket, key)
+	if replay.GetSignature(ctx) != nil {
+		fields = append(fields, string(settings.VersionID)) // One request may delete both a key and its null version.
+	}
+	outcome, err := c.mutateOnce(ctx, fields, owner, mutation,
+		func(ctx context.Context) (*protocol.Outcome, error) { return c.confirmDeletion(ctx, owner, settings) })
 	result := DeleteResult{VersionID: VersionID(outcome.GetVersionId()), IsDeleteMarker: outcome.GetIsDeleteMarker()}
 	return result, exportError(err)
 }

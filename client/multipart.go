@@ -80,7 +80,11 @@ func (c *Client) putPart(
 	var outcome *protocol.Outcome
 	part := partWriter{client: c, upload: reference, number: uint32(number), body: body}
 	if err = part.write(ctx, first); err == nil {
-		outcome, err = part.finish(ctx, body.getIdentity(), getUploadOwner(reference))
+		fields := body.getIdentity()
+		finish := func(ctx context.Context) (*protocol.Outcome, error) {
+			return part.finish(ctx, fields, getUploadOwner(reference))
+		}
+		outcome, err = c.runFinalStep(ctx, finalStep{fields: fields, send: finish, confirm: part.confirmPart})
 	}
 	if err != nil {
 		part.abort(ctx, err)

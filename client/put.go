@@ -71,16 +71,24 @@ func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
 	case !first.IsLast:
 		return p.writeUpload(ctx, first)
 	case first.Payload == nil:
-		return p.client.mutateInOrder(ctx, p.body.getIdentity(), p.getOwner(),
+		return p.client.mutateOnce(ctx, p.body.getIdentity(), p.getOwner(),
 			&protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{
 				PutEmptyObject: &protocol.PutEmptyObject{
 					Bucket: p.bucket, Key: p.key, Digests: p.body.digests, Headers: p.headers, Condition: p.condition,
 				},
-			}})
+			}}, p.confirmObject)
 	default:
 		defer first.Release()
-		return p.writeSingleChunk(ctx, first.Payload)
+		return p.runFinalStep(ctx, func(ctx context.Context) (*protocol.Outcome, error) {
+			return p.writeSingleChunk(ctx, first.Payload)
+		})
 	}
+}
+
+func (p *objectPut) runFinalStep(
+	ctx context.Context, send func(context.Context) (*protocol.Outcome, error),
+) (*protocol.Outcome, error) {
+	return p.client.runFinalStep(ctx, finalStep{fields: p.body.getIdentity(), send: send, confirm: p.confirmObject})
 }
 
 func (p *objectPut) getOwner() *protocol.Owner {
@@ -118,12 +126,14 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 		})
 	}
 	if err = protocol.WithoutEffect(err); err == nil {
-		outcome, err = part.mutateUnderLease(ctx, p.body.getIdentity(), p.getOwner(),
-			&protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{
-				CompleteUpload: &protocol.CompleteUpload{
-					Upload: upload, PartIds: []uint64{part.partID}, Digests: p.body.digests, Condition: p.condition,
-				},
-			}})
+		outcome, err = p.runFinalStep(ctx, func(ctx context.Context) (*protocol.Outcome, error) {
+			return part.mutateUnderLease(ctx, p.body.getIdentity(), p.getOwner(),
+				&protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{
+					CompleteUpload: &protocol.CompleteUpload{
+						Upload: upload, PartIds: []uint64{part.partID}, Digests: p.body.digests, Condition: p.condition,
+					},
+				}})
+		})
 	}
 	if err != nil {
 		p.client.cleanUp(ctx, err, newAbortUploadMutation(upload))

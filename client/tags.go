@@ -60,8 +60,9 @@ func (c *Client) SetVersionTags(
 		return "", err
 	}
 	change := &protocol.SetObjectTags{Bucket: bucket, Key: key, Tags: encoded, VersionId: string(id)}
-	outcome, err := c.mutateInOrder(ctx, identity{"SetTags", bucket, key, string(id), encoded}, owner,
-		&protocol.Mutation{Operation: &protocol.Mutation_SetObjectTags{SetObjectTags: change}})
+	outcome, err := c.mutateOnce(ctx, identity{"SetTags", bucket, key, string(id), encoded}, owner,
+		&protocol.Mutation{Operation: &protocol.Mutation_SetObjectTags{SetObjectTags: change}},
+		func(ctx context.Context) (*protocol.Outcome, error) { return c.confirmTags(ctx, change) })
 	return VersionID(outcome.GetVersionId()), exportError(err)
 }
 

@@ -22,6 +22,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Sequential or overlapped prepare](overlapped-prepare.md)
 - [Ordering a key's decisions](per-key-decision-order.md)
 - [Abandoned writes](abandoned-writes.md)
+- [Writes with one signature](replayed-writes.md)
 - [State that a repeated write must not reuse or lose](repeated-writes.md)
 - [Entries that commit long after their proposal](overdue-entries.md)
 - [Modelling the write protocol](write-model.md)

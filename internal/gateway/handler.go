@@ -107,7 +107,7 @@ func (h *handler) serveWrite(r *request) error {
 	if err := r.operation.rejectIgnoredHeaders(r.Header); err != nil {
 		return err
 	}
-	r.ctx = r.withIdempotencyToken("")
+	r.ctx = r.withRequestIdentity(nil)
 	err := cmp.Or(r.rejectUnusedTags(), h.confirmPublicACL(r, r.Header[aclHeader]), h.confirmEncryption(r, r.Header))
 	if checkDelivery := h.guardWrite(r); err == nil && r.ContentLength == 0 {
 		err = checkDelivery()

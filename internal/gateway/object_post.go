@@ -25,7 +25,7 @@ func (h *handler) postObject(r *request) error {
 	if err := h.authorizeForm(r, upload.fields); err != nil {
 		return err
 	}
-	r.ctx = r.withIdempotencyToken("")
+	r.ctx = r.withRequestIdentity(upload.fields)
 	upload.checkDelivery = h.guardWrite(r)
 	policy, err := r.enforcePolicy(upload)
 	if err != nil {

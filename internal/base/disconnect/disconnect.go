@@ -2,6 +2,7 @@
 package disconnect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -27,9 +28,12 @@ func WithDetector(ctx context.Context, detector Detector) context.Context {
 
 type guardKey struct{}
 
-// WithGuard returns a context under which Check also calls guard, which may block briefly. Its error ends the write
-// like a disconnect.
+// WithGuard returns a context under which Check calls guard after those of ctx. It may block briefly, and its error
+// ends the write like a disconnect.
 func WithGuard(ctx context.Context, guard func() error) context.Context {
+	if earlierGuard, ok := ctx.Value(guardKey{}).(func() error); ok {
+		return context.WithValue(ctx, guardKey{}, func() error { return cmp.Or(earlierGuard(), guard()) })
+	}
 	return context.WithValue(ctx, guardKey{}, guard)
 }
 

@@ -39,6 +39,11 @@ type Authorization struct {
 	signature     string
 }
 
+// GetSignature returns the signature as the client has sent it.
+func (a *Authorization) GetSignature() string {
+	return a.signature
+}
+
 // ParseHeader parses the Authorization header of request and checks the request's time against now.
 func ParseHeader(request *http.Request, now time.Time) (Authorization, error) {
 	code := s3error.AuthorizationHeaderMalformed

@@ -3,19 +3,14 @@ package requests
 import (
 	"context"
 	"net"
-	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/base/manifest"
-	"github.com/zalvora/zalstore/internal/gateway"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 	"github.com/zalvora/zalstore/test/testcluster"
@@ -48,44 +43,24 @@ func (c countingConn) Read(destination []byte) (int, error) {
 
 func TestGatewayListsBucketsWithoutFetchingTheirPolicies(t *testing.T) {
 	harness.RunWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *harness.Fixture) {
-		const gatewayAddress = "gateway:9000"
 		policy := `{"Version":"2012-10-17","Statement":[{"Sid":"` + strings.Repeat("s", 18_000) +
 			`","Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::photos/*"}]}`
 		require.NoError(t, f.Store.SetBucketPolicy(t.Context(), harness.Bucket, []byte(policy)))
-		grants := []client.Grant{{Bucket: harness.Bucket, Actions: client.AllActions}}
-		key, err := f.Store.CreateAccessKey(t.Context(), "lister", grants)
-		require.NoError(t, err)
 
-		host := f.Cluster.Fabric.NewHost("gateway")
-		dialer := &countingDialer{Dialer: host}
+		dialer := &countingDialer{Dialer: f.Cluster.Fabric.NewHost("gateway")}
 		store, err := client.New(client.Config{Coordinators: f.Cluster.CoordinatorAddresses, Dialer: dialer})
 		require.NoError(t, err)
-		defer store.Close()
-		ctx, cancel := context.WithCancel(t.Context())
-		var server sync.WaitGroup
-		defer server.Wait()
-		defer cancel()
-		server.Go(func() {
-			_ = gateway.Run(ctx, gateway.Config{Client: store, ListenAddress: gatewayAddress, Listen: host.Listen})
-		})
-		time.Sleep(time.Second)
+		t.Cleanup(func() { _ = store.Close() })
+		access, httpClient := startGateway(t, f, store)
 
-		transport := &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return host.Dial(ctx, address)
-		}}
-		defer transport.CloseIdleConnections()
-		sdk := testcluster.NewS3Client(manifest.S3{
-			Endpoints: []string{"http://" + gatewayAddress}, Region: gateway.DefaultRegion,
-			AccessKeyID: key.ID, SecretAccessKey: key.Secret,
-		})
-		listing, err := sdk.ListBuckets(ctx, nil, func(options *s3.Options) {
-			options.HTTPClient = &http.Client{Transport: transport}
+		listing, err := testcluster.NewS3Client(access).ListBuckets(t.Context(), nil, func(options *s3.Options) {
+			options.HTTPClient = httpClient
 		})
 		require.NoError(t, err)
 		require.Len(t, listing.Buckets, 1)
 		require.Less(t, dialer.readBytes.Load(), int64(len(policy)))
 
-		buckets, err := store.ListBuckets(ctx)
+		buckets, err := store.ListBuckets(t.Context())
 		require.NoError(t, err)
 		require.JSONEq(t, policy, string(buckets[0].Policy))
 	})
