@@ -7,7 +7,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 
 ## Design and code structure
 
-- [The baseline](baseline.md)
+- [The baseline commit for measurements](baseline.md)
 - [Sharding the metadata](sharding.md)
 - [The code layout and the ID types](code-layout.md)
 - [Rules, schema and store as three packages](metadata-layout.md)
@@ -16,6 +16,8 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Design review of the data plane](design-review-data-plane.md)
 - [What breaks only at production scale](production-scale-audit.md)
 - [The cost of the safety rules](cost-of-the-safety-rules.md)
+- [Why the rules R17 to R26 are worded as they are](protocol-reasons.md)
+- [Bugs without a possible fix](bugs-without-a-fix.md)
 
 ## Writes
 
@@ -30,8 +32,9 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [The leader's limit was a mutex](leader-mutex.md)
 - [The CPU time of a commit](cost-of-a-commit.md)
 - [The apply goroutine limits commits](apply-throughput.md)
-- [Packets at the leader](write-pacing.md)
+- [Pacing writes to reduce the packets at the leader](write-pacing.md)
 - [MD5 in the put path](md5.md)
+- [Prototypes for cheaper puts](put-prototypes.md)
 
 ## Reads
 
@@ -45,6 +48,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Reads during a flush](pebble-flush-race.md)
 - [Direct reads and the volume's cache](direct-reads.md)
 - [CPU and disk reads on the payload path](payload-path.md)
+- [Prototypes for cheaper gets](get-prototypes.md)
 
 ## Consensus, witnesses and failover
 
@@ -55,10 +59,11 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Raft log format](raft-log-format.md)
 - [Catching up under load](catch-up-under-load.md)
 - [Election timing](election-timing.md)
-- [Returning to the baseline](leader-recovery.md)
+- [Returning to normal latency after a fault](leader-recovery.md)
 - [The backlog of an election](backlog-of-an-election.md)
 - [How a client leaves a failed or paused node](client-failover.md)
 - [Dates from a majority of clocks](dates.md)
+- [Prototypes for a faster failover](failover-prototypes.md)
 
 ## Metadata store
 
@@ -96,7 +101,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Scans that survive elections, and the other jobs that read everything](logged-scans.md)
 - [Outages, counts and scans that do not restart](outages-and-scans.md)
 - [Scanning every version](scanning-versions.md)
-- [One pacer](one-pacer.md)
+- [One pacer for all background work](one-pacer.md)
 - [Photos beside videos and background work](background-work.md)
 - [Checking a cluster that keeps changing](live-fsck.md)
 
@@ -138,6 +143,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Checking who answers](peer-identity.md)
 - [Where a bucket policy is evaluated](public-reads.md)
 - [A log of every write, on by default](request-log.md)
+- [AES-GCM in vector assembly (rejected)](vector-gcm.md)
 
 ## Features for applications
 
