@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,12 +45,13 @@ func readStoredVersion(
 	return bytes.Clone(payload.Bytes()[offset-int64(object.FirstChunkOffset):])
 }
 
-// corruptPayload inverts one stored byte of payload, which must be among the first 32 MiB that the volume wrote.
+// corruptPayload inverts one byte of each stored copy of payload, because a retried put leaves an aborted replica with
+// the same bytes. The payload must be among the first 32 MiB that the volume wrote.
 func corruptPayload(t *testing.T, volume *testcluster.Node, payload []byte) {
 	t.Helper()
 	isFound := false
 	require.NoError(t, filepath.WalkDir(volume.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || isFound {
+		if err != nil || entry.IsDir() {
 			return err
 		}
 		file, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -58,9 +61,13 @@ func corruptPayload(t *testing.T, volume *testcluster.Node, payload []byte) {
 		require.NoError(t, err)
 		defer file.Close()
 		content, err := io.ReadAll(io.LimitReader(file, 32<<20))
-		if offset := bytes.Index(content, payload[:64]); offset >= 0 {
-			_, err = file.WriteAt([]byte{^payload[0]}, int64(offset))
-			isFound = true
+		for err == nil {
+			offset := bytes.Index(content, payload[:64])
+			if offset < 0 {
+				break
+			}
+			content[offset], isFound = ^payload[0], true
+			_, err = file.WriteAt(content[offset:offset+1], int64(offset))
 		}
 		return err
 	}))
@@ -95,26 +102,48 @@ func TestFsckFindsNothingUnderLoad(t *testing.T) {
 	load.StopAndVerify()
 }
 
-func TestFsckFindsAndRepairsCorruptReplica(t *testing.T) {
-	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
-	contents := putObjects(t, cluster, 10)
-	object := statObject(cluster, "photos/object-3")
+// corruptReplicaAndRunFsck corrupts a replica of key, and reports whether fsck found it. Otherwise the volume's
+// scrubber must have found it first, and repair must have replaced it.
+func corruptReplicaAndRunFsck(t *testing.T, cluster *testcluster.Cluster, key string) (isFoundByFsck bool) {
+	object := statObject(cluster, "photos/"+key)
 	require.True(t, object.IsHealthy)
-	volume := cluster.FindNode(object.Chunks[0].Replicas[0].VolumeName)
-	corruptPayload(t, volume, readStoredBytes(t, cluster, "object-3", 0))
+	corrupted := object.Chunks[0].Replicas[0]
+	corruptPayload(t, cluster.FindNode(corrupted.VolumeName), readStoredBytes(t, cluster, key, 0))
+	isListed := func(object fsck.ObjectReport) bool {
+		return slices.ContainsFunc(object.Chunks[0].Replicas, func(replica *fsck.ReplicaReport) bool {
+			return replica.VolumeID == corrupted.VolumeID && replica.Transaction == corrupted.Transaction
+		})
+	}
 
-	require.Equal(t, []fsck.Problem{
-		{
-			Kind: fsck.ProblemDamaged, Bucket: "photos", Key: "object-3", Volume: volume.Name,
-			Detail: "chunk 0 has 2 of 3 replicas",
-		},
-	}, runFailingFsck(t, cluster, "--deep", "--repair").Problems)
+	output := cluster.Run("fsck", "--json", "--deep", "--repair")
+	if output.ExitCode == 0 {
+		require.False(t, isListed(statObject(cluster, "photos/"+key)), "fsck accepted a corrupt replica of %s", key)
+		return false
+	}
+	requireFailure(t, output, exitFailure, "problem")
+	var result fsck.Result
+	require.NoError(t, json.Unmarshal([]byte(output.Stdout), &result))
+	require.Equal(t, []fsck.Problem{{
+		Kind: fsck.ProblemDamaged, Bucket: "photos", Key: key, Volume: corrupted.VolumeName,
+		Detail: "chunk 0 has 2 of 3 replicas",
+	}}, result.Problems)
 	testcluster.WaitUntil(t, func() error {
-		if !statObject(cluster, "photos/object-3").IsHealthy {
+		if object := statObject(cluster, "photos/"+key); !object.IsHealthy || isListed(object) {
 			return errors.New("replica is not repaired")
 		}
 		return nil
 	})
+	return true
+}
+
+func TestFsckFindsAndRepairsCorruptReplica(t *testing.T) {
+	cluster := startCluster(t, testcluster.Options{VolumeCount: 4})
+	contents := putObjects(t, cluster, 10)
+	isFoundByFsck := false
+	for index := 0; index < len(contents) && !isFoundByFsck; index++ {
+		isFoundByFsck = corruptReplicaAndRunFsck(t, cluster, fmt.Sprintf("object-%d", index))
+	}
+	require.True(t, isFoundByFsck, "fsck found none of %d corrupt replicas", len(contents))
 	cluster.MustRun("fsck", "--deep")
 	requireObjects(t, cluster, contents)
 }
