@@ -221,7 +221,10 @@ func TestMirrorCopiesResumesAndCatchesUp(t *testing.T) {
 		f.source.MustRun("rm", "photos/写真")
 		f.put("new", []byte("new"), nil)
 		expireEvents(t, f.sourceStore)
-		status = f.mustRunOnce()
+		refusal := f.runOnce()
+		requireFailure(t, refusal, exitFailure, "--discard-conflicts")
+		require.Contains(t, refusal.Stdout, `{"difference":"only-in-destination","key":"写真"}`)
+		status = f.mustRunOnce("--discard-conflicts")
 		require.Equal(t, [...]int64{2, 1}, [...]int64{status.CopiedCount, status.DeletedCount})
 		f.requireEqualBuckets()
 
@@ -231,7 +234,7 @@ func TestMirrorCopiesResumesAndCatchesUp(t *testing.T) {
 		f.mustRunOnce("--skip-deletes", "--resync")
 		requireFailure(t, f.runOnce(), exitFailure, "pass --skip-deletes again")
 		require.Equal(t, expected, f.mustDescribe(f.destinationStore))
-		f.mustRunOnce("--resync")
+		f.mustRunOnce("--resync", "--discard-conflicts")
 		f.requireEqualBuckets()
 	})
 }
@@ -279,7 +282,7 @@ func TestMirrorRefusesToDestroyTheDestination(t *testing.T) {
 		requireFailure(t, f.runOnce(), exitCursorLost, "may have the only copy")
 		require.Equal(t, expected, f.mustDescribe(f.destinationStore))
 
-		f.mustRunOnce("--resync")
+		f.mustRunOnce("--resync", "--discard-conflicts")
 		f.destination.MustRun("bucket", "remove", "photos")
 		requireFailure(t, f.runOnce(), exitNotFound, "destination")
 	})

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/client"
@@ -36,6 +37,8 @@ type mirrorFlags struct {
 	destinationManifestPath string
 	destinationURL          string
 	metricsAddress          string
+	isDryRun                bool
+	output                  *console.Printer
 	config                  mirror.Config
 }
 
@@ -46,20 +49,26 @@ func newMirrorCommand() *cobra.Command {
 		Long: `Copy a bucket, and then each of its changes, until the command is stopped. The
 next run resumes from --state-file. The source needs 'zalstore bucket feed
 enable'. The destination must exist, and nothing else may write to it. Without
---to-cluster or --to-endpoint it is in the source's cluster.`,
+--to-cluster or --to-endpoint it is in the source's cluster.
+
+--resync, and a mirror that has fallen behind its feed, compare all keys. An object
+that the source lacks or has in another state is a conflict. A destination with
+versioning keeps it as a version. Otherwise the mirror lists the conflicts and exits.`,
 		Example: `  zalstore mirror photos photos --to-cluster site-b/cluster.json --state-file photos.mirror
   zalstore mirror photos backup --to-endpoint https://s3.example.com --state-file backup.mirror --skip-deletes`,
 		Args: expectArguments(2, 2),
 	}
-	f, output, log := &mirrorFlags{source: addClusterFlags(command)}, console.AddJSONFlag(command), addLogFlags(command)
+	f, log := &mirrorFlags{source: addClusterFlags(command), output: console.AddJSONFlag(command)}, addLogFlags(command)
 	flags, config := command.Flags(), &f.config
 	flags.StringVar(&f.destinationManifestPath, "to-cluster", "", "cluster manifest `file` of the destination")
 	flags.StringVar(&f.destinationURL, "to-endpoint", "",
 		"S3 `URL` of the destination, with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION")
 	flags.StringVar(&config.StatePath, "state-file", "", "`file` that stores the position between runs (required)")
 	flags.BoolVar(&config.SkipsDeletes, "skip-deletes", false, "keep the objects that the source deletes")
-	flags.BoolVar(&config.Resyncs, "resync", false,
-		"compare all keys, and overwrite or delete whatever differs in the destination")
+	flags.BoolVar(&config.Resyncs, "resync", false, "ignore the state file, and compare all keys")
+	flags.BoolVar(&config.DiscardsConflicts, "discard-conflicts", false,
+		"overwrite or delete the conflicts in a destination without versioning")
+	flags.BoolVar(&f.isDryRun, "dry-run", false, "list the conflicts and the missing keys, and change nothing")
 	flags.BoolVar(&config.IsOnce, "once", false, "exit when the destination has caught up")
 	flags.IntVar(&config.Concurrency, "concurrency", 512, "`number` of keys to copy at a time")
 	config.StatusInterval = 10 * time.Second
@@ -69,7 +78,8 @@ enable'. The destination must exist, and nothing else may write to it. Without
 	command.MarkFlagsMutuallyExclusive("to-cluster", "to-endpoint")
 	cobra.CheckErr(command.MarkFlagRequired("state-file"))
 
-	config.OnStatus = func(status mirror.Status) { printMirrorStatus(output, status) }
+	config.OnStatus = func(status mirror.Status) { printMirrorStatus(f.output, status) }
+	config.OnDifference = f.printDifference
 	command.RunE = f.source.withStore(func(ctx context.Context, store *client.Client, arguments []string) (err error) {
 		if config.Logger, err = log.installLogger(os.Stderr); err != nil {
 			return err
@@ -109,7 +119,7 @@ func (f *mirrorFlags) runMirror(ctx context.Context, command *cobra.Command, arg
 		if config.Destination, err = f.openS3Destination(destinationBucket); err != nil {
 			return err
 		}
-		return explainFeedError(mirror.Run(ctx, *config), sourceBucket)
+		return f.runOrCompare(ctx)
 	}
 	destination := f.source
 	if f.destinationManifestPath != "" {
@@ -117,8 +127,34 @@ func (f *mirrorFlags) runMirror(ctx context.Context, command *cobra.Command, arg
 	}
 	return destination.withStore(func(ctx context.Context, store *client.Client, _ []string) error {
 		config.Destination = mirror.NewClusterDestination(store, destinationBucket)
-		return explainFeedError(mirror.Run(ctx, *config), sourceBucket)
+		return f.runOrCompare(ctx)
 	})(command, arguments)
+}
+
+func (f *mirrorFlags) runOrCompare(ctx context.Context) error {
+	if !f.isDryRun {
+		return explainFeedError(mirror.Run(ctx, f.config), f.config.SourceBucket)
+	}
+	result, err := mirror.Compare(ctx, f.config)
+	if err != nil {
+		return err
+	}
+	copying := "copy " + english.Plural(result.MissingCount, "missing key", "")
+	switch conflicts := english.Plural(result.ConflictCount, "conflict", ""); {
+	case result.ConflictCount == 0:
+		return f.output.PrintLine(result, "A resync would %s, and has no conflict", copying)
+	case result.KeepsVersions:
+		return f.output.PrintLine(result, "A resync would %s, and keep %s as versions", copying, conflicts)
+	case f.config.DiscardsConflicts:
+		return f.output.PrintLine(result, "A resync would %s, and discard %s", copying, conflicts)
+	default:
+		return f.output.PrintLine(result, "A resync would stop at %s, before it could %s", conflicts, copying)
+	}
+}
+
+func (f *mirrorFlags) printDifference(difference mirror.Difference) {
+	// The totals or the run's error follow, and report a closed output.
+	_ = f.output.PrintLine(difference, "%-19s  %s", difference.Kind, console.QuoteIfUnprintable(difference.Key))
 }
 
 func (f *mirrorFlags) openS3Destination(bucket string) (mirror.Destination, error) {

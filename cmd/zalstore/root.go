@@ -18,8 +18,8 @@ func newRootCommand() *cobra.Command {
 every object, and every key is linearizable.
 
 A flag can also be set by a variable, which it overrides: --data-dir is
-ZALSTORE_DATA_DIR. The exceptions are --yes, --recursive, --resync, --skip-fence and
-the flags that select versions.
+ZALSTORE_DATA_DIR. The exceptions are --yes, --recursive, --resync,
+--discard-conflicts, --skip-fence and the flags that select versions.
 
 ` + exitCodeHelp,
 		Example: `  zalstore dev                       # start a local cluster, then in another terminal:

@@ -1,7 +1,8 @@
 /*
  * The mirror's checkpoint, which proves that the source's history still contains what the destination has. Every event
  * changes the only key, and its ID stands for the feed's digest. A rollback reverts all coordinators, with or without
- * their memory. The model omits the third read of a key that keeps changing, whose object is not confirmed. Defining a
+ * their memory. The model omits the third read of a key that keeps changing, whose object is not confirmed. With
+ * RESYNCS, the operator can resynchronize, and applications can write to the destination before any listing. Defining a
  * WITHOUT_* macro removes one rule.
  */
 
@@ -10,7 +11,8 @@
 #define EVENTS 3
 
 /* Goals. */
-mtype = { expired_checkpoint_accepted, refuted_by_digest, refuted_by_mark, refused_without_memory, continues_after_rollback }
+mtype = { expired_checkpoint_accepted, refuted_by_digest, refuted_by_mark, refused_without_memory, continues_after_rollback,
+  conflict_stops_listing, conflict_kept_as_version, conflict_discarded, listing_without_conflict }
 
 /* The immutable properties of each event. Event 0 is the empty bucket, and a history is a mask of events. */
 byte history_of[EVENTS + 1], sequence_of[EVENTS + 1], term_of[EVENTS + 1];
@@ -31,6 +33,11 @@ bool has_snapshot, was_rolled_back;
 #define HAS_CONFIRMED 3
 #define REFUSES 4
 byte phase, read_event, checkpoint, saved_checkpoint, destination;
+
+/* The value of destination after a write that no history of the source contains. */
+#define FOREIGN (EVENTS + 1)
+/* needs_listing follows --resync and an expired cursor, and no visit runs until the listing is permitted. */
+bool needs_listing, keeps_versions, relies_on_versions, was_discarded, has_resynced;
 
 #define COPY(to, from) \
   to.end_event = from.end_event; to.start_sequence = from.start_sequence; to.term = from.term; \
@@ -84,8 +91,45 @@ inline refuse() {
 }
 
 inline write_destination() {
-  REQUIRE(only_copy_is_kept, CONTAINS(read_event, destination));
-  destination = read_event; read_event = 0; phase = IDLE
+  REQUIRE(only_copy_is_kept, CONTAINS(read_event, destination) || keeps_versions || was_discarded);
+  GOAL(conflict_kept_as_version, !CONTAINS(read_event, destination) && keeps_versions);
+  GOAL(conflict_discarded, !CONTAINS(read_event, destination) && was_discarded);
+  destination = read_event; read_event = 0; phase = IDLE; relies_on_versions = false; was_discarded = false
+}
+
+/* The comparison is the confirmed read of a visit, without its write. */
+inline restart_listing() {
+  if
+  :: keeps_versions -> relies_on_versions = true; needs_listing = false; phase = IDLE
+  :: !keeps_versions && (destination == 0 || destination == read_event) ->
+    GOAL(listing_without_conflict, destination != 0); needs_listing = false; phase = IDLE
+  :: else -> GOAL(conflict_stops_listing, true); phase = IDLE
+  fi;
+  read_event = 0
+}
+
+inline resync() {
+  has_resynced = true; phase = IDLE; read_event = 0;
+  checkpoint = present.end_event; saved_checkpoint = checkpoint;
+  present.remembered = present.remembered | BIT(checkpoint);
+#ifndef WITHOUT_COMPARISON_AT_RESYNC
+  needs_listing = true
+#endif
+}
+
+inline expire_cursor() {
+#ifndef WITHOUT_COMPARISON_AT_EXPIRY
+  needs_listing = true;
+#endif
+  destination = FOREIGN
+}
+
+/* Versioning is suspended between two runs. */
+inline suspend_versioning() {
+  keeps_versions = false; read_event = 0; phase = IDLE;
+#ifndef WITHOUT_VERSIONING_CHECK_AT_RESUMPTION
+  needs_listing = needs_listing || relies_on_versions
+#endif
 }
 
 #define STEP(guard, step) :: d_step { phase != REFUSES && (guard) -> step }
@@ -109,7 +153,16 @@ end:
   STEP(!ACCEPTS, refuse())
   STEP(phase == HAS_CHECKED && IS_CURRENT, phase = HAS_CONFIRMED)
   STEP(phase == HAS_CHECKED && !IS_CURRENT, read_event = 0; phase = IDLE)
-  STEP(phase == HAS_CONFIRMED, write_destination())
+  STEP(phase == HAS_CONFIRMED && !needs_listing, write_destination())
+#ifdef RESYNCS
+  :: d_step { !has_resynced -> resync() }
+  :: d_step { !has_resynced -> destination = FOREIGN; resync() }
+  STEP(phase == IDLE && IS_EXPIRED, expire_cursor())
+  STEP(phase == HAS_CONFIRMED && needs_listing, restart_listing())
+  STEP(phase == IDLE && needs_listing, was_discarded = true; needs_listing = false)
+  STEP(needs_listing, keeps_versions = true)
+  STEP(keeps_versions, suspend_versioning())
+#endif
   STEP(true, saved_checkpoint = checkpoint)
   STEP(true, checkpoint = saved_checkpoint; read_event = 0; phase = IDLE)     /* The mirror restarts. */
   od

@@ -64,6 +64,7 @@ func (d *disaster) runMirror(ctx context.Context, resyncsOnce bool) error {
 	return mirror.Run(ctx, mirror.Config{
 		Source: source, SourceBucket: bucket, Destination: mirror.NewClusterDestination(d.mirror.destination, bucket),
 		StatePath: filepath.Join(d.directory, "mirror"), Concurrency: 4, Resyncs: resyncsOnce, IsOnce: resyncsOnce,
+		DiscardsConflicts: resyncsOnce, OnDifference: func(mirror.Difference) {},
 		Logger: d.newLogger(ctx, "mirror"), OnStatus: func(mirror.Status) {}, StatusInterval: time.Minute,
 	})
 }

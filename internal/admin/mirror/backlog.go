@@ -227,14 +227,17 @@ func (b *backlog) getPosition() state {
 	return b.position
 }
 
+// getState also clears ReliesOnVersions once every listed key has been visited.
 func (b *backlog) getState() *state {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	current := b.position
-	current.Pending = make([]change, 0, len(b.tasks))
+	pending, isListing := make([]change, 0, len(b.tasks)), b.position.isListing()
 	for _, t := range b.tasks {
-		current.Pending = append(current.Pending, t.change)
+		pending, isListing = append(pending, t.change), isListing || t.IsListed || t.IsAlsoListed
 	}
+	b.position.ReliesOnVersions = b.position.ReliesOnVersions && isListing
+	current := b.position
+	current.Pending = pending
 	return &current
 }
 

@@ -27,7 +27,7 @@ func (m *mirror) findChanges(ctx context.Context) error {
 			return err
 		}
 		m.Logger.Warn("the mirror has fallen behind the feed's limits, and compares all keys", "error", err)
-		if err := m.repeatRead(ctx, "reading the feed failed", m.restartListing); err != nil {
+		if err := m.restartListing(ctx); err != nil {
 			return err
 		}
 	}
@@ -50,7 +50,8 @@ func (m *mirror) repeatRead(ctx context.Context, failureMessage string, read fun
 	}
 }
 
-func (m *mirror) restartListing(ctx context.Context) error {
+// resetPosition begins a listing that restartListing has permitted, and moves the cursor to the end of the feed.
+func (m *mirror) resetPosition(ctx context.Context, reliesOnVersions bool) error {
 	now := time.Now()
 	feed, err := m.Source.GetFeed(ctx, m.SourceBucket)
 	if err != nil {
@@ -64,6 +65,7 @@ func (m *mirror) restartListing(ctx context.Context) error {
 	m.backlog.updatePosition(func(position *state) {
 		position.Listing = listingState{Since: position.getOldestUnreadTime()}
 		position.Cursor, position.CursorTime = feed.End, now
+		position.ReliesOnVersions = reliesOnVersions
 	})
 	return nil
 }
@@ -115,28 +117,20 @@ func (m *mirror) compareListings(ctx context.Context) error {
 	sources := newLister(m.listSource, position.Listing.After)
 	copies := newLister(m.Destination.List, position.Listing.After)
 	for {
-		source, sourceErr := sources.peek(ctx)
-		existing, destinationErr := copies.peek(ctx)
 		next := change{IsListed: true, Since: position.Listing.Since}
-		switch err := errors.Join(sourceErr, destinationErr); {
+		switch source, existing, err := popNextKey(ctx, sources, copies); {
 		case err != nil:
 			return err
-		case source == nil && (existing == nil || m.SkipsDeletes):
+		case source != nil:
+			next.Key, next.Size = source.Key, source.Size
+			next.Compares = existing != nil && existing.ETag == source.ETag
+		case existing == nil || m.SkipsDeletes && sources.isExhausted():
 			m.backlog.updatePosition(func(position *state) { position.Listing = listingState{} })
 			return nil
-		case source == nil || existing != nil && existing.Key < source.Key:
-			next.Key = existing.Key
-			copies.pop()
-			if m.SkipsDeletes {
-				continue
-			}
+		case m.SkipsDeletes:
+			continue
 		default:
-			next.Key, next.Size = source.Key, source.Size
-			sources.pop()
-			if existing != nil && existing.Key == source.Key {
-				next.Compares = existing.ETag == source.ETag
-				copies.pop()
-			}
+			next.Key = existing.Key
 		}
 		if err := m.backlog.add(ctx, next); err != nil {
 			return err
@@ -145,17 +139,20 @@ func (m *mirror) compareListings(ctx context.Context) error {
 	}
 }
 
+func (m *mirror) readSourcePage(ctx context.Context, after string) (client.ListPage, error) {
+	return m.Source.List(ctx, m.SourceBucket, &client.ListOptions{StartAfter: after})
+}
+
 // listSource reads the page again after verifySource, because a rollback before that can undo the delete of a key.
 func (m *mirror) listSource(ctx context.Context, after string) (client.ListPage, error) {
-	options := &client.ListOptions{StartAfter: after}
-	first, err := m.Source.List(ctx, m.SourceBucket, options)
+	first, err := m.readSourcePage(ctx, after)
 	if err == nil {
 		err = m.verifySource(ctx)
 	}
 	if err != nil {
 		return client.ListPage{}, err
 	}
-	second, err := m.Source.List(ctx, m.SourceBucket, options)
+	second, err := m.readSourcePage(ctx, after)
 	return mergePages(first, second), err
 }
 

@@ -15,8 +15,11 @@ var errHistoryUnknown = fmt.Errorf(
 
 // verifySource must separate each read of the source from the write that it causes. After a success, the source's
 // history contains every state that the destination may have, and the saved checkpoint covers that read too. Concurrent
-// calls share one check, which begins after all of them.
+// calls share one check, which begins after all of them. Compare writes nothing, and so has no checkRequests.
 func (m *mirror) verifySource(ctx context.Context) error {
+	if m.checkRequests == nil {
+		return nil
+	}
 	result := make(chan error, 1)
 	select {
 	case m.checkRequests <- result:
@@ -26,7 +29,8 @@ func (m *mirror) verifySource(ctx context.Context) error {
 	}
 }
 
-// maintainState serves verifySource, and also checks the source and saves the state in every saveInterval.
+// maintainState serves verifySource, and also checks the source and saves the state in every saveInterval. file is
+// nil while nothing is written to the destination.
 func (m *mirror) maintainState(ctx context.Context, file *stateFile) error {
 	ticker := time.NewTicker(saveInterval)
 	defer ticker.Stop()
@@ -41,9 +45,11 @@ func (m *mirror) maintainState(ctx context.Context, file *stateFile) error {
 		}
 		hasAdvanced, err := m.advanceCheckpoint(ctx)
 		var saveErr error
-		if len(results) == 0 {
+		switch {
+		case file == nil:
+		case len(results) == 0:
 			saveErr = file.save(m.backlog.getState())
-		} else if hasAdvanced {
+		case hasAdvanced:
 			saveErr = file.saveCheckpoint(m.backlog.getPosition().Checkpoint)
 		}
 		err = errors.Join(err, saveErr)

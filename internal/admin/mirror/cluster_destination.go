@@ -25,6 +25,11 @@ func (d clusterDestination) Describe(ctx context.Context) (Description, error) {
 	return Description{ID: id, Name: d.bucket}, err
 }
 
+func (d clusterDestination) KeepsVersions(ctx context.Context) (bool, error) {
+	bucket, err := d.store.GetBucket(ctx, d.bucket)
+	return bucket.Versioning == client.VersioningEnabled, err
+}
+
 func (d clusterDestination) List(ctx context.Context, after string) (client.ListPage, error) {
 	return d.store.List(ctx, d.bucket, &client.ListOptions{StartAfter: after})
 }

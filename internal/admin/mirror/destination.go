@@ -14,7 +14,9 @@ import (
 // where those apply. No method reads content after it has returned.
 type Destination interface {
 	Describe(ctx context.Context) (Description, error)
-	// List returns the keys and ETags that follow after, in byte order.
+	// KeepsVersions reports whether an overwrite or a delete is known to keep the previous object.
+	KeepsVersions(ctx context.Context) (bool, error)
+	// List returns the keys, sizes and ETags that follow after, in byte order.
 	List(ctx context.Context, after string) (client.ListPage, error)
 	// Head returns the size, the ETag and the headers, which include the tags.
 	Head(ctx context.Context, key string) (client.ObjectInfo, error)

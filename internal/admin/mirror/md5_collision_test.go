@@ -17,6 +17,8 @@ func TestResyncOverwritesOtherContentWithTheSameMD5(t *testing.T) {
 		_, err := f.store.Put(f.Context(), "copy", "photo", bytes.NewReader(colliding), nil)
 		require.NoError(f, err)
 		f.config.Resyncs = true
+		require.ErrorIs(f, Run(f.Context(), f.config), ErrConflicts)
+		f.config.DiscardsConflicts = true
 		require.NoError(f, Run(f.Context(), f.config))
 
 		object, err := f.store.Get(f.Context(), "copy", "photo", nil)

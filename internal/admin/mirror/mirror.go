@@ -2,7 +2,8 @@
 //
 // The feed and a listing only say which keys to visit. Each visit copies the key's current state, and one key has one
 // visit at a time, so repeated, merged and reordered visits all end in the same result. No visit writes before
-// verifySource has shown that the source has lost nothing that the destination may have.
+// verifySource has shown that the source has lost nothing that the destination may have, and no listing starts before
+// restartListing has shown that it destroys nothing that only the destination has.
 package mirror
 
 import (
@@ -11,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,7 +33,7 @@ const (
 )
 
 // ErrNeedsResync refuses a run that could overwrite or delete what only the destination has.
-var ErrNeedsResync = errors.New("pass --resync once to overwrite the destination with the source")
+var ErrNeedsResync = errors.New("pass --resync once to compare all keys")
 
 // Config describes a mirror.
 type Config struct {
@@ -45,6 +47,10 @@ type Config struct {
 	SkipsDeletes bool
 	// Resyncs discards the state, and accepts a destination that has objects.
 	Resyncs bool
+	// DiscardsConflicts lets a listing overwrite and delete what only a destination without versioning has.
+	DiscardsConflicts bool
+	// OnDifference receives each conflict that stops the run, and the differences of Compare. Calls do not overlap.
+	OnDifference func(Difference)
 	// IsOnce ends the run when the destination has caught up.
 	IsOnce bool
 	Logger *slog.Logger
@@ -62,6 +68,7 @@ type mirror struct {
 	transfers transferLimits
 	// checkRequests has no buffer, so each request that it accepts gets a result.
 	checkRequests chan chan<- error
+	isComparing   atomic.Bool
 }
 
 // Run mirrors until ctx ends, which it reports as an error only with config.IsOnce. Failed requests are repeated. It
@@ -83,11 +90,14 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("state file %s: %w", config.StatePath, err)
 	}
 	m.registerMetrics()
-	if err := file.save(initial); err != nil {
-		return err
-	}
 	stopStatus := async.StartPeriodic(ctx, config.StatusInterval, func(context.Context) { m.OnStatus(m.getStatus()) })
-	err = m.runTasks(ctx, file)
+	if err = m.prepareListing(ctx); err == nil {
+		err = file.save(m.backlog.getState())
+	}
+	hasStarted := err == nil
+	if hasStarted {
+		err = m.runTasks(ctx, file)
+	}
 	stopStatus()
 	m.OnStatus(m.getStatus())
 	final := m.backlog.getState()
@@ -100,6 +110,9 @@ func Run(ctx context.Context, config Config) error {
 	case !isFatal(err):
 		// The class of one request's error, such as "had no effect", does not describe the run.
 		err = errors.New(err.Error())
+	}
+	if !hasStarted {
+		return err
 	}
 	return errors.Join(err, file.save(final))
 }
@@ -137,12 +150,12 @@ func (m *mirror) runTasks(ctx context.Context, file *stateFile) error {
 
 func explainReplacedFeed(err error) error {
 	return fmt.Errorf("%w; if the source was restored or rolled back, or its bucket created again, the destination "+
-		"may have the only copy of some objects: save those, then %w", err, ErrNeedsResync)
+		"may have the only copy of some objects, which --dry-run lists: %w", err, ErrNeedsResync)
 }
 
 // isFatal reports whether err ends the run. A bucket that returns would lack what the state counts as copied.
 func isFatal(err error) bool {
 	return errors.Is(err, client.ErrBucketNotFound) || errors.Is(err, client.ErrFeedNotFound) ||
 		errors.Is(err, client.ErrFeedReplaced) || errors.Is(err, errHistoryUnknown) ||
-		errors.Is(err, client.ErrInvalidCursor)
+		errors.Is(err, client.ErrInvalidCursor) || errors.Is(err, ErrConflicts)
 }

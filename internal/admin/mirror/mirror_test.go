@@ -55,7 +55,7 @@ func runWithBuckets(t *testing.T, test func(*fixture)) {
 		f := &fixture{T: t, cluster: cluster, store: connect("test"), config: Config{
 			Source: connect("source"), SourceBucket: "source", Destination: NewClusterDestination(connect("copy"), "copy"),
 			StatePath: statePath, Concurrency: 20, IsOnce: true, Logger: slog.New(slog.DiscardHandler),
-			OnStatus: func(Status) {}, StatusInterval: time.Second,
+			OnStatus: func(Status) {}, OnDifference: func(Difference) {}, StatusInterval: time.Second,
 		}}
 		require.NoError(t, f.store.CreateBucket(t.Context(), "source"))
 		require.NoError(t, f.store.CreateBucket(t.Context(), "copy"))

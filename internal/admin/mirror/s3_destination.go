@@ -87,6 +87,18 @@ func (d s3Destination) Describe(ctx context.Context) (Description, error) {
 	return Description{ID: d.endpoint + "/" + *d.bucket, Name: *d.bucket}, classifyS3Error(err)
 }
 
+// KeepsVersions returns false if the store refuses the request, because it lacks versioning or the permission.
+func (d s3Destination) KeepsVersions(ctx context.Context) (bool, error) {
+	output, err := d.api.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: d.bucket})
+	if _, isRefusal := errors.AsType[smithy.APIError](err); err != nil {
+		if err = classifyS3Error(err); isRefusal && !isOutage(err) && !isFatal(err) {
+			return false, nil
+		}
+		return false, err
+	}
+	return output.Status == types.BucketVersioningStatusEnabled, nil
+}
+
 func (d s3Destination) List(ctx context.Context, after string) (page client.ListPage, _ error) {
 	input := &s3.ListObjectsV2Input{Bucket: d.bucket, EncodingType: types.EncodingTypeUrl}
 	if after != "" {
@@ -104,7 +116,8 @@ func (d s3Destination) List(ctx context.Context, after string) (page client.List
 					return page, fmt.Errorf("listed key: %w", err)
 				}
 			}
-			page.Objects = append(page.Objects, client.ObjectInfo{Key: key, ETag: unquoteETag(object.ETag)})
+			page.Objects = append(page.Objects,
+				client.ObjectInfo{Key: key, Size: aws.ToInt64(object.Size), ETag: unquoteETag(object.ETag)})
 			page.IsTruncated, page.NextStartAfter = pages.HasMorePages(), key
 		}
 	}
@@ -182,7 +195,7 @@ func (d s3Destination) Head(ctx context.Context, key string) (client.ObjectInfo,
 	if _, isAbsent := errors.AsType[*types.NotFound](err); isAbsent {
 		return client.ObjectInfo{}, client.ErrKeyNotFound
 	} else if err != nil {
-		return client.ObjectInfo{}, err
+		return client.ObjectInfo{}, classifyS3Error(err)
 	}
 	headers := map[string]string{}
 	for name, values := range awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header {

@@ -74,7 +74,7 @@ func (f *fixture) editState(edit func(fields map[string]any)) {
 	require.NoError(f, os.WriteFile(f.config.StatePath, content, 0o600))
 }
 
-// requireRefusal checks that only a resync removes "photo" from the destination.
+// requireRefusal checks that only a resync that discards conflicts removes "photo" from the destination.
 func (f *fixture) requireRefusal() {
 	f.Helper()
 	for range 2 {
@@ -84,6 +84,10 @@ func (f *fixture) requireRefusal() {
 		_, err = f.config.Destination.Head(f.Context(), "photo")
 		require.NoError(f, err)
 	}
+	f.config.Resyncs = true
+	require.ErrorIs(f, Run(f.Context(), f.config), ErrConflicts)
+	f.config.Resyncs, f.config.DiscardsConflicts = false, true
+	require.ErrorIs(f, Run(f.Context(), f.config), ErrNeedsResync, "a refused resync must keep the state file")
 	for _, f.config.Resyncs = range []bool{true, false} {
 		require.NoError(f, Run(f.Context(), f.config))
 	}

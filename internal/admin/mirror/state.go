@@ -40,7 +40,9 @@ type state struct {
 	NeedsResync bool `json:"needs_resync,omitempty"`
 	// Listing is the zero value unless the buckets are being compared.
 	Listing listingState `json:"listing,omitzero"`
-	Pending []change     `json:"pending"`
+	// ReliesOnVersions is set during a listing and its visits if the destination's versioning keeps what they replace.
+	ReliesOnVersions bool     `json:"relies_on_versions,omitempty"`
+	Pending          []change `json:"pending"`
 }
 
 type listingState struct {

@@ -50,8 +50,9 @@ func (m *mirror) getStatus() Status {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	status := Status{
-		IsListing: b.position.isListing(), PendingCount: len(b.tasks), CopiedCount: m.counters.copiedCount.Load(),
-		CopiedBytes: m.counters.copiedBytes.Load(), DeletedCount: m.counters.deletedCount.Load(),
+		IsListing: b.position.isListing() || m.isComparing.Load(), PendingCount: len(b.tasks),
+		CopiedCount: m.counters.copiedCount.Load(), CopiedBytes: m.counters.copiedBytes.Load(),
+		DeletedCount: m.counters.deletedCount.Load(),
 	}
 	oldest := b.position.getOldestUnreadTime()
 	for _, t := range b.tasks {

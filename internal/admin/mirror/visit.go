@@ -13,7 +13,6 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/async"
-	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -98,7 +97,13 @@ func (m *mirror) visitKey(runContext context.Context, c change, watchdog *stallW
 	}
 	defer object.Close()
 	if c.Compares {
-		hasContent := func() bool { return !c.needsContent() || m.hasEqualContent(ctx, object, watchdog) }
+		hasContent := func() bool {
+			if !c.needsContent() {
+				return true
+			}
+			isEqual, _ := m.hasEqualContent(ctx, object, watchdog) // An unreadable copy is replaced.
+			return isEqual
+		}
 		if isEqual, err := m.reuseCopy(ctx, object.ObjectInfo, hasContent); isEqual || err != nil {
 			return err
 		}
@@ -165,33 +170,35 @@ func (m *mirror) reuseCopy(ctx context.Context, source client.ObjectInfo, hasCon
 	}
 	tags, existingTags := source.GetTags(), existing.GetTags()
 	expected := m.Destination.PredictCopy(source)
-	headers := maps.Clone(expected.Headers)
-	delete(headers, protocol.TagsHeader)
-	delete(existing.Headers, protocol.TagsHeader)
-	if existing.ETag != source.ETag || existing.Size != source.Size || !maps.Equal(existing.Headers, headers) ||
+	if existing.ETag != source.ETag || existing.Size != source.Size ||
+		!maps.Equal(omitTags(existing.Headers), omitTags(expected.Headers)) ||
 		!bytes.Equal(existing.Checksum.Value, expected.Checksum.Value) || !hasContent() {
 		return false, nil
 	}
 	if maps.Equal(tags, existingTags) {
 		return true, nil
 	}
+	if m.backlog.getPosition().ReliesOnVersions && !containsAll(tags, existingTags) {
+		return false, nil // No version would keep the tags that SetTags replaces.
+	}
 	return true, wrapWriteError(m.Destination.SetTags(ctx, source.Key, tags))
 }
 
-// hasEqualContent reads both copies, because MD5 has known collisions. It returns false if either read fails, so an
-// unreadable object in the destination is replaced.
-func (m *mirror) hasEqualContent(ctx context.Context, source *client.Object, watchdog *stallWatchdog) bool {
+// hasEqualContent reads both copies, because MD5 has known collisions. It returns false with an error.
+func (m *mirror) hasEqualContent(ctx context.Context, source *client.Object, watchdog *stallWatchdog) (bool, error) {
 	sourceHash, existingHash := sha256.New(), sha256.New()
 	if _, err := io.Copy(sourceHash, watchedReader{source, watchdog}); err != nil {
-		return false
+		return false, fmt.Errorf("read the source: %w", err)
 	}
 	existing, err := m.Destination.Get(ctx, source.Key)
-	if err != nil {
-		return false
+	if err == nil {
+		defer existing.Close()
+		_, err = io.Copy(existingHash, watchedReader{existing, watchdog})
 	}
-	defer existing.Close()
-	_, err = io.Copy(existingHash, watchedReader{existing, watchdog})
-	return err == nil && bytes.Equal(sourceHash.Sum(nil), existingHash.Sum(nil))
+	if err != nil {
+		return false, fmt.Errorf("read the destination: %w", err)
+	}
+	return bytes.Equal(sourceHash.Sum(nil), existingHash.Sum(nil)), nil
 }
 
 // copyObject keeps the boundaries of the parts, and so the ETag.

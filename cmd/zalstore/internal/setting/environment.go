@@ -26,7 +26,7 @@ func getVariableName(flagName string) string {
 // flagsWithoutVariable are actions, not settings. An exported ZALSTORE_YES would confirm every destructive command,
 // and a ZALSTORE_RECURSIVE meant for ls would widen every rm.
 var flagsWithoutVariable = []string{
-	"yes", "force", "recursive", "resync", "skip-fence", "help", "version",
+	"yes", "force", "recursive", "resync", "discard-conflicts", "skip-fence", "help", "version",
 	"version-id", "all-versions",
 }
 
