@@ -25,7 +25,8 @@ Only the last was built.
 ## Not destroying the copy
 
 - An expired cursor starts a comparison by itself, since the source is intact. A cursor of another cluster or feed stops
-  the mirror, since a comparison would then delete what a restore has lost.
+  the mirror, since a comparison would then delete what a restore has lost. Either comparison
+  [keeps or lists what only the destination has](bugs/resync-destroys-unmirrored-writes.md).
 - The cursor is not enough. A running client follows a restored cluster, so a key that was pending would be read there,
   found absent and deleted before the feed's reader noticed. A visit that finds another version than its event's now checks
   the feed's ID first. That costs one more read, for hot keys only.
