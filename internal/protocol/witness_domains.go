@@ -1,19 +1,54 @@
 package protocol
 
-import "slices"
+import (
+	"net"
+	"slices"
+	"strings"
+)
 
-// FindDomainWithoutWitness returns one of candidateDomains that witnessDomains lacks, if the latter has only 1 or 2
-// distinct failure domains, so that the loss of one ends the witnesses' majority. Otherwise it returns "". All names
-// must be normalized.
-func FindDomainWithoutWitness(witnessDomains, candidateDomains []string) string {
-	domains := slices.Compact(slices.Sorted(slices.Values(witnessDomains)))
-	if len(domains) == 0 || len(domains) > 2 || slices.Contains(domains, "") {
-		return ""
+// VolumeLocation is what a volume fails together with.
+type VolumeLocation struct {
+	// FailureDomain is normalized. Machine is the host of the volume's address in lower case, or "" if it has none.
+	FailureDomain, Machine string
+}
+
+// NewVolumeLocation returns the location of the volume at address in failureDomain.
+func NewVolumeLocation(failureDomain, address string) VolumeLocation {
+	host, _, _ := net.SplitHostPort(address)
+	return VolumeLocation{FailureDomain: NormalizeFailureDomain(failureDomain), Machine: strings.ToLower(host)}
+}
+
+// FindDomainWithoutWitness returns a failure domain of candidates that witnesses lacks, if the latter has only 1 or 2
+// distinct failure domains, so that the loss of one ends the witnesses' majority. Otherwise it returns "".
+func FindDomainWithoutWitness(witnesses, candidates []VolumeLocation) string {
+	return findUnusedLocation(witnesses, candidates, func(location VolumeLocation) VolumeLocation {
+		return VolumeLocation{FailureDomain: location.FailureDomain}
+	}).FailureDomain
+}
+
+// FindMachineWithoutWitness is FindDomainWithoutWitness for machines.
+func FindMachineWithoutWitness(witnesses, candidates []VolumeLocation) string {
+	return findUnusedLocation(witnesses, candidates, func(location VolumeLocation) VolumeLocation {
+		return location
+	}).Machine
+}
+
+// findUnusedLocation compares locations by getKey, and returns a key or the zero value.
+func findUnusedLocation(
+	witnesses, candidates []VolumeLocation, getKey func(VolumeLocation) VolumeLocation,
+) VolumeLocation {
+	isUsed := map[VolumeLocation]bool{}
+	for _, witness := range witnesses {
+		isUsed[getKey(witness)] = true
 	}
-	for _, domain := range candidateDomains {
-		if domain != "" && !slices.Contains(domains, domain) {
-			return domain
+	isUnnamed := func(location VolumeLocation) bool { return location.FailureDomain == "" }
+	if len(isUsed) == 0 || len(isUsed) > 2 || slices.ContainsFunc(witnesses, isUnnamed) {
+		return VolumeLocation{}
+	}
+	for _, candidate := range candidates {
+		if !isUnnamed(candidate) && !isUsed[getKey(candidate)] {
+			return getKey(candidate)
 		}
 	}
-	return ""
+	return VolumeLocation{}
 }

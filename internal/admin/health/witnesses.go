@@ -8,7 +8,7 @@ import (
 )
 
 // describeLostWitnesses reports that the loss of a coordinator stops the cluster, or that it has. It also
-// reports a set whose majority depends on one failure domain although a better set exists.
+// reports a set whose majority depends on one failure domain or machine although a better set exists.
 func describeLostWitnesses(r *Report) string {
 	var lostNames, missingVoters []string
 	witnessCount := 0
@@ -22,7 +22,7 @@ func describeLostWitnesses(r *Report) string {
 		}
 	}
 	if len(lostNames) <= witnessCount/2 {
-		return describeDomainWithoutWitness(r)
+		return describeLocationWithoutWitness(r)
 	}
 	for _, coordinator := range r.Coordinators {
 		if coordinator.IsVoter && coordinator.State == StateDown {
@@ -45,17 +45,23 @@ func FormatLostWitnesses(witnessNames string, missingVoters []string) string {
 		subject, strings.Join(append([]string{"zalstore coordinator resume"}, missingVoters...), " "))
 }
 
-func describeDomainWithoutWitness(r *Report) string {
-	var witnessDomains, candidateDomains []string
+func describeLocationWithoutWitness(r *Report) string {
+	var witnesses, candidates []protocol.VolumeLocation
 	for _, volume := range r.Volumes {
+		location := protocol.NewVolumeLocation(volume.FailureDomain, volume.Address)
 		if volume.IsWitness {
-			witnessDomains = append(witnessDomains, volume.FailureDomain)
+			witnesses = append(witnesses, location)
 		} else if volume.State == StateWritable && volume.SlowReason == "" {
-			candidateDomains = append(candidateDomains, volume.FailureDomain)
+			candidates = append(candidates, location)
 		}
 	}
-	if domain := protocol.FindDomainWithoutWitness(witnessDomains, candidateDomains); domain != "" {
+	if domain := protocol.FindDomainWithoutWitness(witnesses, candidates); domain != "" {
 		return "failure domain " + domain + " has no witness yet, so the witnesses' majority depends on one other domain"
+	}
+	// A leader that supports only cluster version 2 never corrects this, so a rolling upgrade would wait forever.
+	machine := protocol.FindMachineWithoutWitness(witnesses, candidates)
+	if machine != "" && r.ClusterVersion > protocol.ClusterVersion2 {
+		return "machine " + machine + " has no witness yet, so the witnesses' majority depends on one other machine"
 	}
 	return ""
 }

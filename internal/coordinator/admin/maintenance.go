@@ -82,17 +82,18 @@ func (s *Service) canCommit(ctx context.Context, isRunning func(consensus.Witnes
 	if len(group.Witnesses) == 0 || quorum.HoldsForMajority(group.Witnesses, isRunning) {
 		return true
 	}
-	// Until the set is spread again, the stop of a failure domain and of its coordinator would stop all commits.
-	var witnessDomains, candidateDomains []string
+	// Until the set is spread again, the stop of a failure domain or machine with a coordinator would stop all commits.
+	var witnesses, candidates []protocol.VolumeLocation
 	for _, volume := range s.Liveness.GetSnapshot().Volumes {
-		domain := protocol.NormalizeFailureDomain(volume.FailureDomain)
+		location := protocol.NewVolumeLocation(volume.FailureDomain, volume.Address)
 		if slices.ContainsFunc(group.Witnesses, func(w consensus.Witness) bool { return w.VolumeID == volume.VolumeId }) {
-			witnessDomains = append(witnessDomains, domain)
+			witnesses = append(witnesses, location)
 		} else if volume.IsWritable && !volume.IsInMaintenance() {
-			candidateDomains = append(candidateDomains, domain)
+			candidates = append(candidates, location)
 		}
 	}
-	if protocol.FindDomainWithoutWitness(witnessDomains, candidateDomains) != "" {
+	if protocol.FindDomainWithoutWitness(witnesses, candidates) != "" ||
+		protocol.FindMachineWithoutWitness(witnesses, candidates) != "" {
 		return false
 	}
 	// IsResponsive outlasts a voter's stop by seconds, and a voter answers before it takes part in Raft.

@@ -64,6 +64,13 @@ func TestSelectWitnesses(t *testing.T) {
 		},
 		"hung candidate":         {volumes: "a b c d", failing: ids{2}, expected: ids{1, 3, 4}},
 		"no healthy replacement": {volumes: "a:lost b c d:flapping", current: ids{1, 2, 3}},
+		"new volume beside a long outage": {
+			volumes: "a b:down c:lost c", downDuration: time.Minute, current: ids{1, 2, 3}, expected: ids{1, 2, 4},
+		},
+		"new volume beside a lost one": {volumes: "a b:lost c:lost c", current: ids{1, 2, 3}, expected: ids{1, 2, 4}},
+		"long outage without a new volume": {
+			volumes: "a b c:down d:down e:down", downDuration: time.Minute, current: ids{1, 2, 3, 4, 5},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			volumes := livenesstest.ParseSnapshot(test.volumes)
