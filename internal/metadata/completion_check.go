@@ -17,7 +17,7 @@ func (s *Store) MayHaveUnreadableChunks(isServing func(protocol.VolumeID) bool) 
 			suspectCount++
 		}
 	}
-	return suspectCount >= protocol.ReplicaCount
+	return !protocol.StoredLayout.ComputeMarginWithout(suspectCount).IsReadable()
 }
 
 // CheckCompletion returns an error if completion would publish a chunk without a readable replica. The code is
@@ -48,16 +48,19 @@ func (r *reader) checkChunkIsReadable(
 	chunk *schema.ChunkRow, partNumber uint32, isServing, isReplaced func(protocol.VolumeID) bool,
 ) error {
 	var absentVolumeIDs []protocol.VolumeID
-	for _, name := range chunk.Replicas {
+	layout, intactCount := chunk.Replicas.Layout, 0
+	for _, name := range chunk.Replicas.List() {
 		switch {
 		case r.Get(schema.MakeReplicaKey(schema.TableDamaged, name)) != nil, isReplaced(name.VolumeID):
 		case isServing(name.VolumeID):
-			return nil
+			if intactCount++; layout.ComputeMargin(intactCount).IsReadable() {
+				return nil
+			}
 		default:
 			absentVolumeIDs = append(absentVolumeIDs, name.VolumeID)
 		}
 	}
-	if len(absentVolumeIDs) == 0 {
+	if !layout.ComputeMargin(intactCount + len(absentVolumeIDs)).IsReadable() {
 		return protocol.Errorf(protocol.Code_INVALID_PART, "part %d is lost and must be uploaded again", partNumber)
 	}
 	return protocol.Errorf(protocol.Code_UNAVAILABLE,

@@ -135,7 +135,7 @@ func (s chunkSelector) appendSelections(
 			addJob(job)
 		}
 	}
-	for _, id := range ids {
+	for _, id := range ids.List() {
 		if id != 0 && int(id) < len(s.jobsByVolume) {
 			for _, job := range s.jobsByVolume[id] {
 				addJob(job)

@@ -20,7 +20,7 @@ func (s *Store) scanChunks(
 	ctx context.Context, isVolumeSelected func(protocol.VolumeID) bool,
 	visit func(*protocol.Owner, *protocol.Chunk) error,
 ) error {
-	isSelected := func(ids placement.ChunkVolumes) bool { return slices.ContainsFunc(ids[:], isVolumeSelected) }
+	isSelected := func(ids placement.ChunkVolumes) bool { return slices.ContainsFunc(ids.List(), isVolumeSelected) }
 	return s.NewScanner().RunCycle(ctx, ScanJob{Select: isSelected, Visit: visit})
 }
 

@@ -6,8 +6,8 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// ChunkVolumes holds the volumes of a chunk's replicas.
-type ChunkVolumes = [protocol.ReplicaCount]protocol.VolumeID
+// ChunkVolumes holds the volumes of a chunk's replicas, and its layout.
+type ChunkVolumes = protocol.PerShard[protocol.VolumeID]
 
 // Domains holds the rules of R21 for one logged state of the volumes. The leader and Apply both use it. It is
 // immutable.
@@ -61,7 +61,7 @@ func (d *Domains) GetDomainID(id protocol.VolumeID) protocol.VolumeID {
 
 // CountSpanned returns the number of domains that the volumes ids are in.
 func (d *Domains) CountSpanned(ids []protocol.VolumeID) int {
-	var buffer ChunkVolumes
+	var buffer [protocol.MaxShardCount]protocol.VolumeID
 	domainIDs := buffer[:0]
 	for _, id := range ids {
 		if domainID := d.GetDomainID(id); !slices.Contains(domainIDs, domainID) {
@@ -73,12 +73,17 @@ func (d *Domains) CountSpanned(ids []protocol.VolumeID) int {
 
 // IsShared reports whether two replicas of a chunk are in one domain.
 func (d *Domains) IsShared(ids ChunkVolumes) bool {
-	return d.CountSpanned(ids[:]) < protocol.ReplicaCount
+	return !CanSeparate(ids.Layout, d.CountSpanned(ids.List()))
+}
+
+// CanSeparate reports whether domainCount failure domains suffice for no two shards of layout to share one.
+func CanSeparate(layout protocol.Layout, domainCount int) bool {
+	return domainCount >= layout.CountShards()
 }
 
 // CountRequiredForPut returns the number of domains that the volumes of a put must span.
 func (d *Domains) CountRequiredForPut() int {
-	if d.count >= protocol.ReplicaCount {
+	if CanSeparate(protocol.PutLayout, d.count) {
 		return 2
 	}
 	return 1
@@ -91,27 +96,28 @@ func (d *Domains) AllowsCopy(before ChunkVolumes, replacedID, destinationID prot
 		return true
 	}
 	after := ReplaceVolume(before, replacedID, destinationID)
-	mergesAll := d.CountSpanned(before[:]) > 1 && d.CountSpanned(after[:]) == 1
+	mergesAll := d.CountSpanned(before.List()) > 1 && d.CountSpanned(after.List()) == 1
 	mergesNotLost := d.countSpannedNotLost(before) > 1 && d.countSpannedNotLost(after) == 1
 	return !mergesAll && !mergesNotLost
 }
 
 func (d *Domains) countSpannedNotLost(ids ChunkVolumes) int {
-	return d.CountSpanned(slices.DeleteFunc(ids[:], func(id protocol.VolumeID) bool {
+	return d.CountSpanned(slices.DeleteFunc(ids.List(), func(id protocol.VolumeID) bool {
 		return int(id) < len(d.volumes) && d.volumes[id].isLost
 	}))
 }
 
 // ReplaceVolume returns ids with destinationID instead of replacedID, which must be among them.
 func ReplaceVolume(ids ChunkVolumes, replacedID, destinationID protocol.VolumeID) ChunkVolumes {
-	ids[slices.Index(ids[:], replacedID)] = destinationID
+	ids.List()[slices.Index(ids.List(), replacedID)] = destinationID
 	return ids
 }
 
 // GetChunkVolumes returns the volumes of the replicas of chunk.
-func GetChunkVolumes(chunk *protocol.Chunk) (ids ChunkVolumes) {
+func GetChunkVolumes(chunk *protocol.Chunk) ChunkVolumes {
+	ids := ChunkVolumes{Layout: chunk.GetLayout()}
 	for index, replica := range chunk.Replicas {
-		ids[index] = replica.VolumeId
+		ids.List()[index] = replica.VolumeId
 	}
 	return ids
 }

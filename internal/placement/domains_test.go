@@ -51,6 +51,7 @@ func TestCopyMustNotMergeDomains(t *testing.T) {
 		"a:lost b:draining c c":     false,
 		"a:lost b:draining b B d e": true,
 	} {
-		require.Equal(t, expected, parseDomains(description).AllowsCopy(ChunkVolumes{1, 2, 3}, 2, 4), description)
+		ids := protocol.NewPerShard[protocol.VolumeID](protocol.Replicated3, 1, 2, 3)
+		require.Equal(t, expected, parseDomains(description).AllowsCopy(ids, 2, 4), description)
 	}
 }

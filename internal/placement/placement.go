@@ -82,8 +82,8 @@ func (t *Table) selectInRounds(
 	existing []protocol.VolumeID,
 	isEligible func(protocol.VolumeID) bool,
 ) []protocol.VolumeID {
-	var domainBuffer [2 * protocol.ReplicaCount]int32
-	var rankingBuffer [protocol.ReplicaCount]rankedVolume
+	var domainBuffer [2 * protocol.MaxShardCount]int32
+	var rankingBuffer [protocol.MaxShardCount]rankedVolume
 	usedDomains := domainBuffer[:0]
 	for _, id := range existing {
 		if domain, isKnown := t.domainByVolume[id]; isKnown {

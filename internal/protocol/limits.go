@@ -2,7 +2,6 @@ package protocol
 
 // Size and count limits.
 const (
-	ReplicaCount   = 3
 	RequestIDBytes = 16
 	MaxChunkBytes  = 8 << 20
 	MaxKeyBytes    = 1024

@@ -49,11 +49,12 @@ func (l Layout) CountPorts() int {
 
 // Validate checks the range of each field, and names it by its flag.
 func (l Layout) Validate() error {
+	minVolumeCount := protocol.PutLayout.CountShards()
 	switch {
 	case !slices.Contains([]int{1, 3, 5}, l.CoordinatorCount):
 		return fmt.Errorf("--coordinators is %d, expected 1, 3 or 5", l.CoordinatorCount)
-	case l.VolumeCount < protocol.ReplicaCount || l.VolumeCount > maxVolumeCount:
-		return fmt.Errorf("--volumes is %d, expected %d to %d", l.VolumeCount, protocol.ReplicaCount, maxVolumeCount)
+	case l.VolumeCount < minVolumeCount || l.VolumeCount > maxVolumeCount:
+		return fmt.Errorf("--volumes is %d, expected %d to %d", l.VolumeCount, minVolumeCount, maxVolumeCount)
 	case l.GatewayCount < 1 || l.GatewayCount > maxGatewayCount:
 		return fmt.Errorf("--gateways is %d, expected 1 to %d", l.GatewayCount, maxGatewayCount)
 	case l.FailureDomainCount < 0:

@@ -62,7 +62,7 @@ func (l *launcher) checkReady(ctx context.Context, admin *operator.Client, requi
 	if err := l.checkRequiredNodes(l.checkNodeReady, requiresAllNodes); err != nil {
 		return err
 	}
-	volumeCount := protocol.ReplicaCount
+	volumeCount := protocol.PutLayout.CountShards()
 	if requiresAllNodes {
 		volumeCount = l.config.VolumeCount
 	}
@@ -77,7 +77,7 @@ func (l *launcher) checkReady(ctx context.Context, admin *operator.Client, requi
 func (l *launcher) checkRequiredNodes(check func(nodeIndex int) error, requiresAllNodes bool) error {
 	spareCounts := map[manifest.Role]int{
 		manifest.RoleCoordinator: l.config.CoordinatorCount / 2,
-		manifest.RoleVolume:      l.config.VolumeCount - protocol.ReplicaCount,
+		manifest.RoleVolume:      l.config.VolumeCount - protocol.PutLayout.CountShards(),
 	}
 	for index, node := range l.cluster.Nodes {
 		if err := check(index); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -23,11 +24,12 @@ func (c ChunkReport) findSharedDomain() string {
 
 // checkDomains makes report unhealthy if a chunk shares a failure domain although the cluster has enough.
 func (i *inspector) checkDomains(report *ObjectReport) {
-	if i.domainCount.Load() < protocol.ReplicaCount {
-		return
-	}
+	domainCount := int(i.domainCount.Load())
 	for index := range report.Chunks {
 		chunk := &report.Chunks[index]
+		if !placement.CanSeparate(chunk.layout, domainCount) {
+			continue
+		}
 		if chunk.SharedDomain = chunk.findSharedDomain(); chunk.SharedDomain != "" {
 			report.IsHealthy = false
 		}

@@ -135,7 +135,7 @@ func (c *checker) checkEntries(ctx context.Context, entries []*protocol.Inventor
 }
 
 func isUnderreplicated(chunk ChunkReport) bool {
-	return chunk.countIntactVolumes() < protocol.ReplicaCount
+	return chunk.countIntactVolumes() < chunk.layout.CountShards()
 }
 
 func (c *checker) writeUnreadableKeys(reports []*ObjectReport) error {

@@ -129,7 +129,8 @@ func (i *inspector) newReports(ctx context.Context, entries []*protocol.Inventor
 			if err != nil {
 				return nil, err
 			}
-			if described := (ChunkReport{Size: chunk.Size, Replicas: replicas}); chunk != entry.CompletionRecord {
+			described := ChunkReport{Size: chunk.Size, Replicas: replicas, layout: chunk.GetLayout()}
+			if chunk != entry.CompletionRecord {
 				report.Chunks = append(report.Chunks, described)
 			} else {
 				report.CompletionRecord = new(described)

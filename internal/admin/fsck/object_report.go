@@ -90,6 +90,8 @@ type ChunkReport struct {
 	Replicas []*ReplicaReport `json:"replicas"`
 	// SharedDomain names a failure domain that holds several of the replicas, in a cluster of 3 or more domains.
 	SharedDomain string `json:"shared_domain,omitempty"`
+
+	layout protocol.Layout
 }
 
 // ReplicaReport describes one replica of a chunk.
@@ -108,7 +110,7 @@ type ReplicaReport struct {
 }
 
 func (c ChunkReport) countIntactVolumes() int {
-	volumeIDs := make([]protocol.VolumeID, 0, protocol.ReplicaCount)
+	volumeIDs := make([]protocol.VolumeID, 0, protocol.MaxShardCount)
 	for _, replica := range c.Replicas {
 		if replica.Health == HealthOK && !slices.Contains(volumeIDs, replica.VolumeID) {
 			volumeIDs = append(volumeIDs, replica.VolumeID)
@@ -130,17 +132,24 @@ func (r *ObjectReport) listContentChunks() []ChunkReport {
 }
 
 func (c ChunkReport) getAvailability() Availability {
-	availability := AvailabilityLost
+	var intactCount, unreachableCount int
 	for _, replica := range c.Replicas {
 		switch replica.Health {
 		case HealthOK:
-			return AvailabilityReadable
+			intactCount++
 		case HealthDamaged, HealthReplaced:
 		default:
-			availability = AvailabilityUnreachable
+			unreachableCount++
 		}
 	}
-	return availability
+	switch {
+	case c.layout.ComputeMargin(intactCount).IsReadable():
+		return AvailabilityReadable
+	case c.layout.ComputeMargin(intactCount + unreachableCount).IsReadable():
+		return AvailabilityUnreachable
+	default:
+		return AvailabilityLost
+	}
 }
 
 // getChunkAvailability also takes the replicas into account that the metadata does not name.
@@ -156,7 +165,7 @@ func (r *ObjectReport) getChunkAvailability(chunk ChunkReport) Availability {
 func (r *ObjectReport) summarizeHealth(mayBeRetained bool) {
 	r.IsHealthy, r.Availability, r.mayBeRetained = true, AvailabilityReadable, mayBeRetained
 	for _, chunk := range r.listChunks() {
-		r.IsHealthy = r.IsHealthy && chunk.countIntactVolumes() >= protocol.ReplicaCount
+		r.IsHealthy = r.IsHealthy && !isUnderreplicated(chunk)
 	}
 	for _, chunk := range r.listContentChunks() {
 		availability := r.getChunkAvailability(chunk)

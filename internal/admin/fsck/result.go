@@ -125,13 +125,13 @@ func (r *Result) addObject(report *ObjectReport) {
 func (r *Result) addChunkProblems(report *ObjectReport, chunkIndex int) {
 	chunk, owner := report.listChunks()[chunkIndex], report.entry.Owner
 	intactCount, earlierCount := chunk.countIntactVolumes(), r.ProblemCount
-	if intactCount >= protocol.ReplicaCount {
+	if intactCount >= chunk.layout.CountShards() {
 		return
 	}
 	problem := Problem{
 		Kind: ProblemTooFewReplicas, Bucket: owner.Bucket, Key: owner.Key, Version: report.getVersion(),
 		Detail: fmt.Sprintf("chunk %s has %d of %d replicas",
-			report.formatChunkIndex(chunkIndex), intactCount, protocol.ReplicaCount),
+			report.formatChunkIndex(chunkIndex), intactCount, chunk.layout.CountShards()),
 	}
 	switch availability := report.getChunkAvailability(chunk); {
 	case availability == AvailabilityReadable:

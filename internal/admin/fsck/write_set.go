@@ -16,7 +16,7 @@ type writeSet map[protocol.TransactionID]*[idsPerBitmap / 8]byte
 
 // addChunk adds the transaction that wrote chunk, unless a copy has replaced one of its replicas.
 func (s writeSet) addChunk(chunk *protocol.Chunk) {
-	if len(chunk.Replicas) != protocol.ReplicaCount {
+	if len(chunk.Replicas) != chunk.GetLayout().CountShards() {
 		return
 	}
 	id := chunk.Replicas[0].TransactionId

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -16,10 +17,10 @@ func describeRefusedPuts(r *Report) string {
 	if r.PutRefusal != "" {
 		return "puts are refused: " + r.PutRefusal
 	}
-	if r.CountVolumes()[StateWritable] >= protocol.ReplicaCount {
+	if r.CountVolumes()[StateWritable] >= protocol.PutLayout.CountShards() {
 		return "puts are refused: all writable volumes are in one failure domain"
 	}
-	return fmt.Sprintf("puts are refused: fewer than %d volumes are writable", protocol.ReplicaCount)
+	return fmt.Sprintf("puts are refused: fewer than %d volumes are writable", protocol.PutLayout.CountShards())
 }
 
 // describeChunks returns "" for a count of 0.
@@ -103,7 +104,7 @@ func describeTooFewDomains(r *Report) string {
 			writableDomains[volume.FailureDomain] = true
 		}
 	}
-	if !r.AcceptsPuts || len(writableDomains) == 0 || len(writableDomains) >= protocol.ReplicaCount {
+	if !r.AcceptsPuts || len(writableDomains) == 0 || placement.CanSeparate(protocol.PutLayout, len(writableDomains)) {
 		return ""
 	}
 	return fmt.Sprintf("writable volumes are in only %s, so replicas of a new object share one",

@@ -85,7 +85,7 @@ func describeReadOnlyVolumes(r *Report) string {
 }
 
 func describeLowUsableSpace(r *Report) string {
-	objectBytes := float64(r.Usage.StoredBytes+r.Usage.FreeBytes) / protocol.ReplicaCount
+	objectBytes := float64(r.Usage.StoredBytes+r.Usage.FreeBytes) / protocol.PutLayout.ComputeStorageFactor()
 	if r.Space == nil || float64(r.Space.UsableBytes) >= lowUsableRatio*objectBytes {
 		return ""
 	}

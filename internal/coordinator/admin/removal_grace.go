@@ -20,7 +20,8 @@ func (s *Service) checkGraceEnded(request *protocol.RemoveVolumeRequest, unreach
 			missingCount++
 		}
 	}
-	if missingCount < protocol.ReplicaCount-1 || !request.IsWaiting && !current.GetVolume(id).IsLive {
+	margin := protocol.StoredLayout.ComputeMarginWithout(missingCount)
+	if !margin.IsCritical() || !request.IsWaiting && !current.GetVolume(id).IsLive {
 		return nil
 	}
 	isInGrace, err := s.hasDeletionInGrace(id)

@@ -36,14 +36,18 @@ func (c Cluster) ComputeUsableBytes() int64 {
 	}
 	domainBytes := slices.Sorted(maps.Values(bytesByDomain))
 	slices.Reverse(domainBytes)
-	switch len(domainBytes) {
-	case 0, 1:
-		return totalBytes / 3
-	case 2:
-		return min(totalBytes/3, domainBytes[1])
-	default:
-		return min(totalBytes/3, (totalBytes-domainBytes[0])/2, totalBytes-domainBytes[0]-domainBytes[1])
+	return computeUsableBytes(protocol.PutLayout, domainBytes, totalBytes)
+}
+
+// computeUsableBytes requires domainBytes in descending order, with the sum totalBytes. A chunk spans spannedCount
+// domains, so at least spannedCount - n of its shards lie outside the n largest.
+func computeUsableBytes(layout protocol.Layout, domainBytes []int64, totalBytes int64) int64 {
+	shardBytes, spannedCount := totalBytes/int64(layout.CountShards()), min(layout.CountShards(), len(domainBytes))
+	for excludedCount := 1; excludedCount < spannedCount; excludedCount++ {
+		totalBytes -= domainBytes[excludedCount-1]
+		shardBytes = min(shardBytes, totalBytes/int64(spannedCount-excludedCount))
 	}
+	return shardBytes * int64(layout.CountRequired())
 }
 
 // ComputeHeadroom returns the domain whose repair would leave the least space for copies, and that space, which is
@@ -72,7 +76,7 @@ func (c Cluster) ComputeHeadroom() (domainName string, headroomBytes int64) {
 		activeCount, spareBytes = activeCount+1, spareBytes+freeBytes
 	}
 	for _, id := range slices.Sorted(maps.Keys(domains)) {
-		if lost := domains[id]; activeCount-lost.activeCount >= protocol.ReplicaCount &&
+		if lost := domains[id]; activeCount-lost.activeCount >= protocol.StoredLayout.CountShards() &&
 			(domainName == "" || spareBytes-lost.lossBytes < headroomBytes) {
 			domainName, headroomBytes = lost.name, spareBytes-lost.lossBytes
 		}
@@ -85,7 +89,7 @@ func (c Cluster) ComputeHeadroom() (domainName string, headroomBytes int64) {
 func (c Cluster) CheckDrain(id protocol.VolumeID) error {
 	remains := func(volume *liveness.Volume) bool { return volume.IsActive() && volume.VolumeId != id }
 	isInDomain := func(volume *liveness.Volume) bool { return c.getDomainID(volume) == c.Domains.GetDomainID(id) }
-	staysInDomain := c.CountDomains(remains) == protocol.ReplicaCount &&
+	staysInDomain := c.CountDomains(remains) == protocol.StoredLayout.CountShards() &&
 		slices.ContainsFunc(c.Volumes, func(volume *liveness.Volume) bool { return remains(volume) && isInDomain(volume) })
 	var requiredBytes, freeBytes int64
 	meanReplicaBytes := c.computeMeanReplicaBytes()

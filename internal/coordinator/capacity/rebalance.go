@@ -53,8 +53,9 @@ func (c Cluster) SelectRebalanceSources() map[protocol.VolumeID]bool {
 		}
 	}
 	// A domain that has its share of every chunk can take no replica from another, however empty it is.
-	replicasPerDomain := uint64(max(protocol.ReplicaCount+1-c.Domains.Count(), 1))
-	maxDomainCount := totalCount / protocol.ReplicaCount * replicasPerDomain
+	shardCount := protocol.StoredLayout.CountShards()
+	replicasPerDomain := uint64(max(shardCount+1-c.Domains.Count(), 1))
+	maxDomainCount := totalCount / uint64(shardCount) * replicasPerDomain
 	sourceIDs := map[protocol.VolumeID]bool{}
 	for _, source := range c.Volumes {
 		limit := c.getDestinationLimit(source)
@@ -78,7 +79,7 @@ func (c Cluster) PlanRebalance(owner *protocol.Owner, chunk *protocol.Chunk) (*p
 		replica *protocol.Replica
 		limit   float64
 	}
-	sources := make([]source, 0, protocol.ReplicaCount)
+	sources := make([]source, 0, protocol.MaxShardCount)
 	for _, replica := range chunk.Replicas {
 		volume := c.GetVolume(replica.VolumeId)
 		if !volume.IsActive() {
@@ -101,16 +102,16 @@ func (c Cluster) selectDestination(
 	owner *protocol.Owner, chunk *protocol.Chunk, sourceID protocol.VolumeID, limit float64,
 ) protocol.VolumeID {
 	before := placement.GetChunkVolumes(chunk)
-	domainCount := c.Domains.CountSpanned(before[:])
-	keptIDs := slices.DeleteFunc(slices.Clone(before[:]), func(id protocol.VolumeID) bool { return id == sourceID })
+	domainCount := c.Domains.CountSpanned(before.List())
+	keptIDs := slices.DeleteFunc(slices.Clone(before.List()), func(id protocol.VolumeID) bool { return id == sourceID })
 	selectVolumes := c.CopyPlacement.Select
-	if domainCount == protocol.ReplicaCount {
+	if !c.Domains.IsShared(before) {
 		selectVolumes = c.CopyPlacement.SelectInNewDomains
 	}
 	selected := selectVolumes(owner.Bucket, owner.Key, 1, keptIDs, func(id protocol.VolumeID) bool {
 		volume, after := c.GetVolume(id), placement.ReplaceVolume(before, sourceID, id)
 		return volume.Space.CanStore(int64(chunk.Size), limit) && c.getDestinationFullness(volume) < limit &&
-			c.Domains.CountSpanned(after[:]) >= domainCount &&
+			c.Domains.CountSpanned(after.List()) >= domainCount &&
 			// A chunk that is larger than the gap would move back and forth.
 			volume.Space.AddBytes(int64(chunk.Size)).GetFullness() < limit+minFullnessGap
 	})

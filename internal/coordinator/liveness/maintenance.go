@@ -14,12 +14,14 @@ var (
 		"cluster is full: 0 volumes outside maintenance are not full, but a write needs 1")
 )
 
-// IsAnyServingOutsideMaintenance reports whether a chunk on the volumes ids is readable once those in maintenance stop.
-func (s *Snapshot) IsAnyServingOutsideMaintenance(ids []protocol.VolumeID) bool {
-	return slices.ContainsFunc(ids, func(id protocol.VolumeID) bool {
-		volume := s.GetVolume(id)
-		return volume.IsServing && !volume.IsInMaintenance()
-	})
+// CountServingOutsideMaintenance returns how many of the volumes ids serve reads once those in maintenance stop.
+func (s *Snapshot) CountServingOutsideMaintenance(ids []protocol.VolumeID) (count int) {
+	for _, id := range ids {
+		if volume := s.GetVolume(id); volume.IsServing && !volume.IsInMaintenance() {
+			count++
+		}
+	}
+	return count
 }
 
 func (v *Volume) isActiveOutsideMaintenance() bool {

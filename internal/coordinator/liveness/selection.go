@@ -34,9 +34,17 @@ type selection struct {
 	ids     []protocol.VolumeID
 }
 
-// SelectForPut returns the 3 volumes for write, or fewer if too few accept it. getTier may be nil.
+// selectionTarget describes the chunk for which volumes are selected.
+type selectionTarget struct {
+	table  *placement.Table
+	owner  *protocol.Owner
+	layout protocol.Layout
+}
+
+// SelectForPut returns a volume per shard of write, or fewer if too few accept it. getTier may be nil.
 func (s *Snapshot) SelectForPut(write *protocol.ChunkWrite, getTier func(protocol.VolumeID) Tier) []protocol.VolumeID {
-	return s.selectWritable(s.PutPlacement, write.Owner, nil, TierFailed, func(id protocol.VolumeID) Tier {
+	target := selectionTarget{s.PutPlacement, write.Owner, write.GetLayout()}
+	return s.selectWritable(target, nil, TierFailed, func(id protocol.VolumeID) Tier {
 		switch {
 		case !s.GetVolume(id).AcceptsPut(write.Size):
 			return TierExcluded
@@ -48,25 +56,26 @@ func (s *Snapshot) SelectForPut(write *protocol.ChunkWrite, getTier func(protoco
 	})
 }
 
-// SelectForCopy returns the volumes that complete kept to 3 replicas. getTier must exclude those without space.
+// SelectForCopy returns the volumes that complete kept to the shards of layout. getTier must exclude those without
+// space.
 func (s *Snapshot) SelectForCopy(
-	owner *protocol.Owner, kept []protocol.VolumeID, getTier func(protocol.VolumeID) Tier,
+	owner *protocol.Owner, layout protocol.Layout, kept []protocol.VolumeID, getTier func(protocol.VolumeID) Tier,
 ) []protocol.VolumeID {
-	return s.selectWritable(s.CopyPlacement, owner, kept, TierSaturated, getTier)
+	return s.selectWritable(selectionTarget{s.CopyPlacement, owner, layout}, kept, TierSaturated, getTier)
 }
 
 // selectWritable is selectByTier, but leaves a chunk one replica outside maintenance if a volume up to maxTier allows.
 func (s *Snapshot) selectWritable(
-	table *placement.Table, owner *protocol.Owner, existing []protocol.VolumeID, maxTier Tier,
-	getTier func(protocol.VolumeID) Tier,
+	target selectionTarget, existing []protocol.VolumeID, maxTier Tier, getTier func(protocol.VolumeID) Tier,
 ) []protocol.VolumeID {
-	ids := s.selectByTier(table, owner, existing, getTier)
-	if len(ids) == 0 || s.IsAnyServingOutsideMaintenance(ids) || s.IsAnyServingOutsideMaintenance(existing) {
+	ids := s.selectByTier(target, existing, getTier)
+	outsideCount := s.CountServingOutsideMaintenance(ids) + s.CountServingOutsideMaintenance(existing)
+	if len(ids) == 0 || target.layout.ComputeMargin(outsideCount).IsReadable() {
 		return ids
 	}
 	lastIndex := len(ids) - 1
 	kept := slices.Concat(existing, ids[:lastIndex])
-	copy(ids[lastIndex:], s.selectByTier(table, owner, kept, func(id protocol.VolumeID) Tier {
+	copy(ids[lastIndex:], s.selectByTier(target, kept, func(id protocol.VolumeID) Tier {
 		if tier := getTier(id); tier <= maxTier && !s.GetVolume(id).IsInMaintenance() {
 			return tier
 		}
@@ -75,21 +84,22 @@ func (s *Snapshot) selectWritable(
 	return ids
 }
 
-// selectByTier returns the writable volumes that complete existing to 3 replicas for owner's key, or fewer if there
-// are too few. It gains as many failure domains as it can (R21). A volume's health can worsen the result of getTier.
+// selectByTier returns the writable volumes that complete existing to the shards of target, or fewer if there are
+// too few. It gains as many failure domains as it can (R21). A volume's health can worsen the result of getTier.
 func (s *Snapshot) selectByTier(
-	table *placement.Table, owner *protocol.Owner, existing []protocol.VolumeID, getTier func(protocol.VolumeID) Tier,
+	target selectionTarget, existing []protocol.VolumeID, getTier func(protocol.VolumeID) Tier,
 ) []protocol.VolumeID {
+	table, owner, shardCount := target.table, target.owner, target.layout.CountShards()
 	choice := selection{volumes: s, owner: owner, getTier: getTier, ids: slices.Clip(existing)}
-	for tier := TierPreferred; tier < TierExcluded && len(choice.ids) < protocol.ReplicaCount; tier++ {
-		count := protocol.ReplicaCount - len(choice.ids)
+	for tier := TierPreferred; tier < TierExcluded && len(choice.ids) < shardCount; tier++ {
+		count := shardCount - len(choice.ids)
 		if tier > TierSaturated {
 			count = min(count, s.Domains.CountRequiredForPut()-s.Domains.CountSpanned(choice.ids))
 		}
 		choice.add(table.SelectInNewDomains(owner.Bucket, owner.Key, count, choice.ids, choice.matchTier(tier)))
 	}
-	for tier := TierPreferred; tier < TierExcluded && len(choice.ids) < protocol.ReplicaCount; tier++ {
-		count := protocol.ReplicaCount - len(choice.ids)
+	for tier := TierPreferred; tier < TierExcluded && len(choice.ids) < shardCount; tier++ {
+		count := shardCount - len(choice.ids)
 		choice.add(table.Select(owner.Bucket, owner.Key, count, choice.ids, choice.matchTier(tier)))
 	}
 	return choice.ids[len(existing):]
@@ -136,9 +146,9 @@ func (s *Snapshot) CheckPuts(adjective string, isUsable func(*Volume) bool) erro
 			count++
 		}
 	}
-	if count < protocol.ReplicaCount {
+	if shardCount := protocol.PutLayout.CountShards(); count < shardCount {
 		return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
-			"%d volumes are %s, but a write needs %d", count, adjective, protocol.ReplicaCount)
+			"%d volumes are %s, but a write needs %d", count, adjective, shardCount)
 	}
 	if domainCount, required := s.CountDomains(isUsable), s.Domains.CountRequiredForPut(); domainCount < required {
 		return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,

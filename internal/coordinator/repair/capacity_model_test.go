@@ -111,7 +111,7 @@ func (m *clusterModel) drawKey() string {
 }
 
 func (m *clusterModel) addChunk(key string, ids []protocol.VolumeID) {
-	m.chunks = append(m.chunks, modelChunk{key: key, ids: placement.ChunkVolumes(ids)})
+	m.chunks = append(m.chunks, modelChunk{key: key, ids: protocol.NewPerShard(protocol.PutLayout, ids...)})
 	for _, id := range ids {
 		m.volumes[id].storedUnits++
 	}
@@ -193,7 +193,7 @@ func (m *clusterModel) reportCrossedLimits(ids ...protocol.VolumeID) {
 
 func (m *clusterModel) deleteRandomChunk() {
 	index, lastIndex := m.random.IntN(len(m.chunks)), len(m.chunks)-1
-	for _, id := range m.chunks[index].ids {
+	for _, id := range m.chunks[index].ids.List() {
 		m.volumes[id].storedUnits--
 	}
 	m.chunks[index], m.chunks = m.chunks[lastIndex], m.chunks[:lastIndex]
@@ -224,7 +224,7 @@ func (m *clusterModel) runCopies() {
 		skippedCount = 0
 		sourceID := replacedID
 		for sourceID == replacedID || m.volumes[sourceID].isLost {
-			sourceID = row.ids[m.random.IntN(len(row.ids))]
+			sourceID = row.ids.List()[m.random.IntN(protocol.ReplicaCount)]
 		}
 		source, destination := &m.volumes[sourceID], &m.volumes[destinationID]
 		row.ids = placement.ReplaceVolume(row.ids, replacedID, destinationID)
@@ -242,7 +242,7 @@ func (m *clusterModel) runCopies() {
 
 // planRow asks the planners in the order of their urgency. destinationID is 0 if no copy is possible.
 func (m *clusterModel) planRow(row *modelChunk, isRebalancing bool) (replacedID, destinationID protocol.VolumeID) {
-	owner, chunk := &protocol.Owner{Key: row.key}, newChunk(row.ids[:]...)
+	owner, chunk := &protocol.Owner{Key: row.key}, newChunk(row.ids.List()...)
 	moves := planEvacuation(func(id protocol.VolumeID) bool { return m.volumes[id].isLost })(m.snapshot, owner, chunk)
 	if len(moves) == 0 && m.snapshot.Domains.IsShared(row.ids) {
 		moves = planSeparation(m.snapshot, owner, chunk)

@@ -51,7 +51,7 @@ func (c *copier) findSecondCopyWork() copyWork {
 	}
 	// Before the shared chunks have been counted, the repair of one domain does not wait for a scan that is expected
 	// to find nothing.
-	isExpectedEmpty := countDomains(volumes, unreadableIDs) == 1 && volumes.Domains.Count() >= protocol.ReplicaCount &&
+	isExpectedEmpty := countDomains(volumes, unreadableIDs) == 1 && hasEnoughDomains(volumes) &&
 		!store.GetSharedChunks().IsCounted
 	if isExpectedEmpty && len(selectDeferred(store, volumes)) == 0 {
 		return copyWork{volumeIDs: dueIDs}
@@ -92,7 +92,7 @@ func (c *copier) newEvacuationJob(reason string, findWork func() copyWork) *copy
 func selectVolumesOf(getWork func() *copyWork) func(placement.ChunkVolumes) bool {
 	return func(ids placement.ChunkVolumes) bool {
 		volumeIDs := getWork().volumeIDs
-		return slices.ContainsFunc(ids[:], func(id protocol.VolumeID) bool { return volumeIDs[id] })
+		return slices.ContainsFunc(ids.List(), func(id protocol.VolumeID) bool { return volumeIDs[id] })
 	}
 }
 

@@ -36,7 +36,7 @@ type damagePass struct {
 	startTime time.Time
 	initial   missingReplicas
 	overlap   overlap
-	// urgentCount is overlap.twoOrMoreCount without the unreachable volumes, which a damage pass takes for readable.
+	// urgentCount is overlap.criticalCount without the unreachable volumes, which a damage pass takes for readable.
 	urgentCount uint64
 }
 
@@ -83,7 +83,8 @@ func (c *Counter) countMissingReplicas(isMissing func(*liveness.Volume) bool) mi
 		result.maxVolumeCount = max(result.maxVolumeCount, count)
 	}
 	// The counters are not read atomically, and rounding up keeps a missing replica from counting as 0.
-	result.totalChunkCount = (totalCount + protocol.ReplicaCount - 1) / protocol.ReplicaCount
+	shardCount := uint64(protocol.StoredLayout.CountShards())
+	result.totalChunkCount = (totalCount + shardCount - 1) / shardCount
 	result.needsScan = result.unreadableCount < totalCount && canShareChunk(c.Store, volumes, result.unreadableIDs)
 	return result
 }
@@ -91,16 +92,21 @@ func (c *Counter) countMissingReplicas(isMissing func(*liveness.Volume) bool) mi
 // countChunks combines the counters, which are current, with an overlap that may be older or incomplete.
 func (m missingReplicas) countChunks(scanned, damage overlap) *protocol.ChunkCounts {
 	missingCount := m.unreadableCount + m.damagedCount
+	// A critical chunk lacks at least redundantCount replicas, and an unreadable one more than that.
+	redundantCount := uint64(protocol.StoredLayout.CountRedundant())
 	// There is no other way for so many replicas to be missing.
-	minThreeCount := missingCount - min(missingCount, 2*m.totalChunkCount)
-	threeCount := min(max(scanned.threeCount+damage.threeCount, minThreeCount), missingCount/3)
-	twoOrMoreCount := max(scanned.twoOrMoreCount+damage.twoOrMoreCount, threeCount)
-	twoOrMoreCount = min(twoOrMoreCount, (missingCount-threeCount)/2)
-	affectedCount := min(max(missingCount-twoOrMoreCount-threeCount, m.maxVolumeCount), m.totalChunkCount)
+	minUnreadableCount := (missingCount - min(missingCount, redundantCount*m.totalChunkCount)) /
+		uint64(protocol.StoredLayout.CountRequired())
+	unreadableCount := max(scanned.unreadableCount+damage.unreadableCount, minUnreadableCount)
+	unreadableCount = min(unreadableCount, missingCount/(redundantCount+1))
+	criticalCount := max(scanned.criticalCount+damage.criticalCount, unreadableCount)
+	criticalCount = min(criticalCount, (missingCount-unreadableCount)/redundantCount)
+	repeatedCount := (redundantCount-1)*criticalCount + unreadableCount // Missing replicas beyond each chunk's first.
+	affectedCount := min(max(missingCount-repeatedCount, m.maxVolumeCount), m.totalChunkCount)
 	return &protocol.ChunkCounts{
-		TwoReadableCount: affectedCount - min(affectedCount, twoOrMoreCount),
-		OneReadableCount: twoOrMoreCount - threeCount,
-		UnreadableCount:  threeCount,
+		TwoReadableCount: affectedCount - min(affectedCount, criticalCount),
+		OneReadableCount: criticalCount - unreadableCount,
+		UnreadableCount:  unreadableCount,
 	}
 }
 
@@ -115,8 +121,8 @@ func (c *Counter) countChunks() *protocol.ChunkCounts {
 		isComplete = isComplete && !last.isOverflowed
 		running := c.runningScan.Load().countOverlap(current.unreadableIDs)
 		scanned = overlap{
-			max(scanned.twoOrMoreCount, running.twoOrMoreCount),
-			max(scanned.threeCount, running.threeCount),
+			max(scanned.criticalCount, running.criticalCount),
+			max(scanned.unreadableCount, running.unreadableCount),
 		}
 	}
 	if current.damagedCount > 0 {
@@ -214,7 +220,7 @@ func (c *Counter) repeatDamagePass(ctx context.Context) {
 		}
 		if err == nil {
 			c.lastDamagePass.Store(&damagePass{
-				startTime: startTime, initial: current, overlap: damage, urgentCount: urgent.twoOrMoreCount,
+				startTime: startTime, initial: current, overlap: damage, urgentCount: urgent.criticalCount,
 			})
 		} else if ctx.Err() == nil {
 			c.logger.Warn("chunks with damaged replicas were not counted", "error", err)

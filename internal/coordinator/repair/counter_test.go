@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/placement"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 func TestOverlapIsScannedOnlyIfItCanHaveChanged(t *testing.T) {
@@ -17,7 +18,7 @@ func TestOverlapIsScannedOnlyIfItCanHaveChanged(t *testing.T) {
 	ids := volumeSet{1: true, 2: true}
 	scanned, repaired := newState(100, ids), newState(50, ids)
 	disjoint, overlapping := newOverlapScan(scanned), newOverlapScan(scanned)
-	overlapping.addChunk(placement.ChunkVolumes{0, 1, 2})
+	overlapping.addChunk(placement.GetChunkVolumes(newChunk(0, 1, 2)))
 	require.True(t, disjoint.isValidFor(repaired))
 	require.True(t, overlapping.isValidFor(scanned))
 	require.False(t, overlapping.isValidFor(repaired))
@@ -27,11 +28,12 @@ func TestOverlapIsScannedOnlyIfItCanHaveChanged(t *testing.T) {
 
 func TestOverlapOfReturnedVolumeNoLongerCounts(t *testing.T) {
 	scan := newOverlapScan(missingReplicas{})
-	for _, ids := range []placement.ChunkVolumes{{1, 2, 3}, {0, 1, 2}, {0, 2, 3}} {
-		scan.addChunk(ids)
+	for _, ids := range [][]protocol.VolumeID{{1, 2, 3}, {0, 1, 2}, {0, 2, 3}} {
+		scan.addChunk(placement.GetChunkVolumes(newChunk(ids...)))
 	}
-	require.Equal(t, overlap{twoOrMoreCount: 3, threeCount: 1}, scan.countOverlap(volumeSet{1: true, 2: true, 3: true}))
-	require.Equal(t, overlap{twoOrMoreCount: 2}, scan.countOverlap(volumeSet{1: true, 2: true}))
+	require.Equal(t, overlap{criticalCount: 3, unreadableCount: 1},
+		scan.countOverlap(volumeSet{1: true, 2: true, 3: true}))
+	require.Equal(t, overlap{criticalCount: 2}, scan.countOverlap(volumeSet{1: true, 2: true}))
 }
 
 func TestOverlapScanEndsWhenTheVolumesReturn(t *testing.T) {

@@ -43,7 +43,7 @@ func (c *copier) replaceDamaged(ctx context.Context, reason string) passResult {
 	return c.runPipeline(ctx, reason, func(p *pipeline) error {
 		return visitDamaged(ctx, c.config.Store, func(damaged metadata.DamagedReplica, chunk *protocol.Chunk) error {
 			firstDamaged, readableCount, err := c.inspectReplicas(chunk)
-			isUrgent := readableCount <= 1
+			isUrgent := chunk.GetLayout().ComputeMargin(readableCount).IsCritical()
 			if err != nil || reason == secondCopyReason && (!isUrgent || !damaged.Replica.EqualVT(firstDamaged)) {
 				return err
 			}

@@ -8,19 +8,22 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/quorum"
 )
 
-func areAllInMaintenance(volumes *liveness.Snapshot, ids placement.ChunkVolumes) bool {
-	return !slices.ContainsFunc(ids[:], func(id protocol.VolumeID) bool {
-		return !volumes.GetVolume(id).IsInMaintenance()
+// dependsOnMaintenance reports whether a chunk on ids has too few shards outside maintenance for a read.
+func dependsOnMaintenance(volumes *liveness.Snapshot, ids placement.ChunkVolumes) bool {
+	missingCount := quorum.Count(ids.List(), func(id protocol.VolumeID) bool {
+		return volumes.GetVolume(id).IsInMaintenance()
 	})
+	return !ids.Layout.ComputeMarginWithout(missingCount).IsReadable()
 }
 
 // isCopyIntoMaintenance reports whether job replaces the last replica outside maintenance by one inside.
 func (m *Manager) isCopyIntoMaintenance(job txn.Copy, destinationID protocol.VolumeID) bool {
 	volumes, ids := m.config.Liveness.GetSnapshot(), placement.GetChunkVolumes(job.Chunk)
-	return areAllInMaintenance(volumes, placement.ReplaceVolume(ids, job.Replaces.VolumeId, destinationID)) &&
-		!areAllInMaintenance(volumes, ids)
+	return dependsOnMaintenance(volumes, placement.ReplaceVolume(ids, job.Replaces.VolumeId, destinationID)) &&
+		!dependsOnMaintenance(volumes, ids)
 }
 
 // countCopyIntoMaintenance takes a committed copy.
@@ -70,7 +73,7 @@ func (m *Manager) countMaintenanceOnlyChunks() uint64 {
 			volumeCount++
 		}
 	}
-	if volumeCount < protocol.ReplicaCount {
+	if protocol.StoredLayout.ComputeMarginWithout(volumeCount).IsReadable() {
 		m.maintenanceOnlyCount.CompareAndSwap(chunkCount, 0)
 		return 0
 	}
@@ -103,7 +106,7 @@ func (c *copier) findMaintenanceWork() copyWork {
 func (c *copier) runMaintenancePass(ctx context.Context, _ func() *copyWork) (repeatsAtOnce bool) {
 	initialCount := c.maintenanceOnlyCount.Load()
 	isSelected := func(ids placement.ChunkVolumes) bool {
-		return areAllInMaintenance(c.config.Liveness.GetSnapshot(), ids)
+		return dependsOnMaintenance(c.config.Liveness.GetSnapshot(), ids)
 	}
 	result := c.runScanPass(ctx, "only in maintenance", isSelected, planMoveOutOfMaintenance)
 	if result.isComplete {
@@ -114,7 +117,7 @@ func (c *copier) runMaintenancePass(ctx context.Context, _ func() *copyWork) (re
 
 // planMoveOutOfMaintenance prefers to replace a replica that is unreadable.
 func planMoveOutOfMaintenance(volumes *liveness.Snapshot, _ *protocol.Owner, chunk *protocol.Chunk) []move {
-	if !areAllInMaintenance(volumes, placement.GetChunkVolumes(chunk)) {
+	if !dependsOnMaintenance(volumes, placement.GetChunkVolumes(chunk)) {
 		return nil
 	}
 	var moves []move

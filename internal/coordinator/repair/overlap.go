@@ -8,33 +8,29 @@ import (
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/quorum"
 )
 
 // maxVolumeCombinations bounds the memory of an overlapScan. It takes over 100 unreadable volumes to reach it.
 const maxVolumeCombinations = 1 << 18
 
-// overlap counts the chunks that lack several replicas. The state machine counts only replicas.
+// overlap counts the chunks without margin. The state machine counts only replicas.
 type overlap struct {
-	// twoOrMoreCount includes threeCount.
-	twoOrMoreCount, threeCount uint64
+	// criticalCount includes unreadableCount.
+	criticalCount, unreadableCount uint64
 }
 
-func (o *overlap) addChunks(missingCount int, chunkCount uint64) {
-	if missingCount >= 2 {
-		o.twoOrMoreCount += chunkCount
+func (o *overlap) addChunks(margin protocol.Margin, chunkCount uint64) {
+	if margin.IsCritical() {
+		o.criticalCount += chunkCount
 	}
-	if missingCount >= 3 {
-		o.threeCount += chunkCount
+	if !margin.IsReadable() {
+		o.unreadableCount += chunkCount
 	}
 }
 
-func countMembers(ids placement.ChunkVolumes, set volumeSet) (count int) {
-	for _, id := range ids {
-		if set[id] {
-			count++
-		}
-	}
-	return count
+func countMembers(ids placement.ChunkVolumes, set volumeSet) int {
+	return quorum.Count(ids.List(), func(id protocol.VolumeID) bool { return set[id] })
 }
 
 // overlapScan counts chunks by the combination of unreadable volumes that they are on. The result therefore stays
@@ -56,13 +52,15 @@ func newOverlapScan(initial missingReplicas) *overlapScan {
 // run counts during one cycle. It also takes the volumes into account that getUnreadableIDs adds meanwhile.
 func (s *overlapScan) run(ctx context.Context, scanner *metadata.Scanner, getUnreadableIDs func() volumeSet) error {
 	return scanner.RunCycle(ctx, metadata.ScanJob{Select: func(ids placement.ChunkVolumes) bool {
-		currentIDs := getUnreadableIDs()
-		for index, id := range ids {
+		currentIDs, readableCount := getUnreadableIDs(), 0
+		for index, id := range ids.List() {
 			if !currentIDs[id] && !s.initial.unreadableIDs[id] {
-				ids[index] = 0
+				ids.List()[index] = 0
+				readableCount++
 			}
 		}
-		if slices.Sort(ids[:]); ids[1] != 0 {
+		if ids.Layout.ComputeMargin(readableCount).IsCritical() {
+			slices.Sort(ids.List())
 			s.addChunk(ids)
 		}
 		return false
@@ -87,7 +85,7 @@ func (s *overlapScan) countOverlap(unreadableIDs volumeSet) (result overlap) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for ids, chunkCount := range s.chunkCounts {
-		result.addChunks(countMembers(ids, unreadableIDs), chunkCount)
+		result.addChunks(ids.Layout.ComputeMarginWithout(countMembers(ids, unreadableIDs)), chunkCount)
 	}
 	return result
 }
@@ -123,14 +121,14 @@ func measureDamageOverlap(ctx context.Context, store *metadata.Store, unreadable
 		}
 		// A chunk is visited for each of its damaged replicas, and counted for one.
 		if len(damagedIDs) > 0 && damagedIDs[0] == damaged.Replica.VolumeId {
-			unreadableCount := countMembers(placement.GetChunkVolumes(chunk), unreadableIDs)
-			withDamage.addChunks(unreadableCount+len(damagedIDs), 1)
-			withoutDamage.addChunks(unreadableCount, 1)
+			layout, missingCount := chunk.GetLayout(), countMembers(placement.GetChunkVolumes(chunk), unreadableIDs)
+			withDamage.addChunks(layout.ComputeMarginWithout(missingCount+len(damagedIDs)), 1)
+			withoutDamage.addChunks(layout.ComputeMarginWithout(missingCount), 1)
 		}
 		return nil
 	})
 	return overlap{
-		twoOrMoreCount: withDamage.twoOrMoreCount - withoutDamage.twoOrMoreCount,
-		threeCount:     withDamage.threeCount - withoutDamage.threeCount,
+		criticalCount:   withDamage.criticalCount - withoutDamage.criticalCount,
+		unreadableCount: withDamage.unreadableCount - withoutDamage.unreadableCount,
 	}, err
 }

@@ -135,12 +135,13 @@ func (p *pipeline) startTask(ctx context.Context, task chunkTask) {
 	}
 	for _, step := range task.moves {
 		sources := listSources(task.volumes, task.chunk, step.replica)
-		if len(sources) == 0 {
+		margin := task.chunk.GetLayout().ComputeMargin(len(sources))
+		if !margin.IsReadable() {
 			p.finishTask(task, fmt.Errorf("no source is live among the volumes %v", listVolumeIDs(task.chunk)))
 			return
 		}
 		task.suspicionScope = scopeAllCopies
-		if len(sources) == 1 {
+		if margin.IsCritical() {
 			task.suspicionScope = scopeSingleSourceCopies
 		}
 		step.getTier = func(id protocol.VolumeID) liveness.Tier { return p.getFailureTier(task, id) }

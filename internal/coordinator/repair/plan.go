@@ -64,7 +64,8 @@ func isDownAndInactive(volume *liveness.Volume) bool {
 
 // planSecondCopy gives a chunk with one readable replica a second one.
 func planSecondCopy(volumes *liveness.Snapshot, owner *protocol.Owner, chunk *protocol.Chunk) []move {
-	if len(listSources(volumes, chunk, nil)) > 1 {
+	isServed := func(replica *protocol.Replica) bool { return volumes.GetVolume(replica.VolumeId).IsServing }
+	if !chunk.ComputeMargin(isServed).IsCritical() {
 		return nil
 	}
 	isDue := func(id protocol.VolumeID) bool { return isDownAndInactive(volumes.GetVolume(id)) }
@@ -133,7 +134,7 @@ func canCopyTo(volumes *liveness.Snapshot, chunk *protocol.Chunk, step move, des
 		return false
 	}
 	return destination.IsWritable && hasSpace && volumes.Domains.AllowsCopy(ids, step.replica.VolumeId, destinationID) &&
-		(!step.mustGainDomain || volumes.Domains.CountSpanned(after[:]) > volumes.Domains.CountSpanned(ids[:]))
+		(!step.mustGainDomain || volumes.Domains.CountSpanned(after.List()) > volumes.Domains.CountSpanned(ids.List()))
 }
 
 // isAllowedInMaintenance reports whether chunk keeps a readable replica outside maintenance after the copy of step to
@@ -150,7 +151,8 @@ func isAllowedInMaintenance(
 		volume := volumes.GetVolume(id)
 		return !volume.IsServing || step.isMissing != nil && step.isMissing(volume)
 	}
-	if volumes.IsAnyServingOutsideMaintenance(slices.DeleteFunc(after[:], isDown)) {
+	outsideCount := volumes.CountServingOutsideMaintenance(slices.DeleteFunc(after.List(), isDown))
+	if after.Layout.ComputeMargin(outsideCount).IsReadable() {
 		return true
 	}
 	switch replaced := volumes.GetVolume(step.replica.VolumeId); {
@@ -169,13 +171,10 @@ func isAllowedInMaintenance(
 // mayFillVolume reports whether the copy of step may use all free space of the volume destinationID: it copies the
 // last readable replica, or it replaces a replica on that volume and so takes no space for long.
 func mayFillVolume(volumes *liveness.Snapshot, chunk *protocol.Chunk, step move, destinationID protocol.VolumeID) bool {
-	readableCount := 0
-	for _, replica := range chunk.Replicas {
-		if volumes.GetVolume(replica.VolumeId).IsServing && (!step.isDamaged || !replica.EqualVT(step.replica)) {
-			readableCount++
-		}
-	}
-	return readableCount <= 1 || destinationID == step.replica.VolumeId
+	margin := chunk.ComputeMargin(func(replica *protocol.Replica) bool {
+		return volumes.GetVolume(replica.VolumeId).IsServing && (!step.isDamaged || !replica.EqualVT(step.replica))
+	})
+	return margin.IsCritical() || destinationID == step.replica.VolumeId
 }
 
 // selectByRank returns the highest-ranked volume that can take the copy of step, or 0.
@@ -184,7 +183,7 @@ func selectByRank(
 ) protocol.VolumeID {
 	isOwn := func(id protocol.VolumeID) bool { return id == step.replica.VolumeId }
 	keptIDs := slices.DeleteFunc(listVolumeIDs(chunk), isOwn)
-	selected := volumes.SelectForCopy(owner, keptIDs, func(id protocol.VolumeID) liveness.Tier {
+	selected := volumes.SelectForCopy(owner, chunk.GetLayout(), keptIDs, func(id protocol.VolumeID) liveness.Tier {
 		if !canCopyTo(volumes, chunk, step, id) {
 			return liveness.TierExcluded
 		}
@@ -218,5 +217,5 @@ func listSources(volumes *liveness.Snapshot, chunk *protocol.Chunk, replaced *pr
 
 func listVolumeIDs(chunk *protocol.Chunk) []protocol.VolumeID {
 	ids := placement.GetChunkVolumes(chunk)
-	return ids[:]
+	return ids.List()
 }

@@ -11,6 +11,11 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// hasEnoughDomains reports whether no chunk needs to share a failure domain.
+func hasEnoughDomains(volumes *liveness.Snapshot) bool {
+	return placement.CanSeparate(protocol.StoredLayout, volumes.Domains.Count())
+}
+
 // canShareChunk reports whether two of the volumes ids may hold replicas of one chunk.
 func canShareChunk(store *metadata.Store, volumes *liveness.Snapshot, ids volumeSet) bool {
 	if len(ids) < 2 {
@@ -26,7 +31,8 @@ func (c *copier) findSeparationWork() copyWork {
 	isInService := func(volume *liveness.Volume) bool {
 		return volume.IsServing && volume.IsActive()
 	}
-	if !shared.IsCounted || shared.Count == 0 || volumes.CountDomains(isInService) < protocol.ReplicaCount {
+	if !shared.IsCounted || shared.Count == 0 ||
+		!placement.CanSeparate(protocol.StoredLayout, volumes.CountDomains(isInService)) {
 		return copyWork{}
 	}
 	return copyWork{backlog: shared.Count}
@@ -93,8 +99,7 @@ func (m *Manager) logRecount(ctx context.Context, finished *recount) error {
 // needsRecount reports whether the raise or a volume's change of domain has invalidated a count that matters.
 func (c *Counter) needsRecount() bool {
 	shared := c.Store.GetSharedChunks()
-	return shared.Generation > 0 && !shared.IsCounted &&
-		c.Liveness.GetSnapshot().Domains.Count() >= protocol.ReplicaCount
+	return shared.Generation > 0 && !shared.IsCounted && hasEnoughDomains(c.Liveness.GetSnapshot())
 }
 
 // recountSharedChunks runs a recount whenever one is needed, until ctx is done.

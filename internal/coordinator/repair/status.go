@@ -29,7 +29,7 @@ func (c *Counter) GetBacklog() *protocol.RepairStatus {
 		IsMassOutage:             isMassOutage(volumes, c.Store.GetReplicaCount),
 		IsRecountingSharedChunks: c.needsRecount(),
 	}
-	if shared := c.Store.GetSharedChunks(); shared.IsCounted && volumes.Domains.Count() >= protocol.ReplicaCount {
+	if shared := c.Store.GetSharedChunks(); shared.IsCounted && hasEnoughDomains(volumes) {
 		status.SharedDomainCount = shared.Count
 	}
 	for _, volume := range volumes.Volumes {

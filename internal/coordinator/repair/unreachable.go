@@ -83,7 +83,7 @@ func (c *copier) runUnreachablePass(ctx context.Context, getWork func() *copyWor
 			reachable := slices.DeleteFunc(listSources(volumes, chunk, nil), func(source *protocol.CopySource) bool {
 				return c.isLongUnreachable(source.Replica.VolumeId)
 			})
-			if len(reachable) != 1 {
+			if margin := chunk.GetLayout().ComputeMargin(len(reachable)); !margin.IsReadable() || !margin.IsCritical() {
 				return nil
 			}
 			return planEvacuation(c.isLongUnreachable)(volumes, owner, chunk)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -70,7 +71,7 @@ func (a avoidance) listIrreplaceable(selectedIDs []protocol.VolumeID) (ids []pro
 	otherCount := a.volumes.CountDomains(func(volume *liveness.Volume) bool {
 		return volume.IsWritable && !avoidedDomainIDs[a.volumes.Domains.GetDomainID(volume.VolumeId)]
 	})
-	if otherCount >= protocol.ReplicaCount {
+	if placement.CanSeparate(a.request.Write.GetLayout(), otherCount) {
 		return nil
 	}
 	// A domain with two of the selected volumes is not needed for either.

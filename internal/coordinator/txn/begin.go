@@ -60,10 +60,10 @@ func (m *Manager) placeWrite(request *protocol.BeginRequest) (placedWrite, error
 			"write needs an owner and a size of 1 to %d bytes, but has size %d", protocol.MaxChunkBytes, write.GetSize())
 	}
 	avoided := avoidance{request: request, volumes: volumes}
-	ids := volumes.SelectForPut(write, avoided.getTier)
-	if len(ids) < protocol.ReplicaCount || volumes.Domains.CountSpanned(ids) < volumes.Domains.CountRequiredForPut() {
+	ids, shardCount := volumes.SelectForPut(write, avoided.getTier), write.GetLayout().CountShards()
+	if len(ids) < shardCount || volumes.Domains.CountSpanned(ids) < volumes.Domains.CountRequiredForPut() {
 		return placedWrite{}, cmp.Or(volumes.CheckWritable(write.Size),
-			newTooFewVolumesError(len(ids), "writable", protocol.ReplicaCount))
+			newTooFewVolumesError(len(ids), "writable", shardCount))
 	}
 	return placedWrite{avoided: avoided, txn: &transaction{
 		prepare:      &protocol.Prepare{Write: write, VolumeIds: ids},

@@ -25,7 +25,7 @@ type ReplicaName struct {
 //	optional fields  only in TableChunk; an object row has them at its own end
 type ChunkRow struct {
 	WriteID  protocol.TransactionID
-	Replicas [protocol.ReplicaCount]ReplicaName
+	Replicas protocol.PerShard[ReplicaName]
 	Size     uint32
 	Checksum uint32
 	// encryption is zero for plaintext.
@@ -36,8 +36,9 @@ type ChunkRow struct {
 func NewChunkRow(prepare *protocol.Prepare) ChunkRow {
 	chunk := ChunkRow{WriteID: prepare.TransactionId, Size: prepare.Write.Size, Checksum: prepare.Write.Checksum}
 	copy(chunk.encryption[:], prepare.Write.Encryption)
+	chunk.Replicas.Layout = prepare.Write.GetLayout()
 	for index, volumeID := range prepare.VolumeIds {
-		chunk.Replicas[index] = ReplicaName{VolumeID: volumeID, TransactionID: prepare.TransactionId}
+		chunk.Replicas.List()[index] = ReplicaName{VolumeID: volumeID, TransactionID: prepare.TransactionId}
 	}
 	return chunk
 }
@@ -56,7 +57,7 @@ func (c *ChunkRow) AppendTo(buffer []byte) []byte {
 
 func (c *ChunkRow) appendPrefix(buffer []byte) []byte {
 	buffer = appendTransactionID(buffer, c.WriteID)
-	for _, replica := range c.Replicas {
+	for _, replica := range c.Replicas.List() {
 		tag := uint64(replica.VolumeID) << 1
 		if replica.TransactionID == c.WriteID {
 			buffer = binary.AppendUvarint(buffer, tag)
@@ -69,56 +70,60 @@ func (c *ChunkRow) appendPrefix(buffer []byte) []byte {
 
 func (c *ChunkRow) readFrom(d *decoder) {
 	c.WriteID = d.readTransactionID()
-	for index := range c.Replicas {
+	c.Replicas.Layout = protocol.StoredLayout
+	replicas := c.Replicas.List()
+	for index := range replicas {
 		tag := d.readUvarint()
-		c.Replicas[index] = ReplicaName{protocol.VolumeID(tag >> 1), c.WriteID}
+		replicas[index] = ReplicaName{protocol.VolumeID(tag >> 1), c.WriteID}
 		if tag&1 != 0 {
-			c.Replicas[index].TransactionID = d.readTransactionID()
+			replicas[index].TransactionID = d.readTransactionID()
 		}
 	}
 	c.Size, c.Checksum = uint32(d.readUvarint()), d.readUint32()
 }
 
 // GetVolumes returns the volumes of the replicas.
-func (c *ChunkRow) GetVolumes() (ids [protocol.ReplicaCount]protocol.VolumeID) {
-	for index, replica := range c.Replicas {
-		ids[index] = replica.VolumeID
+func (c *ChunkRow) GetVolumes() protocol.PerShard[protocol.VolumeID] {
+	ids := protocol.PerShard[protocol.VolumeID]{Layout: c.Replicas.Layout}
+	for index, replica := range c.Replicas.List() {
+		ids.List()[index] = replica.VolumeID
 	}
 	return ids
 }
 
 // FindVolume returns the index of the replica on volumeID, or -1.
 func (c *ChunkRow) FindVolume(volumeID protocol.VolumeID) int {
-	return slices.IndexFunc(c.Replicas[:], func(replica ReplicaName) bool { return replica.VolumeID == volumeID })
+	return slices.IndexFunc(c.Replicas.List(), func(replica ReplicaName) bool { return replica.VolumeID == volumeID })
 }
 
 func (c *ChunkRow) HasReplica(name ReplicaName) bool {
-	return slices.Contains(c.Replicas[:], name)
+	return slices.Contains(c.Replicas.List(), name)
 }
 
 // HasCopiedReplica reports whether a transaction other than WriteID wrote one of the replicas.
 func (c *ChunkRow) HasCopiedReplica() bool {
-	return slices.ContainsFunc(c.Replicas[:], func(name ReplicaName) bool { return name.TransactionID != c.WriteID })
+	return slices.ContainsFunc(c.Replicas.List(), func(name ReplicaName) bool { return name.TransactionID != c.WriteID })
 }
 
 // ToMessage builds the message and its children in one allocation.
 func (c *ChunkRow) ToMessage() *protocol.Chunk {
 	var storage struct {
 		chunk      protocol.Chunk
-		replicas   [protocol.ReplicaCount]protocol.Replica
-		pointers   [protocol.ReplicaCount]*protocol.Replica
+		replicas   [protocol.MaxShardCount]protocol.Replica
+		pointers   [protocol.MaxShardCount]*protocol.Replica
 		encryption [chunkcipher.HeaderBytes]byte
 	}
 	if c.getEncryption() != nil {
 		storage.encryption = c.encryption
 		storage.chunk.Encryption = storage.encryption[:]
 	}
-	for index, name := range c.Replicas {
+	for index, name := range c.Replicas.List() {
 		replica := &storage.replicas[index]
 		replica.VolumeId, replica.TransactionId = name.VolumeID, name.TransactionID
 		storage.pointers[index] = replica
 	}
-	storage.chunk.Size, storage.chunk.Checksum, storage.chunk.Replicas = c.Size, c.Checksum, storage.pointers[:]
+	storage.chunk.Size, storage.chunk.Checksum = c.Size, c.Checksum
+	storage.chunk.Replicas = storage.pointers[:c.Replicas.Layout.CountShards()]
 	return &storage.chunk
 }
 

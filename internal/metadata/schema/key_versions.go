@@ -91,7 +91,7 @@ func (k *KeyVersions) FindOwnerVersion(ownerVersionID string, replicaID protocol
 	}
 	if replicaID != 0 {
 		isReplica := func(name ReplicaName) bool { return name.TransactionID == replicaID }
-		if slices.ContainsFunc(k.Current.Chunk.Replicas[:], isReplica) {
+		if slices.ContainsFunc(k.Current.Chunk.Replicas.List(), isReplica) {
 			return k.Current
 		}
 		if version := k.GetVersion(VersionID{TransactionID: replicaID}); version.Kind != ObjectAbsent {

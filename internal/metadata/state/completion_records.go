@@ -60,7 +60,7 @@ func (m *Machine) listCompletionRecords(uploadID uint64) (rows []ChangedRow) {
 	}
 	getTransactionID := func(row ChangedRow) protocol.TransactionID {
 		chunk, _ := schema.DecodeChunk(m.batch, row.Key, row.Value)
-		return chunk.Replicas[0].TransactionID
+		return chunk.Replicas.List()[0].TransactionID
 	}
 	slices.SortStableFunc(rows, func(left, right ChangedRow) int {
 		return cmp.Compare(getTransactionID(left), getTransactionID(right))

@@ -30,7 +30,7 @@ func (m *Machine) decideCopy(
 		return refusal, false
 	}
 	m.countRemovedChunk(chunk.GetVolumes())
-	chunk.Replicas[index] = schema.ReplicaName{VolumeID: destination, TransactionID: id}
+	chunk.Replicas.List()[index] = schema.ReplicaName{VolumeID: destination, TransactionID: id}
 	m.countAddedChunk(chunk.GetVolumes())
 	m.setChunk(write.Owner, &chunk)
 	m.releaseReplica(replaced, schema.QueueAfterGrace)

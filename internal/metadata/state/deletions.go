@@ -7,7 +7,7 @@ import (
 
 func (m *Machine) releaseChunk(chunk *schema.ChunkRow, kind schema.QueueKind) {
 	m.countRemovedChunk(chunk.GetVolumes())
-	for _, name := range chunk.Replicas {
+	for _, name := range chunk.Replicas.List() {
 		m.releaseReplica(name, kind)
 	}
 }

@@ -53,7 +53,7 @@ func (m *Machine) checkCopyDomains(prepare *protocol.Prepare, chunk *schema.Chun
 		"replacing volume %d with %d would leave the chunk on %v in one failure domain",
 		replacedID,
 		destinationID,
-		ids,
+		slices.Clone(ids.List()), // The clone keeps ids from escaping to the heap.
 	))
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -69,10 +70,11 @@ func checkObjectCount(r schema.Reader, b *bucket) {
 
 // checkChunk precedes the write of an owner row.
 func checkChunk(r schema.Reader, chunk *schema.ChunkRow) {
-	for index, replica := range chunk.Replicas {
+	for index, replica := range chunk.Replicas.List() {
 		if replica.VolumeID == 0 || chunk.FindVolume(replica.VolumeID) != index {
+			// The clone keeps chunk from escaping to the heap.
 			reportBrokenInvariant(r, "chunk %s has the replicas %v, expected distinct volumes",
-				protocol.FormatTransactionID(chunk.WriteID), chunk.Replicas)
+				protocol.FormatTransactionID(chunk.WriteID), slices.Clone(chunk.Replicas.List()))
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -125,7 +124,7 @@ func (m *Machine) decideWrite(
 	}
 	m.storeFirstOutcome(write.Request, write.SourceVersionId, outcome)
 	if isCommitted = outcome.Code == protocol.Code_OK; isCommitted {
-		m.countAddedChunk(placement.ChunkVolumes(prepare.VolumeIds))
+		m.countAddedChunk(protocol.NewPerShard(write.GetLayout(), prepare.VolumeIds...))
 	}
 	return outcome, isCommitted
 }
@@ -155,7 +154,7 @@ func (m *Machine) validateClientWrite(prepare *protocol.Prepare) error {
 		chunkIndex = 0 // The index of a record is a checksum.
 	}
 	return cmp.Or(
-		validateVolumeIDs(prepare.VolumeIds, protocol.ReplicaCount),
+		validateVolumeIDs(prepare.VolumeIds, write.GetLayout().CountShards()),
 		validateRequest(write.Request),
 		protocol.ValidateKey(write.Owner.Key),
 		validateRange("chunk index", chunkIndex, 0, maxChunksPerPart-1),

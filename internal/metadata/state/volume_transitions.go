@@ -39,10 +39,10 @@ func (m *Machine) checkVolumeTransition(v *volume, next protocol.VolumeState) *p
 			activeCount++
 		}
 	}
-	if activeCount < protocol.ReplicaCount {
+	if shardCount := protocol.StoredLayout.CountShards(); activeCount < shardCount {
 		return newRefusal(protocol.Code_PRECONDITION_FAILED,
 			"draining volume %d would leave %d active volumes, but every chunk needs %d",
-			id, activeCount, protocol.ReplicaCount)
+			id, activeCount, shardCount)
 	}
 	return nil
 }
