@@ -26,7 +26,8 @@ These were found by reasoning, and the model then produced a counterexample for 
 - **Read 4 of 5 witnesses, or 3 of 3.** This tolerates one old witness disk together with an old coordinator disk
   (11.7 and 2.4 million states, no violation), but cannot start with 2 of 5 witnesses destroyed. Chosen: require a
   majority, wait briefly for all, and let the leader rewrite them every second. With a bare majority, the model finds the
-  violation in under 4,000 states, and `spec/README.md` states that limit.
+  violation in under 4,000 states, and that limit was documented. A [later change](bugs/old-witness-and-old-coordinator.md#the-start-quorum)
+  requires the larger quorum.
 - **Witnesses that distrust their own disks after a restart.** Rejected without a model. After a power loss every witness
   has restarted, and "A never returns" looks the same as "A is paused and B's whole machine is an old image". One of them
   must resume, so the other cannot be refused.
