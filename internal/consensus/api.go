@@ -138,6 +138,8 @@ type Config struct {
 	GetVolumeClusterID func() protocol.ClusterID
 	// GetVolumeAddress returns the address at which a witness is called instead of the logged one, or "". It may be nil.
 	GetVolumeAddress func(protocol.VolumeID) string
+	// IsUnknownDisk is that of witness.Client. It may be nil.
+	IsUnknownDisk func(witnessID protocol.VolumeID, diskHash uint64) bool
 	// PrepareClusterVersion is called before the node uses a state of version, at every start and whenever the version
 	// rises. Its error stops the node. It may be nil.
 	PrepareClusterVersion func(version protocol.ClusterVersion) error

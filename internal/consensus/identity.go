@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +26,15 @@ func (s *storage) getClusterID() protocol.ClusterID {
 // GetClusterID is the ClusterID of GetStatus at the cost of one atomic load.
 func (n *Node) GetClusterID() protocol.ClusterID {
 	return n.getClusterID()
+}
+
+// GetPredecessorIDs returns the clusters that this one has replaced (R17). The result must not be modified.
+func (n *Node) GetPredecessorIDs() []protocol.ClusterID {
+	return n.cluster.Load().PredecessorClusterIds
+}
+
+func (s *storage) isPredecessor(id protocol.ClusterID) bool {
+	return slices.Contains(s.cluster.Load().PredecessorClusterIds, id)
 }
 
 // ReadIdentity returns the identity in a node's directory.

@@ -76,6 +76,7 @@ func (n *Node) handleWitnessWrite(
 
 func (s *storage) newWitnessClient() *witness.Client {
 	client := witness.NewClient(s.config.Client, s.getClusterID)
-	client.GetVolumeAddress = s.config.GetVolumeAddress
+	client.GetVolumeAddress, client.IsUnknownDisk = s.config.GetVolumeAddress, s.config.IsUnknownDisk
+	client.IsPredecessor = s.isPredecessor
 	return client
 }

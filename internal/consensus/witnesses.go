@@ -116,18 +116,13 @@ func (n *Node) GetWitnessFailure(address string) (duration time.Duration, isFail
 	return n.witnesses.GetFailureDuration(address)
 }
 
-// ClaimWitness enrolls the register of the volume at address in this cluster, so that it counts for no other.
-// Once the cluster has witnesses, they must show that no restore has replaced it.
-func (n *Node) ClaimWitness(ctx context.Context, address string) (err error) {
+// ClaimWitness enrolls the register of the volume at address in this cluster, so that it counts for no other. Unless
+// the register belongs to a predecessor, the witnesses must show that no restore has replaced this cluster.
+func (n *Node) ClaimWitness(ctx context.Context, address string) error {
 	addresses := []string{address}
-	var registers map[string]*consensuspb.WitnessRegister
-	if len(n.getAppliedConfiguration().Witnesses) == 0 {
-		registers = n.witnesses.Enroll(ctx, addresses)
-	} else {
-		registers, err = n.enrollRegisters(ctx, addresses, n.witnesses.ReadFences(ctx, addresses))
-	}
+	registers, err := n.enrollRegisters(ctx, addresses, n.witnesses.ReadFences(ctx, addresses))
 	if err == nil && len(registers) == 0 {
-		return fmt.Errorf("witness %s is unreachable, or a restore has fenced it since its start", address)
+		return fmt.Errorf("witness %s is unreachable, or a restore is fencing it", address)
 	}
 	return err
 }

@@ -172,6 +172,9 @@ func (c *coordinator) openNode(raftClient *rpc.Client) (err error) {
 		GetVolumeAddress: func(id protocol.VolumeID) string {
 			return registry.GetAnnouncedAddress(c.store, c.liveness, id)
 		},
+		IsUnknownDisk: func(witnessID protocol.VolumeID, diskHash uint64) bool {
+			return registry.IsUnknownDisk(c.store.ListVolumes(), witnessID, diskHash)
+		},
 		PrepareClusterVersion: func(version protocol.ClusterVersion) error {
 			return disk.RaiseDirectoryVersion(c.config.FS, c.config.DataDirectory,
 				string(manifest.RoleCoordinator), uint32(version))

@@ -133,7 +133,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [fence-skips-moved-disk](fence-skips-moved-disk.md), [fenced-leader-accepts-settings](fenced-leader-accepts-settings.md),
 [forced-recover-needs-every-volume](forced-recover-needs-every-volume.md), [foreign-root-key-hash](foreign-root-key-hash.md),
 [foreign-volumes-supersede-cluster](foreign-volumes-supersede-cluster.md), [half-fenced-witnesses-block-start](half-fenced-witnesses-block-start.md),
-[new-client-joins-foreign-cluster](new-client-joins-foreign-cluster.md), [old-leader-undoes-fence](old-leader-undoes-fence.md),
+[new-client-joins-foreign-cluster](new-client-joins-foreign-cluster.md), [moves-blocked-after-skipped-fence](moves-blocked-after-skipped-fence.md),
+[old-leader-undoes-fence](old-leader-undoes-fence.md),
 [paused-coordinators-write-after-fence](paused-coordinators-write-after-fence.md), [pending-move-undoes-fence](pending-move-undoes-fence.md),
 [raise-after-restore-repeats-data-key](raise-after-restore-repeats-data-key.md), [recover-applies-discarded-entries](recover-applies-discarded-entries.md),
 [recover-omits-acknowledged-write](recover-omits-acknowledged-write.md), [recover-trusts-old-copy](recover-trusts-old-copy.md),

@@ -1,6 +1,11 @@
 /*
- * A repeated restore beside the first one's leader, which has no witnesses and claims the volumes that are moving to it
- * (R17). WITHOUT_REFUSAL removes the rule. WITH_LATER_RESTARTS shows the case that it does not cover.
+ * Repeated restores beside the leaders of earlier ones, which lack witnesses and enroll the registers of moving or
+ * fenced volumes (R17). Cluster 0 is the original, and cluster n results from the n-th restore. A restore starts from a
+ * backup of any earlier cluster, and reads any subset of the registers. It then skips the fence, or enrolls the volumes
+ * one by one and can fail at any step. A volume can restart with a move to any cluster at any time.
+ *
+ * A leader takes a register only from a predecessor: its source, the source's predecessors, and the clusters that its
+ * restore has read. Each WITH_* or WITHOUT_* macro selects a wrong rule.
  */
 
 #include "../common.pml"
@@ -8,42 +13,112 @@
 #define ALL_VOLUMES (BIT(VOLUMES) - 1)
 
 /* Goals. */
-mtype = { volume_claimed, restore_succeeded }
+mtype = { moved_after_skipped_fence, moved_after_failed_restore, outdated_move_refused, unobserved_cluster_refused }
 
-/* Sets of volumes. recent holds those whose register has been enrolled since their start. */
-byte moving, fenced, recent, claims;
-bool has_succeeded;
+/* The cluster that has enrolled each register, and the one to which each volume has last moved. */
+byte holder[VOLUMES], own_cluster[VOLUMES];
+/* Sets of clusters. observed holds those that each restore has read, whichever rule uses them. */
+byte predecessors[RESTORES + 1], observed[RESTORES + 1], started;
+/* The position of each cluster in the order of the rules that derive an ID from the source's. */
+byte rank[RESTORES + 1];
+/* last is the latest restore, and fencing_cluster the latest that has reported a fence. */
+byte last, fencing_cluster, enrolled;
+bool is_fencing;
+/* An enrollment in flight. Its nonce is valid until the register is enrolled again. */
+byte claimant, claimed_volume;
+bool is_nonce_valid;
 
-#ifdef WITHOUT_REFUSAL
-#define ACCEPTS_CLAIM(volume) true
+#if defined(WITHOUT_REFUSAL)
+#define MAY_TAKE(cluster, volume) true
+#elif defined(WITHOUT_PREDECESSORS)
+#define MAY_TAKE(cluster, volume) false
+#elif defined(WITH_FORMER_CLUSTER)
+#define MAY_TAKE(cluster, volume) (holder[volume] == own_cluster[volume])
+#elif defined(WITH_CLOCK_ORDER) || defined(WITH_GENERATION_ORDER)
+#define MAY_TAKE(cluster, volume) (rank[cluster] > rank[holder[volume]])
 #else
-#define ACCEPTS_CLAIM(volume) !HAS_BIT(fenced & recent, volume)
+#define MAY_TAKE(cluster, volume) HAS_BIT(predecessors[cluster], holder[volume])
 #endif
 
-#ifdef WITH_LATER_RESTARTS
-#define MAY_RESTART(volume) true
-#else
-#define MAY_RESTART(volume) !HAS_BIT(fenced, volume)
+inline enroll_register(cluster, volume) {
+  holder[volume] = cluster;
+#ifndef WITHOUT_NONCE
+  is_nonce_valid = is_nonce_valid && claimed_volume != volume
 #endif
+}
 
-active proctype cluster() {
-  byte volume;
+inline add_predecessor(cluster) {
+  predecessors[last] = predecessors[last] | BIT(cluster);
+  observed[last] = observed[last] | BIT(cluster);
+#if defined(WITH_CLOCK_ORDER) || defined(WITH_GENERATION_ORDER)
+  rank[last] = MAX(rank[last], rank[cluster] + 1)
+#endif
+}
+
+inline begin_restore(source) {
+  last++;
+  predecessors[last] = predecessors[source];
+  add_predecessor(source);
+  if
+  :: is_fencing = true
+  :: started = started | BIT(last)
+  fi;
+  for (volume : 0 .. VOLUMES - 1) {
+    if
+    :: add_predecessor(holder[volume])
+    :: !is_fencing
+    fi
+  }
+#ifdef WITH_CLOCK_ORDER
+  /* The clock of the restoring machine can be ahead. */
+  if
+  :: rank[last] = rank[last] + RESTORES
+  :: skip
+  fi
+#endif
+}
+
+inline read_register(cluster, volume) {
+  if
+  :: MAY_TAKE(cluster, volume) -> claimant = cluster; claimed_volume = volume; is_nonce_valid = true
+  :: else ->
+#ifndef WITH_FORMER_CLUSTER
+    REQUIRE(move_from_observed_cluster_proceeds, !HAS_BIT(observed[cluster], holder[volume]));
+#endif
+    GOAL(outdated_move_refused, cluster < fencing_cluster);
+    GOAL(unobserved_cluster_refused, cluster > holder[volume])
+  fi
+}
+
+active proctype clusters() {
+  byte volume, cluster;
+  started = BIT(0);
   do
   :: atomic {
       select (volume : 0 .. VOLUMES - 1);
+      select (cluster : 0 .. RESTORES);
       if
-      :: MAY_RESTART(volume) -> moving = moving | BIT(volume); recent = recent & ~BIT(volume)
-      :: HAS_BIT(moving, volume) -> claims = claims | BIT(volume)
-      :: HAS_BIT(claims, volume) ->
-        claims = claims & ~BIT(volume);
-        WHEN(ACCEPTS_CLAIM(volume),
-          fenced = fenced & ~BIT(volume); recent = recent | BIT(volume); GOAL(volume_claimed, true))
-      :: !has_succeeded -> fenced = fenced | BIT(volume); recent = recent | BIT(volume)
-      :: fenced == ALL_VOLUMES -> has_succeeded = true; GOAL(restore_succeeded, true)
-      :: skip
+      :: !is_fencing && last < RESTORES && HAS_BIT(started, cluster) -> begin_restore(cluster)
+      :: is_fencing -> enroll_register(last, volume); enrolled = enrolled | BIT(volume)
+      :: is_fencing ->
+        /* The model "reenrollment" checks the second pass, which finds out whether a register has been taken back. */
+        for (volume : 0 .. VOLUMES - 1) { WHEN(holder[volume] != last, enrolled = 0) }
+        WHEN(enrolled == ALL_VOLUMES, fencing_cluster = last; started = started | BIT(last));
+        is_fencing = false; enrolled = 0
+      :: !is_nonce_valid && HAS_BIT(started, cluster) && holder[volume] != cluster -> read_register(cluster, volume)
+      :: is_nonce_valid ->
+        REQUIRE(fence_is_not_undone, claimant >= fencing_cluster);
+        GOAL(moved_after_skipped_fence, claimant > 0 && holder[claimed_volume] == 0);
+        GOAL(moved_after_failed_restore, !HAS_BIT(started, holder[claimed_volume]));
+        enroll_register(claimant, claimed_volume);
+        is_nonce_valid = false
+#ifdef WITH_FORMER_CLUSTER
+      :: HAS_BIT(started, holder[volume]) -> own_cluster[volume] = holder[volume]
+#endif
+      :: is_nonce_valid = false
       fi;
-      REQUIRE(fence_is_not_undone, !has_succeeded || fenced == ALL_VOLUMES);
-      volume = 0
+      WHEN(!is_nonce_valid, claimant = 0; claimed_volume = 0);
+      volume = 0; cluster = 0
     }
   od
 }

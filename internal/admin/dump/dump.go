@@ -108,9 +108,13 @@ func readCoordinatorState(dataDirectory string) (map[string]any, error) {
 	identity, err := consensus.ReadIdentity(disk.OS, disk.OS.PathJoin(dataDirectory, coordinator.ConsensusDirectoryName))
 	cluster := identity.GetCluster()
 	record, recordErr := metadata.ReadRecord(disk.OS, disk.OS.PathJoin(dataDirectory, coordinator.MetadataDirectoryName))
+	predecessorIDs := []string{}
+	for _, id := range cluster.GetPredecessorClusterIds() {
+		predecessorIDs = append(predecessorIDs, protocol.FormatClusterID(id))
+	}
 	return map[string]any{
 		"cluster_id": protocol.FormatClusterID(cluster.GetClusterId()), "initial_members": cluster.GetInitialMembers(),
-		"address": identity.GetAddress(), "metadata_record": record,
+		"address": identity.GetAddress(), "metadata_record": record, "predecessor_cluster_ids": predecessorIDs,
 	}, errors.Join(err, recordErr)
 }
 

@@ -27,6 +27,8 @@ type fenceTargets struct {
 	// ownAddresses holds those at which a volume of the predecessor has answered. searchError is nil if it has no other.
 	ownAddresses []string
 	searchError  error
+	// clusterIDs holds the clusters whose memberships those volumes have recorded.
+	clusterIDs []protocol.ClusterID
 	// witnessSets holds the addresses of each set that may be in effect.
 	witnessSets [][]string
 	// hasLaterConfiguration means that the predecessor has changed its members since the successor's state.
@@ -58,6 +60,7 @@ func (s *Successor) findFenceTargets(ctx context.Context) (canFence bool) {
 	search.askVolumes(ctx, s.config.Client)
 	s.targets = fenceTargets{
 		witnessSets: search.latest.listWitnessSets(), searchError: search.checkComplete(),
+		clusterIDs:            slices.Collect(maps.Keys(search.latest)),
 		hasLaterConfiguration: search.latest[s.predecessorID].Index > s.configuration.Index,
 	}
 	for _, address := range slices.Sorted(maps.Keys(search.reports)) {

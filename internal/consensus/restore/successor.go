@@ -48,6 +48,9 @@ type Successor struct {
 	group         *consensuspb.GroupState
 	configuration *consensuspb.Configuration
 	highestTerm   uint64
+	// earlierIDs holds predecessorID, its own predecessors, and the clusters that ProbePredecessor has found on its
+	// volumes. The new cluster may take registers from them without witnesses.
+	earlierIDs []protocol.ClusterID
 	// targets is set by ProbePredecessor.
 	targets fenceTargets
 }
@@ -66,6 +69,7 @@ func NewSuccessor(config Config, predecessor *consensuspb.Cluster, state consens
 		ClusterID: protocol.ClusterID(consensuspb.GenerateID()), config: config, predecessorID: predecessor.ClusterId,
 		applied: &consensuspb.Position{Term: state.Term, Index: state.Index}, group: group,
 		configuration: group.Configuration, highestTerm: state.Term,
+		earlierIDs: append(slices.Clone(predecessor.PredecessorClusterIds), predecessor.ClusterId),
 	}
 	if s.configuration == nil {
 		s.configuration = &consensuspb.Configuration{Voters: predecessor.InitialMembers}
@@ -115,6 +119,12 @@ func (s *Successor) ProbePredecessor(ctx context.Context) PredecessorStatus {
 	witnessCount := len(s.configuration.Witnesses)
 	status.CanFence = s.findFenceTargets(ctx)
 	status.SearchError = s.targets.searchError
+	s.earlierIDs = append(s.earlierIDs, s.targets.clusterIDs...)
+	for _, register := range s.newWitnessClient(s.predecessorID).ReadFences(ctx, s.targets.ownAddresses) {
+		if register.ClusterId != 0 {
+			s.earlierIDs = append(s.earlierIDs, register.ClusterId)
+		}
+	}
 	status.IsWitnessed = witnessCount > 0 && witnesses.HasMajority && !s.targets.hasLaterConfiguration
 	status.LastTerm, status.LastIndex, status.IsAhead = last.Term, last.Index, s.applied.IsBehind(last)
 	return status
@@ -153,6 +163,7 @@ func (s *Successor) GetFirstEntry() (consensus.Entry, consensus.AppliedState, er
 func (s *Successor) CreateFirstMember(first consensus.Entry) error {
 	identity := &consensuspb.Identity{Address: s.config.Address, Cluster: &consensuspb.Cluster{
 		ClusterId: s.ClusterID, InitialMembers: s.config.Peers, InitialClusterVersion: first.ClusterVersion,
+		PredecessorClusterIds: slices.Compact(slices.Sorted(slices.Values(s.earlierIDs))),
 	}}
 	return consensus.CreateDirectory(s.config.FS, s.config.Directory, identity, first)
 }

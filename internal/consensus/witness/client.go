@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -28,8 +29,8 @@ type Outcome struct {
 	HasMajority bool
 	// IsUnfenced means that enough of the applied configuration's witnesses replied and belong to no other cluster.
 	IsUnfenced bool
-	// mayBeSuperseded means that most of those witnesses are silent or belong to another cluster, and
-	// hasForeignRegister that one of them does belong to another.
+	// mayBeSuperseded means that most of those witnesses are silent or belong to another cluster, or that there are none.
+	// hasForeignRegister means that one of them does belong to another.
 	mayBeSuperseded, hasForeignRegister bool
 	// ReplyAddresses holds the addresses at which those witnesses replied, with any register.
 	ReplyAddresses []string
@@ -65,6 +66,11 @@ func summarizeReplies(active []*consensuspb.Configuration, received replies, get
 type Client struct {
 	// GetVolumeAddress, if set before the first call, returns an address that replaces the logged one, or "".
 	GetVolumeAddress func(protocol.VolumeID) string
+	// IsPredecessor, if set before the first call, reports whether a cluster is known to be earlier than the client's.
+	IsPredecessor func(protocol.ClusterID) bool
+	// IsUnknownDisk, if set before the first call, reports whether the metadata lists the volume witnessID, and no
+	// volume with diskHash.
+	IsUnknownDisk func(witnessID protocol.VolumeID, diskHash uint64) bool
 
 	rpc          *rpc.Client
 	getClusterID func() protocol.ClusterID
@@ -144,6 +150,7 @@ func (c *Client) update(
 		isEnough, getQuorum = nil, GetReadQuorum
 	}
 	received, _ := quorum.Gather(ctx, timeout, witnesses, start, isEnough)
+	maps.DeleteFunc(received, c.isUnrelatedVolume)
 	outcome := summarizeReplies(active, received, getQuorum)
 	c.checkFence(active[0].Witnesses, received, &outcome)
 	if isEnough == nil {
@@ -172,7 +179,8 @@ func (c *Client) checkFence(applied []*consensuspb.Witness, received replies, ou
 	if foreignCount > setSize/2 {
 		c.isSuperseded.Store(true)
 	}
-	outcome.mayBeSuperseded, outcome.hasForeignRegister = setSize-unfencedCount > setSize/2, foreignCount > 0
+	outcome.mayBeSuperseded = setSize == 0 || setSize-unfencedCount > setSize/2
+	outcome.hasForeignRegister = foreignCount > 0
 	// A restore of an earlier release has fenced only a majority, so a minority must be unanimous.
 	outcome.IsUnfenced = setSize == 0 || unfencedCount > setSize/2 ||
 		foreignCount == 0 && unfencedCount >= getUnfencedQuorum(setSize)
@@ -182,8 +190,17 @@ func (c *Client) checkFence(applied []*consensuspb.Witness, received replies, ou
 	}
 }
 
+// isForeign reports whether register may hold the fence of a later restore.
 func (c *Client) isForeign(register *consensuspb.WitnessRegister) bool {
-	return register.GetClusterId() != 0 && register.GetClusterId() != c.getClusterID()
+	id := register.GetClusterId()
+	return id != 0 && id != c.getClusterID() && (c.IsPredecessor == nil || !c.IsPredecessor(id))
+}
+
+// isUnrelatedVolume reports whether register is that of another cluster's member on a disk that this cluster has never
+// had. The witness then counts as silent, which is safe whatever that cluster is.
+func (c *Client) isUnrelatedVolume(witness *consensuspb.Witness, register *consensuspb.WitnessRegister) bool {
+	return register.GetMemberDiskHash() != 0 && register.ClusterId != c.getClusterID() &&
+		c.IsUnknownDisk != nil && c.IsUnknownDisk(witness.VolumeId, register.MemberDiskHash)
 }
 
 func listMissing(witnesses []*consensuspb.Witness, received replies) (missing []*consensuspb.Witness) {
@@ -247,8 +264,13 @@ func (c *Client) EnrollUnlessFenced(
 		return c.enrollSubset(ctx, addresses, addresses, fences), nil
 	}
 	registers := c.ReadFences(ctx, addresses)
-	isForeign := func(address string) bool { return c.isForeign(registers[address]) }
-	if outcome.hasForeignRegister || slices.ContainsFunc(addresses, isForeign) {
+	index := slices.IndexFunc(addresses, func(address string) bool { return c.isForeign(registers[address]) })
+	if index >= 0 && len(outcome.Missing) == 0 && len(outcome.ReplyAddresses) == 0 {
+		return nil, fmt.Errorf("a restore has fenced the volume at %s for cluster %016x, which may be later than cluster "+
+			"%016x; move the volumes to the latest cluster, or repeat the restore while they run",
+			addresses[index], registers[addresses[index]].ClusterId, c.getClusterID())
+	}
+	if outcome.hasForeignRegister || index >= 0 {
 		return nil, fmt.Errorf("a restore has fenced volumes, and only the missing witnesses know whether it has "+
 			"replaced this cluster: %s", FormatList(outcome.Missing))
 	}

@@ -33,11 +33,11 @@ type request struct {
 type Witness struct {
 	// CheckEnrollment, if set before Serve, can refuse to hand the register to a cluster. It must not block.
 	CheckEnrollment func(clusterID protocol.ClusterID) error
-	// RequiresNonce, if set before Serve, reports whether clusterID needs the nonce to take the register from another
-	// cluster. isRecent means that it has been enrolled since Open. It must not block.
-	RequiresNonce func(clusterID protocol.ClusterID, isRecent bool) bool
-	// GetVolumeID, if set before Run, names the holder of the register in each reply. It must not block.
-	GetVolumeID func() protocol.VolumeID
+	// RequiresNonce, if set before Serve, reports whether the cluster claimantID needs the nonce to take the register
+	// from the cluster holderID. It must not block.
+	RequiresNonce func(claimantID, holderID protocol.ClusterID) bool
+	// DescribeVolume, if set before Run, fills in the fields of each reply that name the volume. It must not block.
+	DescribeVolume func(reply *consensuspb.WitnessRegister)
 
 	fs        vfs.FS
 	directory string
@@ -50,8 +50,7 @@ type Witness struct {
 	sequence uint64
 	state    register
 	// enrollmentNonce changes at each start and each enrollment.
-	enrollmentNonce     uint64
-	isEnrolledSinceOpen bool
+	enrollmentNonce uint64
 }
 
 // Open loads the register from directory, which must exist. A missing or damaged register is empty, and so gets a new
@@ -116,7 +115,7 @@ func (w *Witness) Serve(server *rpc.Server) {
 			}
 			w.enqueueRequest(request{reply: reply, mutate: func(state *register) error {
 				keepsFence := message.KeepsFence ||
-					message.ExpectedNonce == 0 && w.RequiresNonce != nil && w.RequiresNonce(message.ClusterId, w.isEnrolledSinceOpen)
+					message.ExpectedNonce == 0 && w.RequiresNonce != nil && w.RequiresNonce(message.ClusterId, state.clusterID)
 				if keepsFence && state.clusterID != 0 && state.clusterID != message.ClusterId {
 					return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the register belongs to cluster %016x", state.clusterID)
 				}
@@ -124,7 +123,7 @@ func (w *Witness) Serve(server *rpc.Server) {
 					return protocol.Errorf(protocol.Code_WRONG_CLUSTER, "the register was enrolled after the caller's read")
 				}
 				state.enroll(message.ClusterId)
-				w.enrollmentNonce, w.isEnrolledSinceOpen = consensuspb.GenerateID(), true
+				w.enrollmentNonce = consensuspb.GenerateID()
 				return nil
 			}})
 		})
@@ -203,8 +202,8 @@ func (w *Witness) serveBatch(file vfs.File, first request) error {
 	for _, request := range batch {
 		response := w.state.toMessage()
 		response.EnrollmentNonce = w.enrollmentNonce
-		if w.GetVolumeID != nil {
-			response.VolumeId = w.GetVolumeID()
+		if w.DescribeVolume != nil {
+			w.DescribeVolume(response)
 		}
 		request.reply.Send(response, nil)
 	}

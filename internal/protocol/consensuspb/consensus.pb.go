@@ -207,6 +207,8 @@ type Cluster struct {
 	InitialMembers []string `protobuf:"bytes,2,rep,name=initial_members,json=initialMembers,proto3" json:"initial_members,omitempty"`
 	// The version in force from the first entry on (R18).
 	InitialClusterVersion protocol.ClusterVersion `protobuf:"varint,3,opt,name=initial_cluster_version,json=initialClusterVersion,proto3" json:"initial_cluster_version,omitempty"`
+	// The clusters that the restore which created this one knew to be earlier (R17), sorted. Earlier releases ignore it.
+	PredecessorClusterIds []protocol.ClusterID `protobuf:"fixed64,4,rep,packed,name=predecessor_cluster_ids,json=predecessorClusterIds,proto3" json:"predecessor_cluster_ids,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -260,6 +262,13 @@ func (x *Cluster) GetInitialClusterVersion() protocol.ClusterVersion {
 		return x.InitialClusterVersion
 	}
 	return 0
+}
+
+func (x *Cluster) GetPredecessorClusterIds() []protocol.ClusterID {
+	if x != nil {
+		return x.PredecessorClusterIds
+	}
+	return nil
 }
 
 // Identity is the content of a member's identity file.
@@ -1629,9 +1638,12 @@ type WitnessRegister struct {
 	// In a reply, a number that changes at each enrollment and each start. Earlier releases leave it 0.
 	EnrollmentNonce uint64 `protobuf:"fixed64,5,opt,name=enrollment_nonce,json=enrollmentNonce,proto3" json:"enrollment_nonce,omitempty"`
 	// In a reply, the volume that holds the register. Earlier releases and unregistered volumes leave it 0.
-	VolumeId      protocol.VolumeID `protobuf:"varint,6,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VolumeId protocol.VolumeID `protobuf:"varint,6,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// In a reply, HashDiskID of that volume's disk if it is registered in the cluster that has enrolled the register.
+	// It is 0 for a fenced volume, and from earlier releases.
+	MemberDiskHash uint64 `protobuf:"fixed64,7,opt,name=member_disk_hash,json=memberDiskHash,proto3" json:"member_disk_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WitnessRegister) Reset() {
@@ -1702,6 +1714,13 @@ func (x *WitnessRegister) GetEnrollmentNonce() uint64 {
 func (x *WitnessRegister) GetVolumeId() protocol.VolumeID {
 	if x != nil {
 		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *WitnessRegister) GetMemberDiskHash() uint64 {
+	if x != nil {
+		return x.MemberDiskHash
 	}
 	return 0
 }
@@ -1939,12 +1958,13 @@ const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"\vEntryDigest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\x89\x01\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\xc1\x01\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0finitial_members\x18\x02 \x03(\tR\x0einitialMembers\x126\n" +
-	"\x17initial_cluster_version\x18\x03 \x01(\rR\x15initialClusterVersion\"^\n" +
+	"\x17initial_cluster_version\x18\x03 \x01(\rR\x15initialClusterVersion\x126\n" +
+	"\x17predecessor_cluster_ids\x18\x04 \x03(\x06R\x15predecessorClusterIds\"^\n" +
 	"\bIdentity\x128\n" +
 	"\acluster\x18\x01 \x01(\v2\x1e.zalstore.consensus.v1.ClusterR\acluster\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"a\n" +
@@ -2063,7 +2083,7 @@ const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vkeeps_fence\x18\x02 \x01(\bR\n" +
 	"keepsFence\x12%\n" +
-	"\x0eexpected_nonce\x18\x03 \x01(\x06R\rexpectedNonce\"\xea\x01\n" +
+	"\x0eexpected_nonce\x18\x03 \x01(\x06R\rexpectedNonce\"\x94\x02\n" +
 	"\x0fWitnessRegister\x12\x1f\n" +
 	"\vregister_id\x18\x01 \x01(\x06R\n" +
 	"registerId\x12\x12\n" +
@@ -2072,7 +2092,8 @@ const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12)\n" +
 	"\x10enrollment_nonce\x18\x05 \x01(\x06R\x0fenrollmentNonce\x12\x1b\n" +
-	"\tvolume_id\x18\x06 \x01(\rR\bvolumeId\"{\n" +
+	"\tvolume_id\x18\x06 \x01(\rR\bvolumeId\x12(\n" +
+	"\x10member_disk_hash\x18\a \x01(\x06R\x0ememberDiskHash\"{\n" +
 	"\x10ReadIndexRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +

@@ -89,6 +89,11 @@ func (m *Cluster) CloneVT() *Cluster {
 		copy(tmpContainer, rhs)
 		r.InitialMembers = tmpContainer
 	}
+	if rhs := m.PredecessorClusterIds; rhs != nil {
+		tmpContainer := make([]protocol.ClusterID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PredecessorClusterIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -532,6 +537,7 @@ func (m *WitnessRegister) CloneVT() *WitnessRegister {
 	r.ClusterId = m.ClusterId
 	r.EnrollmentNonce = m.EnrollmentNonce
 	r.VolumeId = m.VolumeId
+	r.MemberDiskHash = m.MemberDiskHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -700,6 +706,15 @@ func (this *Cluster) EqualVT(that *Cluster) bool {
 	}
 	if this.InitialClusterVersion != that.InitialClusterVersion {
 		return false
+	}
+	if len(this.PredecessorClusterIds) != len(that.PredecessorClusterIds) {
+		return false
+	}
+	for i, vx := range this.PredecessorClusterIds {
+		vy := that.PredecessorClusterIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1355,6 +1370,9 @@ func (this *WitnessRegister) EqualVT(that *WitnessRegister) bool {
 	if this.VolumeId != that.VolumeId {
 		return false
 	}
+	if this.MemberDiskHash != that.MemberDiskHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1628,6 +1646,15 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PredecessorClusterIds) > 0 {
+		for iNdEx := len(m.PredecessorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorClusterIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PredecessorClusterIds)*8))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.InitialClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialClusterVersion))
@@ -2928,6 +2955,12 @@ func (m *WitnessRegister) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MemberDiskHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MemberDiskHash))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.VolumeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeId))
 		i--
@@ -3224,6 +3257,9 @@ func (m *Cluster) SizeVT() (n int) {
 	}
 	if m.InitialClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InitialClusterVersion))
+	}
+	if len(m.PredecessorClusterIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PredecessorClusterIds)*8)) + len(m.PredecessorClusterIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3731,6 +3767,9 @@ func (m *WitnessRegister) SizeVT() (n int) {
 	if m.VolumeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VolumeId))
 	}
+	if m.MemberDiskHash != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4183,6 +4222,58 @@ func (m *Cluster) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PredecessorClusterIds = append(m.PredecessorClusterIds, protocol.ClusterID(v))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PredecessorClusterIds) == 0 {
+					m.PredecessorClusterIds = make([]protocol.ClusterID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PredecessorClusterIds = append(m.PredecessorClusterIds, protocol.ClusterID(v))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorClusterIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -7195,6 +7286,16 @@ func (m *WitnessRegister) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberDiskHash", wireType)
+			}
+			m.MemberDiskHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MemberDiskHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,9 @@
 package cluster
 
-import "github.com/zalvora/zalstore/internal/protocol"
+import (
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
+)
 
 // A fence keeps coordinators that were paused or cut off during a restore from acknowledging writes (R17). Their
 // commits need no witness while every voter runs.
@@ -12,12 +15,18 @@ func (m *Member) isFenced() bool {
 	return id != 0 && ownID != 0 && id != ownID
 }
 
-// requiresNonce keeps a leader of an earlier release, which sets neither keeps_fence nor a nonce, from undoing a fence.
-// A leader without witnesses claims the register of a moving volume without a nonce. That must not undo a recent fence,
-// whose restore has run after the move was requested.
-func (m *Member) requiresNonce(clusterID protocol.ClusterID, isRecent bool) bool {
+// requiresNonce keeps the volume's own leader from undoing a fence that it has not read. A leader of an earlier release
+// sends no nonce while it lacks witnesses, and may take the register only from the cluster that the volume is leaving.
+func (m *Member) requiresNonce(claimantID, holderID protocol.ClusterID) bool {
+	return claimantID == m.status.Load().ClusterID && holderID != m.clusterIDAtStart
+}
+
+// describeVolume lets a coordinator tell a fence from another cluster's volume at the address of its witness.
+func (m *Member) describeVolume(reply *consensuspb.WitnessRegister) {
 	current := m.status.Load()
-	return clusterID == current.ClusterID && (isRecent || !current.registersAsMoving())
+	if reply.VolumeId = current.VolumeID; current.VolumeID != 0 && current.ClusterID == reply.ClusterId {
+		reply.MemberDiskHash = protocol.HashDiskID(current.DiskID[:])
+	}
 }
 
 // registersAsMoving returns the value of RegisterVolume.IsMoving.

@@ -69,6 +69,8 @@ type Member struct {
 	disk      DiskHealth
 	router    *routing.Router
 	processID uint64
+	// clusterIDAtStart is that of the stored identity, before any move.
+	clusterIDAtStart protocol.ClusterID
 	// location is nil on a system without a mount table.
 	location *protocol.DirectoryLocation
 
@@ -106,7 +108,7 @@ func NewMember(config Config, stored StoredState, register *witness.Witness, hea
 	sweep := &SweepRequest{directory: directory, logger: logger, lock: semaphore.NewWeighted(1)}
 	m := &Member{
 		Sweep: sweep, config: config, disk: health, processID: rand.Uint64() | 1, witness: register,
-		location:   locateDirectory(directory),
+		location: locateDirectory(directory), clusterIDAtStart: stored.identity.ClusterID,
 		format:     newDirectoryFormat(config, stored),
 		marks:      newMarkTracker(config, stored, initial.ClusterID),
 		membership: loadMembershipRecord(directory),
@@ -124,7 +126,7 @@ func NewMember(config Config, stored StoredState, register *witness.Witness, hea
 	config.RPCClient.RetireSharedSecretWhen(m.format.isSharedSecretRetired.Load)
 	m.router = routing.New(config.RPCClient, config.Coordinators)
 	register.CheckEnrollment, register.RequiresNonce = m.checkEnrollment, m.requiresNonce
-	register.GetVolumeID = func() protocol.VolumeID { return m.status.Load().VolumeID }
+	register.DescribeVolume = m.describeVolume
 	return m
 }
 

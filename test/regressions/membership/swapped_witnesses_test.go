@@ -13,10 +13,10 @@ import (
 
 	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
@@ -47,10 +47,6 @@ func TestCommitsResumeAfterWitnessesSwapAddressesWhileACoordinatorIsDown(t *test
 }
 
 func TestClusterResumesAfterForeignVolumesHadItsWitnessesAddresses(t *testing.T) {
-	const failure = "the coordinators count as superseded"
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Another cluster's volumes at most witnesses' addresses stop the coordinators", Failure: failure,
-	})
 	harness.RunWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *harness.Fixture) {
 		time.Sleep(10 * time.Second)
 		keys, replaced := f.PutKeys("photo/", 1, 100), f.Cluster.Volumes[:2]
@@ -65,7 +61,7 @@ func TestClusterResumesAfterForeignVolumesHadItsWitnessesAddresses(t *testing.T)
 		}
 		harness.StartNodes(replaced)
 		time.Sleep(time.Minute)
-		require.Zero(t, f.CountUnreadableKeys(keys), failure)
+		require.Zero(t, f.CountUnreadableKeys(keys), "the coordinators count as superseded")
 	})
 }
 
@@ -73,6 +69,9 @@ func TestClusterResumesAfterForeignVolumesHadItsWitnessesAddresses(t *testing.T)
 func startForeignWitness(f *harness.Fixture, node *clustertest.Node) (stop func()) {
 	register, err := witness.Open(disktest.New(), "/")
 	require.NoError(f.T, err)
+	register.DescribeVolume = func(reply *consensuspb.WitnessRegister) {
+		reply.VolumeId, reply.MemberDiskHash = 1, protocol.HashDiskID([]byte("foreign disk of "+node.Name))
+	}
 	listener, err := f.Cluster.NewNetwork(node.Name).Listen(node.Address)
 	require.NoError(f.T, err)
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))

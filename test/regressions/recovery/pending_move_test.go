@@ -6,9 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
@@ -20,10 +18,11 @@ func checkFenceOfPendingMoves(t *testing.T, movedCount int, restartsVolumes bool
 	harness.RunWithRestorableCluster(t, clustertest.Config{VolumeCount: 6}, func(t *testing.T, f *harness.RestoreFixture) {
 		path, _ := f.CreateBackup()
 		f.RestoreCoordinators(path)
-		if movedCount > 0 {
-			f.MoveVolumes(f.Cluster.Volumes[:movedCount]...)
+		restartVolumes(f.Cluster.Volumes[:movedCount])
+		time.Sleep(20 * time.Second)
+		for _, node := range f.Cluster.Volumes[:movedCount] {
+			require.NotZero(t, readRegister(f, node).VolumeId)
 		}
-		time.Sleep(10 * time.Second)
 		for _, node := range f.Cluster.Coordinators {
 			f.Cluster.Fabric.Isolate(node.Name)
 		}
@@ -38,11 +37,8 @@ func checkFenceOfPendingMoves(t *testing.T, movedCount int, restartsVolumes bool
 		}
 		f.Cluster.Fabric.Heal()
 		time.Sleep(time.Minute)
-		for _, node := range pending {
-			register, err := consensuspb.MethodUpdateWitness.Call(
-				t.Context(), f.Admin.RPC.GetPeer(node.Address), &consensuspb.WitnessRegister{})
-			require.NoError(t, err)
-			require.NotEqual(t, f.RestoredClusterID, register.ClusterId, undoneFenceFailure)
+		for _, node := range f.Cluster.Volumes {
+			require.NotEqual(t, f.RestoredClusterID, readRegister(f, node).ClusterId, undoneFenceFailure)
 		}
 	})
 }
@@ -56,9 +52,9 @@ func TestRestartedMoveDoesNotUndoALaterFenceOfAClusterWithWitnesses(t *testing.T
 }
 
 func TestRestartedMoveDoesNotUndoALaterFenceOfAClusterWithoutWitnesses(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title:   "A volume that restarts with an outdated move can undo a repeated restore's fence",
-		Failure: undoneFenceFailure,
-	})
 	checkFenceOfPendingMoves(t, 0, true)
+}
+
+func TestLeaderWithoutWitnessesDoesNotUndoTheFenceOfItsMovedVolumes(t *testing.T) {
+	checkFenceOfPendingMoves(t, 2, false)
 }
