@@ -767,8 +767,11 @@ type ListBuckets struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Page  *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	// Without their CORS configurations and policies, all buckets fit in one message.
-	OmitCors      bool `protobuf:"varint,2,opt,name=omit_cors,json=omitCors,proto3" json:"omit_cors,omitempty"`
-	IncludeUsage  bool `protobuf:"varint,3,opt,name=include_usage,json=includeUsage,proto3" json:"include_usage,omitempty"`
+	OmitCors     bool `protobuf:"varint,2,opt,name=omit_cors,json=omitCors,proto3" json:"omit_cors,omitempty"`
+	IncludeUsage bool `protobuf:"varint,3,opt,name=include_usage,json=includeUsage,proto3" json:"include_usage,omitempty"`
+	// The caller ignores the buckets, and only needs the coordinator to have applied every earlier write, as for a
+	// backup. Such a query needs no volume lease (R17).
+	IsBarrier     bool `protobuf:"varint,4,opt,name=is_barrier,json=isBarrier,proto3" json:"is_barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +823,13 @@ func (x *ListBuckets) GetOmitCors() bool {
 func (x *ListBuckets) GetIncludeUsage() bool {
 	if x != nil {
 		return x.IncludeUsage
+	}
+	return false
+}
+
+func (x *ListBuckets) GetIsBarrier() bool {
+	if x != nil {
+		return x.IsBarrier
 	}
 	return false
 }
@@ -1609,11 +1619,13 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x0epending_prefix\x18\v \x01(\tR\rpendingPrefix\"'\n" +
 	"\x04Page\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\tR\n" +
-	"startAfter\"v\n" +
+	"startAfter\"\x95\x01\n" +
 	"\vListBuckets\x12%\n" +
 	"\x04page\x18\x01 \x01(\v2\x11.zalstore.v1.PageR\x04page\x12\x1b\n" +
 	"\tomit_cors\x18\x02 \x01(\bR\bomitCors\x12#\n" +
-	"\rinclude_usage\x18\x03 \x01(\bR\fincludeUsage\"\x92\x01\n" +
+	"\rinclude_usage\x18\x03 \x01(\bR\fincludeUsage\x12\x1d\n" +
+	"\n" +
+	"is_barrier\x18\x04 \x01(\bR\tisBarrier\"\x92\x01\n" +
 	"\vListObjects\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1c\n" +

@@ -283,6 +283,7 @@ func (m *ListBuckets) CloneVT() *ListBuckets {
 	r.Page = m.Page.CloneVT()
 	r.OmitCors = m.OmitCors
 	r.IncludeUsage = m.IncludeUsage
+	r.IsBarrier = m.IsBarrier
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1081,6 +1082,9 @@ func (this *ListBuckets) EqualVT(that *ListBuckets) bool {
 		return false
 	}
 	if this.IncludeUsage != that.IncludeUsage {
+		return false
+	}
+	if this.IsBarrier != that.IsBarrier {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2193,6 +2197,16 @@ func (m *ListBuckets) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBarrier {
+		i--
+		if m.IsBarrier {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IncludeUsage {
 		i--
 		if m.IncludeUsage {
@@ -3280,6 +3294,9 @@ func (m *ListBuckets) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IncludeUsage {
+		n += 2
+	}
+	if m.IsBarrier {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5430,6 +5447,26 @@ func (m *ListBuckets) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeUsage = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBarrier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBarrier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,6 +12,7 @@ func (m *Member) Serve(server *rpc.Server) {
 	server.RetireSharedSecretWhen(m.format.isSharedSecretRetired.Load)
 	m.witness.Serve(server)
 	protocol.MethodSyncMark.Handle(server, m.handleSyncMark)
+	protocol.MethodGrantLease.Handle(server, m.handleGrantLease)
 	protocol.MethodEndRetention.Handle(server, m.handleEndRetention)
 	protocol.MethodRecordMembership.Handle(server, m.handleRecordMembership)
 	protocol.MethodGetMembership.Handle(server, m.handleGetMembership)
