@@ -81,10 +81,6 @@ func ListRetained(
 ) (*RetainedSummary, error) {
 	c := newChecker(admin, Options{OnProgress: onProgress})
 	c.lossCandidates, c.underreplicatedKeys = nil, map[objectName]bool{}
-	prefixes, err := Scope{}.selectPrefixes(ctx, admin)
-	if err != nil {
-		return nil, err
-	}
 	volumes, err := c.listVolumes(ctx)
 	if err != nil {
 		return nil, err
@@ -98,10 +94,10 @@ func ListRetained(
 		},
 	}
 	summary := &s.summary
-	if err = visitVolumes(ctx, volumes, ignoreVolumeFailure(s.readRetention)); err == nil && len(summary.VolumeIDs) > 0 {
-		err = c.checkPrefixes(ctx, prefixes)
+	if err := visitVolumes(ctx, volumes, ignoreVolumeFailure(s.readRetention)); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	if err := s.checkMetadata(ctx); err != nil {
 		return nil, err
 	}
 	for _, step := range []func(context.Context, *volumeHandle) error{s.searchVolume, s.identifyUnreadable} {
@@ -117,6 +113,21 @@ func ListRetained(
 			"read errors hide the keys of "+english.Plural(len(s.unreadableIDs), "write", ""))
 	}
 	return summary, nil
+}
+
+// checkMetadata finds the chunks that may need retained replicas, and fails beside a rollback. It reads nothing unless
+// a volume retains replicas or is ahead, because a restored cluster that no volume has moved to refuses every read
+// until the release (R20).
+func (s *retentionScan) checkMetadata(ctx context.Context) error {
+	isRetaining := len(s.summary.VolumeIDs) > 0
+	if !isRetaining && !slices.ContainsFunc(s.summary.volumes, func(volume *volumeHandle) bool { return volume.IsAhead }) {
+		return nil
+	}
+	prefixes, err := Scope{}.selectPrefixes(ctx, s.admin)
+	if err != nil || !isRetaining {
+		return err
+	}
+	return s.checkPrefixes(ctx, prefixes)
 }
 
 // ignoreVolumeFailure returns visit without the errors that checkSearched reports.

@@ -46,6 +46,8 @@ type Checker struct {
 	// awaitsFirstVolume applies to a sole voter without witnesses and to a restored cluster, which start without any
 	// volume. Only a volume can tell that their state is an old copy.
 	awaitsFirstVolume atomic.Bool
+	// awaitsFirstMove is the second of those cases, in which a new disk does not suffice.
+	awaitsFirstMove atomic.Bool
 	// uncheckedNames holds the volumes for which hasCheckedAll waits.
 	uncheckedNames atomic.Pointer[[]string]
 }
@@ -86,10 +88,6 @@ func (c *Checker) ListUncheckedVolumes() []string {
 func (c *Checker) Run(ctx context.Context) {
 	defer async.StartPeriodic(ctx, markCheckInterval, c.inheritMarkCheck)()
 	isChecked, firstReadTime := map[protocol.VolumeID]bool{}, time.Time{}
-	isListed := map[protocol.VolumeID]bool{}
-	for _, volume := range c.config.Store.ListVolumes() {
-		isListed[volume.VolumeId] = true
-	}
 	for delay := minMarkCheckDuration; async.Sleep(ctx, delay) && !c.hasCheckedAll.Load(); {
 		delay = markCheckInterval
 		// After the read, the store contains each of these marks unless it was rolled back.
@@ -100,14 +98,14 @@ func (c *Checker) Run(ctx context.Context) {
 		if firstReadTime.IsZero() {
 			firstReadTime = time.Now()
 		}
-		c.checkMarks(heartbeats, isChecked, isListed, time.Since(firstReadTime) < protocol.HeartbeatTimeout)
+		c.checkMarks(heartbeats, isChecked, time.Since(firstReadTime) < protocol.HeartbeatTimeout)
 	}
 }
 
-// checkMarks adds the senders of heartbeats to isChecked and advances the check. isListed holds the volumes that the
-// store had at its start. If awaitsSilent, a volume without a heartbeat may still be starting.
+// checkMarks adds the senders of heartbeats to isChecked and advances the check. If awaitsSilent, a volume without a
+// heartbeat may still be starting.
 func (c *Checker) checkMarks(
-	heartbeats []*protocol.Heartbeat, isChecked, isListed map[protocol.VolumeID]bool, awaitsSilent bool,
+	heartbeats []*protocol.Heartbeat, isChecked map[protocol.VolumeID]bool, awaitsSilent bool,
 ) {
 	mayBeAhead := map[protocol.VolumeID]bool{}
 	for _, heartbeat := range heartbeats {
@@ -120,17 +118,15 @@ func (c *Checker) checkMarks(
 	}
 	hasUnloggedMark := len(mayBeAhead) > 0
 	var uncheckedNames []string
-	areAllLost, lacksWitnesses := true, c.config.Node.MayHaveForked()
-	// A volume that has joined since the start may have no mark from the lost history.
-	awaitsListed, hasCheckedListed := false, false
+	areAllLost := true
+	awaitsMove, hasCheckedMoved := false, false
 	for _, volume := range c.config.Liveness.GetSnapshot().Volumes {
-		hasCheckedListed = hasCheckedListed || isListed[volume.VolumeId] && isChecked[volume.VolumeId]
+		hasCheckedMoved = hasCheckedMoved || isChecked[volume.VolumeId] && c.hasMoved(volume)
 		if isChecked[volume.VolumeId] || volume.IsReplaced || !volume.CanBecomeAhead() {
 			continue
 		}
 		if volume.AwaitsMove {
-			lacksWitnesses = lacksWitnesses || !volume.IsLost()
-			awaitsListed = awaitsListed || isListed[volume.VolumeId] && !volume.IsLost()
+			awaitsMove = awaitsMove || !volume.IsLost()
 			if awaitsSilent && !volume.IsLost() {
 				mayBeAhead[volume.VolumeId], areAllLost = true, false
 			}
@@ -144,7 +140,8 @@ func (c *Checker) checkMarks(
 		}
 	}
 	c.uncheckedNames.Store(&uncheckedNames)
-	c.awaitsFirstVolume.Store(lacksWitnesses && len(isChecked) == 0 || awaitsListed && !hasCheckedListed)
+	c.awaitsFirstMove.Store(awaitsMove && !hasCheckedMoved)
+	c.awaitsFirstVolume.Store(c.awaitsFirstMove.Load() || c.config.Node.MayHaveForked() && len(isChecked) == 0)
 	switch count := uint64(len(mayBeAhead)); {
 	case c.awaitsFirstVolume.Load():
 	// The cluster must do without as many lost or drained volumes as its fault bound allows.
@@ -153,6 +150,13 @@ func (c *Checker) checkMarks(
 	case count == 0 || count+c.config.Store.CountAheadVolumes() < protocol.RollbackVolumeCount:
 		c.hasCheckedRunning.Store(true)
 	}
+}
+
+// hasMoved reports whether volume has moved to this cluster, or stands in for those that never will: a forced release
+// is recorded on the new disks. Any other disk may have joined after a rollback, and has no mark of the lost history.
+func (c *Checker) hasMoved(volume *liveness.Volume) bool {
+	heartbeat := c.config.Liveness.GetHeartbeat(volume.VolumeId)
+	return !volume.AwaitsMove && (heartbeat.GetIsRetaining() || heartbeat.GetHasEndedRetention())
 }
 
 // inheritMarkCheck completes the check if another voter has, because that one has been running since. It must have
@@ -182,12 +186,17 @@ func (c *Checker) inheritMarkCheck(ctx context.Context) {
 
 // checkMarksAreKnown fails until the marks of the running volumes have been checked.
 func (c *Checker) checkMarksAreKnown() error {
-	if !c.hasCheckedRunning.Load() {
-		return protocol.Errorf(protocol.Code_UNAVAILABLE,
-			"coordinator %s has started, and the volumes' marks have not yet ruled out a rollback; see 'zalstore status'",
-			c.config.Address)
+	if c.hasCheckedRunning.Load() {
+		return nil
 	}
-	return nil
+	remedy := "see 'zalstore status'"
+	if c.awaitsFirstMove.Load() {
+		remedy = "move a volume to the restored cluster or, if all their disks are dead, add new ones and run " +
+			"'zalstore retained release --force'"
+	}
+	return protocol.Errorf(protocol.Code_UNAVAILABLE,
+		"coordinator %s has started, and the volumes' marks have not yet ruled out a rollback; %s",
+		c.config.Address, remedy)
 }
 
 // CheckNotRolledBack refuses every request of a client and every erasure while enough volumes are ahead, or may turn

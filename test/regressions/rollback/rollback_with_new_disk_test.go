@@ -9,7 +9,6 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
@@ -36,9 +35,15 @@ func requireNewDiskDoesNotRuleOutRollback(t *testing.T, snapshotDelay time.Durat
 		f.Cluster.Volumes[0].Start()
 		time.Sleep(10 * time.Second)
 
-		for range 5 {
-			_, err := f.ReadKey(key)
-			require.ErrorIs(t, err, client.ErrUnavailable, "the old metadata was served")
+		// After the restart, the coordinators' stores list the new disk from the beginning.
+		for range 2 {
+			for range 5 {
+				_, err := f.ReadKey(key)
+				require.ErrorIs(t, err, client.ErrUnavailable, "the old metadata was served")
+			}
+			harness.KillNodes(f.Cluster.Coordinators)
+			harness.StartNodes(f.Cluster.Coordinators)
+			time.Sleep(10 * time.Second)
 		}
 	})
 }
@@ -48,15 +53,9 @@ func TestNewDiskDoesNotRuleOutRollbackToBeforeTheMove(t *testing.T) {
 }
 
 func TestEmptyCoordinatorDoesNotRuleOutRollbackToBeforeTheMove(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Some rollbacks of all coordinators go unnoticed", Failure: "the old metadata was served", IsRace: true,
-	})
 	requireNewDiskDoesNotRuleOutRollback(t, 10*time.Second, 1)
 }
 
 func TestNewDiskDoesNotRuleOutRollbackToEmptyFollowers(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "Some rollbacks of all coordinators go unnoticed", Failure: "the old metadata was served", IsRace: true,
-	})
 	requireNewDiskDoesNotRuleOutRollback(t, 0, 0)
 }
