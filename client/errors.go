@@ -28,6 +28,9 @@ var (
 	ErrUnreadable = newErrorf(ErrUnavailable, "no replica is readable")
 	// ErrEncryptionKeyMissing is an ErrUnavailable for content whose key the cluster lacks. It is not damaged.
 	ErrEncryptionKeyMissing = newErrorf(ErrUnavailable, "encryption key is missing")
+	// ErrRaiseRequired is an ErrUnavailable from a cluster whose upgrade is unfinished. Below cluster version 2 it
+	// refuses every request, and without a root key every put.
+	ErrRaiseRequired = newErrorf(ErrUnavailable, "the upgrade is unfinished: run 'zalstore cluster-version raise'")
 	// ErrWrongSecret means that Config.Secret is not the cluster's secret, or that its role does not permit the call.
 	ErrWrongSecret = errors.New("wrong cluster secret")
 	// ErrClosed means that the Client or the Object has been closed.
@@ -101,6 +104,7 @@ var errorsByCode = map[protocol.Code]error{
 	protocol.Code_OVERLOADED:           ErrOverloaded,
 	protocol.Code_CLUSTER_FULL:         ErrFull,
 	protocol.Code_ROOT_KEY_MISSING:     ErrEncryptionKeyMissing,
+	protocol.Code_RAISE_REQUIRED:       ErrRaiseRequired,
 	protocol.Code_INVALID_ARGUMENT:     ErrInvalidArgument,
 	protocol.Code_BUCKET_NOT_FOUND:     ErrBucketNotFound,
 	protocol.Code_BUCKET_EXISTS:        ErrBucketExists,

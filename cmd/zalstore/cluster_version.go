@@ -11,6 +11,7 @@ import (
 
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
 	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 func newClusterVersionCommand() *cobra.Command {
@@ -46,8 +47,9 @@ func newClusterVersionRaiseCommand(cluster *clusterFlags, output *console.Printe
 coordinator and every live volume must support it. Afterwards the cluster refuses
 older volumes, gateways and Go clients, and an older release cannot open its data.
 
-A cluster without a root key then encrypts new writes under the one in --root-key-file,
-which is created if it does not exist. Repeat the command if it is interrupted.`,
+Below version 2 a cluster serves no client, and without a root key it refuses puts. It
+gets the key in --root-key-file, which is created if it does not exist. At version 2
+that also works beside older nodes. Repeat the command if it is interrupted.`,
 		Args: cobra.NoArgs,
 	}
 	confirmation := console.AddYesFlag(command, output)
@@ -61,49 +63,38 @@ which is created if it does not exist. Repeat the command if it is interrupted.`
 		if report.ClusterVersion >= report.SupportedVersion && report.HasRootKey {
 			return output.PrintLine(report, "The cluster already has version %d", report.ClusterVersion)
 		}
-		if obstacles := report.ListObstacles(); len(obstacles) > 0 {
-			return fmt.Errorf("version %d needs every coordinator and every live volume to support it, "+
-				"which takes this release and the secret file of the node's role:\n  %s",
-				report.SupportedVersion, strings.Join(obstacles, "\n  "))
-		}
-		if err := confirmation.ConfirmPreview(ctx, report, formatRaisePreview(report)); err != nil {
+		version, err := report.SelectTargetVersion()
+		if err != nil {
 			return err
 		}
-		if report.HasRootKey {
-			if err := admin.RaiseClusterVersion(ctx, report.SupportedVersion); err != nil {
+		if err := confirmation.ConfirmPreview(ctx, report, formatRaisePreview(report, version)); err != nil {
+			return err
+		}
+		summary, rootKeyPath := fmt.Sprintf("Raised the cluster's version to %d. ", version), ""
+		if version == report.ClusterVersion {
+			summary = fmt.Sprintf("The cluster keeps version %d. ", version)
+		}
+		if !report.HasRootKey {
+			if rootKeyPath, err = cluster.findRootKeyPath(*rootKeyFlag); err != nil {
 				return err
 			}
-			report.ClusterVersion = report.SupportedVersion
-			return output.PrintLine(report, "Raised the cluster's version to %d. Run 'zalstore backup'", report.ClusterVersion)
+			summary += fmt.Sprintf("It now has the root key in %s; keep that file safe. ", rootKeyPath)
 		}
-		rootKeyPath, err := cluster.findRootKeyPath(*rootKeyFlag)
-		if err != nil {
+		if err := admin.FinishUpgrade(ctx, report, version, rootKeyPath); err != nil {
 			return err
 		}
-		rootKey, err := admin.PrepareRootKey(ctx, rootKeyPath)
-		if err != nil {
-			return err
-		}
-		if err := admin.RaiseClusterVersion(ctx, report.SupportedVersion); err != nil {
-			return err
-		}
-		if err := admin.SetRootKey(ctx, rootKey); err != nil {
-			return reportPartialEffect(err, "the version was raised, but the root key may not be set; repeat the command")
-		}
-		report.ClusterVersion, report.HasRootKey = report.SupportedVersion, true
-		return output.PrintLine(report, "Raised the cluster's version to %d. Keep %s safe, run 'zalstore backup', "+
-			"and remove the shared secret with 'zalstore secret retire'", report.ClusterVersion, rootKeyPath)
+		return output.PrintLine(report, "%sRun 'zalstore backup'", summary)
 	})
 	return command
 }
 
-func formatRaisePreview(report *operator.VersionReport) string {
-	if report.ClusterVersion >= report.SupportedVersion {
+func formatRaisePreview(report *operator.VersionReport, version protocol.ClusterVersion) string {
+	if version == report.ClusterVersion {
 		return "This gives the cluster its root key, which cannot be replaced."
 	}
 	preview := fmt.Sprintf("This raises the cluster's version from %d to %d, which cannot be undone.\n"+
 		"Older volumes, gateways and Go clients are then refused until they are upgraded.\n",
-		report.ClusterVersion, report.SupportedVersion)
+		report.ClusterVersion, version)
 	if exclusions := report.ListExclusions(); len(exclusions) > 0 {
 		return preview + strings.TrimSuffix(formatIndentedLines(exclusions), "\n")
 	}

@@ -63,8 +63,7 @@ func TestRaiseEndsTheWarningAndChangesEveryVolumeDirectory(t *testing.T) {
 		report, err = c.admin.GetReport(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, protocol.SupportedClusterVersion, report.ClusterVersion)
-		require.Equal(t, []string{"the cluster has no root key and encrypts nothing; run 'zalstore cluster-version raise'"},
-			report.Warnings)
+		require.Empty(t, report.Warnings)
 		c.putPhotos(10)
 		c.requirePhotosReadable()
 	})

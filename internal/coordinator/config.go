@@ -48,6 +48,8 @@ type Config struct {
 	// Versions, GetWallTime and GetMonotonicTime are for tests.
 	Versions                      consensus.VersionLimits
 	GetWallTime, GetMonotonicTime func() time.Time
+	// ServesBeforeRaise lets a test store the data of an earlier release: at a low cluster version, and as plaintext.
+	ServesBeforeRaise bool
 	// InspectStore, if not nil, is called after each change of the metadata and before the next. It is for tests.
 	InspectStore func(*metadata.Store)
 

@@ -174,7 +174,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		DescribeBrokenLinks: leader.links.DescribeBrokenLinks, CollectVoterViews: leader.links.CollectVoterViews,
 		GetSlowReason: leader.links.GetSlowReason, ListUncheckedVolumes: c.marks.ListUncheckedVolumes,
 		DeletionGrace: c.config.DeletionGrace, CheckCoordinatorSpace: leader.checkCoordinatorSpace,
-		WaitForUnfencedVolume: leader.waitForUnfencedVolume,
+		WaitForUnfencedVolume: leader.waitForUnfencedVolume, CheckIsRaisedForPuts: leader.checkIsRaisedForPuts,
 	}
 	return leader
 }

@@ -66,6 +66,7 @@ func (c *coordinator) checkAnswer(request rpc.Message) error {
 	switch request.(type) {
 	case *protocol.LookupRequest, *protocol.Query, *protocol.ReadFeedRequest, *protocol.GetLifecycleRequest:
 		return cmp.Or(
+			checkIsServing(&c.config, c.store),
 			protocol.CheckSupportedVersion("gateway or client", getCallerVersion(request), c.store.GetClusterVersion()),
 			c.marks.CheckNotRolledBack())
 	case *protocol.DataKey, *protocol.ListInventoryRequest, *protocol.GetInventoryRequest:
@@ -99,6 +100,7 @@ func (c *coordinator) getGroupView() *protocol.View {
 		ClusterId: status.ClusterID, Term: status.Term, LeaderAddress: status.LeaderAddress, LogTime: status.LogTime,
 		ClusterVersion: status.ClusterVersion, IsDiskFull: c.config.diskSpace.isFull.Load(),
 		HasCheckedMarks: c.marks.HasCheckedAll(), TermId: c.store.GetTermID(),
+		SupportedVersion: protocol.SupportedClusterVersion,
 	}
 	// Clients take the log time from a view that names its sender, and a leader's clock starts only with its tasks.
 	if !status.IsLeader && status.LeaderAddress == c.config.AdvertiseAddress {

@@ -40,7 +40,7 @@ func (l *leadership) checkRequest(message rpc.Message) error {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "request deadline is %d, expected at most %d",
 			request.DeadlineLogTime, limit)
 	}
-	return cmp.Or(l.marks.CheckNotRolledBack(), l.checkSpaceFor(message))
+	return cmp.Or(l.checkIsRaisedFor(message), l.marks.CheckNotRolledBack(), l.checkSpaceFor(message))
 }
 
 func checkRegistrationLimits(registration *protocol.RegisterVolume, currentTerm uint64) error {

@@ -21,13 +21,18 @@ func (c *coordinator) retireSharedSecret(raftClient *rpc.Client) error {
 	return err
 }
 
+// getMutation returns the mutation that request is or contains, or nil.
+func getMutation(request rpc.Message) *protocol.Mutation {
+	if wrapper, ok := request.(interface{ GetMutation() *protocol.Mutation }); ok {
+		return wrapper.GetMutation()
+	}
+	mutation, _ := request.(*protocol.Mutation)
+	return mutation
+}
+
 // checkCallerRole refuses the administrative requests among those of the methods that clients may call.
 func checkCallerRole(ctx context.Context, request rpc.Message) error {
-	mutation, _ := request.(*protocol.Mutation)
-	if wrapper, ok := request.(interface{ GetMutation() *protocol.Mutation }); ok {
-		mutation = wrapper.GetMutation()
-	}
-	switch mutation.GetOperation().(type) {
+	switch getMutation(request).GetOperation().(type) {
 	case *protocol.Mutation_CreateAccessKey, *protocol.Mutation_RevokeAccessKey:
 		return rpc.TrustedToCoordinator.CheckCaller(ctx)
 	}

@@ -22,6 +22,7 @@ var clientErrorCodes = []struct {
 	{client.ErrOverloaded, s3error.SlowDown},
 	{client.ErrFull, s3error.InsufficientStorage},
 	{client.ErrUnreadable, s3error.ServiceUnavailable},
+	{client.ErrRaiseRequired, s3error.ServiceUnavailable},
 	{client.ErrUnavailable, s3error.ServiceUnavailable},
 	{context.DeadlineExceeded, s3error.ServiceUnavailable},
 	{context.Canceled, s3error.ServiceUnavailable},

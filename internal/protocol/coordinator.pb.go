@@ -179,6 +179,8 @@ type View struct {
 	Volumes        []*VolumeRoute `protobuf:"bytes,7,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	// The logged version as far as this coordinator has applied the log (R18).
 	ClusterVersion ClusterVersion `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The highest cluster version that the sender supports, or 0 if that is below 3.
+	SupportedVersion ClusterVersion `protobuf:"varint,9,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// This coordinator has only the disk space left that it keeps for deletes and restarts.
 	IsDiskFull bool `protobuf:"varint,30,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// The members at the cluster's formation, which a caller's configuration may still name.
@@ -282,6 +284,13 @@ func (x *View) GetVolumes() []*VolumeRoute {
 func (x *View) GetClusterVersion() ClusterVersion {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *View) GetSupportedVersion() ClusterVersion {
+	if x != nil {
+		return x.SupportedVersion
 	}
 	return 0
 }
@@ -1564,7 +1573,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x05Empty\"]\n" +
 	"\vViewRequest\x12'\n" +
 	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\x12%\n" +
-	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xd3\x05\n" +
+	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\x80\x06\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1574,7 +1583,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\blog_time\x18\x05 \x01(\x03R\alogTime\x12'\n" +
 	"\x0fvolumes_version\x18\x06 \x01(\x06R\x0evolumesVersion\x122\n" +
 	"\avolumes\x18\a \x03(\v2\x18.zalstore.v1.VolumeRouteR\avolumes\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12 \n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12+\n" +
+	"\x11supported_version\x18\t \x01(\rR\x10supportedVersion\x12 \n" +
 	"\fis_disk_full\x18\x1e \x01(\bR\n" +
 	"isDiskFull\x12B\n" +
 	"\x1dinitial_coordinator_addresses\x18< \x03(\tR\x1binitialCoordinatorAddresses\x120\n" +

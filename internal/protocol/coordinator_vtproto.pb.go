@@ -66,6 +66,7 @@ func (m *View) CloneVT() *View {
 	r.LogTime = m.LogTime
 	r.VolumesVersion = m.VolumesVersion
 	r.ClusterVersion = m.ClusterVersion
+	r.SupportedVersion = m.SupportedVersion
 	r.IsDiskFull = m.IsDiskFull
 	r.Latency = m.Latency.CloneVT()
 	r.IsRelayed = m.IsRelayed
@@ -561,6 +562,9 @@ func (this *View) EqualVT(that *View) bool {
 		}
 	}
 	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
+	if this.SupportedVersion != that.SupportedVersion {
 		return false
 	}
 	if this.IsDiskFull != that.IsDiskFull {
@@ -1409,6 +1413,11 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
@@ -2742,6 +2751,9 @@ func (m *View) SizeVT() (n int) {
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
+	if m.SupportedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
+	}
 	if m.IsDiskFull {
 		n += 3
 	}
@@ -3560,6 +3572,25 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= ClusterVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= ClusterVersion(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -84,6 +84,10 @@ const (
 	Code_CURSOR_EXPIRED Code = 61
 	// The cursor belongs to another cluster, feed or history.
 	Code_FEED_REPLACED Code = 62
+	// The peer does not serve the method, and the call had no effect.
+	Code_UNIMPLEMENTED Code = 64
+	// The cluster's version is too low to serve clients, or it has no root key for a put. The call had no effect.
+	Code_RAISE_REQUIRED Code = 65
 )
 
 // Enum value maps for Code.
@@ -130,6 +134,8 @@ var (
 		60: "FEED_NOT_FOUND",
 		61: "CURSOR_EXPIRED",
 		62: "FEED_REPLACED",
+		64: "UNIMPLEMENTED",
+		65: "RAISE_REQUIRED",
 	}
 	Code_value = map[string]int32{
 		"OK":                       0,
@@ -173,6 +179,8 @@ var (
 		"FEED_NOT_FOUND":           60,
 		"CURSOR_EXPIRED":           61,
 		"FEED_REPLACED":            62,
+		"UNIMPLEMENTED":            64,
+		"RAISE_REQUIRED":           65,
 	}
 )
 
@@ -2444,7 +2452,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x12\x1f\n" +
 	"\vinode_count\x18\x03 \x01(\x04R\n" +
 	"inodeCount\x12(\n" +
-	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\xbc\x06\n" +
+	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\xe9\x06\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\x14\n" +
@@ -2490,7 +2498,9 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x10ROOT_KEY_MISSING\x103\x12\x12\n" +
 	"\x0eFEED_NOT_FOUND\x10<\x12\x12\n" +
 	"\x0eCURSOR_EXPIRED\x10=\x12\x11\n" +
-	"\rFEED_REPLACED\x10>*T\n" +
+	"\rFEED_REPLACED\x10>\x12\x11\n" +
+	"\rUNIMPLEMENTED\x10@\x12\x12\n" +
+	"\x0eRAISE_REQUIRED\x10A\"\x04\b?\x10?*T\n" +
 	"\n" +
 	"Versioning\x12\x14\n" +
 	"\x10VERSIONING_UNSET\x10\x00\x12\x16\n" +

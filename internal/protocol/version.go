@@ -5,7 +5,7 @@ package protocol
 type ClusterVersion uint32
 
 const (
-	// ClusterVersion0 is the behaviour of the first release, to which a cluster at this version can be rolled back.
+	// ClusterVersion0 is the behaviour of the first release.
 	ClusterVersion0 ClusterVersion = 0
 	// ClusterVersion1 adds formats and commands that the first release refuses.
 	ClusterVersion1 ClusterVersion = 1
@@ -13,6 +13,9 @@ const (
 	ClusterVersion2 ClusterVersion = 2
 	// ClusterVersion3 holds every rule, field and format that the third release, at ClusterVersion2, lacks.
 	ClusterVersion3 ClusterVersion = 3
+	// MinServingClusterVersion is the lowest version at which a cluster serves clients. Below it, nodes only open the
+	// stored data and wait for the raise.
+	MinServingClusterVersion = ClusterVersion2
 	// SupportedClusterVersion is the highest version that this program supports.
 	SupportedClusterVersion = ClusterVersion3
 )

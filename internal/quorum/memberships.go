@@ -10,7 +10,7 @@ import (
 )
 
 // GatherMemberships returns the reports of the volumes at addresses that answer within timeout, by address. A volume
-// of a release without the method has an empty report.
+// that does not serve the method, because it has lost its identity, has an empty report.
 func GatherMemberships(
 	ctx context.Context, client *rpc.Client, timeout time.Duration, addresses []string,
 ) map[string]*protocol.MembershipReport {
@@ -31,7 +31,7 @@ func gatherReports(
 	start := func(address string, callback func(*protocol.MembershipReport, *buffer.Buffer, error)) rpc.Call {
 		return protocol.MethodGetMembership.Start(client.GetPeer(address), request, nil,
 			func(report *protocol.MembershipReport, payload *buffer.Buffer, err error) {
-				if protocol.GetCode(err) == protocol.Code_INTERNAL {
+				if protocol.GetCode(err) == protocol.Code_UNIMPLEMENTED {
 					report, err = &protocol.MembershipReport{}, nil
 				}
 				callback(report, payload, err)

@@ -29,7 +29,9 @@ func BenchmarkCallAny(b *testing.B) {
 		})
 	server.SetIdentity(listener.Addr().String(), func() uint64 { return 1 })
 	protocol.MethodGetView.Handle(server, func(context.Context, *protocol.ViewRequest) (*protocol.View, error) {
-		return &protocol.View{ClusterId: 1, Term: 1, LeaderAddress: listener.Addr().String()}, nil
+		return &protocol.View{
+			ClusterId: 1, Term: 1, LeaderAddress: listener.Addr().String(), ClusterVersion: protocol.SupportedClusterVersion,
+		}, nil
 	})
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(b.Context(), listener) })

@@ -79,7 +79,8 @@ func callReader[Request, Response rpc.Message](
 					return errLaggingMember
 				}
 				code := protocol.GetCode(reply.Err)
-				if code != protocol.Code_OVERLOADED && code != protocol.Code_INTERNAL && !isCoordinatorFailure(code) {
+				if code != protocol.Code_OVERLOADED && code != protocol.Code_INTERNAL &&
+					code != protocol.Code_UNIMPLEMENTED && !isCoordinatorFailure(code) {
 					return nil
 				}
 				isOverloaded = isOverloaded || code == protocol.Code_OVERLOADED

@@ -180,7 +180,8 @@ func (c *leaderCall) getRemainingTime() time.Duration {
 
 func (c *leaderCall) isRetryable(err error) bool {
 	switch code := protocol.GetCode(err); code {
-	case protocol.Code_OVERLOADED, protocol.Code_TOO_FEW_VOLUMES, protocol.Code_CLUSTER_FULL:
+	case protocol.Code_OVERLOADED, protocol.Code_TOO_FEW_VOLUMES, protocol.Code_CLUSTER_FULL,
+		protocol.Code_RAISE_REQUIRED:
 		// Returning this refusal would deny the effect that an earlier attempt may have had.
 		return c.mayHaveExecuted
 	default:

@@ -27,7 +27,7 @@ type soleCoordinator struct {
 func (c *soleCoordinator) setCluster(id protocol.ClusterID, term uint64, volumeCount, liveCount int) {
 	view := &protocol.View{
 		ClusterId: id, Term: term, LeaderAddress: c.address, CoordinatorAddresses: []string{c.address},
-		VolumesVersion: uint64(1 + 100*volumeCount + liveCount),
+		VolumesVersion: uint64(1 + 100*volumeCount + liveCount), ClusterVersion: protocol.SupportedClusterVersion,
 	}
 	for index := range volumeCount {
 		view.Volumes = append(view.Volumes, &protocol.VolumeRoute{

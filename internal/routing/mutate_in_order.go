@@ -51,24 +51,14 @@ type orderedCall struct {
 
 func (c *orderedCall) runSteps(ctx context.Context, leader *leaderState) (*protocol.Outcome, error) {
 	position, err := callOnce(ctx, &c.leaderCall, leader, protocol.MethodTakePosition, c.request)
-	// The first release answers an unknown method with Code_INTERNAL, which TakePosition itself never returns.
-	lacksPositions := protocol.GetCode(err) == protocol.Code_INTERNAL &&
-		c.router.getKnownClusterVersion() == protocol.ClusterVersion0
-	if err != nil && !lacksPositions {
+	if err != nil {
 		return nil, protocol.WithoutEffect(err)
 	}
 	if err := disconnect.Check(ctx); err != nil {
 		return nil, protocol.WithoutEffect(err)
 	}
-	var outcome *protocol.Outcome
-	if lacksPositions {
-		outcome, err = callOnce(ctx, &c.leaderCall, leader, protocol.MethodMutate, c.mutation)
-	} else {
-		request := &protocol.PositionedMutation{
-			Position: position, Mutation: c.mutation, IsLogged: requesttrace.IsLogged(ctx),
-		}
-		outcome, err = callOnce(ctx, &c.leaderCall, leader, protocol.MethodMutateAtPosition, request)
-	}
+	request := &protocol.PositionedMutation{Position: position, Mutation: c.mutation, IsLogged: requesttrace.IsLogged(ctx)}
+	outcome, err := callOnce(ctx, &c.leaderCall, leader, protocol.MethodMutateAtPosition, request)
 	c.mayHaveExecuted = c.mayHaveExecuted || protocol.IsOutcomeUnknown(err)
 	return outcome, err
 }
@@ -84,7 +74,6 @@ func (c *orderedCall) prepareNextAttempt(ctx context.Context, leader *leaderStat
 		c.request.RetryCount++
 		return nil
 	case c.isRetryable(failure) || code == protocol.Code_INTERNAL:
-		// A leader that was rolled back since it granted the position answers with Code_INTERNAL.
 		return c.prepareRetry(ctx, leader, failure)
 	default:
 		return failure

@@ -24,13 +24,15 @@ type roundFixture struct {
 	requestCount atomic.Int64
 }
 
-func runWithLeader(t *testing.T, version protocol.ClusterVersion, test func(*testing.T, *roundFixture)) {
+func runWithLeader(t *testing.T, test func(*testing.T, *roundFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f, fabric, server := &roundFixture{}, rpctest.NewFabric(), rpc.NewServer(slog.New(slog.DiscardHandler))
 		f.setCommitIndex(100)
 		server.SetIdentity("a:1", func() uint64 { return 7 })
 		protocol.MethodGetView.Handle(server, func(context.Context, *protocol.ViewRequest) (*protocol.View, error) {
-			return &protocol.View{ClusterId: 7, Term: 3, LeaderAddress: "a:1", ClusterVersion: version}, nil
+			return &protocol.View{
+				ClusterId: 7, Term: 3, LeaderAddress: "a:1", ClusterVersion: protocol.SupportedClusterVersion,
+			}, nil
 		})
 		consensuspb.MethodGetMemberState.Handle(server,
 			func(context.Context, *consensuspb.Empty) (*consensuspb.MemberState, error) {
@@ -59,7 +61,7 @@ func newUnconfirmedRow(clusterID protocol.ClusterID, term, index uint64) *protoc
 }
 
 func TestRoundConfirmsOnlyRowsThatReachItsCommitIndex(t *testing.T) {
-	runWithLeader(t, protocol.ClusterVersion1, func(t *testing.T, f *roundFixture) {
+	runWithLeader(t, func(t *testing.T, f *roundFixture) {
 		round := f.router.JoinRound()
 		require.True(t, round.Confirm(t.Context(), newUnconfirmedRow(7, 3, 100)))
 		require.True(t, round.Confirm(t.Context(), newUnconfirmedRow(7, 3, 101)))
@@ -70,7 +72,7 @@ func TestRoundConfirmsOnlyRowsThatReachItsCommitIndex(t *testing.T) {
 }
 
 func TestRoundConfirmsNoRowOfAnotherHistory(t *testing.T) {
-	runWithLeader(t, protocol.ClusterVersion1, func(t *testing.T, f *roundFixture) {
+	runWithLeader(t, func(t *testing.T, f *roundFixture) {
 		state := f.state.Load().CloneVT()
 		state.Mark = &consensuspb.AppliedMark{Term: 3, TermId: 11, Index: 100}
 		f.state.Store(state)
@@ -84,7 +86,7 @@ func TestRoundConfirmsNoRowOfAnotherHistory(t *testing.T) {
 }
 
 func TestLookupsShareTheNextRoundButNeverOneInFlight(t *testing.T) {
-	runWithLeader(t, protocol.ClusterVersion1, func(t *testing.T, f *roundFixture) {
+	runWithLeader(t, func(t *testing.T, f *roundFixture) {
 		first := f.router.JoinRound()
 		time.Sleep(roundInterval / 2)
 		f.setCommitIndex(101)
@@ -97,7 +99,7 @@ func TestLookupsShareTheNextRoundButNeverOneInFlight(t *testing.T) {
 }
 
 func TestWaitForStartEndsWhenTheRoundSendsItsRequests(t *testing.T) {
-	runWithLeader(t, protocol.ClusterVersion1, func(t *testing.T, f *roundFixture) {
+	runWithLeader(t, func(t *testing.T, f *roundFixture) {
 		startTime := time.Now()
 		f.router.JoinRound().WaitForStart()
 		require.Zero(t, time.Since(startTime), "no round was in flight")
@@ -116,7 +118,7 @@ func TestCoordinatorsConfirmLookupsWhileRoundsFail(t *testing.T) {
 		{MemberId: 1, Term: 3, CommitIndex: 100, VoterIds: []uint64{1, 2, 3}},
 		{MemberId: 1, Term: 3, CommitIndex: 100, VoterIds: []uint64{1}, OverdueIndex: 105},
 	} {
-		runWithLeader(t, protocol.ClusterVersion1, func(t *testing.T, f *roundFixture) {
+		runWithLeader(t, func(t *testing.T, f *roundFixture) {
 			f.state.Store(state)
 			require.False(t, f.router.JoinRound().Confirm(t.Context(), newUnconfirmedRow(7, 3, 100)))
 			require.Nil(t, f.router.JoinRound())
@@ -127,12 +129,4 @@ func TestCoordinatorsConfirmLookupsWhileRoundsFail(t *testing.T) {
 			require.True(t, f.router.JoinRound().Confirm(t.Context(), newUnconfirmedRow(7, 3, 100)))
 		})
 	}
-}
-
-func TestRouterRunsNoRoundAtVersion0(t *testing.T) {
-	runWithLeader(t, protocol.ClusterVersion0, func(t *testing.T, f *roundFixture) {
-		require.Nil(t, f.router.JoinRound())
-		time.Sleep(time.Second)
-		require.Zero(t, f.requestCount.Load())
-	})
 }

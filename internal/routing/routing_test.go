@@ -52,7 +52,10 @@ func runWithGroup(t *testing.T, test func(*testing.T, *fakeGroup)) {
 }
 
 func (g *fakeGroup) setLeader(term uint64, address string, logTime int64) {
-	g.view.Store(&protocol.View{Term: term, LeaderAddress: address, CoordinatorAddresses: addresses, LogTime: logTime})
+	g.view.Store(&protocol.View{
+		Term: term, LeaderAddress: address, CoordinatorAddresses: addresses, LogTime: logTime,
+		ClusterVersion: protocol.SupportedClusterVersion,
+	})
 }
 
 func (g *fakeGroup) startCoordinator(t *testing.T, address string) {

@@ -77,11 +77,17 @@ func (r *Router) ObserveView(view *protocol.View) {
 	}
 }
 
-// observeReply returns an error if the coordinator at address, which has sent view, belongs to another cluster.
+// observeReply returns an error if the coordinator at address, which has sent view, belongs to another cluster or
+// is too old.
 func (r *Router) observeReply(address string, view *protocol.View, volumes *VolumeTable) error {
 	if view.LeaderAddress == "" {
 		// The sender may have an old or empty disk.
 		return nil
+	}
+	if max(view.ClusterVersion, view.SupportedVersion) < protocol.MinServingClusterVersion {
+		// Such a coordinator would execute requests and ignore their conditions (R18).
+		return protocol.Errorf(protocol.Code_NOT_LEADER, "coordinator %s runs an earlier release at cluster version %d: "+
+			"install this release on all nodes, and run 'zalstore cluster-version raise'", address, view.ClusterVersion)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

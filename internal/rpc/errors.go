@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 )
 
 var (
@@ -37,7 +38,16 @@ const (
 	CodeInternal = 1
 	// CodeForbidden means that the caller's role does not permit the call, which had no effect.
 	CodeForbidden = 63
+	// CodeUnimplemented means that the peer has no handler for the method, so the call had no effect.
+	CodeUnimplemented = 64
 )
+
+// unimplementedPrefix starts the message of CodeUnimplemented. Release 33daf671 sends that message with CodeInternal.
+const unimplementedPrefix = "this node does not serve method "
+
+func newUnimplementedError(methodID uint8) error {
+	return &Error{Code: CodeUnimplemented, Message: fmt.Sprint(unimplementedPrefix, methodID)}
+}
 
 // Is makes a refusal of the caller's role match ErrWrongSecret.
 func (e *Error) Is(target error) bool {
@@ -75,5 +85,8 @@ func (m *errorMessage) UnmarshalVT(encoded []byte) error {
 		return fmt.Errorf("error frame has %d bytes, expected at least %d", len(encoded), errorPrefixBytes)
 	}
 	m.Code, m.Message = int32(binary.LittleEndian.Uint32(encoded)), string(encoded[errorPrefixBytes:])
+	if m.Code == CodeInternal && strings.HasPrefix(m.Message, unimplementedPrefix) {
+		m.Code = CodeUnimplemented
+	}
 	return nil
 }

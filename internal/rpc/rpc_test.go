@@ -96,10 +96,21 @@ func TestWrongSecretIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, rpc.ErrNotSent)
 }
 
+func TestUnknownMethodOfThePreviousReleaseIsUnimplemented(t *testing.T) {
+	runOnFabric(t, func(t *testing.T, _ *rpctest.Fabric, server *rpc.Server, peer rpc.Peer) {
+		methodControl.Handle(server, func(context.Context, *protocol.Header) (*protocol.Empty, error) {
+			return nil, &rpc.Error{Code: rpc.CodeInternal, Message: "this node does not serve method 201"}
+		})
+		_, err := methodControl.Call(t.Context(), peer, &protocol.Header{})
+		require.Equal(t, protocol.Code_UNIMPLEMENTED, protocol.GetCode(err))
+	})
+}
+
 func TestErrorKeepsCodeAndMessage(t *testing.T) {
 	runOnFabric(t, func(t *testing.T, _ *rpctest.Fabric, server *rpc.Server, peer rpc.Peer) {
 		_, err := methodControl.Call(t.Context(), peer, &protocol.Header{})
 		require.ErrorContains(t, err, "does not serve method 201")
+		require.Equal(t, protocol.Code_UNIMPLEMENTED, protocol.GetCode(err))
 
 		methodControl.Handle(server, func(context.Context, *protocol.Header) (*protocol.Empty, error) {
 			return nil, fmt.Errorf("begin: %w", protocol.NewNotLeaderError())

@@ -134,7 +134,7 @@ func (s *Server) dispatchFrame(
 	case header.callID != 0 && (callCount > MaxActiveCalls || isLarge && requestBytes > maxActiveRequestBytes):
 		call.finish(nil, nil, ErrOverloaded)
 	case handler == nil:
-		call.finish(nil, nil, fmt.Errorf("this node does not serve method %d", header.methodID))
+		call.finish(nil, nil, newUnimplementedError(header.methodID))
 	default:
 		call.hasSharedSecret = GetPeerRole(ctx) == RoleShared
 		return (*handler)(ctx, call, message, reader)

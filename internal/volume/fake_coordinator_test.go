@@ -123,7 +123,7 @@ func (s *coordinatorState) checkCluster(clusterID protocol.ClusterID) error {
 func (s *coordinatorState) getView(*protocol.ViewRequest) (*protocol.View, error) {
 	return &protocol.View{
 		ClusterId: s.clusterID, Term: 1, LeaderAddress: coordinatorAddress,
-		CoordinatorAddresses: []string{coordinatorAddress},
+		CoordinatorAddresses: []string{coordinatorAddress}, SupportedVersion: protocol.SupportedClusterVersion,
 	}, nil
 }
 

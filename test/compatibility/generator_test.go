@@ -65,6 +65,22 @@ func (c *runningCluster) writeEveryKindOfRow(t *testing.T) {
 	c.putParts(t, "unfinished", []byte("first part"))
 }
 
+// restoreBackup stops c, and returns the ID of the restored cluster.
+func (c *runningCluster) restoreBackup(t *testing.T, backupPath string) protocol.ClusterID {
+	member := c.Coordinators[0]
+	require.NoError(t, member.Stop())
+	require.NoError(t, os.RemoveAll(member.DataDirectory))
+	plan, err := recovery.RestoreBackup(t.Context(), recovery.Config{
+		FS: disk.OS, DataDirectory: member.DataDirectory, Coordinators: c.CoordinatorAddresses, Address: member.Address,
+		Client: c.admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil }, OnProgress: ignoreProgress,
+	}, backupPath)
+	require.NoError(t, err)
+	require.NoError(t, c.Close())
+	clusterID, err := strconv.ParseUint(plan.ClusterID, 16, 64)
+	require.NoError(t, err)
+	return protocol.ClusterID(clusterID)
+}
+
 // TestGenerateArchive goes through a restore, so that the archive also has a backup and retention files.
 func TestGenerateArchive(t *testing.T) {
 	ctx, directory := t.Context(), t.TempDir()
@@ -79,19 +95,7 @@ func TestGenerateArchive(t *testing.T) {
 	require.NoError(t, err)
 	cluster.putObject(t, "retained", []byte("written after the backup"))
 
-	member := cluster.Coordinators[0]
-	require.NoError(t, member.Stop())
-	require.NoError(t, os.RemoveAll(member.DataDirectory))
-	plan, err := recovery.RestoreBackup(ctx, recovery.Config{
-		FS: disk.OS, DataDirectory: member.DataDirectory, Coordinators: cluster.CoordinatorAddresses, Address: member.Address,
-		Client: cluster.admin.RPC, ConfirmPlan: func(*recovery.Plan) error { return nil }, OnProgress: ignoreProgress,
-	}, backupPath)
-	require.NoError(t, err)
-	require.NoError(t, cluster.Close())
-	clusterID, err := strconv.ParseUint(plan.ClusterID, 16, 64)
-	require.NoError(t, err)
-
-	cluster = startCluster(t, directory, protocol.ClusterID(clusterID))
+	cluster = startCluster(t, directory, cluster.restoreBackup(t, backupPath))
 	cluster.putObject(t, "only-in-log", generateContent("only-in-log"))
 	require.NoError(t, cluster.Close())
 	runTar(t, "--numeric-owner", "-czf", path, "-C", directory, ".")

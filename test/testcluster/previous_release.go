@@ -10,19 +10,19 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const exitCodeNoHistory = 3
 
-// These variables name results of scripts/build-previous-release. If they are set, no test is skipped.
-var (
-	buildPreviousExecutable = newReleaseBuilder("PREVIOUS_ZALSTORE", "0")
-	buildVersion1Executable = newReleaseBuilder("VERSION_1_ZALSTORE", "1")
-)
+// releaseBuilders is indexed by cluster version. The environment variable VERSION_N_ZALSTORE may name a result of
+// scripts/build-previous-release, and then no test of that release is skipped.
+var releaseBuilders = []func() (string, error){newReleaseBuilder("0"), newReleaseBuilder("1"), newReleaseBuilder("2")}
 
-func newReleaseBuilder(variable, clusterVersion string) func() (string, error) {
+func newReleaseBuilder(clusterVersion string) func() (string, error) {
 	return sync.OnceValues(func() (string, error) {
-		if path := os.Getenv(variable); path != "" {
+		if path := os.Getenv("VERSION_" + clusterVersion + "_ZALSTORE"); path != "" {
 			return path, nil
 		}
 		if temporaryDirectory == "" {
@@ -41,22 +41,17 @@ func newReleaseBuilder(variable, clusterVersion string) func() (string, error) {
 	})
 }
 
-// GetPreviousExecutable returns the path of the release of cluster version 0, which it builds once per test process. It
-// skips the test if the source tree has no git history.
+// GetPreviousExecutable is GetReleaseExecutable for the release that can run beside this one.
 func GetPreviousExecutable(t testing.TB) string {
 	t.Helper()
-	return getReleaseExecutable(t, buildPreviousExecutable)
+	return GetReleaseExecutable(t, protocol.ClusterVersion2)
 }
 
-// GetVersion1Executable is GetPreviousExecutable for the release that introduced cluster version 1.
-func GetVersion1Executable(t testing.TB) string {
+// GetReleaseExecutable returns the path of the release that introduced version, which it builds once per test process.
+// It skips the test if the source tree has no git history.
+func GetReleaseExecutable(t testing.TB, version protocol.ClusterVersion) string {
 	t.Helper()
-	return getReleaseExecutable(t, buildVersion1Executable)
-}
-
-func getReleaseExecutable(t testing.TB, build func() (string, error)) string {
-	t.Helper()
-	path, err := build()
+	path, err := releaseBuilders[version]()
 	if exitErr, ok := errors.AsType[*exec.ExitError](err); ok && exitErr.ExitCode() == exitCodeNoHistory {
 		t.Skip(err)
 	}

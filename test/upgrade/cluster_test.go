@@ -2,6 +2,8 @@ package upgrade_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -20,7 +22,11 @@ const workloadBucket = "workload"
 type node = testcluster.Node
 
 // release is a zalstore binary.
-type release struct{ name, executable string }
+type release struct {
+	name, executable string
+	// environment is that of its command line tool.
+	environment []string
+}
 
 // mixedCluster is a cluster that the previous release has formed, under a workload through each gateway and through
 // this release's Go client.
@@ -32,23 +38,21 @@ type mixedCluster struct {
 	workload          *workload
 	gatewayEndpoints  map[*node]*endpoint
 	initialVersion    protocol.ClusterVersion
-	// sharedSecretFile is the only form of the secret that the first release reads. It is empty for a later one.
-	sharedSecretFile string
 }
 
 func startMixedCluster(t *testing.T) *mixedCluster {
-	c := formCluster(t, testcluster.GetPreviousExecutable(t), protocol.ClusterVersion0)
+	c := formCluster(t, protocol.ClusterVersion2)
 	c.workload.startWorkers(c.workload.endpoints...)
 	c.workload.waitForRequests()
 	return c
 }
 
-// formCluster leaves it to the caller to start the workload.
-func formCluster(t *testing.T, previousExecutable string, initialVersion protocol.ClusterVersion) *mixedCluster {
+// formCluster uses the release of initialVersion, and leaves it to the caller to start the workload.
+func formCluster(t *testing.T, initialVersion protocol.ClusterVersion) *mixedCluster {
 	c := &mixedCluster{
 		t: t, gatewayEndpoints: map[*node]*endpoint{}, initialVersion: initialVersion,
-		previous: release{"the previous release", previousExecutable},
-		current:  release{"this release", testcluster.GetExecutable(t)},
+		previous: release{name: "the previous release", executable: testcluster.GetReleaseExecutable(t, initialVersion)},
+		current:  release{name: "this release", executable: testcluster.GetExecutable(t)},
 	}
 	// Without a cache, every get reads a volume.
 	c.Cluster = testcluster.Start(t, testcluster.Options{
@@ -57,7 +61,11 @@ func formCluster(t *testing.T, previousExecutable string, initialVersion protoco
 	})
 	c.MustRun("bucket", "create", workloadBucket)
 	if initialVersion == protocol.ClusterVersion0 {
-		c.addRoleSecrets()
+		// The first release reads only a secret file without roles, which its command line tool still needs.
+		sharedSecretFile := c.Manifest.SecretFile + ".shared"
+		require.NoError(t, os.Link(c.Manifest.SecretFile, sharedSecretFile))
+		c.newCommand(c.current).MustRun(t, "secret", "add", "--dir", filepath.Dir(c.Manifest.SecretFile))
+		c.previous.environment = []string{"ZALSTORE_SECRET_FILE=" + sharedSecretFile}
 	}
 	c.admin = c.NewOperator()
 	goClient := c.NewClient()
@@ -84,10 +92,7 @@ func (c *mixedCluster) logStep(format string, arguments ...any) {
 // newCommand returns the command line tool of r.
 func (c *mixedCluster) newCommand(r release) testcluster.Command {
 	command := c.NewCommand()
-	command.Executable = r.executable
-	if r == c.previous && c.sharedSecretFile != "" {
-		command.Environment = append(slices.Clone(command.Environment), "ZALSTORE_SECRET_FILE="+c.sharedSecretFile)
-	}
+	command.Executable, command.Environment = r.executable, slices.Concat(command.Environment, r.environment)
 	return command
 }
 
@@ -110,7 +115,7 @@ func (c *mixedCluster) installRelease(r release, stop func(*node), nodes ...*nod
 			c.workload.stopWorkers(gatewayEndpoint)
 		}
 		stop(n)
-		c.configureNode(n, r)
+		n.Argv[0] = r.executable
 		n.Start()
 		n.WaitUntilReady()
 		c.waitUntilHealthy(r)
@@ -154,7 +159,7 @@ func (c *mixedCluster) replaceVolume(old *node, r release) {
 // addNode starts a further node of r with an empty data directory.
 func (c *mixedCluster) addNode(role manifest.Role, r release) *node {
 	added := c.DescribeNewNode(role)
-	c.configureNode(added, r)
+	added.Argv[0] = r.executable
 	added.Start()
 	return added
 }

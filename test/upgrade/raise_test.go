@@ -71,7 +71,7 @@ func (c *mixedCluster) requireGatewayIsRefused(previousGateway *node, b *bucketC
 func (c *mixedCluster) requireRefusedStart(n *node, logOffset int) {
 	c.t.Helper()
 	c.logStep("starting %s with the previous release", n.Name)
-	c.configureNode(n, c.previous)
+	n.Argv[0] = c.previous.executable
 	n.Start()
 	testcluster.WaitUntil(c.t, func() error {
 		require.False(c.t, monitor.IsReady(n.GetMetricsAddress()), "%s is ready", n.Name)

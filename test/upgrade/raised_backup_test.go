@@ -1,9 +1,7 @@
 package upgrade_test
 
 import (
-	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,11 +21,8 @@ func TestBackupOfNewClusterKeepsItsVersion(t *testing.T) {
 	}
 	first, previous := cluster.Coordinators[0], cluster.NewCommand()
 	previous.Executable = previousExecutable
-	// The previous release cannot parse a role's secret, and would stop before it looks at the data.
-	secretFile := filepath.Join(t.TempDir(), "shared.secret")
-	require.NoError(t, os.WriteFile(secretFile, []byte(strings.Repeat("5a", 32)), 0o600))
 	requireRefusal := func(arguments ...string) {
-		result := previous.Run(t, append(arguments, "--data-dir", first.DataDirectory, "--secret-file", secretFile)...)
+		result := previous.Run(t, append(arguments, "--data-dir", first.DataDirectory)...)
 		require.NotZero(t, result.ExitCode, arguments)
 		require.Contains(t, result.Stderr, "format version", arguments)
 	}

@@ -10,13 +10,12 @@ import (
 
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
-	"github.com/zalvora/zalstore/test/testcluster"
 )
 
 // The requests bypass the client's validation, so that each leader logs whatever its own limits admit.
 func TestTagsNearEachLimitLeaveBothReleasesWithEqualRows(t *testing.T) {
 	t.Parallel()
-	c := formCluster(t, testcluster.GetVersion1Executable(t), protocol.ClusterVersion1)
+	c := formCluster(t, protocol.ClusterVersion2)
 	c.workload.startWorkers(c.workload.endpoints...)
 	c.installRelease(c.current, (*node).Stop, c.Coordinators[0])
 	for _, leader := range c.Coordinators[:2] {
@@ -24,7 +23,8 @@ func TestTagsNearEachLimitLeaveBothReleasesWithEqualRows(t *testing.T) {
 		c.runWithoutWorkload(func() {
 			for _, tagBytes := range []int{
 				4 << 10, 4<<10 + 1, protocol.MaxHeaderBytes - len(protocol.TagsHeader), protocol.MaxHeaderBytes,
-				protocol.MaxHeaderBytes + 1, protocol.MaxTagBytes, protocol.MaxTagBytes + 1,
+				protocol.MaxHeaderBytes + 1, protocol.MaxTagBytes - len(protocol.TagsHeader), protocol.MaxTagBytes,
+				protocol.MaxTagBytes + 1,
 			} {
 				c.sendTags(fmt.Sprint(leader.Name, "-", tagBytes), tagBytes)
 			}
@@ -62,9 +62,9 @@ func (c *mixedCluster) sendTags(bucket string, tagBytes int) {
 		if err != nil {
 			code = protocol.GetCode(err)
 		}
-		if tagBytes <= 4<<10 {
+		if tagBytes <= protocol.MaxTagBytes-len(protocol.TagsHeader) {
 			require.Equal(c.t, protocol.Code_OK, code, "%v %v", outcome, err)
-		} else if tagBytes > protocol.MaxHeaderBytes {
+		} else if tagBytes > protocol.MaxTagBytes {
 			require.Equal(c.t, protocol.Code_INVALID_ARGUMENT, code, "%v %v", outcome, err)
 		}
 	}
@@ -80,7 +80,7 @@ func (c *mixedCluster) newRequest() *protocol.Request {
 	logTime, err := c.admin.Router.GetLogTime(c.t.Context())
 	require.NoError(c.t, err)
 	return &protocol.Request{
-		Id: []byte(rand.Text()[:protocol.RequestIDBytes]), SupportedVersion: protocol.ClusterVersion1,
+		Id: []byte(rand.Text()[:protocol.RequestIDBytes]), SupportedVersion: protocol.ClusterVersion2,
 		DeadlineLogTime: logTime + protocol.BaseRequestTimeout.Milliseconds(),
 	}
 }

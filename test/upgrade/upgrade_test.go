@@ -37,6 +37,9 @@ func (c *mixedCluster) upgradeRollBackAndRaise(onInstalled func(release)) {
 	buckets = append(buckets, c.createBucketContents("current-leader", previousGateway, c.previous))
 	c.workload.writeLargeObjects()
 	c.replaceVolume(c.Volumes[1], c.previous)
+	c.logStep("the previous release's Go client writes and verifies objects")
+	c.newCommand(c.previous).MustRun(t, "bench", "--interface", "client", "--keys", "20", "--size", "40KB",
+		"--concurrency", "2", "--put-percent", "40", "--delete-percent", "10", "--duration", "1s", "--verify-all")
 	c.verifyBucketContents(buckets...)
 	c.runWithoutWorkload(c.requireEqualRows)
 
@@ -67,9 +70,6 @@ func (c *mixedCluster) upgradeRollBackAndRaise(onInstalled func(release)) {
 	for _, previousNode := range []*node{lastMember, lastVolume} {
 		c.requireRaiseIsRefused(previousNode)
 		c.installRelease(c.current, stopGracefully, previousNode)
-		if c.sharedSecretFile != "" {
-			c.requireRaiseNeedsRoleSecret(previousNode)
-		}
 	}
 	c.raiseVersion(previousGateway)
 	c.requireGatewayIsRefused(previousGateway, buckets[0])

@@ -29,7 +29,9 @@ type storedReplica struct {
 // startFakeCluster serves as the leader and as one volume per replica, whose index is its volume ID.
 func startFakeCluster(t *testing.T, replicas []storedReplica) (*Reader, chan *protocol.MarkDamaged) {
 	logger, fabric, reports := slog.New(slog.DiscardHandler), rpctest.NewFabric(), make(chan *protocol.MarkDamaged, 100)
-	view := &protocol.View{Term: 1, LeaderAddress: fakeAddress, VolumesVersion: 1}
+	view := &protocol.View{
+		Term: 1, LeaderAddress: fakeAddress, VolumesVersion: 1, ClusterVersion: protocol.SupportedClusterVersion,
+	}
 	for index := range replicas {
 		view.Volumes = append(view.Volumes, &protocol.VolumeRoute{
 			VolumeId: protocol.VolumeID(index), Address: fakeAddress,

@@ -86,7 +86,6 @@ var Checks = []Check{
 	{SeverityWarning, describeRestoredFiles, "ZalstoreCoordinatorFilesDeleted", "A coordinator fails"},
 	{SeverityWarning, describeSmallCaches, "ZalstoreMetadataCacheTooSmall", "Restart or upgrade"},
 	{SeverityWarning, describePendingRaise, "ZalstoreClusterVersionNotRaised", "Restart or upgrade"},
-	{SeverityWarning, describeAbsentRootKey, "ZalstoreRootKeyMissing", "The root key is missing"},
 	{SeverityWarning, describeUnsavedRootKey, "ZalstoreRootKeyNotBackedUp", "Back up the metadata"},
 	{SeverityWarning, describeOverdueBackup, "ZalstoreBackupOverdue", "Back up the metadata"},
 	{SeverityWarning, describeRetention, "ZalstoreReplicasRetained", "Recover writes after a restore"},

@@ -31,7 +31,7 @@ func NewEncryptionReport(status *protocol.EncryptionStatus) EncryptionReport {
 }
 
 // NoRootKeyMessage names the remedy for a cluster without a root key.
-const NoRootKeyMessage = "the cluster has no root key and encrypts nothing; run 'zalstore cluster-version raise'"
+const NoRootKeyMessage = "the cluster has no root key and refuses puts; run 'zalstore cluster-version raise'"
 
 // FormatMissingRootKey names the remedies for a cluster that lacks the root key with hash.
 func FormatMissingRootKey(hash string) string {
@@ -45,13 +45,6 @@ func describeMissingRootKey(r *Report) string {
 		return ""
 	}
 	return FormatMissingRootKey(r.Encryption.MissingRootKey)
-}
-
-func describeAbsentRootKey(r *Report) string {
-	if r.Encryption.RootKey != "" || r.ClusterVersion < protocol.ClusterVersion1 || len(r.Volumes) == 0 {
-		return ""
-	}
-	return NoRootKeyMessage
 }
 
 func describeUnsavedRootKey(r *Report) string {

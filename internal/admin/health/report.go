@@ -37,7 +37,7 @@ type Report struct {
 	SuspendedLifecycles []string `json:"suspended_lifecycles,omitempty"`
 	// UncheckedVolumes names the volumes for which the lifecycle rules wait after a start of all coordinators.
 	UncheckedVolumes []string `json:"unchecked_volumes,omitempty"`
-	// PutRefusal is set if AcceptsPuts is false for lack of space, or because of a maintenance or the clocks.
+	// PutRefusal is set if AcceptsPuts is false for lack of space or of a raise, a maintenance, or the clocks.
 	PutRefusal string       `json:"put_refusal,omitempty"`
 	Space      *SpaceReport `json:"space,omitempty"`
 

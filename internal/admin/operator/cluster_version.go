@@ -10,7 +10,6 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/health"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
-	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // VersionReport compares the cluster's version with what its nodes and callers support (R18). Its JSON form is the
@@ -84,22 +83,15 @@ func (c *Client) collectVersionReports(
 	reports := make([]*protocol.VersionReport, len(coordinators))
 	var group sync.WaitGroup
 	for index, coordinator := range coordinators {
-		group.Go(func() { reports[index] = getVersionReport(ctx, c.RPC.GetPeer(coordinator.Address)) })
+		group.Go(func() {
+			peer := c.RPC.GetPeer(coordinator.Address)
+			if report, err := protocol.MethodGetVersionReport.Call(ctx, peer, &protocol.Empty{}); err == nil {
+				reports[index] = report
+			}
+		})
 	}
 	group.Wait()
 	return reports
-}
-
-func getVersionReport(ctx context.Context, peer rpc.Peer) *protocol.VersionReport {
-	report, err := protocol.MethodGetVersionReport.Call(ctx, peer, &protocol.Empty{})
-	switch protocol.GetCode(err) {
-	case protocol.Code_OK:
-		return report
-	case protocol.Code_INTERNAL:
-		return &protocol.VersionReport{} // A coordinator of version 0 does not serve the method.
-	default:
-		return nil
-	}
 }
 
 // ListObstacles returns the reasons for which the leader would refuse a raise.
@@ -112,9 +104,6 @@ func (r *VersionReport) ListObstacles() (obstacles []string) {
 				fmt.Sprintf("coordinator %s supports only version %d",
 					coordinator.Address, coordinator.SupportedVersion))
 		}
-	}
-	if len(obstacles) > 0 {
-		return obstacles // An old leader does not report the versions of volumes.
 	}
 	for _, volume := range r.OldVolumes {
 		obstacles = append(obstacles, fmt.Sprintf("volume %s (ID %d, %s) does not support version %d",

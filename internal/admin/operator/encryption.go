@@ -15,6 +15,9 @@ import (
 	"github.com/zalvora/zalstore/internal/routing"
 )
 
+var errTooFewVolumes = errors.New(
+	"volumes have registered to show whether they need a root key; start the volumes first")
+
 // PrepareRootKey returns the key in the file at path for a cluster that has none, and creates the file if it does not
 // exist. The cluster may have had a key before a restore, so it fails unless the volumes need this key or none.
 func (c *Client) PrepareRootKey(ctx context.Context, path string) (*chunkcipher.RootKey, error) {
@@ -70,8 +73,7 @@ func checkVolumesNeedNoRootKey(status *protocol.ClusterStatus) error {
 	if status.Encryption.GetRootKeyHash() != 0 || len(status.Volumes) == 0 || 2*liveCount > volumeCount {
 		return nil
 	}
-	return fmt.Errorf("only %d of %d volumes have registered to show whether they need a root key; "+
-		"start the volumes first", liveCount, volumeCount)
+	return fmt.Errorf("only %d of %d %w", liveCount, volumeCount, errTooFewVolumes)
 }
 
 // SetRootKey logs key, and fails if the cluster has another one.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -107,9 +106,6 @@ func (c *Client) BeginMaintenance(
 	}
 	response, err := routing.CallLeader(ctx, c.Router, protocol.MethodBeginMaintenance,
 		&protocol.BeginMaintenanceRequest{Maintenance: maintenance, RequiresPuts: requiresPuts})
-	if protocol.GetCode(err) == protocol.Code_INTERNAL && strings.Contains(err.Error(), "does not serve method") {
-		response, err = c.beginMaintenanceOnOldLeader(ctx, maintenance, requiresPuts)
-	}
 	if err != nil {
 		return nil, fmt.Errorf("the maintenance is not confirmed, so do not stop the volumes: %w", err)
 	}
@@ -119,18 +115,4 @@ func (c *Client) BeginMaintenance(
 			"the cluster has changed since the preview:\n" + preview.Describe())
 	}
 	return preview, nil
-}
-
-// beginMaintenanceOnOldLeader is not atomic, because the placement of an earlier release ignores maintenance.
-func (c *Client) beginMaintenanceOnOldLeader(
-	ctx context.Context, maintenance *protocol.SetMaintenance, requiresPuts bool,
-) (*protocol.BeginMaintenanceResponse, error) {
-	preview, err := routing.CallLeader(ctx, c.Router, protocol.MethodPreviewMaintenance, maintenance)
-	response := &protocol.BeginMaintenanceResponse{
-		Preview: preview, HasBegun: err == nil && preview.AllowsMaintenance(requiresPuts),
-	}
-	if response.HasBegun {
-		_, err = routing.CallLeader(ctx, c.Router, protocol.MethodSetMaintenance, maintenance)
-	}
-	return response, err
 }

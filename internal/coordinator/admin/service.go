@@ -39,6 +39,8 @@ type Service struct {
 	DescribeBrokenLinks func(address string) string
 	// CollectVoterViews is that of repair.Config.
 	CollectVoterViews func(context.Context) (views []*liveness.VoterView, voterCount int)
+	// CheckIsRaisedForPuts returns the error that puts get while the cluster's version is too low or it has no root key.
+	CheckIsRaisedForPuts func() error
 	// CheckCoordinatorSpace returns the error that puts get while the coordinators are full.
 	CheckCoordinatorSpace func() error
 	// WaitForUnfencedVolume precedes each change that would be lost if a restore had replaced this cluster (R17).

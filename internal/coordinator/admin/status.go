@@ -38,6 +38,9 @@ func (s *Service) GetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.C
 	if group.IsDateUncertain {
 		status.AcceptsPuts, status.PutRefusal = false, proposer.ErrDateUncertain.Error()
 	}
+	if err := s.CheckIsRaisedForPuts(); err != nil {
+		status.AcceptsPuts, status.PutRefusal = false, err.Error()
+	}
 	status.Encryption, status.Gateways = s.GetEncryptionStatus(), s.gateways.listGateways()
 	status.SuspendedLifecycles, _ = s.Store.ListSuspendedLifecycles() // The store reports its own failure.
 	if s.Store.GetLifecycleRevision() > 0 ||

@@ -46,7 +46,8 @@ type Config struct {
 	FS        disk.FS
 	Directory string
 	Logger    *slog.Logger
-	// InitialVersion, if not nil, is the cluster version at formation.
+	// InitialVersion, if not nil, is the cluster version at formation. Below protocol.MinServingClusterVersion, the
+	// cluster stands in for an earlier release, and serves clients.
 	InitialVersion *protocol.ClusterVersion
 	// ConfigureCoordinator and ConfigureVolume, if not nil, adjust a node's configuration before each start.
 	ConfigureCoordinator func(*coordinator.Config)
@@ -82,6 +83,15 @@ type Node struct {
 
 // Start starts the nodes and waits until every volume is writable.
 func Start(config Config) (*Cluster, error) {
+	c := StartNodes(config)
+	if err := c.WaitUntilWritable(len(c.Volumes)); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// StartNodes is Start without the wait.
+func StartNodes(config Config) *Cluster {
 	buffer.EnablePoisoning()
 	config.BasePort = cmp.Or(config.BasePort, 7000)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -94,10 +104,7 @@ func Start(config Config) (*Cluster, error) {
 	for _, node := range slices.Concat(c.Coordinators, c.Volumes) {
 		node.Start()
 	}
-	if err := c.WaitUntilWritable(len(c.Volumes)); err != nil {
-		return nil, errors.Join(err, c.Close())
-	}
-	return c, nil
+	return c
 }
 
 // StartForTest is Start for a cluster that closes when the test ends.
@@ -175,7 +182,9 @@ func (c *Cluster) runCoordinator(ctx context.Context, node *Node) error {
 		FS: node.FS, DataDirectory: node.DataDirectory, Network: node.network, ListenAddress: node.Address,
 		Peers: c.CoordinatorAddresses, CacheBytes: 8 << 20, Logger: c.config.Logger.With("node", node.Name),
 	}
-	config.Versions.Initial = c.config.InitialVersion
+	if version := c.config.InitialVersion; version != nil {
+		config.Versions.Initial, config.ServesBeforeRaise = version, *version < protocol.MinServingClusterVersion
+	}
 	if c.config.ConfigureCoordinator != nil {
 		c.config.ConfigureCoordinator(&config)
 	}

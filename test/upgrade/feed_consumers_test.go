@@ -18,7 +18,7 @@ import (
 
 func TestUpgradeRollbackAndRaiseWithVersionsRulesAndFeed(t *testing.T) {
 	t.Parallel()
-	c := formCluster(t, testcluster.GetVersion1Executable(t), protocol.ClusterVersion1)
+	c := formCluster(t, protocol.ClusterVersion2)
 	ctx, store := t.Context(), history.NewClientStore(c.NewClient(), workloadBucket)
 	c.workload.UsesVersions = true
 	require.NoError(t, c.workload.EnableExpiry(ctx, store))
