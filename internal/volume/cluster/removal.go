@@ -3,14 +3,13 @@ package cluster
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// ErrRemovalConfirmed ends the services of a volume whose store may be erased.
-var ErrRemovalConfirmed = errors.New("the volume was removed from the cluster")
+// ErrRemovalConfirmed ends the services of a volume whose store may be erased. Its code is that of a refused
+// registration, so a removed volume exits in the same way wherever it learns of its removal.
+var ErrRemovalConfirmed = protocol.Errorf(protocol.Code_VOLUME_NOT_FOUND, "the volume was removed from the cluster")
 
 // isRemoved compares the disk too, because metadata that was rolled back can give the volume's ID to another one.
 func (m *Member) isRemoved(logged *protocol.Volume) bool {
@@ -22,8 +21,8 @@ func (m *Member) isRemoved(logged *protocol.Volume) bool {
 // the volume, or nil if it should be called again.
 func (m *Member) confirmRemoval(ctx context.Context, logged *protocol.Volume) error {
 	if m.retention.getLastID() != 0 || logged.MarkState != protocol.MarkState_MARK_CONTAINED {
-		return fmt.Errorf("the volume was removed from the cluster, but keeps its replicas in %s, "+
-			"because it may hold writes that the metadata lacks", m.config.Directory.Path)
+		return protocol.Errorf(protocol.Code_VOLUME_NOT_FOUND, "the volume was removed from the cluster, "+
+			"but keeps its replicas in %s, because it may hold writes that the metadata lacks", m.config.Directory.Path)
 	}
 	if len(m.marks.getHistory().voters) == 0 {
 		return nil

@@ -129,7 +129,9 @@ func TestRemovedVolumeHoldsNoContent(t *testing.T) {
 
 		require.Zero(t, countStoredKeys(), "of %d replicas before the drain, those on the removed disk",
 			volume.ReplicaCount)
-		require.ErrorContains(t, node.Stop(), "was removed from the cluster, and has erased its replicas")
+		exitErr := node.Stop()
+		require.ErrorContains(t, exitErr, "was removed from the cluster, and has erased its replicas")
+		require.Equal(t, protocol.Code_VOLUME_NOT_FOUND, protocol.GetCode(exitErr))
 		require.Zero(t, f.CountUnreadableKeys(keys))
 		node.Start()
 		time.Sleep(5 * time.Second)
