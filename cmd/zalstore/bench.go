@@ -113,6 +113,8 @@ func addBenchFlags(command *cobra.Command) *benchFlags {
 	flags.IntVar(&f.plan.Load.Concurrency, "concurrency", 0,
 		"requests in flight (default 256), or their limit in an open loop (default 4096)")
 	flags.Var(setting.NewBoundedDuration(&f.plan.Load.Duration, time.Microsecond), "duration", "length of a measurement")
+	flags.Int64Var(&f.plan.Load.OperationCount, "requests", 0,
+		"end a closed loop after this many requests, if --duration has not ended it")
 	flags.Var(setting.NewBoundedDuration(&f.plan.Load.MaxLateness, time.Millisecond), "max-lateness",
 		"time that a request of an open loop may wait for --concurrency before it fails unsent")
 	flags.DurationVar(&f.plan.Load.Warmup, "warmup", time.Second, "unmeasured load before a measurement")
@@ -136,6 +138,9 @@ func (f *benchFlags) resolveDefaults() error {
 	if !(load.Rate >= 0 && load.Rate <= 1e8) || load.Concurrency < 0 || load.Warmup < 0 {
 		return newUsageError("--rate (%g, at most 1e8), --concurrency (%d) and --warmup (%v) must not be negative",
 			load.Rate, load.Concurrency, load.Warmup)
+	}
+	if load.OperationCount < 0 || load.OperationCount > 0 && (load.Rate > 0 || f.isSearch) {
+		return newUsageError("--requests (%d) must be positive, and excludes --rate and --search", load.OperationCount)
 	}
 	if f.isSearch {
 		f.plan.Search, load.Rate = &f.search, cmp.Or(load.Rate, defaultInitialSearchRate)

@@ -13,7 +13,7 @@ CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "ste
 # Indexes in /sys/block/*/stat.
 DISK_FIELDS = {"reads": 0, "writes": 4, "written_sectors": 6, "write_ms": 7, "flushes": 15, "flush_ms": 16}
 SECTOR_BYTES = 512
-REPORTED_PROGRAM_COUNT = 4
+REPORTED_PROGRAM_COUNT = 6
 
 
 @dataclass(frozen=True)
@@ -33,6 +33,7 @@ def read_process_ticks() -> Counter[tuple[str, str]]:
             program, _, remainder = Path(f"/proc/{pid}/stat").read_text().partition("(")[2].rpartition(")")
             if program == "zalstore":
                 program = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1]
+            program = program.partition("/")[0]  # A kernel worker's name changes after the slash.
             user_ticks, system_ticks = remainder.split()[11:13]
             ticks[pid, program] = int(user_ticks) + int(system_ticks)
     return ticks

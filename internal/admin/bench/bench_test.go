@@ -168,6 +168,16 @@ func TestHistoryRejectsReadThatGoesBackInTime(t *testing.T) {
 	require.False(t, key.verifyRead(key.beginRead(), older))
 }
 
+func TestClosedLoopEndsAfterOperationCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		generator := preloadGenerator(t, mixedWorkload, &memoryStore{})
+		report := measureLoad(t, generator, Load{Concurrency: 1, Duration: time.Minute, OperationCount: 500})
+		correctCount, _, _ := report.Total.sumCounts()
+		require.EqualValues(t, 500, correctCount)
+		require.InDelta(t, 0.5, report.Seconds, 0.01)
+	})
+}
+
 func TestOpenLoopCountsLatencyFromScheduledTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &memoryStore{}

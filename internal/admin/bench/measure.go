@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
@@ -37,6 +38,8 @@ type Load struct {
 	// Warmup precedes Duration. Of its operations, only errors and wrong answers are reported.
 	Warmup   time.Duration
 	Duration time.Duration
+	// OperationCount, if not 0, ends a closed loop after that many measured operations, and Duration is then a timeout.
+	OperationCount int64
 	// Processes are the local servers whose resource use is reported.
 	Processes []Process
 	// GatewayMetricsURLs are the /metrics of the Zalstore gateways whose cache hits are reported.
@@ -48,8 +51,11 @@ func (g *Generator) Measure(ctx context.Context, load Load) (*Report, error) {
 	runtime.GC() // A collection during the measurement would count as the store's latency.
 	warmupStartTime := time.Now()
 	startTime := warmupStartTime.Add(load.Warmup)
-	run := &measurement{generator: g, recorder: newRecorder(startTime), endTime: startTime.Add(load.Duration)}
+	run := &measurement{
+		generator: g, recorder: newRecorder(startTime), startTime: startTime, endTime: startTime.Add(load.Duration),
+	}
 	run.maxLateness = cmp.Or(load.MaxLateness, DefaultMaxLateness)
+	run.remainingCount.Store(cmp.Or(load.OperationCount, math.MaxInt64))
 	if load.Rate == 0 {
 		for range load.Concurrency {
 			run.goroutines.Go(func() { run.runClosedLoop(ctx) })
@@ -68,7 +74,10 @@ func (g *Generator) Measure(ctx context.Context, load Load) (*Report, error) {
 	run.goroutines.Wait()
 	report := run.recorder.report
 	report.Workload, report.TargetRate = g.workload, load.Rate
-	report.Seconds = max(time.Since(startTime), load.Duration).Seconds()
+	report.Seconds = time.Since(startTime).Seconds()
+	if load.OperationCount == 0 {
+		report.Seconds = max(report.Seconds, load.Duration.Seconds())
+	}
 	report.Usage = subtractUsage(readUsage(load.Processes), usageBefore)
 	if gets := report.Total[OperationGet]; len(load.GatewayMetricsURLs) > 0 && gets != nil {
 		hitsAfter, err := countCacheHits(ctx, load.GatewayMetricsURLs)
@@ -93,9 +102,12 @@ func sleepUntil(ctx context.Context, wakeTime time.Time) {
 type measurement struct {
 	generator   *Generator
 	recorder    *recorder
+	startTime   time.Time
 	endTime     time.Time
 	maxLateness time.Duration
 	goroutines  sync.WaitGroup
+	// remainingCount is the number of measured operations that a closed loop may still start.
+	remainingCount atomic.Int64
 }
 
 // runWorker executes one operation for each scheduled time that receiveTime returns.
@@ -115,7 +127,8 @@ func (m *measurement) runWorker(ctx context.Context, receiveTime func() (time.Ti
 func (m *measurement) runClosedLoop(ctx context.Context) {
 	m.runWorker(ctx, func() (time.Time, bool) {
 		now := time.Now()
-		return now, now.Before(m.endTime) && ctx.Err() == nil
+		isAllowed := now.Before(m.startTime) || m.remainingCount.Add(-1) >= 0
+		return now, isAllowed && now.Before(m.endTime) && ctx.Err() == nil
 	})
 }
 
