@@ -49,6 +49,10 @@ func New(config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, classifyError(ErrInvalidArgument, err)
 	}
+	clusterID, err := config.parseClusterID()
+	if err != nil {
+		return nil, classifyError(ErrInvalidArgument, err)
+	}
 	network, err := config.newNetwork()
 	if err != nil {
 		return nil, classifyError(ErrInvalidArgument, err)
@@ -56,6 +60,7 @@ func New(config Config) (*Client, error) {
 	bufferBytes := cmp.Or(config.BufferBytes, DefaultBufferBytes)
 	rpcClient := rpc.NewClient(network)
 	router := routing.New(rpcClient, config.Coordinators)
+	router.PinCluster(clusterID)
 	rpcClient.RetireSharedSecretWhen(router.HasSeenRaise)
 	keys := keyring.New(router, protocol.MethodGetDataKey)
 	client := &Client{

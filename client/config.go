@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -30,6 +31,9 @@ const minBufferBytes = 1 << 20
 type Config struct {
 	// Coordinators holds the host:port of one or more coordinators. The client discovers the others.
 	Coordinators []string
+	// ClusterID, unless empty, is an ID as 'zalstore status' prints it. The client then uses only that cluster or a
+	// restore of it, even if Coordinators leads to another one with the same secret.
+	ClusterID string
 	// Secret is the content of the cluster's secret file. A printed or marshalled Config has a placeholder instead.
 	Secret string
 	// CacheBytes bounds the cache of object content, which never affects consistency. 0 selects DefaultCacheBytes,
@@ -63,7 +67,7 @@ type Dialer interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
-// ReadConfig returns the coordinators and the secret that the cluster.json at manifestPath names.
+// ReadConfig returns the coordinators, the cluster ID and the secret that the cluster.json at manifestPath names.
 func ReadConfig(manifestPath string) (Config, error) {
 	cluster, err := manifest.Read(manifestPath)
 	if err != nil {
@@ -77,7 +81,7 @@ func ReadConfig(manifestPath string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	return Config{Coordinators: cluster.Coordinators, Secret: secret.Encode()}, nil
+	return Config{Coordinators: cluster.Coordinators, ClusterID: cluster.ClusterID, Secret: secret.Encode()}, nil
 }
 
 func (c *Config) validate() error {
@@ -96,6 +100,18 @@ func (c *Config) validate() error {
 		return fmt.Errorf("buffer memory of %d bytes is below the minimum of %d", c.BufferBytes, minBufferBytes)
 	}
 	return nil
+}
+
+// parseClusterID returns 0 if c.ClusterID is empty.
+func (c *Config) parseClusterID() (protocol.ClusterID, error) {
+	if c.ClusterID == "" {
+		return 0, nil
+	}
+	id, err := protocol.ParseClusterID(c.ClusterID)
+	if err != nil {
+		return 0, fmt.Errorf("cluster ID is %q, %w", c.ClusterID, err)
+	}
+	return id, nil
 }
 
 func (c *Config) newNetwork() (rpc.Network, error) {

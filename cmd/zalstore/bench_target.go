@@ -107,9 +107,7 @@ func (f *benchTargetFlags) openClientStores(cacheBytes int64) (stores []bench.St
 		return nil, err
 	}
 	for range f.clientCount {
-		storeClient, err := client.New(client.Config{
-			Coordinators: access.coordinators, Secret: access.secret.Encode(), CacheBytes: cacheBytes,
-		})
+		storeClient, err := client.New(access.configureClient(client.Config{CacheBytes: cacheBytes}))
 		if err != nil {
 			return stores, err
 		}

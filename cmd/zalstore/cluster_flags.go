@@ -12,6 +12,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/manifest"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -61,6 +62,24 @@ func (f *clusterFlags) loadManifest() (*manifest.Manifest, error) {
 type clusterAccess struct {
 	coordinators []string
 	secret       rpc.Secret
+	// clusterID is 0 unless the manifest has one.
+	clusterID protocol.ClusterID
+}
+
+// configureClient makes config connect to the cluster.
+func (a clusterAccess) configureClient(config client.Config) client.Config {
+	config.Coordinators, config.Secret = a.coordinators, a.secret.Encode()
+	if a.clusterID != 0 {
+		config.ClusterID = protocol.FormatClusterID(a.clusterID)
+	}
+	return config
+}
+
+// newOperator returns an administrative client of the cluster, which the caller must close.
+func (a clusterAccess) newOperator(network rpc.Network) *operator.Client {
+	admin := operator.NewClient(network, a.coordinators)
+	admin.Router.PinCluster(a.clusterID)
+	return admin
 }
 
 func (f *clusterFlags) loadAccess() (clusterAccess, error) {
@@ -79,8 +98,14 @@ func (f *clusterFlags) loadAccess() (clusterAccess, error) {
 	if err != nil {
 		return clusterAccess{}, err
 	}
-	secret, err := rpc.ReadSecretFile(cluster.SecretFile)
-	return clusterAccess{coordinators: coordinators, secret: secret}, err
+	access := clusterAccess{coordinators: coordinators}
+	if cluster.ClusterID != "" {
+		if access.clusterID, err = protocol.ParseClusterID(cluster.ClusterID); err != nil {
+			return clusterAccess{}, newUsageError(`"cluster_id" of the --cluster file is %q, %w`, cluster.ClusterID, err)
+		}
+	}
+	access.secret, err = rpc.ReadSecretFile(cluster.SecretFile)
+	return access, err
 }
 
 type runFunction = func(command *cobra.Command, arguments []string) error
@@ -94,9 +119,7 @@ func (f *clusterFlags) withStore(
 		if err != nil {
 			return err
 		}
-		store, err := client.New(client.Config{
-			Coordinators: access.coordinators, Secret: access.secret.Encode(), CacheBytes: client.CacheDisabled,
-		})
+		store, err := client.New(access.configureClient(client.Config{CacheBytes: client.CacheDisabled}))
 		if err != nil {
 			return err
 		}
@@ -129,7 +152,7 @@ func (f *clusterFlags) withOperator(
 		if err != nil {
 			return err
 		}
-		admin := operator.NewClient(network, access.coordinators)
+		admin := access.newOperator(network)
 		defer admin.Close()
 		return run(command.Context(), admin, arguments)
 	}

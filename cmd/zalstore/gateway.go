@@ -74,7 +74,7 @@ that 'zalstore bucket policy' allows.`,
 			// Warnings precede the response to a failed request, so they must not block either.
 			logger := slog.New(logging.NewRateLimitedHandler(requestLogger.Handler()))
 			clientConfig.CacheBytes = cmp.Or(clientConfig.CacheBytes, client.CacheDisabled)
-			clientConfig.Coordinators, clientConfig.Secret = environment.coordinators, environment.secret.Encode()
+			clientConfig = environment.configureClient(clientConfig)
 			clientConfig.Logger, clientConfig.Registerer = logger, environment.monitor.Registry
 			clientConfig.SpoolDirectory = config.SpoolDirectory
 			clientConfig.SpoolBytes = max(clientConfig.SpoolBytes, 1) // 0 would select the default.

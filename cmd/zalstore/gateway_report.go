@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/gateway"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -24,7 +23,7 @@ func startGatewayReports(ctx context.Context, config *gateway.Config, environmen
 	if host, _, _ := net.SplitHostPort(name); host == "localhost" || net.ParseIP(host).IsLoopback() {
 		name = fmt.Sprintf("%s on %s", name, getHostname())
 	}
-	admin := operator.NewClient(environment.network, environment.coordinators)
+	admin := environment.newOperator(environment.network)
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var reporter sync.WaitGroup
 	reporter.Go(func() {

@@ -2,6 +2,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -45,6 +46,17 @@ func LimitTerm(currentTerm, requestedTerm uint64) uint64 {
 // FormatClusterID returns id as the 16 hexadecimal digits that operators see.
 func FormatClusterID(id ClusterID) string {
 	return fmt.Sprintf("%016x", id)
+}
+
+// ParseClusterID reverses FormatClusterID. It accepts upper case and surrounding white space.
+func ParseClusterID(text string) (ClusterID, error) {
+	const digitCount = 16
+	text = strings.TrimSpace(text)
+	value, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || value == 0 || len(text) != digitCount {
+		return 0, errors.New("expected 16 hexadecimal digits")
+	}
+	return ClusterID(value), nil
 }
 
 // FormatUploadID returns id as the 16 hexadecimal digits that clients see.

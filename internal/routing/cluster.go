@@ -34,6 +34,27 @@ func (r *Router) BindCluster(id protocol.ClusterID) {
 	r.cluster.isBound = true
 }
 
+// PinCluster restricts the router to the cluster id and its successors (R17), unless id is 0. It must precede the first
+// call.
+func (r *Router) PinCluster(id protocol.ClusterID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pinnedClusterID = id
+}
+
+// checkPin returns an error if the pin excludes the cluster of view, which the coordinator at address has sent.
+func (r *Router) checkPin(address string, view *protocol.View) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// An empty coordinator has no ID, and one of an earlier release lists no predecessors.
+	if pin := r.pinnedClusterID; pin == 0 || view.ClusterId == 0 || view.ClusterId == pin ||
+		r.isOwnCluster(view.ClusterId) {
+		return nil
+	}
+	return protocol.Errorf(protocol.Code_NOT_LEADER, "coordinator %s belongs to cluster %016x, expected the configured "+
+		"cluster_id %016x or a restore of it", address, view.ClusterId, r.pinnedClusterID)
+}
+
 // isOwnCluster requires r.mutex.
 func (r *Router) isOwnCluster(id protocol.ClusterID) bool {
 	return r.cluster.isSelected && r.cluster.id == id

@@ -43,6 +43,8 @@ type Router struct {
 	// coordinators holds the configured addresses and the current members.
 	coordinators map[string]*coordinator
 	cluster      clusterChoice
+	// pinnedClusterID is the argument of PinCluster.
+	pinnedClusterID protocol.ClusterID
 	// lowerTermAddresses holds the voters that have sent a view below the known term since the last view of that term.
 	lowerTermAddresses []string
 	// members is empty until a view of the selected cluster has arrived.
@@ -204,9 +206,13 @@ func (r *Router) startViewRequest(address string, callback func(*protocol.View, 
 	request := &protocol.ViewRequest{VolumesVersion: known.version}
 	return protocol.MethodGetView.Start(r.GetCoordinatorPeer(address), request, nil,
 		func(view *protocol.View, _ *buffer.Buffer, err error) {
-			if err == nil {
-				err = r.observeReply(address, view, known.applyView(view))
+			if err != nil {
+				callback(view, err)
+			} else if err := r.checkPin(address, view); err != nil {
+				// Without its volumes, the cluster is no rival of the pinned one.
+				callback(&protocol.View{ClusterId: view.ClusterId}, err)
+			} else {
+				callback(view, r.observeReply(address, view, known.applyView(view)))
 			}
-			callback(view, err)
 		})
 }

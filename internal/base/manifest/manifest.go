@@ -36,6 +36,8 @@ const (
 type Manifest struct {
 	// Coordinators holds the RPC addresses of the coordinators.
 	Coordinators []string `json:"coordinators,omitempty"`
+	// ClusterID, unless empty, restricts clients to that cluster and to those that restores derive from it.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// SecretFile holds the cluster secret. In the file, a relative path starts at the manifest's directory.
 	SecretFile string `json:"secret_file,omitempty"`
 	S3         S3     `json:"s3,omitzero"`

@@ -1,22 +1,14 @@
 package setting
 
-import (
-	"errors"
-	"strconv"
-	"strings"
-
-	"github.com/zalvora/zalstore/internal/protocol"
-)
+import "github.com/zalvora/zalstore/internal/protocol"
 
 // ClusterID is a flag value in the form that 'zalstore status' prints.
 type ClusterID protocol.ClusterID
 
 func (id *ClusterID) Set(text string) error {
-	const digitCount = 16
-	text = strings.TrimSpace(text)
-	value, err := strconv.ParseUint(text, 16, 64)
-	if err != nil || value == 0 || len(text) != digitCount {
-		return errors.New("expected 16 hexadecimal digits")
+	value, err := protocol.ParseClusterID(text)
+	if err != nil {
+		return err
 	}
 	*id = ClusterID(value)
 	return nil
