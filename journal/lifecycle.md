@@ -37,7 +37,8 @@ The first plan was to compare the entry's date with the object's, since both cam
 
 Tests on real processes need expiry within seconds. A setting that shortens the day would delete photos if it reached
 production, so rules store seconds. S3's document has only days. Rounding up tells a reader that objects live longer than
-they do, SDKs drop an extra element, and an omitted rule is lost in a read-modify-write. The read fails and names the rule.
+they do, SDKs drop an extra element, and an omitted rule is lost in a read-modify-write. The read first failed and named the rule,
+which [broke Terraform](bugs/short-age-fails-terraform.md), so it now rounds up.
 
 The CLI refuses `6m`, which Go reads as minutes and a user may mean as months.
 

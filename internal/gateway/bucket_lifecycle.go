@@ -21,12 +21,8 @@ func (h *handler) getBucketLifecycle(r *request) error {
 	if len(lifecycle.Rules) == 0 {
 		return s3error.NoSuchLifecycleConfiguration.Errorf("the bucket %q has no lifecycle configuration", r.bucket)
 	}
-	configuration, err := lifecyclexml.NewConfiguration(lifecycle)
-	if err != nil {
-		return err
-	}
 	r.setHeader(transitionSizeHeader, defaultTransitionSize)
-	return r.sendResult("LifecycleConfiguration", configuration)
+	return r.sendResult("LifecycleConfiguration", lifecyclexml.NewConfiguration(lifecycle))
 }
 
 func (h *handler) putBucketLifecycle(r *request) error {

@@ -150,12 +150,20 @@ func (s *s3Suite) TestInvalidLifecycleRulesChangeNothing() {
 	s.NoError(s.store.SetLifecycle(s.ctx, s.bucket))
 }
 
-func (s *s3Suite) TestLifecycleRulesAreNeverShownAsWhatTheyAreNot() {
-	s.NoError(s.store.SetLifecycle(s.ctx, s.bucket, client.LifecycleRule{ExpireAfter: time.Hour}))
-	s.requireFailure("409 InvalidBucketState", s.sendSigned(http.MethodGet, "?lifecycle", "", nil))
+func (s *s3Suite) TestLifecycleAgesAreRoundedUpToDays() {
+	s.NoError(s.store.SetLifecycle(s.ctx, s.bucket, client.LifecycleRule{
+		ExpireAfter: time.Hour, ExpireNoncurrentAfter: 36 * time.Hour, AbortUploadsAfter: 3 * client.Day,
+	}))
+	rule := s.getRules()[0]
+	s.EqualValues(1, *rule.Expiration.Days)
+	s.EqualValues(2, *rule.NoncurrentVersionExpiration.NoncurrentDays)
+	s.EqualValues(3, *rule.AbortIncompleteMultipartUpload.DaysAfterInitiation)
+}
 
+func (s *s3Suite) TestSuspendedLifecycleRulesAreShownAsDisabled() {
+	s.NoError(s.store.SetLifecycle(s.ctx, s.bucket, client.LifecycleRule{ExpireAfter: client.Day}))
 	s.NoError(s.store.UpdateLifecycle(s.ctx, s.bucket, func(stored *client.Lifecycle) error {
-		stored.Rules[0].ExpireAfter, stored.Suspended = client.Day, true
+		stored.Suspended = true
 		return nil
 	}))
 	s.Equal(types.ExpirationStatusDisabled, s.getRules()[0].Status)

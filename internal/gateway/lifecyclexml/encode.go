@@ -6,20 +6,12 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
-// NewConfiguration shows suspended rules as disabled. It fails for an age that is not whole days, because no number of
-// days would tell when objects expire.
-func NewConfiguration(lifecycle client.Lifecycle) (*Configuration, error) {
+// NewConfiguration shows suspended rules as disabled, and rounds ages up to whole days.
+func NewConfiguration(lifecycle client.Lifecycle) *Configuration {
 	configuration := &Configuration{}
 	for _, source := range lifecycle.Rules {
-		for _, age := range []time.Duration{source.ExpireAfter, source.ExpireNoncurrentAfter, source.AbortUploadsAfter} {
-			if age%client.Day != 0 {
-				return nil, s3error.InvalidBucketState.Errorf("the lifecycle rule %q has the age %v, which this API "+
-					"cannot express in days; use 'zalstore bucket lifecycle show'", source.ID, age)
-			}
-		}
 		result := rule{ID: source.ID, Status: statusEnabled}
 		if source.Disabled || lifecycle.Suspended {
 			result.Status = statusDisabled
@@ -28,7 +20,12 @@ func NewConfiguration(lifecycle client.Lifecycle) (*Configuration, error) {
 		result.encodeActions(&source)
 		configuration.Rules = append(configuration.Rules, result)
 	}
-	return configuration, nil
+	return configuration
+}
+
+// countDays rounds up, so that a client that puts the document back makes nothing expire earlier.
+func countDays(age time.Duration) int64 {
+	return int64((age + client.Day - 1) / client.Day)
 }
 
 func (r *rule) encodeFilter(source *client.LifecycleRule) {
@@ -59,16 +56,16 @@ func (r *rule) encodeFilter(source *client.LifecycleRule) {
 func (r *rule) encodeActions(source *client.LifecycleRule) {
 	switch {
 	case source.ExpireAfter != 0:
-		r.Expiration = &expiration{Days: new(int64(source.ExpireAfter / client.Day))}
+		r.Expiration = &expiration{Days: new(countDays(source.ExpireAfter))}
 	case !source.ExpireOn.IsZero():
 		r.Expiration = &expiration{Date: new(source.ExpireOn.Format("2006-01-02T15:04:05.000Z"))}
 	case source.RemoveDeleteMarkers:
 		r.Expiration = &expiration{ExpiredObjectDeleteMarker: new(true)}
 	}
 	if age := source.ExpireNoncurrentAfter; age != 0 {
-		r.NoncurrentVersionExpiration = &noncurrentExpiration{int64(age / client.Day), source.KeepNoncurrent}
+		r.NoncurrentVersionExpiration = &noncurrentExpiration{countDays(age), source.KeepNoncurrent}
 	}
 	if age := source.AbortUploadsAfter; age != 0 {
-		r.AbortIncompleteMultipartUpload = &uploadExpiration{int64(age / client.Day)}
+		r.AbortIncompleteMultipartUpload = &uploadExpiration{countDays(age)}
 	}
 }
