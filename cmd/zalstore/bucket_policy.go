@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/zalvora/zalstore/client"
@@ -35,7 +36,8 @@ func newBucketPolicyCommand(cluster *clusterFlags, output *console.Printer) *cob
 		Args: expectArguments(1, 1),
 	}
 	prefixes := set.Flags().StringArray("public-prefix", nil, "`prefix` of the keys that anyone may get; may be repeated")
-	isAllPublic := set.Flags().Bool("all-public", false, "let anyone get every key")
+	isAllPublic := set.Flags().Bool("all-public", false, "let anyone get every key, after a confirmation")
+	confirmation := console.AddYesFlag(set, output)
 	set.RunE = withBucket(func(ctx context.Context, store *client.Client, bucket string) ([]string, error) {
 		switch {
 		case slices.Contains(*prefixes, ""): // An unset shell variable must not make the whole bucket public.
@@ -43,6 +45,9 @@ func newBucketPolicyCommand(cluster *clusterFlags, output *console.Printer) *cob
 		case *isAllPublic == (len(*prefixes) > 0):
 			return nil, newUsageError("expected either --public-prefix or --all-public")
 		case *isAllPublic:
+			if err := confirmAllPublic(ctx, store, bucket, confirmation); err != nil {
+				return nil, err
+			}
 			*prefixes = []string{""}
 		}
 		return *prefixes, store.SetPublicPrefixes(ctx, bucket, *prefixes...)
@@ -65,6 +70,19 @@ func newBucketPolicyCommand(cluster *clusterFlags, output *console.Printer) *cob
 		}),
 	})
 	return command
+}
+
+// confirmAllPublic asks nothing if every key is public already.
+func confirmAllPublic(
+	ctx context.Context, store *client.Client, bucket string, confirmation *console.Confirmation,
+) error {
+	info, err := store.GetBucket(ctx, bucket)
+	if err != nil || slices.Contains(info.PublicPrefixes, "") {
+		return err
+	}
+	return confirmation.ConfirmPreview(ctx, map[string]any{"bucket": bucket, "object_count": info.ObjectCount},
+		fmt.Sprintf("This lets anyone get every key of bucket %s without credentials: its %s, and all later ones.",
+			bucket, english.Plural(int(info.ObjectCount), "object", "")))
 }
 
 func printPublicPrefixes(output *console.Printer, bucket string, prefixes []string) error {
