@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/bucketlisting"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -110,7 +111,7 @@ func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
 	newQuery := func(last *protocol.Bucket) *protocol.Query {
 		request := &protocol.ListBuckets{
 			Page: &protocol.Page{StartAfter: last.GetName()}, IncludeUsage: true,
-			OmitCors: protocol.OmitsBucketConfiguration(ctx),
+			OmitCors: bucketlisting.OmitsConfiguration(ctx),
 		}
 		return &protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: request}}
 	}

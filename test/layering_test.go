@@ -2,7 +2,6 @@ package test
 
 import (
 	"os/exec"
-	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -12,8 +11,8 @@ import (
 
 const modulePrefix = "github.com/zalvora/zalstore/"
 
-// layers lists the components from top to bottom, as docs/architecture.md does. A component is a package with those of
-// its subpackages that are not listed themselves. It may import only from itself and from lower layers.
+// layers lists the components from top to bottom, as docs/architecture.md does. A component is a directory at the top
+// of the module or of internal, with all of its subpackages. It may import only from itself and from lower layers.
 var layers = [][]string{
 	{"tools", "examples"},
 	{"test"},
@@ -38,19 +37,12 @@ var forbiddenImports = map[string][]string{
 	"chunkstore":  {"routing", "rpc"},
 }
 
-// findComponent returns the innermost component that contains the package importPath, and the index of its layer.
+// findComponent returns the component that contains the package importPath, and the index of its layer.
 func findComponent(t *testing.T, importPath string) (component string, layerIndex int) {
-	component = strings.TrimPrefix(strings.TrimPrefix(importPath, modulePrefix), "internal/")
-	for ; component != "."; component = path.Dir(component) {
-		index := slices.IndexFunc(layers, func(layer []string) bool {
-			return slices.Contains(layer, component)
-		})
-		if index >= 0 {
-			return component, index
-		}
-	}
-	require.FailNow(t, "package is in no layer", importPath)
-	return "", 0
+	component, _, _ = strings.Cut(strings.TrimPrefix(strings.TrimPrefix(importPath, modulePrefix), "internal/"), "/")
+	layerIndex = slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, component) })
+	require.NotEqual(t, -1, layerIndex, "package %s is in no layer", importPath)
+	return component, layerIndex
 }
 
 func TestImportsPointToLowerLayers(t *testing.T) {

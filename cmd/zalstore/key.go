@@ -14,7 +14,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
-	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/base/bucketlisting"
 )
 
 func newKeyCommand() *cobra.Command {
@@ -117,7 +117,7 @@ func newKeyCreateCommand(cluster *clusterFlags, output *console.Printer) *cobra.
 
 // warnAboutAbsentBuckets reports what may be a misspelled grant. It is no error, because a key can create its buckets.
 func warnAboutAbsentBuckets(ctx context.Context, store *client.Client, grants []client.Grant) {
-	buckets, err := store.ListBuckets(protocol.WithoutBucketConfiguration(ctx))
+	buckets, err := store.ListBuckets(bucketlisting.WithoutConfiguration(ctx))
 	if err != nil {
 		return // The key exists, so its secret must be printed.
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/setting"
-	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/base/bucketlisting"
 )
 
 func newListCommand() *cobra.Command {
@@ -75,7 +75,7 @@ func printListPage(bucket string, page client.ListPage, output *console.Printer)
 }
 
 func printBuckets(ctx context.Context, store *client.Client, output *console.Printer) error {
-	buckets, err := store.ListBuckets(protocol.WithoutBucketConfiguration(ctx))
+	buckets, err := store.ListBuckets(bucketlisting.WithoutConfiguration(ctx))
 	if err != nil {
 		return err
 	}

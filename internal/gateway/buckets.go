@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/base/bucketlisting"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
@@ -106,7 +106,7 @@ func (h *handler) listBuckets(r *request) error {
 	} else if limit == 0 {
 		return s3error.InvalidArgument.Errorf("max-buckets is 0, expected at least 1")
 	}
-	buckets, err := h.client.ListBuckets(protocol.WithoutBucketConfiguration(r.ctx))
+	buckets, err := h.client.ListBuckets(bucketlisting.WithoutConfiguration(r.ctx))
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/s3/latin1"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
 )
 
@@ -68,7 +69,7 @@ func parseObjectHeaders(header http.Header) (map[string]string, error) {
 			stored[contentHeader.storedName] = value
 		}
 	}
-	protocol.DecodeLatin1Headers(stored)
+	latin1.DecodeHeaders(stored)
 	return stored, validateObjectHeaders(stored)
 }
 
@@ -116,13 +117,13 @@ func (r *request) setObjectHeaders(stored map[string]string) {
 	for name := range stored {
 		// boto3 reports metadata names in the letter case of the response, so they stay in lower case.
 		if hasPrefixFold(name, userMetadataPrefix) {
-			r.setHeader(name, protocol.EncodeStoredHeader(stored, name))
+			r.setHeader(name, latin1.EncodeStoredHeader(stored, name))
 		}
 	}
 }
 
 func (r *request) setContentHeader(header contentHeader, stored map[string]string) {
-	value := cmp.Or(r.query.Get(header.parameter), protocol.EncodeStoredHeader(stored, header.storedName))
+	value := cmp.Or(r.query.Get(header.parameter), latin1.EncodeStoredHeader(stored, header.storedName))
 	if value != "" {
 		r.setHeader(header.name, value)
 	}

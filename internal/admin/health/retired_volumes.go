@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zalvora/zalstore/internal/placement"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -13,7 +14,7 @@ import (
 // because it is silent may return.
 func IsReplaced(status *protocol.VolumeStatus, volumes []*protocol.VolumeStatus) bool {
 	return !status.IsLive && slices.ContainsFunc(volumes, func(other *protocol.VolumeStatus) bool {
-		return status.Volume.IsReplacedBy(other.Volume, other.IsLive)
+		return placement.IsReplacedBy(status.Volume, other.Volume, other.IsLive)
 	})
 }
 

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/s3/latin1"
 )
 
 func TestS3DestinationGetsAHeaderInItsOriginalEncoding(t *testing.T) {
 	expected := map[string]string{"content-type": "image/jpeg", "x-amz-meta-a": "caf\xe9", "x-amz-meta-b": "café"}
 	stored := maps.Clone(expected)
-	protocol.DecodeLatin1Headers(stored)
+	latin1.DecodeHeaders(stored)
 	require.Equal(t, expected, selectS3Headers(stored))
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/redact"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/s3/latin1"
 )
 
 // S3Config describes a bucket of an S3 store, which is addressed in path style.
@@ -143,7 +144,7 @@ func selectS3Headers(headers map[string]string) map[string]string {
 	selected := map[string]string{"content-type": "binary/octet-stream"}
 	for name := range headers {
 		if strings.HasPrefix(name, "x-amz-meta-") || slices.Contains(s3HeaderNames, name) {
-			selected[name] = protocol.EncodeStoredHeader(headers, name)
+			selected[name] = latin1.EncodeStoredHeader(headers, name)
 		}
 	}
 	return selected

@@ -102,7 +102,7 @@ func NewSnapshot(volumes []*Volume) *Snapshot {
 func markReplacedVolumes(volumes []*Volume) {
 	for _, volume := range volumes {
 		volume.IsReplaced = volume.IsLost() && slices.ContainsFunc(volumes, func(other *Volume) bool {
-			return volume.IsReplacedBy(other.Volume, other.IsLive)
+			return placement.IsReplacedBy(volume.Volume, other.Volume, other.IsLive)
 		})
 	}
 }

@@ -1,4 +1,5 @@
-package protocol
+// Package latin1 stores the header values that arrive in ISO 8859-1 as UTF-8, and restores their encoding.
+package latin1
 
 import (
 	"slices"
@@ -8,12 +9,12 @@ import (
 	"golang.org/x/text/encoding/charmap"
 )
 
-// latin1NamesHeader is stored with an object, and lists the headers that arrived in ISO 8859-1.
-const latin1NamesHeader = "x-zalstore-latin1"
+// namesHeader is stored with an object, and lists the headers that arrived in ISO 8859-1.
+const namesHeader = "x-zalstore-latin1"
 
-// DecodeLatin1Headers converts the values that are not UTF-8 from ISO 8859-1, in which fetch() and Python send headers,
+// DecodeHeaders converts the values that are not UTF-8 from ISO 8859-1, in which fetch() and Python send headers,
 // and records their names.
-func DecodeLatin1Headers(stored map[string]string) {
+func DecodeHeaders(stored map[string]string) {
 	var names []string
 	for name, value := range stored {
 		if !utf8.ValidString(value) {
@@ -22,13 +23,13 @@ func DecodeLatin1Headers(stored map[string]string) {
 		}
 	}
 	if slices.Sort(names); names != nil {
-		stored[latin1NamesHeader] = strings.Join(names, " ")
+		stored[namesHeader] = strings.Join(names, " ")
 	}
 }
 
 // EncodeStoredHeader returns a stored value in the encoding in which it arrived.
 func EncodeStoredHeader(stored map[string]string, name string) string {
-	if slices.Contains(strings.Fields(stored[latin1NamesHeader]), name) {
+	if slices.Contains(strings.Fields(stored[namesHeader]), name) {
 		// It fails if a Go client has changed the value since.
 		if encoded, err := charmap.ISO8859_1.NewEncoder().String(stored[name]); err == nil {
 			return encoded
