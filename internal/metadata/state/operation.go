@@ -10,8 +10,21 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// rule defines the operation whose message is T. Only apply is required.
+// scope tells which cells of a cluster must log an operation. The zero value is invalid.
+type scope uint8
+
+const (
+	// scopeSetting changes what every cell stores. The home cell orders these changes.
+	scopeSetting scope = iota + 1
+	// scopeKey can change a key, one of its uploads or the outcome of a request for it. Only the key's cell logs it.
+	scopeKey
+	// scopeCell changes only the state of the cell that logs it, such as its volumes and background work.
+	scopeCell
+)
+
+// rule defines the operation whose message is T. Only scope and apply are required.
 type rule[T any] struct {
+	scope scope
 	// minVersion is the lowest cluster version at which the operation may be logged (R18). Fields that were added to
 	// an older operation have their own; see version0Fields.
 	minVersion protocol.ClusterVersion
@@ -28,6 +41,7 @@ type operation struct {
 	// field is a member of the oneof of protocol.Command or of protocol.Mutation, and caseType its Go type.
 	field         protoreflect.FieldDescriptor
 	caseType      reflect.Type
+	scope         scope
 	minVersion    protocol.ClusterVersion
 	validate      func(*protocol.Command) error
 	apply         func(*Machine, *protocol.Command) *protocol.Outcome
@@ -70,6 +84,7 @@ func newOperation[T any](
 	return &operation{
 		field:      field,
 		caseType:   caseType,
+		scope:      r.scope,
 		minVersion: r.minVersion,
 		validate:   func(command *protocol.Command) error { return r.validate(get(command)) },
 		apply: func(m *Machine, command *protocol.Command) *protocol.Outcome {
