@@ -105,11 +105,6 @@ func (n *Node) EnrollFencedVolumes(ctx context.Context, addresses []string) erro
 	})
 }
 
-// HasUnfencedVolume reports whether a volume at one of addresses answers with a register of no other cluster.
-func (n *Node) HasUnfencedVolume(ctx context.Context, addresses []string) bool {
-	return n.witnesses.HasUnfencedRegister(ctx, addresses)
-}
-
 // GetWitnessFailure reports whether the volume at address has recently failed to answer this node as a witness or as a
 // candidate of SetWitnesses, and for how long. A leader calls its witnesses every few seconds.
 func (n *Node) GetWitnessFailure(address string) (duration time.Duration, isFailing bool) {

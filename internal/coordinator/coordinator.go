@@ -18,6 +18,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/expiry"
+	"github.com/zalvora/zalstore/internal/coordinator/lease"
 	"github.com/zalvora/zalstore/internal/coordinator/links"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/registry"
@@ -55,6 +56,7 @@ type coordinator struct {
 	// lookups has its own workers, so that a long listing never delays a get.
 	lookups, queries, accessKeyReads *readPool
 	oldCallers                       oldCallerTable
+	lease                            *lease.Lease
 	linkMonitor                      *links.Monitor
 	marks                            *rollback.Checker
 
@@ -121,6 +123,10 @@ func runComponents(ctx context.Context, config Config) (err error) {
 	c.marks = rollback.NewChecker(rollback.Config{
 		Address: config.AdvertiseAddress, Node: c.node, Store: c.store, Liveness: c.liveness, Client: c.client,
 		GetIssuer: c.getMarkIssuer,
+	})
+	c.lease = lease.New(lease.Config{
+		Address: config.AdvertiseAddress, GetStatus: c.node.GetStatus, GetVolumes: c.liveness.GetSnapshot,
+		ListVolumes: c.store.ListVolumes, Client: c.client,
 	})
 	c.linkMonitor = links.NewMonitor(links.Config{
 		Address: config.AdvertiseAddress, Network: config.Network, Node: c.node, Liveness: c.liveness,
@@ -215,6 +221,7 @@ func (c *coordinator) serve(ctx context.Context, listener net.Listener) error {
 	c.goroutines.Go(func() { c.server.Serve(componentContext, listener) })
 	c.goroutines.Go(func() { c.linkMonitor.Run(componentContext) })
 	c.goroutines.Go(func() { c.liveness.Run(componentContext) })
+	c.goroutines.Go(func() { c.lease.Run(componentContext) })
 	c.goroutines.Go(func() { c.marks.Run(componentContext) })
 	c.goroutines.Go(func() { c.repairCounter.Run(componentContext) })
 	c.goroutines.Go(func() { c.stateChecker.Run(componentContext) })

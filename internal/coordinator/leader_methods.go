@@ -23,24 +23,27 @@ func (c *coordinator) registerLeaderMethods() {
 	handleOnLeader(c, protocol.MethodRegister, (*leadership).serveRegistration)
 	handleCallerOnLeader(c, protocol.MethodReportDamage, (*leadership).serveDamageReport)
 
-	handleAdmin(c, protocol.MethodGetStatus, (*admin.Service).GetStatus)
-	handleAdmin(c, protocol.MethodReportGateway, (*admin.Service).ReportGateway)
-	handleAdmin(c, protocol.MethodIdentifyDisk, (*admin.Service).IdentifyDisk)
 	handleAdmin(c, protocol.MethodDrainVolume, (*admin.Service).DrainVolume)
 	handleAdmin(c, protocol.MethodRemoveVolume, (*admin.Service).RemoveVolume)
-	handleAdmin(c, protocol.MethodPreviewMaintenance, (*admin.Service).PreviewMaintenance)
-	handleAdmin(c, protocol.MethodSetMaintenance, (*admin.Service).SetMaintenance)
-	handleAdmin(c, protocol.MethodBeginMaintenance, (*admin.Service).BeginMaintenance)
-	handleAdmin(c, protocol.MethodSetRootKey, (*admin.Service).SetRootKey)
 	handleAdmin(c, protocol.MethodRotateDataKey, (*admin.Service).RotateDataKey)
-	handleAdmin(c, protocol.MethodRecordBackup, (*admin.Service).RecordBackup)
 	handleAdmin(c, protocol.MethodSetRepairRate, (*admin.Service).SetRepairRate)
-	handleAdmin(c, protocol.MethodAddCoordinator, (*admin.Service).AddCoordinator)
-	handleAdmin(c, protocol.MethodAddNonVoting, (*admin.Service).AddNonVoting)
-	handleAdmin(c, protocol.MethodRemoveCoordinator, (*admin.Service).RemoveCoordinator)
-	handleAdmin(c, protocol.MethodTransferLeadership, (*admin.Service).TransferLeadership)
 	handleAdmin(c, protocol.MethodRaiseClusterVersion, (*admin.Service).RaiseClusterVersion)
 	handleAdmin(c, protocol.MethodDismissVolumes, (*admin.Service).DismissVolumes)
+
+	// An operator needs these while no volume runs. In a fenced cluster, they affect nothing that is in use. SetRootKey
+	// waits for the lease itself.
+	handleAdminWithoutLease(c, protocol.MethodGetStatus, (*admin.Service).GetStatus)
+	handleAdminWithoutLease(c, protocol.MethodReportGateway, (*admin.Service).ReportGateway)
+	handleAdminWithoutLease(c, protocol.MethodIdentifyDisk, (*admin.Service).IdentifyDisk)
+	handleAdminWithoutLease(c, protocol.MethodPreviewMaintenance, (*admin.Service).PreviewMaintenance)
+	handleAdminWithoutLease(c, protocol.MethodSetMaintenance, (*admin.Service).SetMaintenance)
+	handleAdminWithoutLease(c, protocol.MethodBeginMaintenance, (*admin.Service).BeginMaintenance)
+	handleAdminWithoutLease(c, protocol.MethodSetRootKey, (*admin.Service).SetRootKey)
+	handleAdminWithoutLease(c, protocol.MethodRecordBackup, (*admin.Service).RecordBackup)
+	handleAdminWithoutLease(c, protocol.MethodAddCoordinator, (*admin.Service).AddCoordinator)
+	handleAdminWithoutLease(c, protocol.MethodAddNonVoting, (*admin.Service).AddNonVoting)
+	handleAdminWithoutLease(c, protocol.MethodRemoveCoordinator, (*admin.Service).RemoveCoordinator)
+	handleAdminWithoutLease(c, protocol.MethodTransferLeadership, (*admin.Service).TransferLeadership)
 }
 
 // handleOnLeader serves method on the connection's goroutine, so handler must not block.
@@ -75,8 +78,21 @@ func handleCallerOnLeader[Request, Response rpc.Message](
 		})
 }
 
-// handleAdmin serves each call of method on its own goroutine.
+// handleAdmin serves each call of method on its own goroutine, and only under the volume lease (R17).
 func handleAdmin[Request, Response rpc.Message](
+	c *coordinator, method rpc.Method[Request, Response],
+	handler func(*admin.Service, context.Context, Request) (Response, error),
+) {
+	handleAdminWithoutLease(c, method,
+		func(service *admin.Service, ctx context.Context, request Request) (response Response, err error) {
+			if err := c.lease.WaitForOperator(ctx); err != nil {
+				return response, err
+			}
+			return handler(service, ctx, request)
+		})
+}
+
+func handleAdminWithoutLease[Request, Response rpc.Message](
 	c *coordinator, method rpc.Method[Request, Response],
 	handler func(*admin.Service, context.Context, Request) (Response, error),
 ) {

@@ -10,6 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/admin"
 	"github.com/zalvora/zalstore/internal/coordinator/expiry"
+	"github.com/zalvora/zalstore/internal/coordinator/lease"
 	"github.com/zalvora/zalstore/internal/coordinator/links"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
@@ -32,6 +33,7 @@ type leadership struct {
 	node                 *consensus.Node
 	liveness             *liveness.Tracker
 	marks                *rollback.Checker
+	lease                *lease.Lease
 	linkMonitor          *links.Monitor
 	expiryMetrics        *expiry.Metrics
 	goroutines           *sync.WaitGroup
@@ -95,7 +97,7 @@ func (c *coordinator) getLinkSupervisor() *links.Supervisor {
 func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *leadership {
 	leader := &leadership{
 		config: &c.config, client: c.client, store: c.store, node: c.node, liveness: c.liveness, marks: c.marks,
-		linkMonitor: c.linkMonitor, expiryMetrics: c.expiryMetrics, goroutines: &c.goroutines,
+		lease: c.lease, linkMonitor: c.linkMonitor, expiryMetrics: c.expiryMetrics, goroutines: &c.goroutines,
 		completionCheckCount: &c.completionCheckCount,
 
 		clusterID:        c.node.GetStatus().ClusterID,
@@ -174,7 +176,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		DescribeBrokenLinks: leader.links.DescribeBrokenLinks, CollectVoterViews: leader.links.CollectVoterViews,
 		GetSlowReason: leader.links.GetSlowReason, ListUncheckedVolumes: c.marks.ListUncheckedVolumes,
 		DeletionGrace: c.config.DeletionGrace, CheckCoordinatorSpace: leader.checkCoordinatorSpace,
-		WaitForUnfencedVolume: leader.waitForUnfencedVolume, CheckIsRaisedForPuts: leader.checkIsRaisedForPuts,
+		WaitForLease: c.lease.WaitForOperator, CheckIsRaisedForPuts: leader.checkIsRaisedForPuts,
 	}
 	return leader
 }

@@ -29,10 +29,8 @@ const (
 
 // liveRoundWaiter is a mutation that waits for a round.
 type liveRoundWaiter struct {
-	// needsOneVolume makes checkUnfenced decide if the round fails.
-	needsOneVolume bool
-	callback       proposer.Callback
-	propose        func()
+	callback proposer.Callback
+	propose  func()
 }
 
 // liveRounds lets concurrent mutations share a round of calls to volumes.
@@ -46,30 +44,13 @@ type liveRounds struct {
 }
 
 // checkLiveVolumes calls proceed unless pending writes an object and fewer than protocol.MinLiveVolumeCount volumes
-// answer a call that begins after now. A heartbeat only shows that a volume was live earlier. A change of buckets,
-// uploads or access keys needs one unfenced volume, once the cluster has witnesses. It does not block.
+// answer a call that begins after now. A heartbeat only shows that a volume was live earlier. It does not block.
 func (l *leadership) checkLiveVolumes(pending pendingMutation, proceed func()) {
-	mutation, callback := pending.mutation, pending.callback
-	needsOneVolume := needsUnfencedVolume(mutation) && l.canBeFenced()
-	if _, writesObject := state.GetWrittenName(mutation); !writesObject && !needsOneVolume {
+	if _, writesObject := state.GetWrittenName(pending.mutation); !writesObject {
 		proceed()
 		return
 	}
-	l.addLiveRoundWaiter(liveRoundWaiter{needsOneVolume, callback, proceed})
-}
-
-// waitForUnfencedVolume is checkLiveVolumes for an operator's change of settings or volumes. It blocks.
-func (l *leadership) waitForUnfencedVolume() error {
-	if !l.canBeFenced() {
-		return nil
-	}
-	result := make(chan error, 1)
-	l.addLiveRoundWaiter(liveRoundWaiter{
-		needsOneVolume: true,
-		callback:       func(_ *protocol.Outcome, err error) { result <- err },
-		propose:        func() { result <- nil },
-	})
-	return <-result
+	l.addLiveRoundWaiter(liveRoundWaiter{pending.callback, proceed})
 }
 
 func (l *leadership) addLiveRoundWaiter(waiter liveRoundWaiter) {
@@ -98,12 +79,8 @@ func (r *liveRounds) takeWaiters() (waiters []liveRoundWaiter) {
 
 func (l *leadership) runLiveRounds() {
 	for waiters := l.liveRounds.takeWaiters(); len(waiters) > 0; waiters = l.liveRounds.takeWaiters() {
-		roundError, checkUnfenced := l.runLiveRound(), sync.OnceValue(l.checkUnfenced)
+		err := l.runLiveRound()
 		for _, waiter := range waiters {
-			err := roundError
-			if err != nil && waiter.needsOneVolume {
-				err = checkUnfenced()
-			}
 			if err != nil {
 				waiter.callback(nil, err)
 			} else {
@@ -220,36 +197,4 @@ func callUntilEnoughAnswer(
 		}
 	}
 	return responderIDs
-}
-
-// needsUnfencedVolume reports whether mutation needs checkUnfenced. Object writes need live volumes instead.
-func needsUnfencedVolume(mutation *protocol.Mutation) bool {
-	switch mutation.GetOperation().(type) {
-	case *protocol.Mutation_CreateBucket, *protocol.Mutation_DeleteBucket, *protocol.Mutation_SetBucketCors,
-		*protocol.Mutation_SetBucketPolicy, *protocol.Mutation_SetBucketVersioning, *protocol.Mutation_SetLifecycle,
-		*protocol.Mutation_EnableFeed, *protocol.Mutation_DisableFeed,
-		*protocol.Mutation_CreateAccessKey, *protocol.Mutation_RevokeAccessKey,
-		*protocol.Mutation_CreateUpload, *protocol.Mutation_FinishPart, *protocol.Mutation_AbortUpload:
-		return true
-	default:
-		return false
-	}
-}
-
-func (l *leadership) canBeFenced() bool {
-	return len(l.node.GetStatus().Witnesses) > 0
-}
-
-// checkUnfenced returns nil if a volume answers with a register of no other cluster. A restore reports a fence only
-// after it has enrolled every volume.
-func (l *leadership) checkUnfenced() error {
-	var addresses []string
-	for _, volume := range l.liveness.GetSnapshot().Volumes {
-		addresses = append(addresses, volume.Address)
-	}
-	if l.node.HasUnfencedVolume(context.Background(), addresses) {
-		return nil
-	}
-	return protocol.Errorf(protocol.Code_TOO_FEW_VOLUMES,
-		"all %d volumes are unreachable or fenced by a restore, but this change needs 1", len(addresses))
 }

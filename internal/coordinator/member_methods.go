@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/coordinator/registry"
@@ -19,6 +20,7 @@ func (c *coordinator) registerMemberMethods() {
 			return registry.ProbeAddress(ctx, c.client, request)
 		})
 	handleFromMemory(c.server, protocol.MethodHeartbeat, c.recordHeartbeat)
+	handleFromMemory(c.server, protocol.MethodGetLease, c.lease.ServeReport)
 	handleFromMemory(c.server, protocol.MethodGetActivity, c.getActivity)
 	handleFromMemory(c.server, protocol.MethodGetVersionReport, c.getVersionReport)
 	c.handleLookups(c.durations.WithLabelValues(operationLookup))
@@ -62,18 +64,27 @@ func (c *coordinator) selectReadPool(request rpc.Message) *readPool {
 
 // checkAnswer returns an error if a client must not get the answer to request. It follows the read, so the version is
 // at least that of every row in the answer (R18).
-func (c *coordinator) checkAnswer(request rpc.Message) error {
+func (c *coordinator) checkAnswer(request rpc.Message, arrivalTime time.Time) error {
 	switch request.(type) {
 	case *protocol.LookupRequest, *protocol.Query, *protocol.ReadFeedRequest, *protocol.GetLifecycleRequest:
 		return cmp.Or(
 			checkIsServing(&c.config, c.store),
 			protocol.CheckSupportedVersion("gateway or client", getCallerVersion(request), c.store.GetClusterVersion()),
-			c.marks.CheckNotRolledBack())
+			c.checkIsCurrent(request, arrivalTime))
 	case *protocol.DataKey, *protocol.ListInventoryRequest, *protocol.GetInventoryRequest:
-		return c.marks.CheckNotRolledBack()
+		return c.checkIsCurrent(request, arrivalTime)
 	default:
 		return nil
 	}
+}
+
+// checkIsCurrent fails if the metadata may have been rolled back (R20), or replaced by a restore (R17).
+func (c *coordinator) checkIsCurrent(request rpc.Message, arrivalTime time.Time) error {
+	query, _ := request.(*protocol.Query)
+	if err := c.marks.CheckNotRolledBack(); err != nil || query.GetListBuckets().GetIsBarrier() {
+		return err
+	}
+	return c.lease.CheckRequest(arrivalTime, protocol.Code_UNAVAILABLE)
 }
 
 func sendReply[Response rpc.Message](reply rpc.Reply[Response], response Response, err error) {

@@ -37,7 +37,7 @@ func startConfirmedRead[Request, Response rpc.Message](
 			return
 		}
 		response, err := read(request)
-		sendReply(reply, response, cmp.Or(c.checkAnswer(request), err))
+		sendReply(reply, response, cmp.Or(c.checkAnswer(request, arrivalTime), err))
 		duration.Observe(time.Since(arrivalTime).Seconds())
 	})
 }
@@ -63,7 +63,7 @@ func (c *coordinator) handleLookups(duration prometheus.Observer) {
 				return
 			}
 			response, err := lookUp(request)
-			if err != nil || c.checkAnswer(request) != nil {
+			if err != nil || c.checkAnswer(request, arrivalTime) != nil {
 				// An error, "not found" included, carries no position that the caller could check.
 				startConfirmedRead(c, request, reply, duration, lookUp)
 				return

@@ -40,7 +40,16 @@ func (l *leadership) checkRequest(message rpc.Message) error {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "request deadline is %d, expected at most %d",
 			request.DeadlineLogTime, limit)
 	}
-	return cmp.Or(l.checkIsRaisedFor(message), l.marks.CheckNotRolledBack(), l.checkSpaceFor(message))
+	return cmp.Or(l.checkIsRaisedFor(message), l.marks.CheckNotRolledBack(), l.checkLease(message),
+		l.checkSpaceFor(message))
+}
+
+// checkLease exempts a commit, which needs the votes of unfenced volumes and ends a write that had the lease.
+func (l *leadership) checkLease(message rpc.Message) error {
+	if _, isCommit := message.(*protocol.Commit); isCommit {
+		return nil
+	}
+	return l.lease.CheckRequest(time.Now(), protocol.Code_TOO_FEW_VOLUMES)
 }
 
 func checkRegistrationLimits(registration *protocol.RegisterVolume, currentTerm uint64) error {

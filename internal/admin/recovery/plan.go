@@ -88,7 +88,7 @@ func (p *Plan) FormatPreview() string {
 	switch {
 	case p.IsFenced:
 		lines = append(lines, "The old coordinators will be fenced: they refuse to serve after a restart,",
-			"and running ones stop once they reach the witnesses.")
+			fmt.Sprintf("and running ones stop within %v, for which this command waits.", protocol.VolumeLeaseWait))
 	case !p.skipsFence:
 		lines = append(lines, "Only the known witnesses will be fenced: if the old coordinators return, they MAY serve.")
 	default:

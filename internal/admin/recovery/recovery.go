@@ -11,10 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/consensus/restore"
 	"github.com/zalvora/zalstore/internal/coordinator"
+	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -137,7 +139,19 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 	// A recovery that needs the force only for its last entries has found every volume, and fences all of them if it can.
 	if predecessor.SearchError == nil && source.unprovenTailCount > 0 && successor.Fence(ctx, true) == nil {
 		plan.IsFenced = true
-		return plan, nil
+	} else if err := successor.Fence(ctx, plan.IsFenced); err != nil {
+		return plan, err
 	}
-	return plan, successor.Fence(ctx, plan.IsFenced)
+	return plan, waitForLeaseExpiry(ctx, config.OnProgress)
+}
+
+// waitForLeaseExpiry returns once every volume lease that precedes the fence has ended (R17). It precedes the rename of
+// the staging directory, so the new cluster cannot start earlier. No failed call proves that an old coordinator has
+// stopped, so the wait is never skipped.
+func waitForLeaseExpiry(ctx context.Context, onProgress func(message string)) error {
+	onProgress(fmt.Sprintf("waiting %v until the old coordinators have stopped serving", protocol.VolumeLeaseWait))
+	if !async.Sleep(ctx, protocol.VolumeLeaseWait) {
+		return fmt.Errorf("the volumes are fenced, but no cluster was created; repeat the command: %w", ctx.Err())
+	}
+	return nil
 }

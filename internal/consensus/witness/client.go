@@ -278,20 +278,6 @@ func (c *Client) EnrollUnlessFenced(
 	return c.enrollSubset(ctx, addresses, slices.DeleteFunc(slices.Clone(addresses), isSilent), fences), nil
 }
 
-// HasUnfencedRegister reports whether a volume at one of addresses answers with a register of no other cluster.
-func (c *Client) HasUnfencedRegister(ctx context.Context, addresses []string) bool {
-	hasUnfenced := func(registers map[string]*consensuspb.WitnessRegister) bool {
-		for _, register := range registers {
-			if !c.isForeign(register) {
-				return true
-			}
-		}
-		return false
-	}
-	registers, _ := quorum.Gather(ctx, quorum.QueryTimeout, addresses, c.startRegisterRead, hasUnfenced)
-	return hasUnfenced(registers)
-}
-
 func (c *Client) startRegisterRead(address string, onReply callback) rpc.Call {
 	return consensuspb.MethodUpdateWitness.Start(c.rpc.GetPeer(address), &consensuspb.WitnessRegister{}, nil, onReply)
 }

@@ -32,8 +32,5 @@ func (s *Service) RaiseClusterVersion(
 				volume.VolumeId, volume.Address, supportedVersion, request.ClusterVersion)
 		}
 	}
-	if err := s.WaitForUnfencedVolume(); err != nil {
-		return nil, err
-	}
 	return &protocol.Empty{}, s.Node.RaiseClusterVersion(ctx, s.Proposer.GetTerm(), request.ClusterVersion)
 }

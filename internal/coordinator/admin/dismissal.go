@@ -31,9 +31,6 @@ func (s *Service) DismissVolumes(
 	if len(aheadIDs) == 0 {
 		return &protocol.Empty{}, nil
 	}
-	if err := s.WaitForUnfencedVolume(); err != nil {
-		return nil, err
-	}
 	// The lost changes may have retired the current data key and its successors.
 	if s.Store.GetClusterVersion() >= protocol.ClusterVersion2 && s.Store.GetCurrentKeyID().Generation != 0 {
 		if _, err := s.RotateDataKey(ctx, &protocol.RotateDataKey{Generation: s.Store.SelectUnusedGeneration()}); err != nil {

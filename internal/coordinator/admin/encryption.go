@@ -35,7 +35,7 @@ func (s *Service) GetEncryptionStatus() *protocol.EncryptionStatus {
 func (s *Service) SetRootKey(ctx context.Context, request *protocol.SetRootKey) (*protocol.Empty, error) {
 	// Volumes that were refused for lack of the key cannot register their present addresses.
 	if s.missingRootKey.Load() == nil {
-		if err := s.WaitForUnfencedVolume(); err != nil {
+		if err := s.WaitForLease(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -50,9 +50,6 @@ func (s *Service) SetRootKey(ctx context.Context, request *protocol.SetRootKey) 
 
 // RotateDataKey serves protocol.MethodRotateDataKey.
 func (s *Service) RotateDataKey(ctx context.Context, request *protocol.RotateDataKey) (*protocol.Empty, error) {
-	if err := s.WaitForUnfencedVolume(); err != nil {
-		return nil, err
-	}
 	_, err := s.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_RotateDataKey{RotateDataKey: request}})
 	return &protocol.Empty{}, err
 }

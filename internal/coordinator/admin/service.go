@@ -43,10 +43,9 @@ type Service struct {
 	CheckIsRaisedForPuts func() error
 	// CheckCoordinatorSpace returns the error that puts get while the coordinators are full.
 	CheckCoordinatorSpace func() error
-	// WaitForUnfencedVolume precedes each change that would be lost if a restore had replaced this cluster (R17).
-	// Maintenance, records of backups and changes of the coordinators omit it, because they must work without volumes.
-	WaitForUnfencedVolume func() error
-	DeletionGrace         time.Duration
+	// WaitForLease is lease.Lease.WaitForOperator, for a method that needs the lease only in some cases.
+	WaitForLease  func(context.Context) error
+	DeletionGrace time.Duration
 
 	missingRootKey atomic.Pointer[missingRootKey]
 	gateways       gatewayDirectory
@@ -57,9 +56,6 @@ func (s *Service) SetRepairRate(ctx context.Context, request *protocol.SetRepair
 	if rate := request.VolumeBytesPerSecond; rate != 0 && rate < repair.MinVolumeBytesPerSecond {
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"repair rate is %d bytes per second, expected at least %d", rate, repair.MinVolumeBytesPerSecond)
-	}
-	if err := s.WaitForUnfencedVolume(); err != nil {
-		return nil, err
 	}
 	return &protocol.Empty{}, s.Repair.UpdateSettings(ctx, func(settings *protocol.RepairSettings) {
 		settings.VolumeBytesPerSecond = request.VolumeBytesPerSecond

@@ -135,9 +135,6 @@ func (s *Service) findVolume(id protocol.VolumeID) (*protocol.Volume, error) {
 func (s *Service) changeVolumeState(
 	ctx context.Context, id protocol.VolumeID, decide func(*protocol.Volume) (protocol.VolumeState, error),
 ) (volume *protocol.Volume, err error) {
-	if err := s.WaitForUnfencedVolume(); err != nil {
-		return nil, err
-	}
 	err = s.Repair.RunExclusively(ctx, func() error {
 		if volume, err = s.findVolume(id); err != nil {
 			return err

@@ -123,9 +123,10 @@ func TestRecoveryAppliesNoDeleteThatWasDiscardedWhileAllVolumesWereDown(t *testi
 		for _, node := range followers {
 			f.Cluster.Fabric.UnblockDials(leader.Name, node.Name)
 		}
-		time.Sleep(time.Minute)
+		time.Sleep(15 * time.Second) // The coordinators still hold their volume lease.
 		_, err := f.Store.Head(t.Context(), harness.Bucket, keys[0])
 		require.NoError(t, err)
+		time.Sleep(45 * time.Second)
 
 		harness.KillNodes(f.Cluster.Coordinators)
 		harness.StartNodes(f.Cluster.Volumes)
@@ -392,13 +393,10 @@ func TestCoordinatorsStartAfterFailedFenceOfHalfOfWitnesses(t *testing.T) {
 }
 
 func TestFencedLeaderWithoutWitnessesAnswersNoRead(t *testing.T) {
-	const failure = "the fenced cluster answered a read"
-	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "Fenced coordinators answer reads until they reach the witnesses", Failure: failure})
 	harness.RunWithRestorableCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *harness.RestoreFixture) {
 		restoreBesideIsolatedCoordinators(f)
 		_, err := f.Store.List(t.Context(), harness.Bucket, nil)
-		require.Error(t, err, failure)
+		require.ErrorIs(t, err, client.ErrUnavailable)
 	})
 }
 
