@@ -109,6 +109,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 
 - [Verifying a backup with the restore's own code](backup-verification.md)
 - [Restoring metadata without erasing replicas](restore.md)
+- [One volume lease against fenced coordinators](volume-lease.md)
 - [Telling an earlier cluster from a later one](predecessors.md)
 - [Recovering the writes that a restored backup lacks](recovering-retained-writes.md)
 - [Detecting a rollback of all coordinators](rollback-mark.md)

@@ -17,15 +17,17 @@ instead would have kept a cluster from replacing them.
 **Uploads.** Independent testing of dff22978 aborted an upload in the fenced cluster, and completed it in the restored one. Creating and
 aborting an upload, and finishing a part, now wait for the same round (`TestFencedLeaderWithoutWitnessesChangesNoUpload`).
 
-**Open.** Such a leader refuses [an operator's settings](fenced-leader-accepts-settings.md), but still answers reads. To a leader that reaches no volume, a
+**Reads.** Such a leader refused [an operator's settings](fenced-leader-accepts-settings.md), but still answered reads. To a leader that reaches no volume, a
 fence looks like an outage of all volumes, so the only remedy is to refuse every read during such an outage. That needs a call to a volume in
-each round of reads, or a lease that `restore` waits for. `TestFencedLeaderWithoutWitnessesAnswersNoRead` is expected to fail.
+each round of reads, or a lease that `restore` waits for.
 
 **Failed attempt.** Each coordinator renewed a lease of 5 s at any unfenced volume, refused clients' reads without it, and `restore` waited 6 s.
 That test then passed, but three fault tests failed: `TestLossOfAllVolumesBreaksDownloadButNotCachedPhoto`,
 `TestUpgradedClusterGivesABackupWhileItsVolumesAreDown` and `TestVolumesWithUnlinkedFilesAreRepairedAndLoseNothing`. The last two could be
 exempted. The first requires a lookup from a coordinator that reaches no volume, which is what the fix must refuse, so no design passes both.
 A lease would also stop every get while only the coordinators are cut off from the volumes. It was discarded.
+
+**Third fix.** That conclusion held only for 5 s. A [lease of 30 s](../volume-lease.md) has replaced the rounds of the second fix, and their cost below.
 
 **Tests.** `TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain`, `TestFencedLeaderWithoutWitnessesChangesNoBucket`,
 `TestFencedLeaderWithoutWitnessesAcknowledgesNoPut`, `TestBucketChangeNeedsOnlyOneVolume` and `spec/fence`.

@@ -2,7 +2,7 @@
  * The fence of a restore beside an old leader that keeps running (R17). Each step reaches any subset of the volumes. A
  * restore that has enrolled every volume has succeeded, and any other has failed. Defining a WITHOUT_* macro removes one
  * rule. The read before an enrollment of fenced volumes is one step with it here, and separate in the model
- * "reenrollment".
+ * "reenrollment". The model "lease" covers the requests that need no votes.
  */
 
 #include "../common.pml"
@@ -33,12 +33,6 @@ bool has_succeeded, has_failed;
 #define VOTING_VOLUMES UNFENCED
 #endif
 
-#ifdef WITHOUT_VOLUME_FOR_BUCKETS
-#define MAY_CHANGE_BUCKET true
-#else
-#define MAY_CHANGE_BUCKET (UNFENCED != 0)
-#endif
-
 inline enroll_volumes(set) {
   fenced = fenced & ~((set) & reachable);
   REQUIRE(fence_is_not_undone, !has_succeeded || fenced == ALL_VOLUMES)
@@ -65,7 +59,6 @@ active proctype cluster() {
       REQUIRE(no_write_after_restore, !has_succeeded);
       GOAL(write_after_failed_restore, has_failed)
     }
-  :: d_step { MAY_CHANGE_BUCKET -> REQUIRE(no_write_after_restore, !has_succeeded) }
   :: d_step {
       enroll_fenced_volumes();
       /* A fence that remained would block a later replacement of most witnesses. */

@@ -17,6 +17,7 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
@@ -63,6 +64,23 @@ func TestFencedLeaderRevokesNoKeyBesideReplacedDisk(t *testing.T) {
 		replaced.Start()
 		time.Sleep(15 * time.Second)
 		require.ErrorContains(t, f.Store.RevokeAccessKey(t.Context(), accessKey.ID), leaseRefusal)
+	})
+}
+
+func TestFencedCoordinatorsRegainNoLeaseFromAnEmptyDisk(t *testing.T) {
+	const failure = "the fenced cluster answered a read"
+	knownbug.ExpectFailure(t,
+		knownbug.Bug{Title: "An unfenced disk can return the lease to fenced coordinators", Failure: failure})
+	config := clustertest.Config{VolumeCount: 10}
+	harness.RunWithRestorableCluster(t, config, func(t *testing.T, f *harness.RestoreFixture) {
+		replaced := findVolumeThatIsNoWitness(f.Fixture)
+		restoreBesideIsolatedCoordinators(f)
+		replaced.Kill()
+		replaced.FS = disktest.New()
+		replaced.Start()
+		time.Sleep(time.Minute)
+		_, err := f.Store.List(t.Context(), harness.Bucket, nil)
+		require.Error(t, err, failure)
 	})
 }
 
