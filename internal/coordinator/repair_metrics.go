@@ -54,7 +54,7 @@ func listRepairMetrics(status *protocol.RepairStatus) []prometheus.Metric {
 		newMetric(gauge, "zalstore_repair_backlog_replicas", status.BacklogCount,
 			"Replicas that are damaged or on a lost or draining volume."),
 		newMetric(gauge, "zalstore_repair_mass_outage", toGauge(status.IsMassOutage),
-			"1 while more than 2 volumes and over a third of all are down."),
+			"1 while more than 2 volumes and over a third of all are down and expected back."),
 		newMetric(gauge, "zalstore_repair_deferred_replicas", status.DeferredCount,
 			"Replicas whose repair waits for maintenance or a mass outage to end."),
 		newMetric(gauge, "zalstore_repair_without_destination", status.NoDestinationCount,

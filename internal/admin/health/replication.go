@@ -65,7 +65,7 @@ func describeMassOutage(r *Report) string {
 		return ""
 	}
 	return "over a third of the volumes are down, so only chunks with 1 readable replica are repaired; " +
-		"drain the volumes that will not return"
+		"the rest follows after 6 lost timeouts if it fits, or drain the volumes that will not return"
 }
 
 func describeStoppedMaintenance(r *Report) string {

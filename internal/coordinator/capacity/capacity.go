@@ -115,6 +115,25 @@ func (c Cluster) CheckDrain(id protocol.VolumeID) error {
 		humanize.IBytes(uint64(freeBytes)), 100*protocol.CopyFullnessLimit)
 }
 
+// CanCompleteRepair reports whether the volumes that are writable now can take the replicas of all lost and draining
+// ones, except those in maintenance. They must span 2 failure domains if the cluster does (R21).
+func (c Cluster) CanCompleteRepair() bool {
+	var writableCount int
+	var spareBytes int64
+	meanReplicaBytes := c.computeMeanReplicaBytes()
+	for _, volume := range c.Volumes {
+		if volume.IsWritable {
+			writableCount++
+			spareBytes += volume.Space.GetBytesBelow(protocol.CopyFullnessLimit)
+		} else if !volume.IsActive() && !volume.IsInMaintenance() {
+			spareBytes -= c.estimateNamedBytes(volume, meanReplicaBytes)
+		}
+	}
+	domainCount := c.CountDomains(func(volume *liveness.Volume) bool { return volume.IsWritable })
+	return spareBytes >= 0 && writableCount >= protocol.StoredLayout.CountShards() &&
+		domainCount >= min(c.Domains.Count(), 2)
+}
+
 // PredictCopiesWithoutDestination estimates how many replicas of lost and draining volumes do not fit on the others. It
 // is known before the copies stall. It is 0 while an active volume has not reported its space.
 func (c Cluster) PredictCopiesWithoutDestination() uint64 {

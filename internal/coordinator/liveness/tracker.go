@@ -237,6 +237,11 @@ func (t *Tracker) GetDownDuration(id protocol.VolumeID) time.Duration {
 	return 0
 }
 
+// GetLostTimeout returns the downtime after which a volume is declared lost.
+func (t *Tracker) GetLostTimeout() time.Duration {
+	return t.lostTimeout
+}
+
 // GetDowntime returns the sum of the volume's outages, less a share of the time between them. It counts the same time
 // as GetDownDuration, and stops at the tracker's lostTimeout.
 func (t *Tracker) GetDowntime(id protocol.VolumeID) time.Duration {

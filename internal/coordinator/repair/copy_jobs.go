@@ -53,7 +53,7 @@ func (c *copier) findSecondCopyWork() copyWork {
 	// to find nothing.
 	isExpectedEmpty := countDomains(volumes, unreadableIDs) == 1 && hasEnoughDomains(volumes) &&
 		!store.GetSharedChunks().IsCounted
-	if isExpectedEmpty && len(selectDeferred(store, volumes)) == 0 {
+	if isExpectedEmpty && len(c.config.Counter.selectDeferred(volumes)) == 0 {
 		return copyWork{volumeIDs: dueIDs}
 	}
 	return c.newVolumeWork(dueIDs)
@@ -69,7 +69,7 @@ func (c *copier) runSecondCopyPass(ctx context.Context, getWork func() *copyWork
 // findLostWork includes the volumes that would be lost at their next stop, and those that nobody reaches.
 func (c *copier) findLostWork() copyWork {
 	store, volumes := c.config.Store, c.config.Liveness.GetSnapshot()
-	deferredIDs := selectDeferred(store, volumes)
+	deferredIDs := c.config.Counter.selectDeferred(volumes)
 	return c.newVolumeWork(selectOccupied(store, volumes, func(volume *liveness.Volume) bool {
 		return volume.IsLost() && !deferredIDs[volume.VolumeId] || volume.HasUnlinkedFiles ||
 			c.isUnreachableAndDue(volumes, volume)

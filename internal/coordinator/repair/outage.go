@@ -1,10 +1,15 @@
 package repair
 
 import (
+	"sync"
+
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
+
+// massOutageTimeoutFactor is the number of lost timeouts for which the volumes of a mass outage are expected back.
+const massOutageTimeoutFactor = 6
 
 // volumeSet holds true for each of its volumes.
 type volumeSet = map[protocol.VolumeID]bool
@@ -43,19 +48,33 @@ func countDomains(volumes *liveness.Snapshot, ids volumeSet) int {
 
 // isMassOutage reports whether more than 2 volumes and over a third of all are down (R22). Such an outage is likely to
 // end with the disks intact, and copying everything would fill the remaining volumes. A volume that is not expected
-// back does not count: one that is draining, replaced, or lost and already repaired.
-func isMassOutage(volumes *liveness.Snapshot, getReplicaCount func(protocol.VolumeID) uint64) bool {
+// back does not count: one that is draining, replaced, or lost and already repaired. One that isOverdue accepts counts
+// only for the total.
+func isMassOutage(
+	volumes *liveness.Snapshot, getReplicaCount func(protocol.VolumeID) uint64, isOverdue func(*liveness.Volume) bool,
+) bool {
 	totalCount, downCount := 0, 0
 	for _, volume := range volumes.Volumes {
 		isGone := volume.IsLost() && (volume.IsReplaced || getReplicaCount(volume.VolumeId) == 0)
 		if isGone || volume.State == protocol.VolumeState_VOLUME_DRAINING {
 			continue
 		}
-		if totalCount++; !volume.IsLive {
+		if totalCount++; !volume.IsLive && !isOverdue(volume) {
 			downCount++
 		}
 	}
 	return exceedsOutageLimit(downCount, totalCount)
+}
+
+// newOverdueCheck returns a predicate for the lost volumes whose repair no mass outage defers any longer: they have
+// been down for massOutageTimeoutFactor lost timeouts, and the repair fits.
+func (c *Counter) newOverdueCheck(volumes *liveness.Snapshot) func(*liveness.Volume) bool {
+	timeout := massOutageTimeoutFactor * c.Liveness.GetLostTimeout()
+	canCompleteRepair := sync.OnceValue(c.GetCapacity(volumes).CanCompleteRepair)
+	return func(volume *liveness.Volume) bool {
+		return volume.IsLost() && !volume.IsInMaintenance() && c.Liveness.GetDownDuration(volume.VolumeId) >= timeout &&
+			canCompleteRepair()
+	}
 }
 
 func exceedsOutageLimit(downCount, totalCount int) bool {
@@ -63,9 +82,10 @@ func exceedsOutageLimit(downCount, totalCount int) bool {
 }
 
 // selectDeferred returns the lost volumes whose replicas are copied only for chunks with one readable replica (R22).
-func selectDeferred(store *metadata.Store, volumes *liveness.Snapshot) volumeSet {
-	defersAll := isMassOutage(volumes, store.GetReplicaCount)
-	return selectOccupied(store, volumes, func(volume *liveness.Volume) bool {
-		return volume.IsLost() && !volume.IsReplaced && (defersAll || volume.IsInMaintenance())
+func (c *Counter) selectDeferred(volumes *liveness.Snapshot) volumeSet {
+	isOverdue := c.newOverdueCheck(volumes)
+	hasMassOutage := isMassOutage(volumes, c.Store.GetReplicaCount, isOverdue)
+	return selectOccupied(c.Store, volumes, func(volume *liveness.Volume) bool {
+		return volume.IsLost() && !volume.IsReplaced && (hasMassOutage && !isOverdue(volume) || volume.IsInMaintenance())
 	})
 }

@@ -12,20 +12,23 @@ import (
 
 func TestMassOutageCountsOnlyVolumesThatAreExpectedBack(t *testing.T) {
 	holdsOne := func(protocol.VolumeID) uint64 { return 1 }
+	isOverdue := func(*liveness.Volume) bool { return false }
 	for volumes, expected := range map[string]bool{
 		"a:down b:lost c":                           false,
 		"a:down b:lost c:down d e f g h":            true,
 		"a:down b:lost c:down d e f g h i":          false,
 		"a:down b:lost c:down d e f g h i:draining": true,
 	} {
-		require.Equal(t, expected, isMassOutage(livenesstest.ParseSnapshot(volumes), holdsOne), volumes)
+		require.Equal(t, expected, isMassOutage(livenesstest.ParseSnapshot(volumes), holdsOne, isOverdue), volumes)
 	}
 
 	snapshot := livenesstest.ParseSnapshot("a:lost b:lost c:lost d e f")
-	require.True(t, isMassOutage(snapshot, holdsOne))
-	require.False(t, isMassOutage(snapshot, func(id protocol.VolumeID) uint64 { return uint64(id - 1) }), "repaired")
+	require.True(t, isMassOutage(snapshot, holdsOne, isOverdue))
+	require.False(t, isMassOutage(snapshot, holdsOne, func(v *liveness.Volume) bool { return v.VolumeId == 1 }), "overdue")
+	getReplicaCount := func(id protocol.VolumeID) uint64 { return uint64(id - 1) }
+	require.False(t, isMassOutage(snapshot, getReplicaCount, isOverdue), "repaired")
 	snapshot.Volumes[5].Address = snapshot.Volumes[0].Address
-	require.False(t, isMassOutage(liveness.NewSnapshot(snapshot.Volumes), holdsOne), "replaced")
+	require.False(t, isMassOutage(liveness.NewSnapshot(snapshot.Volumes), holdsOne, isOverdue), "replaced")
 }
 
 func TestSeparationCopiesOnlyToGainADomain(t *testing.T) {

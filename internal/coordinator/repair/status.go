@@ -26,7 +26,7 @@ func (c *Counter) GetBacklog() *protocol.RepairStatus {
 		VolumeBytesPerSecond:     getVolumeBytesPerSecond(settings),
 		RebalanceSourceCount:     uint64(len(cluster.SelectRebalanceSources())),
 		NoDestinationCount:       cluster.PredictCopiesWithoutDestination(),
-		IsMassOutage:             isMassOutage(volumes, c.Store.GetReplicaCount),
+		IsMassOutage:             isMassOutage(volumes, c.Store.GetReplicaCount, c.newOverdueCheck(volumes)),
 		IsRecountingSharedChunks: c.needsRecount(),
 	}
 	if shared := c.Store.GetSharedChunks(); shared.IsCounted && hasEnoughDomains(volumes) {
@@ -37,7 +37,7 @@ func (c *Counter) GetBacklog() *protocol.RepairStatus {
 			status.BacklogCount += c.Store.GetReplicaCount(volume.VolumeId)
 		}
 	}
-	for id := range selectDeferred(c.Store, volumes) {
+	for id := range c.selectDeferred(volumes) {
 		status.DeferredCount += c.Store.GetReplicaCount(id)
 	}
 	return status
