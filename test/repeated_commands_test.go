@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
@@ -76,7 +75,8 @@ func TestWatchRepeatsTheLinesThatAKilledPipelineHasNotProcessed(t *testing.T) {
 	for index := 1; index < 5; index++ {
 		require.Contains(t, output, fmt.Sprint("photo", index))
 	}
-	require.Empty(t, cluster.MustRun(arguments...))
+	lastLine := output[strings.LastIndex(strings.TrimSuffix(output, "\n"), "\n")+1:]
+	require.Equal(t, lastLine, cluster.MustRun(arguments...))
 }
 
 func TestWatchSavesItsStartCursor(t *testing.T) {
@@ -107,12 +107,14 @@ func TestInterruptedWatchRepeatsItsLastLine(t *testing.T) {
 	require.NoError(t, command.Process.Signal(os.Interrupt))
 	require.NoError(t, command.Wait())
 	require.Equal(t, line, cluster.MustRun(arguments...))
-	require.Empty(t, cluster.MustRun(arguments...))
+	mustPutText(t, cluster, "dog", "photo")
+	nextLine, isRepeated := strings.CutPrefix(cluster.MustRun(arguments...), line)
+	require.True(t, isRepeated)
+	require.Contains(t, nextLine, "dog")
+	require.Equal(t, nextLine, cluster.MustRun(arguments...))
 }
 
 func TestWatchOnceRepeatsTheLastLineOfAFailedReader(t *testing.T) {
-	const failure = "the unprocessed line was omitted"
-	knownbug.ExpectFailure(t, knownbug.Bug{Title: "`watch --once` trusts its reader with the last line", Failure: failure})
 	cluster := startCluster(t, smallCluster)
 	cluster.MustRun("bucket", "feed", "enable", "photos")
 	mustPutText(t, cluster, "cat", "photo")
@@ -120,5 +122,5 @@ func TestWatchOnceRepeatsTheLastLineOfAFailedReader(t *testing.T) {
 		"watch", "photos", "--once", "--from", "oldest", "--cursor-file", filepath.Join(t.TempDir(), "cursor"),
 	}
 	cluster.MustRun(arguments...) // This reader fails after it has read the line.
-	require.Contains(t, cluster.MustRun(arguments...), "cat", failure)
+	require.Contains(t, cluster.MustRun(arguments...), "cat", "the unprocessed line was omitted")
 }

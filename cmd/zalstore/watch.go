@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"strings"
 	"time"
 
@@ -14,6 +12,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
+	"github.com/zalvora/zalstore/internal/admin/watch"
 )
 
 func newWatchCommand() *cobra.Command {
@@ -26,7 +25,7 @@ order in which they took effect. The bucket needs 'zalstore bucket feed enable'.
 
 With --cursor-file, the next run continues where this one has ended. After a
 crash it may repeat events, and never omits one. A pipe then gets each line only
-after its reader has read the previous one.`,
+after its reader has read the previous one, and the next run repeats its last line.`,
 		Example: `  zalstore watch photos
   zalstore watch photos/uploads/ --cursor-file thumbnails.cursor --json | ./make-thumbnails
   zalstore watch photos --from oldest --once`,
@@ -39,20 +38,20 @@ after its reader has read the previous one.`,
 	isOnce := command.Flags().Bool("once", false, "exit at the end of the feed instead of waiting for more events")
 	command.RunE = cluster.withStore(func(ctx context.Context, store *client.Client, arguments []string) error {
 		bucket, prefix := parsePrefixPath(arguments[0])
-		cursor, err := readCursorFile(*cursorPath, client.Cursor(*from))
+		cursor, err := watch.ReadCursorFile(*cursorPath, client.Cursor(*from))
 		if err != nil {
 			return err
 		}
 		printer := eventPrinter{output: output, bucket: bucket, prefix: prefix}
 		if *cursorPath == "" {
-			return followPages(ctx, store, bucket, cursor, *isOnce, printer.printPage)
+			return followPages(ctx, store, bucket, cursor, *isOnce, printer.PrintPage)
 		}
-		writer, err := newCursorWriter(*cursorPath, cursor, printer, command.OutOrStdout())
+		writer, err := watch.NewCursorWriter(*cursorPath, cursor, printer, command.OutOrStdout())
 		if err != nil {
 			return err
 		}
-		err = followPages(ctx, store, bucket, cursor, *isOnce, writer.deliverPage)
-		return cmp.Or(err, writer.saveFinalCursor(*isOnce && err == nil))
+		err = followPages(ctx, store, bucket, cursor, *isOnce, writer.DeliverPage)
+		return cmp.Or(err, writer.SaveFinalCursor())
 	})
 	return command
 }
@@ -73,15 +72,6 @@ func followPages(
 		}
 	}
 	return nil
-}
-
-// readCursorFile returns fallback if path is empty or names no file.
-func readCursorFile(path string, fallback client.Cursor) (client.Cursor, error) {
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fallback, nil
-	}
-	return client.Cursor(strings.TrimSpace(string(content))), err
 }
 
 // eventResult is the JSON form of an event.
@@ -105,17 +95,17 @@ type eventPrinter struct {
 	bucket, prefix string
 }
 
-func (p eventPrinter) isSelected(event client.Event) bool {
+func (p eventPrinter) IsSelected(event client.Event) bool {
 	return strings.HasPrefix(event.Object.Key, p.prefix)
 }
 
-func (p eventPrinter) printPage(_ context.Context, page client.EventPage) error {
+func (p eventPrinter) PrintPage(_ context.Context, page client.EventPage) error {
 	return p.output.BatchLines(func() error {
 		for _, event := range page.Events {
-			if !p.isSelected(event) {
+			if !p.IsSelected(event) {
 				continue
 			}
-			if err := p.printEvent(event); err != nil {
+			if err := p.PrintEvent(event); err != nil {
 				return err
 			}
 		}
@@ -123,7 +113,7 @@ func (p eventPrinter) printPage(_ context.Context, page client.EventPage) error 
 	})
 }
 
-func (p eventPrinter) printEvent(event client.Event) error {
+func (p eventPrinter) PrintEvent(event client.Event) error {
 	result := eventResult{
 		Sequence: event.Sequence, Time: event.Time.UTC(), Kind: event.Kind, Bucket: p.bucket, Key: event.Object.Key,
 		ETag: event.Object.ETag, Cursor: event.Cursor, VersionID: event.Object.VersionID,

@@ -44,6 +44,8 @@ type feedConsumers struct {
 	store                 *client.Client
 	statePath, cursorPath string
 	runCount              int
+	// repeatedEvents holds the last line of the previous watch, if that was this release's.
+	repeatedEvents []string
 }
 
 func newFeedConsumers(c *mixedCluster) *feedConsumers {
@@ -62,7 +64,7 @@ func (f *feedConsumers) resumeWithRelease(r release) {
 	ctx, command, key := f.t.Context(), f.newCommand(r), fmt.Sprint("key-", f.runCount)
 	_, err := f.store.Put(ctx, watchedBucket, key, strings.NewReader(key), nil)
 	require.NoError(f.t, err)
-	expectedEvents := []string{"put " + key}
+	expectedEvents := append(f.repeatedEvents, "put "+key)
 	if previousKey := fmt.Sprint("key-", f.runCount-1); f.runCount > 0 {
 		require.NoError(f.t, f.store.Delete(ctx, watchedBucket, previousKey, nil))
 		expectedEvents = append(expectedEvents, "delete "+previousKey)
@@ -77,6 +79,9 @@ func (f *feedConsumers) resumeWithRelease(r release) {
 		actualEvents = append(actualEvents, event.Kind+" "+event.Key)
 	}
 	require.Equal(f.t, expectedEvents, actualEvents)
+	if f.repeatedEvents = nil; r.executable == f.current.executable {
+		f.repeatedEvents = actualEvents[len(actualEvents)-1:]
+	}
 
 	command.MustRun(f.t,
 		"mirror", watchedBucket, mirroredBucket, "--to-cluster", f.ManifestPath, "--state-file", f.statePath, "--once")

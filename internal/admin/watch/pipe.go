@@ -1,4 +1,4 @@
-package console
+package watch
 
 import (
 	"context"
@@ -15,26 +15,21 @@ const (
 	maxPipePollInterval = 10 * time.Millisecond
 )
 
-// Pipe observes the reader of a pipe or a socket from its writing end.
-type Pipe struct {
+// pipe observes the reader of a pipe or a socket from its writing end.
+type pipe struct {
 	descriptor int
 	isSocket   bool
 }
 
-// NewPipe takes the mode of file, which must stay open.
-func NewPipe(file *os.File, mode fs.FileMode) *Pipe {
-	p := &Pipe{descriptor: int(file.Fd()), isSocket: mode&fs.ModeSocket != 0}
+// newPipe takes the mode of file, which must stay open.
+func newPipe(file *os.File, mode fs.FileMode) *pipe {
+	p := &pipe{descriptor: int(file.Fd()), isSocket: mode&fs.ModeSocket != 0}
 	p.minimizeCapacity()
 	return p
 }
 
-// HasReader reports whether the reading end is still open.
-func (p *Pipe) HasReader() bool {
-	return p.waitUntilWritable(0) == nil
-}
-
 // waitUntilWritable also returns nil after timeout.
-func (p *Pipe) waitUntilWritable(timeout time.Duration) error {
+func (p *pipe) waitUntilWritable(timeout time.Duration) error {
 	descriptors := []unix.PollFd{{Fd: int32(p.descriptor), Events: unix.POLLOUT}}
 	for {
 		_, err := unix.Poll(descriptors, int(timeout.Milliseconds()))
@@ -46,8 +41,8 @@ func (p *Pipe) waitUntilWritable(timeout time.Duration) error {
 	}
 }
 
-// WaitUntilEmpty returns nil once the reader has read all that was written.
-func (p *Pipe) WaitUntilEmpty(ctx context.Context) error {
+// waitUntilEmpty returns nil once the reader has read all that was written.
+func (p *pipe) waitUntilEmpty(ctx context.Context) error {
 	for interval := minPipePollInterval; ; interval = min(2*interval, maxPipePollInterval) {
 		pollErr := p.waitUntilWritable(maxPipePollInterval)
 		switch count, err := p.countUnreadBytes(); {

@@ -1,4 +1,5 @@
-package main
+// Package watch delivers a feed's events to an output, and keeps a cursor file that omits none of them after a crash.
+package watch
 
 import (
 	"cmp"
@@ -11,12 +12,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/cmd/zalstore/internal/console"
 	"github.com/zalvora/zalstore/internal/base/disk"
 )
 
@@ -24,12 +25,29 @@ import (
 // event is then saved in a second file, because the cursor of a quiet prefix would expire.
 const maxCursorDelay = 5 * time.Second
 
-// cursorWriter prints events, and saves no cursor past a line that a crash could remove from the output's buffers.
-type cursorWriter struct {
+// Printer writes one line for each selected event. The lines have been written when its methods return.
+type Printer interface {
+	IsSelected(client.Event) bool
+	PrintEvent(client.Event) error
+	// PrintPage omits the events that are not selected.
+	PrintPage(context.Context, client.EventPage) error
+}
+
+// ReadCursorFile returns fallback if path is empty or names no file.
+func ReadCursorFile(path string, fallback client.Cursor) (client.Cursor, error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fallback, nil
+	}
+	return client.Cursor(strings.TrimSpace(string(content))), err
+}
+
+// CursorWriter prints events, and saves no cursor past a line that a crash could remove from the output's buffers.
+type CursorWriter struct {
 	path    string
-	printer eventPrinter
+	printer Printer
 	// At most one of pipe and file is set.
-	pipe *console.Pipe
+	pipe *pipe
 	file *os.File
 	// received follows the lines that the pipe's reader has read, the last at receiveTime. processed lacks that line,
 	// because only a further read shows that the reader has finished it.
@@ -39,9 +57,9 @@ type cursorWriter struct {
 	lastEvent, savedEvent *client.Event
 }
 
-// newCursorWriter takes the output to which printer writes.
-func newCursorWriter(path string, start client.Cursor, printer eventPrinter, output io.Writer) (*cursorWriter, error) {
-	w := &cursorWriter{path: path, printer: printer, received: start}
+// NewCursorWriter takes the output to which printer writes.
+func NewCursorWriter(path string, start client.Cursor, printer Printer, output io.Writer) (*CursorWriter, error) {
+	w := &CursorWriter{path: path, printer: printer, received: start}
 	file, isFile := output.(*os.File)
 	if !isFile {
 		return w, nil
@@ -53,7 +71,7 @@ func newCursorWriter(path string, start client.Cursor, printer eventPrinter, out
 		w.file = file
 		return w, terminateLastLine(file, info.Size())
 	case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0:
-		w.pipe = console.NewPipe(file, info.Mode())
+		w.pipe = newPipe(file, info.Mode())
 	}
 	return w, nil
 }
@@ -73,7 +91,9 @@ func terminateLastLine(file *os.File, sizeBytes int64) (err error) {
 	return err
 }
 
-func (w *cursorWriter) deliverPage(ctx context.Context, page client.EventPage) error {
+// DeliverPage prints page, and saves the cursor. The first call begins with the line that the previous run has left
+// unconfirmed.
+func (w *CursorWriter) DeliverPage(ctx context.Context, page client.EventPage) error {
 	if w.processed == "" {
 		// The first page has shown that the start is valid.
 		if err := w.loadEvent(); err != nil {
@@ -91,7 +111,7 @@ func (w *cursorWriter) deliverPage(ctx context.Context, page client.EventPage) e
 	if w.pipe != nil {
 		return w.deliverToPipe(ctx, page)
 	}
-	if err := w.printer.printPage(ctx, page); err != nil {
+	if err := w.printer.PrintPage(ctx, page); err != nil {
 		return err
 	}
 	if w.file != nil && len(page.Events) > 0 {
@@ -104,13 +124,13 @@ func (w *cursorWriter) deliverPage(ctx context.Context, page client.EventPage) e
 }
 
 // deliverToPipe writes one line at a time, so that none waits in a buffer of the reader either.
-func (w *cursorWriter) deliverToPipe(ctx context.Context, page client.EventPage) error {
+func (w *CursorWriter) deliverToPipe(ctx context.Context, page client.EventPage) error {
 	for _, event := range page.Events {
-		if w.printer.isSelected(event) {
-			if err := w.printer.printEvent(event); err != nil {
+		if w.printer.IsSelected(event) {
+			if err := w.printer.PrintEvent(event); err != nil {
 				return err
 			}
-			if err := w.pipe.WaitUntilEmpty(ctx); err != nil {
+			if err := w.pipe.waitUntilEmpty(ctx); err != nil {
 				return fmt.Errorf("wait for the reader of standard output: %w", err)
 			}
 			w.processed, w.receiveTime, w.lastEvent = w.received, time.Now(), &event
@@ -118,7 +138,7 @@ func (w *cursorWriter) deliverToPipe(ctx context.Context, page client.EventPage)
 		w.received = event.Cursor
 	}
 	if w.received = page.Cursor; time.Since(w.receiveTime) > maxCursorDelay {
-		return w.saveFinalCursor(false)
+		return w.SaveFinalCursor()
 	}
 	if w.savedEvent != nil && w.savedEvent.Sequence == w.lastEvent.Sequence {
 		return w.saveState(w.savedEvent)
@@ -126,19 +146,17 @@ func (w *cursorWriter) deliverToPipe(ctx context.Context, page client.EventPage)
 	return w.saveState(nil)
 }
 
-// saveFinalCursor includes the last line that was read. The next run repeats it, unless this one isComplete and its
-// reader is still running.
-func (w *cursorWriter) saveFinalCursor(isComplete bool) error {
+// SaveFinalCursor includes the last line that was read from a pipe. The next run repeats it, because a reader that has
+// failed on that line cannot be told from one that has processed it.
+func (w *CursorWriter) SaveFinalCursor() error {
 	if w.pipe == nil || w.processed == "" {
 		return nil
 	}
-	if w.processed = w.received; isComplete && w.pipe.HasReader() {
-		return w.saveState(nil)
-	}
+	w.processed = w.received
 	return w.saveState(cmp.Or(w.lastEvent, w.savedEvent))
 }
 
-func (w *cursorWriter) getEventPath() string {
+func (w *CursorWriter) getEventPath() string {
 	return w.path + ".last-event"
 }
 
@@ -150,7 +168,7 @@ type eventRecord struct {
 }
 
 // loadEvent removes a record that has outlived its cursor file, because it may belong to another feed.
-func (w *cursorWriter) loadEvent() error {
+func (w *CursorWriter) loadEvent() error {
 	var record eventRecord
 	content, err := os.ReadFile(w.getEventPath())
 	if err == nil {
@@ -167,7 +185,7 @@ func (w *cursorWriter) loadEvent() error {
 }
 
 // saveState saves the cursor, after the event that the next run must repeat, which may be nil.
-func (w *cursorWriter) saveState(unconfirmed *client.Event) (err error) {
+func (w *CursorWriter) saveState(unconfirmed *client.Event) (err error) {
 	if unconfirmed == nil && w.savedEvent != nil {
 		err = os.RemoveAll(w.getEventPath())
 	} else if unconfirmed != w.savedEvent || unconfirmed != nil && w.processed != w.saved {
@@ -182,7 +200,7 @@ func (w *cursorWriter) saveState(unconfirmed *client.Event) (err error) {
 	return w.saveCursor()
 }
 
-func (w *cursorWriter) saveCursor() error {
+func (w *CursorWriter) saveCursor() error {
 	if w.processed == w.saved {
 		return nil
 	}

@@ -1,13 +1,13 @@
 //go:build !linux
 
-package console
+package watch
 
 import "golang.org/x/sys/unix"
 
-func (*Pipe) minimizeCapacity() {}
+func (*pipe) minimizeCapacity() {}
 
 // countUnreadBytes returns 0 on a system that does not report them as the size of the writing end.
-func (p *Pipe) countUnreadBytes() (int, error) {
+func (p *pipe) countUnreadBytes() (int, error) {
 	var status unix.Stat_t
 	if p.isSocket {
 		return 0, nil
