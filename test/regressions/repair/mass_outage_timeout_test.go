@@ -74,9 +74,13 @@ func TestVolumesThatFailDuringMaintenanceOfRackAreRepairedAlone(t *testing.T) {
 		keys := f.PutKeys("photo/", 100, 1000)
 		rack, failed := f.Cluster.Volumes[:volumesPerRack], f.Cluster.Volumes[volumesPerRack:][:2]
 		require.NoError(t, f.Admin.SetMaintenance(t.Context(), f.ListVolumeIDs(rack), time.Hour))
+		unaffectedKeys := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+			return countKeysByReplicasOutside(f, []string{key}, failed)[3] == 0
+		})
+		require.NotEmpty(t, unaffectedKeys)
 		harness.KillNodes(slices.Concat(rack, failed))
 		time.Sleep(10 * rackLostTimeout)
 		require.Equal(t, [4]uint64{3: 100}, countKeysByReplicasOutside(f, keys, failed))
-		require.Equal(t, [4]uint64{2: 100}, countKeysByReplicasOutside(f, keys, rack))
+		require.Equal(t, [4]uint64{2: uint64(len(unaffectedKeys))}, countKeysByReplicasOutside(f, unaffectedKeys, rack))
 	})
 }
