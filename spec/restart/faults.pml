@@ -10,7 +10,10 @@ inline drop_unsynced_entries(n) {
   fi
 }
 
-/* The commit index is not synced, so a crash may lower it. */
+/*
+ * The commit index is not synced, so a crash may lower it. A node that was in Raft then needs only a
+ * majority of the witnesses, so that this step also covers a running follower that catches up.
+ */
 inline crash_node(n, surviving_set) {
   restart_count++;
   drop_unsynced_entries(n);
@@ -33,6 +36,7 @@ inline restore_old_disk(n, source, entry_count) {
   nodes[n].term = MAX(1, ENTRY_TERM(nodes[n].log[entry_count]));
   nodes[n].has_voted = false;
   nodes[n].committed_set = INITIAL_SET;
+  require_start_quorum(n);
   begin_start(n)
 }
 

@@ -12,6 +12,7 @@ hidden byte live_nodes, live_witnesses, actor, target, elected_node, round;
   for (target : 0 .. WITNESSES - 1) { WHEN(HAS_BIT(live_witnesses, target % SET_SIZE) && guard, step) }
 
 inline run_start() {
+  require_start_quorum(actor);
   begin_start(actor);
   for (round : 1 .. LOG_SIZE + 3) {
     FOR_LIVE_MEMBERS(CAN_QUERY_MEMBER(actor, target), query_member(actor, target));
@@ -65,7 +66,7 @@ inline start_survivors() {
 
 /*
  * The survivors are every coordinator and no witness, or a bare majority of coordinators that have
- * lost no state and a bare majority of each witness set. The witnesses that survive are the
+ * lost no state and a bare start quorum of each witness set. The witnesses that survive are the
  * first of their set, which hold the highest terms and positions.
  */
 active proctype recovery() {
@@ -77,7 +78,7 @@ active proctype recovery() {
     :: survivors == ALL_NODES ||
        (COUNT_BITS(survivors) == NODES / 2 + 1 && (survivors & stale_nodes) == 0) ->
       live_nodes = survivors;
-      live_witnesses = (survivors == ALL_NODES -> 0 : BIT(WITNESS_MAJORITY) - 1);
+      live_witnesses = (survivors == ALL_NODES -> 0 : BIT(START_REPLIES) - 1);
       d_step { start_survivors() }
       d_step { run_election() }
       d_step { run_replication() }

@@ -37,7 +37,14 @@
 #define HAS_WITNESSES(n) (!HAS_BIT(ACTIVE_SETS(n), 0))
 #endif
 
-#define HAS_WITNESS_REPLIES(n) HAS_WITNESS_QUORUM(n, nodes[n].queried_sets, START_REPLIES)
+#define HAS_WITNESS_REPLIES(n) \
+  HAS_WITNESS_QUORUM(n, nodes[n].queried_sets, \
+    (nodes[n].needs_start_quorum -> START_REPLIES : MIN(START_REPLIES, WITNESS_MAJORITY)))
+
+/* The flag adds no states where both quorums are equal. */
+inline require_start_quorum(n) {
+  nodes[n].needs_start_quorum = START_REPLIES > WITNESS_MAJORITY
+}
 
 inline begin_start(n) {
   set_role(n, QUERYING);
@@ -57,6 +64,7 @@ inline join_raft(n) {
   nodes[n].floor_term = 0;
   nodes[n].floor_position = 0;
   nodes[n].queried_sets = 0;
+  nodes[n].needs_start_quorum = false;
   set_role(n, FOLLOWER);
   check_committed_entries();
   check_deposed_leaders()

@@ -43,8 +43,11 @@
 #ifndef WRITE_REPLIES       /* Witnesses of each set that record a term or a position. */
 #define WRITE_REPLIES WITNESS_MAJORITY
 #endif
-#ifndef START_REPLIES       /* Witnesses of each set that a starting node reaches, at least. */
+#ifdef WITHOUT_START_QUORUM
 #define START_REPLIES WITNESS_MAJORITY
+#endif
+#ifndef START_REPLIES       /* Witnesses of each set that a new process reaches: 2 of every write quorum. */
+#define START_REPLIES MIN(SET_SIZE - WRITE_REPLIES + 2, SET_SIZE)
 #endif
 
 #define LAST_SET (INITIAL_SET + SET_CHANGES)
@@ -87,6 +90,7 @@ typedef Node {
   unsigned floor_term : 5;
   unsigned floor_position : 7;
   unsigned replying_leader_term : 5;  /* The highest term of a leader that answered. */
+  unsigned needs_start_quorum : 1;    /* Otherwise a majority of the witnesses suffices. */
   unsigned queried_sets : 3;          /* The witness sets that this start reads and fences. */
 }
 
