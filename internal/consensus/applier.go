@@ -22,8 +22,8 @@ type appliedGroup struct {
 	configuration *consensuspb.Configuration
 }
 
-func (g appliedGroup) getPosition() *consensuspb.Position {
-	return &consensuspb.Position{Term: g.term, Index: g.index}
+func (g appliedGroup) getPosition() *consensuspb.LogPosition {
+	return &consensuspb.LogPosition{Term: g.term, Index: g.index}
 }
 
 // leaderClock holds the last log time before a term. The term's confirmed duration is added to it (R5, R27).

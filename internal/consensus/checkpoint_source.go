@@ -117,7 +117,7 @@ func (s *catchUpSource) createCheckpoint() (*consensuspb.Checkpoint, error) {
 	}
 	slices.Sort(names)
 	checkpoint := &consensuspb.Checkpoint{
-		Id: consensuspb.GenerateID(), Applied: &consensuspb.Position{Term: applied.Term, Index: applied.Index},
+		Id: consensuspb.GenerateID(), Applied: &consensuspb.LogPosition{Term: applied.Term, Index: applied.Index},
 	}
 	for _, name := range names {
 		info, err := s.config.FS.Stat(s.getPath(outgoingDirectoryName, name))

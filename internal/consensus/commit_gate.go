@@ -134,7 +134,7 @@ func (l *leaderState) recordIndex(index uint64) {
 	gate.writeCount++
 	gate.sentIndex, gate.idleTicks = index, 0
 	startTask(l.raftLoop, func() witness.Outcome {
-		return l.node.writeWitnesses(l.ctx, active, term, &consensuspb.Position{Term: term, Index: index})
+		return l.node.writeWitnesses(l.ctx, active, term, &consensuspb.LogPosition{Term: term, Index: index})
 	}, func(outcome witness.Outcome) error {
 		gate.writeCount--
 		l.raiseTerm(outcome.Term)

@@ -18,12 +18,12 @@ const witnessStartDelay = 2 * time.Second
 // that can commit.
 type floor struct {
 	term     uint64
-	position *consensuspb.Position
+	position *consensuspb.LogPosition
 	// leaderTerm is the highest term whose leader has reported.
 	leaderTerm uint64
 }
 
-func (f *floor) raise(term uint64, position *consensuspb.Position) {
+func (f *floor) raise(term uint64, position *consensuspb.LogPosition) {
 	f.term, f.position = max(f.term, term), consensuspb.GetLaterPosition(f.position, position)
 }
 
@@ -220,7 +220,7 @@ func (j *joiner) fenceTerms(ctx context.Context, active configurations, term uin
 // reachPosition copies the log up to target. It fails if that reveals a configuration that is not among active,
 // because target was derived from their quorums.
 func (j *joiner) reachPosition(
-	ctx context.Context, active configurations, received reports, target *consensuspb.Position,
+	ctx context.Context, active configurations, received reports, target *consensuspb.LogPosition,
 ) error {
 	if err := j.copyThrough(ctx, received, target); err != nil {
 		maps.Copy(j.lastFailedReports, received)

@@ -59,7 +59,7 @@ func clearForkedReports(active configurations, received reports) {
 	for _, report := range received {
 		if old := report.UnwitnessedConfiguration; old != nil && len(active) > 0 &&
 			len(active.getApplied().Voters) > 1 && old.Index < active.getApplied().Index {
-			report.Last, report.IsLeader, report.HasJoined = &consensuspb.Position{}, false, false
+			report.Last, report.IsLeader, report.HasJoined = &consensuspb.LogPosition{}, false, false
 			report.Mark, report.LastEntry, report.HasDiverged = nil, nil, false
 		}
 	}

@@ -113,7 +113,7 @@ func TestPrecedingTermOmitsOnlyTermsWithoutEntries(t *testing.T) {
 }
 
 // isContradictedBy reports whether m finds that another entry at position belongs to another history.
-func (c *cluster) isContradictedBy(m *member, position *consensuspb.Position) bool {
+func (c *cluster) isContradictedBy(m *member, position *consensuspb.LogPosition) bool {
 	caller := &c.addMember().process
 	var client *rpc.Client
 	c.startProcess(caller, func(started *rpc.Client, _ *rpc.Server) func(context.Context) error {
@@ -149,7 +149,7 @@ func TestLastEntryOfCheckpointIsCompared(t *testing.T) {
 		c.waitForConvergence()
 		state := openLogCopy(t, lagging).GetState()
 		require.Equal(t, state.FirstIndex-1, state.LastIndex, "the log has entries after the checkpoint")
-		position := &consensuspb.Position{Term: state.LastTerm, Index: state.LastIndex}
+		position := &consensuspb.LogPosition{Term: state.LastTerm, Index: state.LastIndex}
 		require.True(t, c.isContradictedBy(lagging, position))
 
 		c.kill(lagging)
@@ -172,6 +172,6 @@ func TestEntryBeforeTheTailIsComparedAfterRestart(t *testing.T) {
 		baseTerm, _ := log.GetTerm(baseIndex)
 		c.start(restarted)
 		c.waitForConvergence()
-		require.True(t, c.isContradictedBy(restarted, &consensuspb.Position{Term: baseTerm, Index: baseIndex}))
+		require.True(t, c.isContradictedBy(restarted, &consensuspb.LogPosition{Term: baseTerm, Index: baseIndex}))
 	})
 }

@@ -38,9 +38,9 @@ type entryBatch struct {
 	entries []*raftpb.Entry
 }
 
-func (b entryBatch) getEndPosition() *consensuspb.Position {
+func (b entryBatch) getEndPosition() *consensuspb.LogPosition {
 	last := b.entries[len(b.entries)-1]
-	return &consensuspb.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+	return &consensuspb.LogPosition{Term: last.GetTerm(), Index: last.GetIndex()}
 }
 
 func newCopyLimiter() *rate.Limiter {
@@ -104,7 +104,7 @@ func (j *joiner) copyFromAnyMember(ctx context.Context, received reports) (err e
 }
 
 // copyThrough copies until the log has reached target, which its sources may still be syncing.
-func (j *joiner) copyThrough(ctx context.Context, received reports, target *consensuspb.Position) error {
+func (j *joiner) copyThrough(ctx context.Context, received reports, target *consensuspb.LogPosition) error {
 	isReached := func() bool { return !getLastPosition(j.log.GetState()).IsBehind(target) }
 	deadline := time.Now().Add(quorum.SyncTimeout)
 	return pollUntil(ctx, func() (bool, error) {
@@ -211,7 +211,7 @@ func (j *joiner) storeBatches(ctx context.Context, fetched <-chan entryBatch, st
 }
 
 func (j *joiner) fetchBatch(
-	ctx context.Context, source string, previous *consensuspb.Position, previousEntry *raftpb.Entry,
+	ctx context.Context, source string, previous *consensuspb.LogPosition, previousEntry *raftpb.Entry,
 ) (entryBatch, error) {
 	request := &consensuspb.FetchEntriesRequest{
 		ClusterId: j.getClusterID(), Previous: previous, CheckpointId: j.checkpointID,

@@ -23,7 +23,7 @@ func TestSourceThatFellBehindOverwritesNoEntry(t *testing.T) {
 	require.NoError(t, err)
 	defer log.Close()
 	newBatch := func(term uint64) entryBatch {
-		last := &consensuspb.Position{Term: term, Index: 1}
+		last := &consensuspb.LogPosition{Term: term, Index: 1}
 		return entryBatch{
 			&consensuspb.FetchEntriesResponse{Last: last}, []*raftpb.Entry{{Index: &last.Index, Term: &term}},
 		}

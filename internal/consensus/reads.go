@@ -45,7 +45,7 @@ func (n *Node) WaitForRead(ctx context.Context) error {
 // GetValidPosition returns an entry, possibly uncommitted, such that a later read of scope reflects the log up to it.
 // The read is linearizable only if its receiver checks that against a round of its own (R8). If the result is nil, the
 // read needs StartRead.
-func (n *Node) GetValidPosition(scope Scope) *consensuspb.Position {
+func (n *Node) GetValidPosition(scope Scope) *consensuspb.LogPosition {
 	return n.reads.GetValidPosition(scope)
 }
 
@@ -66,7 +66,7 @@ func (r *raftLoop) addReceivedWrites(entries []*raftpb.Entry) {
 			r.visitUncommittedScopes(logEntry, addWrite)
 		}
 	}
-	r.reads.SetLastReceived(&consensuspb.Position{Term: r.state.lastTerm, Index: r.state.lastIndex})
+	r.reads.SetLastReceived(&consensuspb.LogPosition{Term: r.state.lastTerm, Index: r.state.lastIndex})
 }
 
 // countCurrentFollowers returns the number of other members that hold every applied entry, and so can serve lookups.
@@ -146,7 +146,7 @@ type PreparingStateMachine interface {
 }
 
 // listUncommittedScopes is a readindex.ScopeLister.
-func (r *raftLoop) listUncommittedScopes(last *consensuspb.Position) (map[Scope]bool, bool) {
+func (r *raftLoop) listUncommittedScopes(last *consensuspb.LogPosition) (map[Scope]bool, bool) {
 	if term, err := r.tail.Term(last.Index); err != nil || term != last.Term {
 		return nil, false
 	}

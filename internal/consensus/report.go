@@ -41,7 +41,7 @@ func (n *Node) newReport() *consensuspb.Report {
 		IsDiskAsserted: n.isDiskAsserted(), UnwitnessedConfiguration: n.getUnwitnessedConfiguration(),
 	}
 	if state := n.raftState.Load(); state != nil {
-		report.Term, report.Last = state.term, &consensuspb.Position{Term: state.lastTerm, Index: state.lastIndex}
+		report.Term, report.Last = state.term, &consensuspb.LogPosition{Term: state.lastTerm, Index: state.lastIndex}
 		report.IsLeader, report.IsFollowing = state.isLeader, !state.isLeader && state.leaderAddress != ""
 	} else {
 		state := n.log.GetState()
@@ -50,8 +50,8 @@ func (n *Node) newReport() *consensuspb.Report {
 	return report
 }
 
-func getLastPosition(state raftlog.State) *consensuspb.Position {
-	return &consensuspb.Position{Term: state.LastTerm, Index: state.LastIndex}
+func getLastPosition(state raftlog.State) *consensuspb.LogPosition {
+	return &consensuspb.LogPosition{Term: state.LastTerm, Index: state.LastIndex}
 }
 
 // withMinTerm returns state in term, without a vote, unless it has reached that term.

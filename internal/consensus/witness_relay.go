@@ -20,7 +20,7 @@ const witnessRelayDelay = protocol.ElectionTimeout / 3
 // writeWitnesses writes to the witnesses directly and, after witnessRelayDelay, also through the other voters. A member
 // that is cut off from the volumes may be the only one that can be elected, and must commit before it can hand over.
 func (n *Node) writeWitnesses(
-	ctx context.Context, active configurations, term uint64, position *consensuspb.Position,
+	ctx context.Context, active configurations, term uint64, position *consensuspb.LogPosition,
 ) witness.Outcome {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

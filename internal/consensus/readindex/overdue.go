@@ -18,7 +18,7 @@ var errOverdue = fmt.Errorf("%w: the answer depends on a write that the leader c
 
 // ScopeLister returns the scopes that the entries after the committed ones, up to the one at last, can change. It
 // returns false if the member's log does not hold that entry yet.
-type ScopeLister = func(last *consensuspb.Position) (scopes map[Scope]bool, ok bool)
+type ScopeLister = func(last *consensuspb.LogPosition) (scopes map[Scope]bool, ok bool)
 
 // uncommittedEntries describes the leader's proposals. It has one writer.
 type uncommittedEntries struct {
@@ -48,13 +48,13 @@ func (s *Service) getState() *consensuspb.MemberState {
 
 // overdueWrites caches what the entries up to last can change. The leader proposes nothing while they are overdue.
 type overdueWrites struct {
-	last   *consensuspb.Position
+	last   *consensuspb.LogPosition
 	scopes map[Scope]bool
 }
 
 // removeOverdueReads fails those of reads that the overdue entries of leader can change, and returns the others.
 func (r *Rounds) removeOverdueReads(reads []read, leader *consensuspb.MemberState) []read {
-	last, isKnown := &consensuspb.Position{Term: leader.Term, Index: leader.OverdueIndex}, true
+	last, isKnown := &consensuspb.LogPosition{Term: leader.Term, Index: leader.OverdueIndex}, true
 	if r.overdue.last.Compare(last) != 0 {
 		var scopes map[Scope]bool
 		if scopes, isKnown = r.listUncommittedScopes(last); isKnown {

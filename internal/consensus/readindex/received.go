@@ -17,7 +17,7 @@ type receivedWrites struct {
 	wholeStateIndex atomic.Uint64
 	appliedIndex    atomic.Uint64
 	// last is stored after the writes of the entries up to it.
-	last atomic.Pointer[consensuspb.Position]
+	last atomic.Pointer[consensuspb.LogPosition]
 }
 
 func (w *receivedWrites) getSlots(scope Scope) (first, second *atomic.Uint64) {
@@ -35,13 +35,13 @@ func (r *Rounds) AddReceivedWrite(index uint64, scope Scope) {
 }
 
 // SetLastReceived follows the AddReceivedWrite calls of all entries up to last, the end of the log.
-func (r *Rounds) SetLastReceived(last *consensuspb.Position) {
+func (r *Rounds) SetLastReceived(last *consensuspb.LogPosition) {
 	r.received.last.Store(last)
 }
 
 // GetValidPosition returns an entry such that a later read of scope reflects the log up to it. It returns nil if an
 // unapplied entry can change scope, or if the member refuses reads.
-func (s *Service) GetValidPosition(scope Scope) *consensuspb.Position {
+func (s *Service) GetValidPosition(scope Scope) *consensuspb.LogPosition {
 	received := s.received.Load()
 	if received == nil || scope == WholeState {
 		return nil

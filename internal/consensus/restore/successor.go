@@ -44,7 +44,7 @@ type Successor struct {
 	config        Config
 	predecessorID protocol.ClusterID
 	// applied, group and configuration describe the state from which the new cluster continues.
-	applied       *consensuspb.Position
+	applied       *consensuspb.LogPosition
 	group         *consensuspb.GroupState
 	configuration *consensuspb.Configuration
 	highestTerm   uint64
@@ -67,7 +67,7 @@ func NewSuccessor(config Config, predecessor *consensuspb.Cluster, state consens
 	}
 	s := &Successor{
 		ClusterID: protocol.ClusterID(consensuspb.GenerateID()), config: config, predecessorID: predecessor.ClusterId,
-		applied: &consensuspb.Position{Term: state.Term, Index: state.Index}, group: group,
+		applied: &consensuspb.LogPosition{Term: state.Term, Index: state.Index}, group: group,
 		configuration: group.Configuration, highestTerm: state.Term,
 		earlierIDs: append(slices.Clone(predecessor.PredecessorClusterIds), predecessor.ClusterId),
 	}

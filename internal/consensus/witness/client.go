@@ -38,7 +38,7 @@ type Outcome struct {
 	Missing []*consensuspb.Witness
 	// Term and Position are the highest ones in any such reply.
 	Term     uint64
-	Position *consensuspb.Position
+	Position *consensuspb.LogPosition
 }
 
 // IsAccepted reports whether the witnesses have recorded a write of term.
@@ -97,7 +97,7 @@ func (c *Client) IsMajorityLost() bool {
 
 // Write sends term and position to all witnesses and waits for a write quorum.
 func (c *Client) Write(
-	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.Position,
+	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.LogPosition,
 ) Outcome {
 	return c.update(ctx, active, term, position, quorum.SyncTimeout, getWriteQuorum)
 }
@@ -134,7 +134,7 @@ func (c *Client) getAddress(witness *consensuspb.Witness) string {
 
 // update returns as soon as it has the quorum of getQuorum. If that is nil, it waits for all and needs a read quorum.
 func (c *Client) update(
-	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.Position,
+	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.LogPosition,
 	timeout time.Duration, getQuorum Quorum,
 ) Outcome {
 	var witnesses []*consensuspb.Witness

@@ -35,7 +35,7 @@ func (r register) toMessage() *consensuspb.WitnessRegister {
 		ClusterId:  r.clusterID,
 		RegisterId: r.registerID,
 		Term:       r.term,
-		Position:   &consensuspb.Position{Term: r.positionTerm, Index: r.positionIndex},
+		Position:   &consensuspb.LogPosition{Term: r.positionTerm, Index: r.positionIndex},
 	}
 }
 

@@ -22,8 +22,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Position names a log entry. Positions are ordered by term, then by index.
-type Position struct {
+// LogPosition names a log entry. Positions are ordered by term, then by index.
+type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
@@ -31,20 +31,20 @@ type Position struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Position) Reset() {
-	*x = Position{}
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
 	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Position) String() string {
+func (x *LogPosition) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Position) ProtoMessage() {}
+func (*LogPosition) ProtoMessage() {}
 
-func (x *Position) ProtoReflect() protoreflect.Message {
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_consensuspb_consensus_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -56,19 +56,19 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Position.ProtoReflect.Descriptor instead.
-func (*Position) Descriptor() ([]byte, []int) {
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Position) GetTerm() uint64 {
+func (x *LogPosition) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Position) GetIndex() uint64 {
+func (x *LogPosition) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
@@ -805,8 +805,8 @@ type Report struct {
 	VolumeClusterId protocol.ClusterID `protobuf:"fixed64,2,opt,name=volume_cluster_id,json=volumeClusterId,proto3" json:"volume_cluster_id,omitempty"`
 	Term            uint64             `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// Includes unsynced entries.
-	Last     *Position `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
-	IsLeader bool      `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	Last     *LogPosition `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
+	IsLeader bool         `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// Whether the member is in Raft and hears from a leader.
 	IsFollowing bool `protobuf:"varint,6,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
 	// The members of all active configurations.
@@ -882,7 +882,7 @@ func (x *Report) GetTerm() uint64 {
 	return 0
 }
 
-func (x *Report) GetLast() *Position {
+func (x *Report) GetLast() *LogPosition {
 	if x != nil {
 		return x.Last
 	}
@@ -1138,7 +1138,7 @@ type FetchEntriesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId protocol.ClusterID     `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The entry that precedes the requested ones. A source whose log differs there returns none.
-	Previous *Position `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous *LogPosition `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The checkpoint that the sender has restored, or 0. Its source retains the log that follows it.
 	CheckpointId uint64 `protobuf:"fixed64,3,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
 	// Absent if the sender's log no longer holds previous.
@@ -1184,7 +1184,7 @@ func (x *FetchEntriesRequest) GetClusterId() protocol.ClusterID {
 	return 0
 }
 
-func (x *FetchEntriesRequest) GetPrevious() *Position {
+func (x *FetchEntriesRequest) GetPrevious() *LogPosition {
 	if x != nil {
 		return x.Previous
 	}
@@ -1209,9 +1209,9 @@ func (x *FetchEntriesRequest) GetPreviousEntry() *EntryDigest {
 type FetchEntriesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The source no longer has the entries.
-	IsCompacted bool      `protobuf:"varint,1,opt,name=is_compacted,json=isCompacted,proto3" json:"is_compacted,omitempty"`
-	Last        *Position `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
-	CommitIndex uint64    `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	IsCompacted bool         `protobuf:"varint,1,opt,name=is_compacted,json=isCompacted,proto3" json:"is_compacted,omitempty"`
+	Last        *LogPosition `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	CommitIndex uint64       `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The source's log contradicts previous_entry.
 	HasDiverged   bool `protobuf:"varint,4,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1255,7 +1255,7 @@ func (x *FetchEntriesResponse) GetIsCompacted() bool {
 	return false
 }
 
-func (x *FetchEntriesResponse) GetLast() *Position {
+func (x *FetchEntriesResponse) GetLast() *LogPosition {
 	if x != nil {
 		return x.Last
 	}
@@ -1393,7 +1393,7 @@ func (x *CheckpointFile) GetSize() int64 {
 type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Applied       *Position              `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied       *LogPosition           `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
 	Files         []*CheckpointFile      `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1436,7 +1436,7 @@ func (x *Checkpoint) GetId() uint64 {
 	return 0
 }
 
-func (x *Checkpoint) GetApplied() *Position {
+func (x *Checkpoint) GetApplied() *LogPosition {
 	if x != nil {
 		return x.Applied
 	}
@@ -1632,7 +1632,7 @@ type WitnessRegister struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RegisterId uint64                 `protobuf:"fixed64,1,opt,name=register_id,json=registerId,proto3" json:"register_id,omitempty"`
 	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Position   *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	Position   *LogPosition           `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// In a reply, the cluster that enrolled the register.
 	ClusterId protocol.ClusterID `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// In a reply, a number that changes at each enrollment and each start. Earlier releases leave it 0.
@@ -1690,7 +1690,7 @@ func (x *WitnessRegister) GetTerm() uint64 {
 	return 0
 }
 
-func (x *WitnessRegister) GetPosition() *Position {
+func (x *WitnessRegister) GetPosition() *LogPosition {
 	if x != nil {
 		return x.Position
 	}
@@ -1947,8 +1947,8 @@ var File_internal_protocol_consensuspb_consensus_proto protoreflect.FileDescript
 
 const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	"-internal/protocol/consensuspb/consensus.proto\x12\x15zalstore.consensus.v1\"4\n" +
-	"\bPosition\x12\x12\n" +
+	"-internal/protocol/consensuspb/consensus.proto\x12\x15zalstore.consensus.v1\"7\n" +
+	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"P\n" +
 	"\vAppliedMark\x12\x17\n" +
@@ -2011,12 +2011,12 @@ const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06sender\x18\x03 \x01(\tR\x06sender\x126\n" +
 	"\x04mark\x18\x04 \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04mark\x12A\n" +
 	"\n" +
-	"last_entry\x18\x05 \x01(\v2\".zalstore.consensus.v1.EntryDigestR\tlastEntry\"\xbd\x05\n" +
+	"last_entry\x18\x05 \x01(\v2\".zalstore.consensus.v1.EntryDigestR\tlastEntry\"\xc0\x05\n" +
 	"\x06Report\x128\n" +
 	"\acluster\x18\x01 \x01(\v2\x1e.zalstore.consensus.v1.ClusterR\acluster\x12*\n" +
 	"\x11volume_cluster_id\x18\x02 \x01(\x06R\x0fvolumeClusterId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x123\n" +
-	"\x04last\x18\x04 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\x04last\x12\x1b\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x126\n" +
+	"\x04last\x18\x04 \x01(\v2\".zalstore.consensus.v1.LogPositionR\x04last\x12\x1b\n" +
 	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x12!\n" +
 	"\fis_following\x18\x06 \x01(\bR\visFollowing\x12\x18\n" +
 	"\amembers\x18\a \x03(\tR\amembers\x12+\n" +
@@ -2044,16 +2044,16 @@ const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06Waiver\x12\x19\n" +
 	"\bstart_id\x18\x01 \x01(\x06R\astartId\x12\x1c\n" +
 	"\tabandoned\x18\x02 \x03(\tR\tabandoned\x12&\n" +
-	"\x0fis_disk_current\x18\x03 \x01(\bR\risDiskCurrent\"\xe1\x01\n" +
+	"\x0fis_disk_current\x18\x03 \x01(\bR\risDiskCurrent\"\xe4\x01\n" +
 	"\x13FetchEntriesRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12;\n" +
-	"\bprevious\x18\x02 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\bprevious\x12#\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12>\n" +
+	"\bprevious\x18\x02 \x01(\v2\".zalstore.consensus.v1.LogPositionR\bprevious\x12#\n" +
 	"\rcheckpoint_id\x18\x03 \x01(\x06R\fcheckpointId\x12I\n" +
-	"\x0eprevious_entry\x18\x04 \x01(\v2\".zalstore.consensus.v1.EntryDigestR\rpreviousEntry\"\xb4\x01\n" +
+	"\x0eprevious_entry\x18\x04 \x01(\v2\".zalstore.consensus.v1.EntryDigestR\rpreviousEntry\"\xb7\x01\n" +
 	"\x14FetchEntriesResponse\x12!\n" +
-	"\fis_compacted\x18\x01 \x01(\bR\visCompacted\x123\n" +
-	"\x04last\x18\x02 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\x04last\x12!\n" +
+	"\fis_compacted\x18\x01 \x01(\bR\visCompacted\x126\n" +
+	"\x04last\x18\x02 \x01(\v2\".zalstore.consensus.v1.LogPositionR\x04last\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12!\n" +
 	"\fhas_diverged\x18\x04 \x01(\bR\vhasDiverged\"x\n" +
 	"\x15OpenCheckpointRequest\x12\x1d\n" +
@@ -2063,11 +2063,11 @@ const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"\tis_backup\x18\x03 \x01(\bR\bisBackup\"8\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\x94\x01\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\x97\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x129\n" +
-	"\aapplied\x18\x02 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\aapplied\x12;\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12<\n" +
+	"\aapplied\x18\x02 \x01(\v2\".zalstore.consensus.v1.LogPositionR\aapplied\x12;\n" +
 	"\x05files\x18\x03 \x03(\v2%.zalstore.consensus.v1.CheckpointFileR\x05files\"\x92\x01\n" +
 	"\x15ReadCheckpointRequest\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\x06R\fcheckpointId\x12\x1d\n" +
@@ -2083,12 +2083,12 @@ const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vkeeps_fence\x18\x02 \x01(\bR\n" +
 	"keepsFence\x12%\n" +
-	"\x0eexpected_nonce\x18\x03 \x01(\x06R\rexpectedNonce\"\x94\x02\n" +
+	"\x0eexpected_nonce\x18\x03 \x01(\x06R\rexpectedNonce\"\x97\x02\n" +
 	"\x0fWitnessRegister\x12\x1f\n" +
 	"\vregister_id\x18\x01 \x01(\x06R\n" +
 	"registerId\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12;\n" +
-	"\bposition\x18\x03 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\bposition\x12\x1d\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12>\n" +
+	"\bposition\x18\x03 \x01(\v2\".zalstore.consensus.v1.LogPositionR\bposition\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12)\n" +
 	"\x10enrollment_nonce\x18\x05 \x01(\x06R\x0fenrollmentNonce\x12\x1b\n" +
@@ -2126,7 +2126,7 @@ func file_internal_protocol_consensuspb_consensus_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_protocol_consensuspb_consensus_proto_goTypes = []any{
-	(*Position)(nil),               // 0: zalstore.consensus.v1.Position
+	(*LogPosition)(nil),            // 0: zalstore.consensus.v1.LogPosition
 	(*AppliedMark)(nil),            // 1: zalstore.consensus.v1.AppliedMark
 	(*EntryDigest)(nil),            // 2: zalstore.consensus.v1.EntryDigest
 	(*Cluster)(nil),                // 3: zalstore.consensus.v1.Cluster
@@ -2162,19 +2162,19 @@ var file_internal_protocol_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 5: zalstore.consensus.v1.ReportRequest.mark:type_name -> zalstore.consensus.v1.AppliedMark
 	2,  // 6: zalstore.consensus.v1.ReportRequest.last_entry:type_name -> zalstore.consensus.v1.EntryDigest
 	3,  // 7: zalstore.consensus.v1.Report.cluster:type_name -> zalstore.consensus.v1.Cluster
-	0,  // 8: zalstore.consensus.v1.Report.last:type_name -> zalstore.consensus.v1.Position
+	0,  // 8: zalstore.consensus.v1.Report.last:type_name -> zalstore.consensus.v1.LogPosition
 	6,  // 9: zalstore.consensus.v1.Report.unwitnessed_configuration:type_name -> zalstore.consensus.v1.Configuration
 	1,  // 10: zalstore.consensus.v1.Report.mark:type_name -> zalstore.consensus.v1.AppliedMark
 	2,  // 11: zalstore.consensus.v1.Report.last_entry:type_name -> zalstore.consensus.v1.EntryDigest
 	11, // 12: zalstore.consensus.v1.Diagnosis.report:type_name -> zalstore.consensus.v1.Report
 	6,  // 13: zalstore.consensus.v1.Diagnosis.configurations:type_name -> zalstore.consensus.v1.Configuration
 	5,  // 14: zalstore.consensus.v1.Diagnosis.missing_witnesses:type_name -> zalstore.consensus.v1.Witness
-	0,  // 15: zalstore.consensus.v1.FetchEntriesRequest.previous:type_name -> zalstore.consensus.v1.Position
+	0,  // 15: zalstore.consensus.v1.FetchEntriesRequest.previous:type_name -> zalstore.consensus.v1.LogPosition
 	2,  // 16: zalstore.consensus.v1.FetchEntriesRequest.previous_entry:type_name -> zalstore.consensus.v1.EntryDigest
-	0,  // 17: zalstore.consensus.v1.FetchEntriesResponse.last:type_name -> zalstore.consensus.v1.Position
-	0,  // 18: zalstore.consensus.v1.Checkpoint.applied:type_name -> zalstore.consensus.v1.Position
+	0,  // 17: zalstore.consensus.v1.FetchEntriesResponse.last:type_name -> zalstore.consensus.v1.LogPosition
+	0,  // 18: zalstore.consensus.v1.Checkpoint.applied:type_name -> zalstore.consensus.v1.LogPosition
 	17, // 19: zalstore.consensus.v1.Checkpoint.files:type_name -> zalstore.consensus.v1.CheckpointFile
-	0,  // 20: zalstore.consensus.v1.WitnessRegister.position:type_name -> zalstore.consensus.v1.Position
+	0,  // 20: zalstore.consensus.v1.WitnessRegister.position:type_name -> zalstore.consensus.v1.LogPosition
 	25, // 21: zalstore.consensus.v1.ReadIndexReply.state:type_name -> zalstore.consensus.v1.MemberState
 	1,  // 22: zalstore.consensus.v1.MemberState.mark:type_name -> zalstore.consensus.v1.AppliedMark
 	23, // [23:23] is the sub-list for method output_type

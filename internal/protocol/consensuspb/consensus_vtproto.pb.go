@@ -21,11 +21,11 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *Position) CloneVT() *Position {
+func (m *LogPosition) CloneVT() *LogPosition {
 	if m == nil {
-		return (*Position)(nil)
+		return (*LogPosition)(nil)
 	}
-	r := new(Position)
+	r := new(LogPosition)
 	r.Term = m.Term
 	r.Index = m.Index
 	if len(m.unknownFields) > 0 {
@@ -35,7 +35,7 @@ func (m *Position) CloneVT() *Position {
 	return r
 }
 
-func (m *Position) CloneMessageVT() proto.Message {
+func (m *LogPosition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -614,7 +614,7 @@ func (m *MemberState) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (this *Position) EqualVT(that *Position) bool {
+func (this *LogPosition) EqualVT(that *LogPosition) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -629,8 +629,8 @@ func (this *Position) EqualVT(that *Position) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Position) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Position)
+func (this *LogPosition) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*LogPosition)
 	if !ok {
 		return false
 	}
@@ -1476,7 +1476,7 @@ func (this *MemberState) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (m *Position) MarshalVT() (dAtA []byte, err error) {
+func (m *LogPosition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1489,12 +1489,12 @@ func (m *Position) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Position) MarshalToVT(dAtA []byte) (int, error) {
+func (m *LogPosition) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *LogPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3186,7 +3186,7 @@ func (m *MemberState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Position) SizeVT() (n int) {
+func (m *LogPosition) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3846,7 +3846,7 @@ func (m *MemberState) SizeVT() (n int) {
 	return n
 }
 
-func (m *Position) UnmarshalVT(dAtA []byte) error {
+func (m *LogPosition) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3869,10 +3869,10 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Position: wiretype end group for non-group")
+			return fmt.Errorf("proto: LogPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Position: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LogPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5571,7 +5571,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Last == nil {
-				m.Last = &Position{}
+				m.Last = &LogPosition{}
 			}
 			if err := m.Last.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -6329,7 +6329,7 @@ func (m *FetchEntriesRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Previous == nil {
-				m.Previous = &Position{}
+				m.Previous = &LogPosition{}
 			}
 			if err := m.Previous.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -6482,7 +6482,7 @@ func (m *FetchEntriesResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Last == nil {
-				m.Last = &Position{}
+				m.Last = &LogPosition{}
 			}
 			if err := m.Last.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -6820,7 +6820,7 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Applied == nil {
-				m.Applied = &Position{}
+				m.Applied = &LogPosition{}
 			}
 			if err := m.Applied.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -7241,7 +7241,7 @@ func (m *WitnessRegister) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Position == nil {
-				m.Position = &Position{}
+				m.Position = &LogPosition{}
 			}
 			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err

@@ -29,7 +29,7 @@ type WitnessWrite struct {
 	// The active configurations of the sender, the applied one first.
 	Configurations []*Configuration `protobuf:"bytes,2,rep,name=configurations,proto3" json:"configurations,omitempty"`
 	Term           uint64           `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Position       *Position        `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	Position       *LogPosition     `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -85,7 +85,7 @@ func (x *WitnessWrite) GetTerm() uint64 {
 	return 0
 }
 
-func (x *WitnessWrite) GetPosition() *Position {
+func (x *WitnessWrite) GetPosition() *LogPosition {
 	if x != nil {
 		return x.Position
 	}
@@ -142,13 +142,13 @@ var File_internal_protocol_consensuspb_witness_relay_proto protoreflect.FileDesc
 
 const file_internal_protocol_consensuspb_witness_relay_proto_rawDesc = "" +
 	"\n" +
-	"1internal/protocol/consensuspb/witness_relay.proto\x12\x15zalstore.consensus.v1\x1a-internal/protocol/consensuspb/consensus.proto\"\xcc\x01\n" +
+	"1internal/protocol/consensuspb/witness_relay.proto\x12\x15zalstore.consensus.v1\x1a-internal/protocol/consensuspb/consensus.proto\"\xcf\x01\n" +
 	"\fWitnessWrite\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12L\n" +
 	"\x0econfigurations\x18\x02 \x03(\v2$.zalstore.consensus.v1.ConfigurationR\x0econfigurations\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12;\n" +
-	"\bposition\x18\x04 \x01(\v2\x1f.zalstore.consensus.v1.PositionR\bposition\"(\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12>\n" +
+	"\bposition\x18\x04 \x01(\v2\".zalstore.consensus.v1.LogPositionR\bposition\"(\n" +
 	"\x12WitnessWriteResult\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04termB;Z9github.com/zalvora/zalstore/internal/protocol/consensuspbb\x06proto3"
 
@@ -169,11 +169,11 @@ var file_internal_protocol_consensuspb_witness_relay_proto_goTypes = []any{
 	(*WitnessWrite)(nil),       // 0: zalstore.consensus.v1.WitnessWrite
 	(*WitnessWriteResult)(nil), // 1: zalstore.consensus.v1.WitnessWriteResult
 	(*Configuration)(nil),      // 2: zalstore.consensus.v1.Configuration
-	(*Position)(nil),           // 3: zalstore.consensus.v1.Position
+	(*LogPosition)(nil),        // 3: zalstore.consensus.v1.LogPosition
 }
 var file_internal_protocol_consensuspb_witness_relay_proto_depIdxs = []int32{
 	2, // 0: zalstore.consensus.v1.WitnessWrite.configurations:type_name -> zalstore.consensus.v1.Configuration
-	3, // 1: zalstore.consensus.v1.WitnessWrite.position:type_name -> zalstore.consensus.v1.Position
+	3, // 1: zalstore.consensus.v1.WitnessWrite.position:type_name -> zalstore.consensus.v1.LogPosition
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

@@ -6,22 +6,22 @@ import (
 )
 
 // Compare orders positions as Raft orders logs. nil is the position of an empty log.
-func (p *Position) Compare(other *Position) int {
+func (p *LogPosition) Compare(other *LogPosition) int {
 	return cmp.Or(cmp.Compare(p.GetTerm(), other.GetTerm()), cmp.Compare(p.GetIndex(), other.GetIndex()))
 }
 
 // IsBehind reports whether p precedes other.
-func (p *Position) IsBehind(other *Position) bool {
+func (p *LogPosition) IsBehind(other *LogPosition) bool {
 	return p.Compare(other) < 0
 }
 
 // Describe formats p for an error message.
-func (p *Position) Describe() string {
+func (p *LogPosition) Describe() string {
 	return fmt.Sprintf("index %d of term %d", p.GetIndex(), p.GetTerm())
 }
 
 // GetLaterPosition returns the higher of two positions.
-func GetLaterPosition(first, second *Position) *Position {
+func GetLaterPosition(first, second *LogPosition) *LogPosition {
 	if first.IsBehind(second) {
 		return second
 	}
