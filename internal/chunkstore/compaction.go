@@ -16,6 +16,10 @@ const (
 	// copies at most 3 bytes for each byte that it frees.
 	wasteDivisor  = 4
 	minWasteBytes = 32 << 10
+	// A store that is short of space tolerates less: wastePerFreeShare times its free share, and at least minWasteShare.
+	// That begins at a fullness of 87.5%, and copies at most 31 bytes for each byte that it frees.
+	wastePerFreeShare = 2
+	minWasteShare     = 1.0 / 32
 	// A segment is also compacted if under 1/sparseDivisor of its length is live, which bounds the number of files.
 	sparseDivisor = 8
 	// Where holes return no space, a segment is compacted once they are 1/holeDivisor of it.
@@ -46,7 +50,34 @@ func (s *Store) shouldCompact(u *segmentUsage) bool {
 			return true
 		}
 	}
-	return u.needsCompaction(s.space.mayRetainHoles.Load())
+	mayRetainHoles := s.space.mayRetainHoles.Load()
+	return u.needsCompaction(mayRetainHoles) || u.computeReclaimableShare(mayRetainHoles) >= s.getToleratedWasteShare()
+}
+
+// getToleratedWasteShare returns the reclaimable share from which the store's fullness requires a compaction.
+func (s *Store) getToleratedWasteShare() float64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return max(wastePerFreeShare*(1-s.getSpace().GetFullness()), minWasteShare)
+}
+
+// countOccupiedBytes includes the holes of a sealed segment if mayRetainHoles.
+func (u *segmentUsage) countOccupiedBytes(mayRetainHoles bool) int64 {
+	if mayRetainHoles && !u.wasActive {
+		return u.segment.size.Load()
+	}
+	return u.livePages.countBytes()
+}
+
+// computeReclaimableShare returns the share of the occupied bytes that a compaction would free, or 0 if that is under
+// minWasteBytes. It omits the padding that the copies would have too, which would have them copied again and again.
+func (u *segmentUsage) computeReclaimableShare(mayRetainHoles bool) float64 {
+	occupiedBytes := u.countOccupiedBytes(mayRetainHoles)
+	reclaimableBytes := occupiedBytes - u.movableBytes - u.maxPaddingBytes - u.pinnedBytes
+	if u.movableBytes == 0 || reclaimableBytes < minWasteBytes {
+		return 0
+	}
+	return float64(reclaimableBytes) / float64(occupiedBytes)
 }
 
 // needsCompaction counts the holes of a sealed segment as waste if mayRetainHoles.
@@ -55,10 +86,7 @@ func (u *segmentUsage) needsCompaction(mayRetainHoles bool) bool {
 		// An active segment without replicas is sealed, and then removed.
 		return u.pinnedBytes == 0
 	}
-	occupiedBytes := u.livePages.countBytes()
-	if mayRetainHoles && !u.wasActive {
-		occupiedBytes = u.segment.size.Load()
-	}
+	occupiedBytes := u.countOccupiedBytes(mayRetainHoles)
 	wasteBytes := occupiedBytes - u.movableBytes - u.pinnedBytes
 	return wasteBytes >= max(occupiedBytes/wasteDivisor, minWasteBytes) ||
 		!u.wasActive && occupiedBytes < u.segment.size.Load()/sparseDivisor

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // The bytes of a removed record pass through up to three backlogs of its segment:
@@ -79,15 +80,28 @@ func (s *Store) reclaimSpace(ctx context.Context) (isUnfinished bool, err error)
 	if err != nil {
 		return false, err
 	}
-	// On a full disk the copies fit in half of the reserve, and the other half holds the checkpoint that frees their
-	// sources. Erasure goes first, and leaves a quarter of the budget for compaction.
-	budgetBytes := min(max(s.space.freeBytes.Load(), s.space.reserveTargetBytes.Load())/2, maxMovedBytesPerPass)
+	// Erasure goes first, and leaves a quarter of the budget for compaction.
+	budgetBytes := s.computeMoveBudget()
 	movedBytes, hasDirtyPages, err := s.vacateDirtyPages(ctx, budgetBytes*3/4)
 	if err != nil {
 		return false, err
 	}
 	compactedBytes, err := s.compactSegments(ctx, candidates, budgetBytes-movedBytes)
 	return hasDirtyPages || compactedBytes > 0 || time.Now().After(deadline), err
+}
+
+// computeMoveBudget returns how many bytes one pass may copy. The copies take up space until the next pass, so they
+// leave half of what puts may use. On a full disk they fit in half of the reserve, and the other half holds the
+// checkpoint that frees their sources.
+func (s *Store) computeMoveBudget() int64 {
+	s.mutex.RLock()
+	putBytes := s.getSpace().GetBytesBelow(protocol.PutFullnessLimit)
+	s.mutex.RUnlock()
+	availableBytes := s.space.freeBytes.Load()
+	if putBytes > 0 {
+		availableBytes = min(availableBytes, putBytes)
+	}
+	return min(max(availableBytes, s.space.reserveTargetBytes.Load())/2, maxMovedBytesPerPass)
 }
 
 // freeGarbage visits segments until deadline, and returns those that need compaction.
@@ -118,9 +132,12 @@ func (s *Store) freeGarbage(ctx context.Context, deadline time.Time) (candidates
 // orderSegmentVisits alternates between the newest segment, because aborted writes have the shorter deadline, and the
 // segment that has waited longest.
 func (s *Store) orderSegmentVisits() []*segment {
+	toleratedShare := s.getToleratedWasteShare()
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	byID := s.listSegments(func(g *segment) bool { return !g.garbage.isEmpty() || g.isSparse || g.isVisitScheduled })
+	byID := s.listSegments(func(g *segment) bool {
+		return !g.garbage.isEmpty() || g.isSparse || g.isVisitScheduled || g.reclaimableShare >= toleratedShare
+	})
 	byAge := slices.SortedStableFunc(slices.Values(byID), func(left, right *segment) int {
 		return left.garbage.startTime.Compare(right.garbage.startTime)
 	})
@@ -164,12 +181,12 @@ func (s *Store) freeDeadPages(ctx context.Context, usage *segmentUsage) error {
 	if usage.smallRecordCount > 0 {
 		sharedPages = garbagePages.subtract(newPageSet(holes))
 	}
-	isSparse := s.shouldCompact(usage)
+	isSparse, reclaimableShare := s.shouldCompact(usage), usage.computeReclaimableShare(s.space.mayRetainHoles.Load())
 	s.mutex.Lock()
 	laterGarbage := slices.Clone(target.garbage.extents[len(usage.garbage.extents):])
 	target.garbage = backlog{extents: laterGarbage, startTime: usage.scanTime}
 	target.shared.add(usage.garbage.startTime, sharedPages...)
-	target.isSparse, target.smallRecordCount = isSparse, usage.smallRecordCount
+	target.isSparse, target.reclaimableShare, target.smallRecordCount = isSparse, reclaimableShare, usage.smallRecordCount
 	s.mutex.Unlock()
 	return s.measureSegment(target)
 }

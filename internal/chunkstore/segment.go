@@ -68,6 +68,8 @@ type segment struct {
 	garbage, shared, dirty backlog
 	// isSparse means that the segment awaits compaction.
 	isSparse bool
+	// reclaimableShare is as of the last visit. It has the segment visited again once the store tolerates less.
+	reclaimableShare float64
 	// isVisitScheduled makes the next pass of the reclamation visit the segment even without garbage.
 	isVisitScheduled bool
 	// recordCount is the number of index entries in the segment. smallRecordCount is as of the last visit.

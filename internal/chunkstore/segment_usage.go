@@ -18,7 +18,9 @@ type segmentUsage struct {
 	livePages pageSet
 	// movableBytes counts the undamaged records, and pinnedBytes the pages of damaged ones and of unscanned extents.
 	movableBytes, pinnedBytes int64
-	smallRecordCount          int
+	// maxPaddingBytes bounds the padding that copies of the undamaged records would get.
+	maxPaddingBytes  int64
+	smallRecordCount int
 }
 
 func (s *Store) computeSegmentUsages(targets []*segment) []*segmentUsage {
@@ -41,12 +43,22 @@ func (s *Store) computeSegmentUsages(targets []*segment) []*segmentUsage {
 			usage.pinnedBytes += roundUpToPage(record.end) - roundDownToPage(record.start)
 		} else {
 			usage.movableBytes += entry.GetRecordBytes()
+			usage.maxPaddingBytes += computeMaxPadding(entry)
 		}
 		if entry.PayloadBytes <= maxSmallPayloadBytes {
 			usage.smallRecordCount++
 		}
 	}
 	return usages
+}
+
+// computeMaxPadding returns the most padding that a batch adds for entry's record, apart from that of its last page.
+func computeMaxPadding(entry index.Entry) int64 {
+	recordBytes := entry.GetRecordBytes()
+	if entry.PayloadBytes <= maxSmallPayloadBytes {
+		return recordBytes / chainPaddingDivisor
+	}
+	return roundUpToPage(recordBytes) - recordBytes
 }
 
 // iterateSegmentEntries scans the whole index, and yields each entry in one of targets with the index of that target.
