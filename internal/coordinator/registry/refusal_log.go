@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -22,6 +24,8 @@ type refusalLog struct {
 type refusal struct {
 	message              string
 	reportTime, lastTime time.Time
+	// soleHeartbeat is nil unless that one heartbeat of another process with the same disk has caused every refusal.
+	soleHeartbeat *protocol.Heartbeat
 }
 
 func (r refusal) isListed() bool {
@@ -30,6 +34,13 @@ func (r refusal) isListed() bool {
 
 // add records a refusal, which is listed once it has been repeated for reportDelay.
 func (r *refusalLog) add(address string, cause error, reportDelay time.Duration) {
+	r.addConflict(address, cause, reportDelay, nil)
+}
+
+// addConflict is add for a refusal that heartbeat has caused, which may be nil.
+func (r *refusalLog) addConflict(
+	address string, cause error, reportDelay time.Duration, heartbeat *protocol.Heartbeat,
+) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.removeExpired()
@@ -38,7 +49,9 @@ func (r *refusalLog) add(address string, cause error, reportDelay time.Duration)
 		if len(r.refusals) >= maxRefusalCount {
 			return
 		}
-		entry.reportTime = time.Now().Add(reportDelay)
+		entry.reportTime, entry.soleHeartbeat = time.Now().Add(reportDelay), heartbeat
+	} else if entry.soleHeartbeat != heartbeat {
+		entry.soleHeartbeat = nil
 	}
 	if r.refusals == nil {
 		r.refusals = map[string]refusal{}
@@ -53,6 +66,14 @@ func (r *refusalLog) hasAddress(address string) bool {
 	r.removeExpired()
 	_, isKnown := r.refusals[address]
 	return isKnown
+}
+
+// mayBeRestart reports whether the refusals of address show no two processes that ran at once. The one heartbeat that
+// has caused them may be the last of the sender's previous process.
+func (r *refusalLog) mayBeRestart(address string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.refusals[address].soleHeartbeat != nil
 }
 
 func (r *refusalLog) remove(address string) {

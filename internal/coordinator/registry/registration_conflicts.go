@@ -30,8 +30,8 @@ func (r *Registry) admitRegistration(request *protocol.RegisterVolume, ownsDisk 
 	volumes = slices.DeleteFunc(volumes, func(volume *protocol.Volume) bool {
 		return ownsDisk && bytes.Equal(volume.DiskId, request.DiskId)
 	})
-	if err := findRunningDuplicate(volumes, r.config.Liveness.GetCurrentHeartbeat, request); err != nil {
-		r.refusals.add(request.Address, err, minReportedConflictDuration)
+	if heartbeat, err := findRunningDuplicate(volumes, r.config.Liveness.GetCurrentHeartbeat, request); err != nil {
+		r.refusals.addConflict(request.Address, err, minReportedConflictDuration, heartbeat)
 		return err
 	}
 	if request.ProcessId = 0; r.config.Proposer.GetClusterVersion() == protocol.ClusterVersion0 {
@@ -63,11 +63,12 @@ func findMissingMount(volumes []*protocol.Volume, request *protocol.RegisterVolu
 	return nil
 }
 
-// findRunningDuplicate detects a second process with the disk ID or the address of a volume that sends heartbeats.
+// findRunningDuplicate detects a second process with the disk ID or the address of a volume that sends heartbeats. In
+// the first case it also returns the last of those.
 func findRunningDuplicate(
 	volumes []*protocol.Volume, getHeartbeat func(protocol.VolumeID) *protocol.Heartbeat,
 	request *protocol.RegisterVolume,
-) error {
+) (*protocol.Heartbeat, error) {
 	for _, volume := range volumes {
 		isSameDisk := bytes.Equal(volume.DiskId, request.DiskId)
 		if !isSameDisk && volume.Address != request.Address {
@@ -76,16 +77,16 @@ func findRunningDuplicate(
 		switch heartbeat := getHeartbeat(volume.VolumeId); {
 		case heartbeat.GetEpoch() < volume.Epoch:
 		case !isSameDisk:
-			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 				"%q advertises %q, the address of volume %d (%q), which is running",
 				request.Name, request.Address, volume.VolumeId, volume.Name)
 		case heartbeat.ProcessId != request.ProcessId:
-			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			return heartbeat, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 				"%q at %q has a copy of the data directory of volume %d, which is running at %q",
 				request.Name, request.Address, volume.VolumeId, volume.Address)
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // ownsDisk reports whether the sender of request, which has answered at its address with report, takes precedence over
@@ -116,7 +117,8 @@ func (r *Registry) takesOverAddress(request *protocol.RegisterVolume) (isTakeove
 }
 
 // admitContestedRegistration is admitRegistration that also requires the address of request to lead to its sender. The
-// other claimant may lack heartbeats only because it is paused or cut off (R12).
+// other claimant may lack heartbeats only because it is paused or cut off (R12). If it was last heard before the
+// sender appeared, the sender counts as its restart, as it would have after a later start.
 func (r *Registry) admitContestedRegistration(request *protocol.RegisterVolume) error {
 	report := r.probeAddressFromVoters(request.Address)
 	ownsAddress := report.GetProcessHash() == protocol.HashProcessID(request.ProcessId)
@@ -124,6 +126,9 @@ func (r *Registry) admitContestedRegistration(request *protocol.RegisterVolume) 
 	err := r.admitRegistration(request, ownsAddress && r.ownsDisk(request, report))
 	if err != nil || ownsAddress || isEarlierRelease {
 		return err
+	}
+	if report == nil && r.refusals.mayBeRestart(request.Address) && !r.takesOverAddress(request) {
+		return nil
 	}
 	err = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 		"%q advertises %q, the address of another volume, and does not answer there", request.Name, request.Address)

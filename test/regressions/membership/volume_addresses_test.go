@@ -240,8 +240,6 @@ func TestVolumeDisplacesCloneThatHasRegisteredWithAnotherAddress(t *testing.T) {
 
 func TestVolumeThatNoCoordinatorCanDialRegistersAfterItsRestart(t *testing.T) {
 	const failure = "the restarted volume is refused"
-	knownbug.ExpectFailure(t,
-		knownbug.Bug{Title: "A volume that restarts while no coordinator can dial it can stay refused", Failure: failure})
 	config := clustertest.Config{CoordinatorCount: 1, VolumeCount: 3}
 	harness.RunWithCluster(t, config, func(t *testing.T, f *harness.Fixture) {
 		time.Sleep(10 * time.Second)
