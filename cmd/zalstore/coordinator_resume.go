@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +37,12 @@ advanced of their logs, and choose new witnesses.
 		if err := confirmation.ConfirmPreview(ctx, plan, plan.FormatPreview()); err != nil {
 			return err
 		}
-		return admin.ResumeService(ctx, plan, console.Progress.ShowMessage)
+		hasWitnesses, err := admin.ResumeService(ctx, plan, console.Progress.ShowMessage)
+		if err == nil && !hasWitnesses {
+			fmt.Fprintln(os.Stderr, "Warning: too few volumes run to replace the witnesses. Until you add or start more, "+
+				"the restart of a coordinator needs this command again.")
+		}
+		return err
 	}
 	command.RunE = withGroupChange(cluster, output, resume)
 	return command

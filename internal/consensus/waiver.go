@@ -38,6 +38,11 @@ func (n *Node) getWaiver() *waiver {
 	return current
 }
 
+// HasWaiver reports whether an operator is resuming service, and has so given up the witnesses that are down.
+func (n *Node) HasWaiver() bool {
+	return n.getWaiver() != nil
+}
+
 // restrictWaiver forgets the abandoned voters that are not among members, because a new member may take such an
 // address.
 func (n *Node) restrictWaiver(members []string) {

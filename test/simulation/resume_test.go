@@ -30,7 +30,8 @@ func (s *simulation) resumeWithoutWitnesses() error {
 	if err != nil {
 		return err
 	}
-	return s.admin.ResumeService(ctx, plan, func(string) {})
+	_, err = s.admin.ResumeService(ctx, plan, func(string) {})
+	return err
 }
 
 // resumeIfBlocked resumes service if the lack of a leader is due to destroyed witnesses alone.

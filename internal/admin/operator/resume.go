@@ -2,12 +2,15 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 	"github.com/zalvora/zalstore/internal/quorum"
@@ -15,7 +18,11 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-const waiverRenewalInterval = consensuspb.WaiverDuration / 10
+const (
+	waiverRenewalInterval = consensuspb.WaiverDuration / 10
+	// witnessChangeTimeout exceeds the time for which the leader avoids a volume that has just returned.
+	witnessChangeTimeout = 20 * time.Second
+)
 
 // Resumption is a plan to resume service without the witnesses (R17). Its JSON form is the preview of
 // 'zalstore coordinator resume --json'.
@@ -116,10 +123,13 @@ func (r *Resumption) FormatPreview() string {
 }
 
 // ResumeService carries out plan, and returns once the abandoned voters have been removed. The survivors then are all
-// the voters, so they need no witness and can log new ones. After an error it can be planned and run again.
-func (c *Client) ResumeService(ctx context.Context, plan *Resumption, onProgress ProgressFunc) error {
+// the voters, so they need no witness and can log new ones, for which it waits too. Unless hasWitnesses, too few
+// volumes run for that, and a restart needs another resumption. After an error it can be planned and run again.
+func (c *Client) ResumeService(
+	ctx context.Context, plan *Resumption, onProgress ProgressFunc,
+) (hasWitnesses bool, err error) {
 	if err := c.sendWaivers(ctx, plan); err != nil {
-		return err
+		return false, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -128,13 +138,42 @@ func (c *Client) ResumeService(ctx context.Context, plan *Resumption, onProgress
 			cancel(err)
 		}
 	})()
-	return WaitUntil(ctx, func() error {
+	err = WaitUntil(ctx, func() error {
 		err := c.removeAbandoned(ctx, plan)
 		if err != nil && ctx.Err() == nil {
 			onProgress("waiting for the surviving coordinators to catch up and elect a leader")
 		}
 		return err
 	})
+	if err != nil {
+		return false, err
+	}
+	return c.waitForWitnesses(ctx, plan, onProgress), nil
+}
+
+// waitForWitnesses reports whether every survivor has come to reach most of the witnesses that its log names.
+func (c *Client) waitForWitnesses(ctx context.Context, plan *Resumption, onProgress ProgressFunc) (hasWitnesses bool) {
+	ctx, cancel := context.WithTimeout(ctx, witnessChangeTimeout)
+	defer cancel()
+	_ = WaitUntil(ctx, func() error { // hasWitnesses is the result.
+		state := c.diagnoseOutage(ctx, plan.Abandoned)
+		hasWitnesses = !slices.ContainsFunc(plan.Survivors, func(address string) bool {
+			return !state.diagnoses[address].GetHasWitnessMajority()
+		})
+		if hasWitnesses || c.lacksVolumesForWitnesses(ctx) {
+			return nil
+		}
+		onProgress("waiting for the leader to replace the witnesses")
+		return errors.New("most witnesses are unreachable")
+	})
+	return hasWitnesses
+}
+
+// lacksVolumesForWitnesses reports whether the live volumes are too few to be a majority of any set of witnesses.
+func (c *Client) lacksVolumesForWitnesses(ctx context.Context) bool {
+	status, err := c.GetLeaderStatus(ctx)
+	return err == nil &&
+		quorum.Count(status.Volumes, (*protocol.VolumeStatus).GetIsLive) < witness.GetReadQuorum(protocol.MinLiveVolumeCount)
 }
 
 func (c *Client) removeAbandoned(ctx context.Context, plan *Resumption) error {

@@ -32,7 +32,7 @@ func (r *Registry) MaintainWitnesses(ctx context.Context) {
 				r.config.Node.ClearWitnessFailure(volume.Address)
 			}
 		}
-		selected := selectWitnesses(current, volumes, r.config.Liveness.GetDownDuration, r.config.Node.GetWitnessFailure)
+		selected := selectWitnesses(current, volumes, r.getDownDuration, r.config.Node.GetWitnessFailure)
 		announcer.announceMembership(ctx, volumes.Volumes, r.newMembership(selected))
 		if selected == nil {
 			return
@@ -45,6 +45,15 @@ func (r *Registry) MaintainWitnesses(ctx context.Context) {
 			r.config.Logger.Warn("witnesses were not changed", "error", err)
 		}
 	})
+}
+
+// getDownDuration ends the wait for a witness that is down once an operator has given it up. The waiver does not
+// survive a restart, which so needs the new set.
+func (r *Registry) getDownDuration(id protocol.VolumeID) time.Duration {
+	if r.config.Node.HasWaiver() {
+		return protocol.WitnessDownTimeout
+	}
+	return r.config.Liveness.GetDownDuration(id)
 }
 
 // GetAnnouncedAddress returns the address of a running volume that has not registered yet, or "". Without a leader the

@@ -26,7 +26,7 @@ func (f *Fixture) RestoreAtOtherAddress(path string) error {
 	return err
 }
 
-func (f *Fixture) ResumeService(areDisksCurrent bool, abandoned ...*clustertest.Node) {
+func (f *Fixture) ResumeService(areDisksCurrent bool, abandoned ...*clustertest.Node) (hasWitnesses bool) {
 	var addresses []string
 	for _, node := range abandoned {
 		addresses = append(addresses, node.Address)
@@ -35,5 +35,7 @@ func (f *Fixture) ResumeService(areDisksCurrent bool, abandoned ...*clustertest.
 	defer cancel()
 	plan, err := f.Admin.PlanResumption(ctx, addresses, areDisksCurrent)
 	require.NoError(f.T, err)
-	require.NoError(f.T, f.Admin.ResumeService(ctx, plan, func(string) {}))
+	hasWitnesses, err = f.Admin.ResumeService(ctx, plan, IgnoreProgress)
+	require.NoError(f.T, err)
+	return hasWitnesses
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
@@ -34,21 +33,37 @@ func TestReturnedRackRegainsItsWitnesses(t *testing.T) {
 }
 
 func TestSurvivorRestartsRightAfterResumption(t *testing.T) {
-	const failure = "the restart has stopped the cluster"
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "A restart within 30 s of a resumption needs an operator again", Failure: failure,
-	})
-	harness.RunWithCluster(t, harness.NewWitnessedRackConfig(), func(t *testing.T, f *harness.Fixture) {
+	for name, restartedIndexes := range map[string][]int{"leader": {0}, "follower": {1}, "both": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			harness.RunWithCluster(t, harness.NewWitnessedRackConfig(), func(t *testing.T, f *harness.Fixture) {
+				time.Sleep(5 * time.Second)
+				key := f.PutKeys("before/", 1, 1000)[0]
+				leader, followers := f.SplitCoordinators()
+				harness.KillNodes(append(f.ListWitnessMajority(), followers[0]))
+				time.Sleep(3 * time.Second)
+				hasWitnesses := f.ResumeService(false, followers[0])
+				var restarted []*clustertest.Node
+				for _, index := range restartedIndexes {
+					restarted = append(restarted, []*clustertest.Node{leader, followers[1]}[index])
+				}
+				harness.KillNodes(restarted)
+				harness.StartNodes(restarted)
+				time.Sleep(time.Minute)
+				_, err := f.ReadKey(key)
+				require.NoError(t, err, "the restart has stopped the cluster")
+				require.True(t, hasWitnesses)
+			})
+		})
+	}
+}
+
+func TestResumptionReportsThatOneVolumeCannotReplaceTheWitnesses(t *testing.T) {
+	harness.RunWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *harness.Fixture) {
 		time.Sleep(5 * time.Second)
-		key := f.PutKeys("before/", 1, 1000)[0]
-		_, followers := f.SplitCoordinators()
-		harness.KillNodes(append(f.ListWitnessMajority(), followers[0]))
+		keys, follower := f.PutKeys("before/", 1, 1000), f.FindFollower()
+		harness.KillNodes([]*clustertest.Node{follower, f.Cluster.Volumes[0], f.Cluster.Volumes[1]})
 		time.Sleep(3 * time.Second)
-		f.ResumeService(false, followers[0])
-		followers[1].Kill()
-		followers[1].Start()
-		time.Sleep(time.Minute)
-		_, err := f.ReadKey(key)
-		require.NoError(t, err, failure)
+		require.False(t, f.ResumeService(false, follower))
+		require.Zero(t, f.CountUnreadableKeys(keys))
 	})
 }
