@@ -61,7 +61,6 @@ func New(config Config) (*Client, error) {
 	rpcClient := rpc.NewClient(network)
 	router := routing.New(rpcClient, config.Coordinators)
 	router.PinCluster(clusterID)
-	rpcClient.RetireSharedSecretWhen(router.HasSeenRaise)
 	keys := keyring.New(router, protocol.MethodGetDataKey)
 	client := &Client{
 		keys:            keys,

@@ -14,7 +14,6 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 func newCoordinatorCommand() *cobra.Command {
@@ -59,9 +58,6 @@ leadership first. The status page is at / on --metrics-listen.`,
 			if config.DeletionGrace < time.Second {
 				environment.logger.Warn("downloads of a deleted or overwritten object will be cut; is the unit of "+
 					"--deletion-grace right?", "deletion_grace", config.DeletionGrace)
-			}
-			if environment.secret.GetRole() == rpc.RoleShared {
-				config.Versions.Supported = new(protocol.ClusterVersion0)
 			}
 			config.Network, config.Peers, config.Logger = environment.network, environment.coordinators, environment.logger
 			config.Registerer, config.SetReadiness = environment.monitor.Registry, environment.monitor.SetReadiness

@@ -64,9 +64,6 @@ func checkNodeSecret(secret rpc.Secret, role manifest.Role, logger *slog.Logger)
 	switch {
 	case !actual.CanActAs(expected):
 		return newUsageError("the secret file is that of a %s, but a %s needs %s", actual, role, fileName)
-	case actual == rpc.RoleShared:
-		logger.Warn("with only the shared secret this node supports only cluster version 0; "+
-			"run 'zalstore secret add', and pass its file to --secret-file", "file", fileName)
 	case actual == rpc.RoleOperator:
 		logger.Warn("this node has the operator's secret, which permits everything; pass its own to --secret-file",
 			"file", fileName)

@@ -114,9 +114,6 @@ func runComponents(ctx context.Context, config Config) (err error) {
 	if err := c.openNode(raftClient); err != nil {
 		return fmt.Errorf("open consensus: %w", err)
 	}
-	if err := c.retireSharedSecret(raftClient); err != nil {
-		return err
-	}
 	server.SetIdentity(config.AdvertiseAddress, func() uint64 { return uint64(c.node.GetClusterID()) })
 	c.lookups, c.queries = newReadPool(c.node, lookupPoolLimits), newReadPool(c.node, queryPoolLimits)
 	c.accessKeyReads = newReadPool(c.node, accessKeyPoolLimits)

@@ -22,7 +22,7 @@ func (c *coordinator) registerMemberMethods() {
 	handleFromMemory(c.server, protocol.MethodHeartbeat, c.recordHeartbeat)
 	handleFromMemory(c.server, protocol.MethodGetLease, c.lease.ServeReport)
 	handleFromMemory(c.server, protocol.MethodGetActivity, c.getActivity)
-	handleFromMemory(c.server, protocol.MethodGetVersionReport, c.getVersionReport)
+	handleFromMemory(c.server, protocol.MethodGetVersionReport, c.oldCallers.getVersionReport)
 	c.handleLookups(c.durations.WithLabelValues(operationLookup))
 	handleRead(c, protocol.MethodQuery, c.durations.WithLabelValues(operationQuery), c.store.Query)
 	handleRead(c, protocol.MethodReadFeed, c.durations.WithLabelValues(operationQuery), c.readFeed)
@@ -133,7 +133,6 @@ func (c *coordinator) recordHeartbeat(
 	if heartbeat.ClusterId != 0 {
 		c.volumeClusterID.Store(uint64(heartbeat.ClusterId))
 	}
-	heartbeat.SupportedVersion = limitCallerVersion(ctx, heartbeat.SupportedVersion)
 	// A volume that is too old counts as down, so nothing is placed on it and its replicas are repaired (R18).
 	err := protocol.CheckSupportedVersion("volume", heartbeat.SupportedVersion, response.View.ClusterVersion)
 	if err != nil {

@@ -42,7 +42,7 @@ func getCallerVersion(request rpc.Message) protocol.ClusterVersion {
 
 // recordRequest lists the sender of request, if it is old, until connection ends.
 func (t *oldCallerTable) recordRequest(connection context.Context, request rpc.Message) {
-	version := limitCallerVersion(connection, getCallerVersion(request))
+	version := getCallerVersion(request)
 	if version >= protocol.SupportedClusterVersion {
 		return
 	}

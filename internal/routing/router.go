@@ -56,7 +56,6 @@ type Router struct {
 	lastLeader atomic.Pointer[coordinator]
 	// electionTime is when the router last saw one term succeed another, or nil.
 	electionTime atomic.Pointer[time.Time]
-	hasSeenRaise atomic.Bool
 
 	delayedCallCount atomic.Int64
 	pollRequests     async.Signal
@@ -119,12 +118,6 @@ func (r *Router) Close() {
 // RequestViews makes the router poll every coordinator soon. It does not block.
 func (r *Router) RequestViews() {
 	r.pollRequests.Notify()
-}
-
-// HasSeenRaise reports whether a view of the router's cluster has had a version above 0. It then stays true, so that
-// the holder of the first release's secret cannot regain a caller's trust by claiming version 0 (R25).
-func (r *Router) HasSeenRaise() bool {
-	return r.hasSeenRaise.Load()
 }
 
 func (r *Router) listNodeAddresses() []string {

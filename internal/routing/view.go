@@ -104,10 +104,6 @@ func (r *Router) observeReply(address string, view *protocol.View, volumes *Volu
 	default:
 		return nil
 	}
-	// A cluster without volumes may yet be replaced by one of version 0.
-	if view.ClusterVersion > protocol.ClusterVersion0 && len(volumes.Routes) > 0 {
-		r.hasSeenRaise.Store(true)
-	}
 	if view.Term < r.leader.Load().term && !r.followRollback(address, view) {
 		return nil
 	}

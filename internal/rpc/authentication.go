@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -16,7 +17,7 @@ const certificateName = "zalstore"
 
 // authenticator configures mutual TLS 1.3 with pinned keys. A client offers the IDs of its generations as ALPN
 // protocols, and the server presents the certificate of the newest one that it has too. The client answers with its
-// certificate of that generation. The first release offers no protocols, and gets the shared secret's certificate.
+// certificate of that generation.
 type authenticator struct {
 	// The slices have one element for each generation, oldest first.
 	credentials   []*credential
@@ -25,6 +26,11 @@ type authenticator struct {
 }
 
 func newAuthenticator(secret Secret) (*authenticator, error) {
+	secret.credentials = slices.DeleteFunc(slices.Clone(secret.credentials), (*credential).isShared)
+	if len(secret.credentials) == 0 {
+		return nil, errors.New("the secret file has no roles, because the first release wrote it: " +
+			"run 'zalstore secret add', and give each node the file of its role")
+	}
 	a := &authenticator{credentials: secret.credentials, generationIDs: secret.ListGenerations()}
 	for _, c := range secret.credentials {
 		certificate, err := createCertificate(derivePrivateKey(c.seed))

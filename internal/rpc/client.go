@@ -47,8 +47,6 @@ const (
 type Client struct {
 	network Network
 	load    *callCounter
-	// isSharedSecretRetired may be nil.
-	isSharedSecretRetired func() bool
 	// pingPhase is a time at which all connections check their peers, so that they wake an idle process only once.
 	pingPhase time.Time
 	// endpoints maps an address to its *endpoint.
@@ -138,7 +136,7 @@ func (s *connectionSlots) selectSlot(class Class, transferBytes int) int {
 }
 
 func (e *endpoint) getConnection(method *untypedMethod, transferBytes int) (*clientConnection, error) {
-	requirement := e.client.getRequirement(method.access)
+	requirement := method.access.getRequirement()
 	slots := &e.slots[requirement]
 	slot := &slots[slots.selectSlot(method.class, transferBytes)]
 	connection := slot.Load()

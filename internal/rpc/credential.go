@@ -14,7 +14,7 @@ import (
 
 // A credential is one line of a secret file, in one of three forms, with the binary fields in hexadecimal:
 //
-//	SEED                                            the secret that all processes of the first release share
+//	SEED                                            the first release's secret, which yields only the password
 //	operator:1:SEED                                 from which the other three roles' lines are derived
 //	ROLE:1:SEED PASSWORD_KEY PUBLIC_KEY*4           without the spaces; the public keys are in the order of keyedRoles
 //
@@ -72,19 +72,20 @@ func (c *credential) getGenerationID() string {
 // findRole returns the role of the generation that has publicKey, or "".
 func (c *credential) findRole(publicKey ed25519.PublicKey) Role {
 	keys := slices.Collect(slices.Chunk(c.publicKeys, ed25519.PublicKeySize))
-	switch index := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, publicKey) }); {
-	case index < 0:
-		return ""
-	case c.role == RoleShared:
-		return RoleShared
-	default:
+	if index := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, publicKey) }); index >= 0 {
 		return keyedRoles[index]
 	}
+	return ""
+}
+
+// isShared reports whether c is the first release's secret, which authenticates no peer.
+func (c *credential) isShared() bool {
+	return c.role == roleShared
 }
 
 func (c *credential) encode() string {
 	switch c.role {
-	case RoleShared:
+	case roleShared:
 		return hex.EncodeToString(c.seed)
 	case RoleOperator:
 		return fmt.Sprintf("%s:%s:%x", c.role, credentialVersion, c.seed)
@@ -100,7 +101,7 @@ func parseCredential(line string) (*credential, error) {
 	content, err := hex.DecodeString(fields[len(fields)-1])
 	switch {
 	case len(fields) == 1 && err == nil && len(content) == seedBytes:
-		return &credential{RoleShared, content, content, derivePublicKey(content)}, nil
+		return &credential{roleShared, content, content, derivePublicKey(content)}, nil
 	case len(fields) != 3 || !slices.Contains(keyedRoles, role):
 		return nil, fmt.Errorf("cluster secret must be lines of ROLE:1:KEY or of 64 hexadecimal digits in UTF-8; "+
 			"found %d bytes of other text", len(line))

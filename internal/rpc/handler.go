@@ -14,8 +14,6 @@ type serverCall struct {
 	header frameHeader
 	// replyMode applies if the reply's payload is ciphertext.
 	replyMode payloadMode
-	// hasSharedSecret marks a call of RoleShared that a handler has received.
-	hasSharedSecret bool
 	// reservedBytes is the call's part of the replyWindow.
 	reservedBytes int
 }
@@ -31,11 +29,6 @@ func (c serverCall) finish(response Message, payload *buffer.Buffer, err error) 
 		defer c.writer.releaseReplySpace(c.reservedBytes)
 	}
 	if c.header.callID == 0 {
-		return
-	}
-	if c.hasSharedSecret && c.server.isRefusingSharedSecret() {
-		// The reply may hold a key. The handler has run, so the caller must see an unknown outcome, not a refusal.
-		c.writer.close()
 		return
 	}
 	header := frameHeader{kind: kindResponse, callID: c.header.callID, payloadMode: c.replyMode}

@@ -16,15 +16,14 @@ const (
 	RoleVolume      Role = "volume"
 	// RoleClient is that of gateways and Go clients.
 	RoleClient Role = "client"
-	// RoleShared is that of the first release's secret. It permits everything until it is retired, and then nothing.
-	RoleShared Role = "shared"
 
+	roleShared          Role = "shared"
 	roleUnauthenticated Role = "peer without authentication"
 )
 
 // CanActAs reports whether a process with a credential of r can be a node of the role other.
 func (r Role) CanActAs(other Role) bool {
-	return r == other || r == RoleOperator || r == RoleShared
+	return r == other || r == RoleOperator
 }
 
 // Access names the role that serves a method, and which of the restricted roles may call it.
@@ -46,12 +45,6 @@ var (
 
 // accessByMethodID is filled by NewMethod, while packages are initialized.
 var accessByMethodID [256]Access
-
-var errSharedSecretRetired = &Error{
-	Code: CodeForbidden,
-	Message: "the shared cluster secret supports only version 0, and the cluster's version has been raised: " +
-		"upgrade this program and give it the secret file of its role",
-}
 
 type peerRoleKey struct{}
 
@@ -83,49 +76,27 @@ func (a Access) CheckCaller(ctx context.Context) error {
 	return &Error{Code: CodeForbidden, Message: fmt.Sprintf("the secret of a %s does not permit this request", role)}
 }
 
-// RetireSharedSecretWhen makes the server refuse every call of RoleShared while isRetired returns true, and withhold
-// the replies to its earlier calls. It must precede Serve.
-func (s *Server) RetireSharedSecretWhen(isRetired func() bool) {
-	s.isSharedSecretRetired = isRetired
-}
-
-func (s *Server) isRefusingSharedSecret() bool {
-	return s.isSharedSecretRetired != nil && s.isSharedSecretRetired()
-}
-
-func (s *Server) checkCaller(ctx context.Context, methodID uint8) error {
-	if GetPeerRole(ctx) == RoleShared && s.isRefusingSharedSecret() {
-		return errSharedSecretRetired
-	}
+func checkCaller(ctx context.Context, methodID uint8) error {
 	if access := accessByMethodID[methodID]; access.server != "" {
 		return access.CheckCaller(ctx)
 	}
 	return nil // No handler can exist.
 }
 
-// RetireSharedSecretWhen makes the client send nothing to a server of RoleShared while isRetired returns true. It must
-// precede the first call.
-func (c *Client) RetireSharedSecretWhen(isRetired func() bool) {
-	c.isSharedSecretRetired = isRetired
-}
-
 // serverRequirement is what a server must prove before it receives a call. Each has connections of its own.
 type serverRequirement int
 
 const (
-	requiresVolume serverRequirement = 1 << iota
-	refusesSharedSecret
+	requiresCoordinator serverRequirement = iota
+	requiresVolume
 	serverRequirementCount
 )
 
-func (c *Client) getRequirement(access Access) (requirement serverRequirement) {
-	if access.server == RoleVolume {
-		requirement |= requiresVolume
+func (a Access) getRequirement() serverRequirement {
+	if a.server == RoleVolume {
+		return requiresVolume
 	}
-	if c.isSharedSecretRetired != nil && c.isSharedSecretRetired() {
-		requirement |= refusesSharedSecret
-	}
-	return requirement
+	return requiresCoordinator
 }
 
 // checkedNetwork dials only servers that meet requirement.
@@ -144,10 +115,10 @@ func (n checkedNetwork) Dial(ctx context.Context, address string) (net.Conn, err
 		return connection, nil // The Dialer of a client.Config is responsible for whom it reaches.
 	}
 	expected, actual := RoleCoordinator, authenticated.GetPeerRole()
-	if n.requirement&requiresVolume != 0 {
+	if n.requirement == requiresVolume {
 		expected = RoleVolume
 	}
-	if !actual.CanActAs(expected) || actual == RoleShared && n.requirement&refusesSharedSecret != 0 {
+	if !actual.CanActAs(expected) {
 		_ = connection.Close()
 		return nil, fmt.Errorf("the address leads to a node with the %s secret, expected a %s", actual, expected)
 	}

@@ -31,7 +31,6 @@ var (
 
 type roleServer struct {
 	address   string
-	isRetired atomic.Bool
 	callCount atomic.Int64
 }
 
@@ -43,7 +42,6 @@ func startRoleServer(t *testing.T, secret rpc.Secret) *roleServer {
 
 func serveRoleMethods(t *testing.T, listener net.Listener) *roleServer {
 	started, server := &roleServer{address: listener.Addr().String()}, rpc.NewServer(slog.New(slog.DiscardHandler))
-	server.RetireSharedSecretWhen(started.isRetired.Load)
 	for _, method := range []emptyMethod{methodForClients, methodForVolumes, methodForTrusted, methodOnVolume} {
 		method.Handle(server, func(_ context.Context, request *emptyMessage) (*emptyMessage, error) {
 			started.callCount.Add(1)
@@ -131,23 +129,21 @@ func TestServerMustProveItsRole(t *testing.T) {
 	require.ErrorIs(t, callMethod(t, methodOnVolume, peer), rpc.ErrNotSent)
 }
 
-func TestRetiredSharedSecretLosesItsOpenConnections(t *testing.T) {
+func TestSharedSecretYieldsOnlyThePassword(t *testing.T) {
 	shared := parseSecret(t, strings.Repeat("5a", 32))
+	_, err := rpc.NewTLSNetwork(shared)
+	require.ErrorContains(t, err, "run 'zalstore secret add'")
+	password, err := shared.DerivePassword()
+	require.NoError(t, err)
 	secret := shared.AddGeneration()
-	server := startRoleServer(t, deriveSecret(t, secret, rpc.RoleCoordinator))
-	oldCaller := connectPeer(t, newTLSNetwork(t, shared), server.address)
-	newCaller := connectPeer(t, newTLSNetwork(t, deriveSecret(t, secret, rpc.RoleClient)), server.address)
-	client := rpc.NewClient(newTLSNetwork(t, secret))
-	defer client.Close()
-	client.RetireSharedSecretWhen(server.isRetired.Load)
-	oldServer := client.GetPeer(startRoleServer(t, shared).address)
-	require.NoError(t, callMethod(t, methodForTrusted, oldCaller))
-	require.NoError(t, callMethod(t, methodForTrusted, oldServer))
+	require.True(t, deriveSecret(t, secret, rpc.RoleVolume).MatchesPassword(password))
 
-	server.isRetired.Store(true)
-	require.ErrorIs(t, callMethod(t, methodForClients, oldCaller), rpc.ErrWrongSecret)
-	require.ErrorIs(t, callMethod(t, methodForTrusted, oldServer), rpc.ErrNotSent)
-	require.NoError(t, callMethod(t, methodForClients, newCaller))
+	server := startRoleServer(t, deriveSecret(t, secret, rpc.RoleCoordinator))
+	caller := connectPeer(t, newTLSNetwork(t, deriveSecret(t, secret, rpc.RoleClient)), server.address)
+	require.NoError(t, callMethod(t, methodForClients, caller))
+	// These two secrets have only the shared line in common.
+	caller = connectPeer(t, newTLSNetwork(t, shared.AddGeneration()), server.address)
+	require.ErrorIs(t, callMethod(t, methodForClients, caller), rpc.ErrWrongSecret)
 }
 
 func TestPeersNeedAGenerationInCommon(t *testing.T) {

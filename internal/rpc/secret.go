@@ -56,7 +56,7 @@ func (s Secret) DeriveForRole(role Role) (derived Secret, err error) {
 	for _, c := range s.credentials {
 		if c.role == RoleOperator {
 			c = &credential{role, deriveRoleSeed(c.seed, role), c.getPasswordKeyFor(role), c.publicKeys}
-		} else if c.role != RoleShared {
+		} else if !c.isShared() {
 			return Secret{}, fmt.Errorf("cluster secret has the role %s, expected %s", c.role, RoleOperator)
 		}
 		derived.credentials = append(derived.credentials, c)
@@ -92,7 +92,7 @@ func ParseSecret(text string) (Secret, error) {
 			return Secret{}, err
 		}
 		index := len(secret.credentials)
-		if c.role == RoleShared {
+		if c.isShared() {
 			index = 0
 		}
 		secret.credentials = slices.Insert(secret.credentials, index, c)

@@ -32,14 +32,12 @@ type Server struct {
 	logger              *slog.Logger
 	handshakeFailureLog rate.Sometimes
 	// address is empty unless SetIdentity has been called.
-	address      string
-	getClusterID func() uint64
-	// isSharedSecretRetired may be nil.
-	isSharedSecretRetired func() bool
-	handlers              [256]atomic.Pointer[requestHandler]
-	activeCallCount       callCounter
-	activeRequestBytes    atomic.Int64
-	goroutines            sync.WaitGroup
+	address            string
+	getClusterID       func() uint64
+	handlers           [256]atomic.Pointer[requestHandler]
+	activeCallCount    callCounter
+	activeRequestBytes atomic.Int64
+	goroutines         sync.WaitGroup
 }
 
 // NewServer returns a server without handlers.
@@ -128,7 +126,7 @@ func (s *Server) dispatchFrame(
 	requestBytes := s.activeRequestBytes.Add(call.getRequestBytes())
 	// Small requests are exempt from the byte limit, so that payload cannot crowd out control calls.
 	isLarge := header.payloadBytes > 0 || header.messageBytes > reader.input.Size()
-	switch refusal := s.checkCaller(ctx, header.methodID); {
+	switch refusal := checkCaller(ctx, header.methodID); {
 	case refusal != nil:
 		call.finish(nil, nil, refusal)
 	case header.callID != 0 && (callCount > MaxActiveCalls || isLarge && requestBytes > maxActiveRequestBytes):
@@ -136,7 +134,6 @@ func (s *Server) dispatchFrame(
 	case handler == nil:
 		call.finish(nil, nil, newUnimplementedError(header.methodID))
 	default:
-		call.hasSharedSecret = GetPeerRole(ctx) == RoleShared
 		return (*handler)(ctx, call, message, reader)
 	}
 	return reader.discardPayload(header)

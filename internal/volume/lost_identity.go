@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/internal/base/async"
-	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/chunkstore"
 	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -22,10 +21,6 @@ import (
 // need it (R16). It closes listener.
 func recoverIdentityAsWitness(ctx context.Context, config Config, listener net.Listener) error {
 	defer listener.Close()
-	isRaised, roleErr := disk.IsDirectoryRaised(config.FS, config.DataDirectory)
-	if roleErr != nil {
-		return roleErr
-	}
 	register, err := witness.Open(config.FS, config.DataDirectory)
 	if err != nil {
 		return err
@@ -35,7 +30,6 @@ func recoverIdentityAsWitness(ctx context.Context, config Config, listener net.L
 	register.CheckEnrollment = func(protocol.ClusterID) error { return unready }
 	server := rpc.NewServer(config.Logger)
 	server.SetIdentity(config.AdvertiseAddress, nil)
-	server.RetireSharedSecretWhen(func() bool { return isRaised })
 	register.Serve(server)
 	ctx, stopServices := context.WithCancel(ctx)
 	services, ctx := errgroup.WithContext(ctx)

@@ -3,7 +3,6 @@
 package scale
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -50,7 +49,7 @@ func startGroup(t *testing.T, coordinatorCount int) *group {
 		Layout: devcluster.Layout{CoordinatorCount: coordinatorCount}, Directory: t.TempDir(), Executable: getExecutable(t),
 	}
 	config.NodeFlags = map[manifest.Role]map[string]string{manifest.RoleCoordinator: {"max-cores": *coordinatorCores}}
-	secret := generateSecret(t)
+	secret := rpc.GenerateSecret()
 	_, err := deploy.WriteSecretFiles(config.Directory, secret)
 	require.NoError(t, err)
 	network, err := rpc.NewTLSNetwork(secret)
@@ -72,15 +71,6 @@ func startGroup(t *testing.T, coordinatorCount int) *group {
 	}
 	g.createBucket()
 	return g
-}
-
-func generateSecret(t *testing.T) rpc.Secret {
-	if !*isFirstRelease {
-		return rpc.GenerateSecret()
-	}
-	secret, err := rpc.ParseSecret(hex.EncodeToString(testcluster.GenerateContent(32)))
-	require.NoError(t, err)
-	return secret
 }
 
 func (g *group) addCoordinator(description manifest.Node) {

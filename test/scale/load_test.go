@@ -86,9 +86,6 @@ func (g *group) startLoad(commitRate, lookupRate int) *metadataLoad {
 }
 
 func (g *group) fetchDataKey() *chunkcipher.DataKey {
-	if *isFirstRelease {
-		return nil
-	}
 	response, err := routing.CallAny(g.t.Context(), g.admin.Router, protocol.MethodGetDataKey, &protocol.DataKey{})
 	require.NoError(g.t, err)
 	key, err := chunkcipher.NewDataKey(response.GetKeyID(), response.Material)

@@ -29,7 +29,6 @@ const (
 var (
 	resultDirectory = flag.String("results", "", "directory that receives CSV files (default none)")
 	executablePath  = flag.String("zalstore", "", "absolute path of the executable to measure (default a fresh build)")
-	isFirstRelease  = flag.Bool("first-release", false, "-zalstore is the first release, which needs a shared secret")
 )
 
 func TestMain(m *testing.M) {

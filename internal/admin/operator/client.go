@@ -29,7 +29,6 @@ type Client struct {
 func NewClient(network rpc.Network, coordinators []string) *Client {
 	rpcClient := rpc.NewClient(network)
 	router := routing.New(rpcClient, coordinators)
-	rpcClient.RetireSharedSecretWhen(router.HasSeenRaise)
 	return &Client{RPC: rpcClient, Router: router, coordinators: coordinators}
 }
 

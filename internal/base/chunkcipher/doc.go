@@ -20,5 +20,4 @@
 //     cluster with that key, unless an operator declares the key lost. A cluster that refuses a volume for this reason
 //     gives no backup, and gets only that key. Until most of its volumes are live, one without a root key gets none
 //     and, if it was restored, gives no backup.
-//   - From the raise on, coordinators and volumes exchange nothing with a holder of only the first release's secret.
 package chunkcipher

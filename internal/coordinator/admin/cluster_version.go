@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // RaiseClusterVersion serves protocol.MethodRaiseClusterVersion. Package consensus checks the coordinators.
@@ -17,10 +16,6 @@ func (s *Service) RaiseClusterVersion(
 	if s.Node.GetStatus().ClusterVersion >= request.ClusterVersion {
 		return &protocol.Empty{}, nil
 	}
-	if rpc.GetPeerRole(ctx) == rpc.RoleShared {
-		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"the raise retires the shared secret, so it needs the cluster.secret that 'zalstore secret add' wrote")
-	}
 	if err := s.Liveness.WaitForFirstHeartbeats(ctx); err != nil {
 		return nil, err
 	}
@@ -28,7 +23,7 @@ func (s *Service) RaiseClusterVersion(
 		supportedVersion := s.Liveness.GetHeartbeat(volume.VolumeId).GetSupportedVersion()
 		if volume.IsLive && supportedVersion < request.ClusterVersion {
 			return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-				"volume %d at %s supports only version %d, expected %d: upgrade it with volume.secret, or stop it",
+				"volume %d at %s supports only version %d, expected %d: upgrade or stop it",
 				volume.VolumeId, volume.Address, supportedVersion, request.ClusterVersion)
 		}
 	}

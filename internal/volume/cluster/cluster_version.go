@@ -19,14 +19,11 @@ type directoryFormat struct {
 	// lock guards the directory version and the changes of rootKeyHash, which is the content of rootKeyFile.
 	lock        *semaphore.Weighted
 	rootKeyHash atomic.Uint64
-	// isSharedSecretRetired is set for ever once the directory is raised.
-	isSharedSecretRetired atomic.Bool
 }
 
 func newDirectoryFormat(config Config, stored StoredState) *directoryFormat {
 	format := &directoryFormat{directory: config.Directory, logger: config.Logger, lock: semaphore.NewWeighted(1)}
 	format.rootKeyHash.Store(uint64(stored.rootKeyHash))
-	format.isSharedSecretRetired.Store(stored.isRaised || stored.rootKeyHash != 0)
 	return format
 }
 
@@ -47,9 +44,7 @@ func (f *directoryFormat) adoptClusterVersion(next *Status, view *protocol.View)
 	next.clusterVersion = view.ClusterVersion
 }
 
-// raiseDirectory needs the lock. It also retires the shared secret, even for a cluster that is later restored at
-// version 0: a coordinator of the first release would register the volume without its root key (R25).
+// raiseDirectory needs the lock.
 func (f *directoryFormat) raiseDirectory(version protocol.ClusterVersion) error {
-	f.isSharedSecretRetired.Store(true)
 	return disk.RaiseDirectoryVersion(f.directory.FS, f.directory.Path, string(manifest.RoleVolume), uint32(version))
 }

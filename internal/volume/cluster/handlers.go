@@ -9,7 +9,6 @@ import (
 
 // Serve adds the methods to server that concern only the volume's cluster state.
 func (m *Member) Serve(server *rpc.Server) {
-	server.RetireSharedSecretWhen(m.format.isSharedSecretRetired.Load)
 	m.witness.Serve(server)
 	protocol.MethodSyncMark.Handle(server, m.handleSyncMark)
 	protocol.MethodGrantLease.Handle(server, m.handleGrantLease)

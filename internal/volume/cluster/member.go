@@ -123,7 +123,6 @@ func NewMember(config Config, stored StoredState, register *witness.Witness, hea
 	m.retention.hasFile.Store(stored.hasRetentionFile)
 	m.status.Store(initial)
 	m.leaderHeardTime.Store(&time.Time{})
-	config.RPCClient.RetireSharedSecretWhen(m.format.isSharedSecretRetired.Load)
 	m.router = routing.New(config.RPCClient, config.Coordinators)
 	register.CheckEnrollment, register.RequiresNonce = m.checkEnrollment, m.requiresNonce
 	register.DescribeVolume = m.describeVolume
