@@ -44,7 +44,7 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 		key.Id = (accessKeyIDPrefix + derivedID)[:accessKeyIDLength]
 	}
 	for _, grant := range grants {
-		if err := c.checkGrant(ctx, grant); err != nil {
+		if err := validateGrant(grant); err != nil {
 			return AccessKey{}, err
 		}
 		key.Grants = append(key.Grants,

@@ -36,27 +36,6 @@ func (c *Client) SetBucketPolicy(ctx context.Context, bucket string, document []
 			return classifyError(ErrInvalidPolicy, err)
 		}
 	}
-	if err := c.requireClusterVersion1(ctx, "a bucket policy"); err != nil {
-		return err
-	}
 	return c.mutateBucket(ctx, bucket, identity{"SetBucketPolicy", string(document)},
 		&protocol.Mutation{Operation: &protocol.Mutation_SetBucketPolicy{SetBucketPolicy: change}})
-}
-
-var errUnconfirmedPolicy = protocol.Errorf(protocol.Code_NOT_PUBLIC, "the cluster has no bucket policies")
-
-// confirmPublicLookup returns the error of a lookup with IsPublicOnly. A coordinator of the first release ignores that
-// field, so its answers must reveal nothing.
-func (c *Client) confirmPublicLookup(ctx context.Context, response *protocol.LookupResponse, err error) error {
-	switch code := protocol.GetCode(err); {
-	case err == nil && !response.IsPublic, code == protocol.Code_BUCKET_NOT_FOUND:
-		return errUnconfirmedPolicy
-	case code == protocol.Code_KEY_NOT_FOUND:
-		if version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion1); err != nil {
-			return err
-		} else if version < protocol.ClusterVersion1 {
-			return errUnconfirmedPolicy
-		}
-	}
-	return err
 }

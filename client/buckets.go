@@ -14,8 +14,8 @@ import (
 type BucketInfo struct {
 	Name    string
 	Created time.Time
-	// ObjectCount and Bytes describe the bucket's objects. Bytes is -1 until it has been counted after the raise to
-	// cluster version 1, and both are if a coordinator of the first release has answered.
+	// ObjectCount and Bytes describe the bucket's objects. Bytes is -1 until it has been counted after an upgrade from
+	// the first release.
 	ObjectCount, Bytes int64
 	Versioning         Versioning
 	// Noncurrent describes the earlier versions and the delete markers, which ObjectCount and Bytes omit.
@@ -48,23 +48,10 @@ func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
 	return c.deleteBucket(ctx, &protocol.DeleteBucket{Bucket: bucket})
 }
 
-// DeleteUnversionedBucket is [Client.DeleteBucket] that fails with [ErrBucketVersioned] unless versioning is off. From
-// cluster version 2, that check is atomic with the deletion.
+// DeleteUnversionedBucket is [Client.DeleteBucket] that fails with [ErrBucketVersioned] unless versioning is off. That
+// check is atomic with the deletion.
 func (c *Client) DeleteUnversionedBucket(ctx context.Context, bucket string) error {
-	version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion2)
-	if err != nil {
-		return exportError(err)
-	}
-	deletion := &protocol.DeleteBucket{Bucket: bucket, IfUnversioned: version >= protocol.ClusterVersion2}
-	if !deletion.IfUnversioned {
-		info, err := c.GetBucket(ctx, bucket)
-		if err != nil && !errors.Is(err, ErrBucketNotFound) { // A repetition must reach its stored outcome.
-			return err
-		} else if info.Versioning != VersioningOff {
-			return newErrorf(ErrBucketVersioned, "bucket %q has versioning", bucket)
-		}
-	}
-	return c.deleteBucket(ctx, deletion)
+	return c.deleteBucket(ctx, &protocol.DeleteBucket{Bucket: bucket, IfUnversioned: true})
 }
 
 func (c *Client) deleteBucket(ctx context.Context, deletion *protocol.DeleteBucket) error {

@@ -10,10 +10,6 @@ import (
 // writeCompletionRecord stores on the volumes which parts a completion is about to publish, so that the object can be
 // recovered after a restore of older metadata. It makes nothing visible.
 func (c *Client) writeCompletionRecord(ctx context.Context, upload *protocol.Upload, parts []*protocol.Part) error {
-	version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion1)
-	if err != nil || version < protocol.ClusterVersion1 {
-		return protocol.WithoutEffect(err)
-	}
 	record := &protocol.CompletionRecord{
 		FormatVersion: protocol.CompletionRecordFormatVersion, IsMultipart: upload.IsMultipart, Headers: upload.Headers,
 	}

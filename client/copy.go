@@ -19,8 +19,7 @@ const maxCopyAttempts = 8
 //
 // A copy of a key onto itself, which changes its headers, never restores a version that was replaced or deleted
 // meanwhile. It starts over instead, after calling the Reset method of options.Tee, or fails with [ErrUnavailable] if
-// that has none. At cluster version 0 it must set options.Headers. With the VersionID of an earlier
-// version, the copy restores that version.
+// that has none. With the VersionID of an earlier version, the copy restores that version.
 func (c *Client) Copy(
 	ctx context.Context, bucket, key string, source CopySource, options *PutOptions,
 ) (_ ObjectInfo, err error) {
@@ -127,9 +126,7 @@ func (j *objectCopy) runAttempt(ctx context.Context, request bodyRequest) (Objec
 	}
 	defer object.Close()
 	request.sourceVersionID = object.VersionID
-	if ctx, err = j.client.withSourceVersion(ctx, object.VersionID); err != nil {
-		return ObjectInfo{}, err
-	}
+	ctx = withSourceVersion(ctx, object.VersionID)
 	options := j.options
 	options.Size = object.Length
 	if options.Headers == nil {
@@ -140,12 +137,8 @@ func (j *objectCopy) runAttempt(ctx context.Context, request bodyRequest) (Objec
 	if options.Verify == nil && object.Length == object.Size && !object.Checksum.IsComposite {
 		options.Verify = func() (Checksum, error) { return object.Checksum, nil }
 	}
-	condition, err := j.newCondition(ctx, object)
-	if err != nil {
-		return ObjectInfo{}, err
-	}
 	j.hasUsedTee = true
-	return j.client.put(ctx, request, j.bucket, j.key, object, options, condition)
+	return j.client.put(ctx, request, j.bucket, j.key, object, options, j.newCondition(object))
 }
 
 // prepareTee returns nil if options.Tee is ready to receive the content of the attempt that fields identifies.
@@ -171,30 +164,22 @@ func (j *objectCopy) prepareTee(ctx context.Context, fields identity) error {
 }
 
 // newCondition returns the caller's condition. For a copy in place, it also requires that the key still has source.
-func (j *objectCopy) newCondition(ctx context.Context, source *Object) (*protocol.Condition, error) {
+func (j *objectCopy) newCondition(source *Object) *protocol.Condition {
 	condition := encodeCondition(j.options.Condition)
-	if !j.replacesSource {
-		return condition, nil
-	}
-	switch clusterVersion, err := j.client.router.GetClusterVersion(ctx, protocol.ClusterVersion1); {
-	case err != nil:
-		return nil, err
-	case clusterVersion >= protocol.ClusterVersion1 && source.version != 0:
+	switch {
+	case !j.replacesSource:
+		return condition
+	case source.version != 0:
 		return &protocol.Condition{
 			IfMatch: condition.GetIfMatch(), IfAbsent: condition.GetIfAbsent(),
 			IfVersion:       cmp.Or(condition.GetIfVersion(), source.version),
 			IfLatestVersion: condition.GetIfLatestVersion(),
 			IfTagsHash:      protocol.HashTags(source.Headers[protocol.TagsHeader]),
-		}, nil
-	case clusterVersion == protocol.ClusterVersion0 &&
-		(j.options.Headers == nil || !j.isGuardedByETag() && j.options.Condition.IfMatch != source.ETag):
-		// A concurrent change of headers keeps the ETag, which is all that this version can compare.
-		return nil, newErrorf(ErrUnsupported, "a copy of key %q onto itself that keeps its headers or has another "+
-			"condition needs cluster version 1: run 'zalstore cluster-version raise'", j.key)
+		}
 	case j.isGuardedByETag():
-		return &protocol.Condition{IfMatch: source.ETag}, nil
+		return &protocol.Condition{IfMatch: source.ETag}
 	default:
-		return condition, nil
+		return condition
 	}
 }
 
@@ -217,9 +202,7 @@ func (c *Client) CopyPart(
 	}
 	defer object.Close()
 	request.sourceVersionID = object.VersionID
-	if ctx, err = c.withSourceVersion(ctx, object.VersionID); err != nil {
-		return Part{}, exportError(err)
-	}
+	ctx = withSourceVersion(ctx, object.VersionID)
 	putOptions := getOptions(options)
 	putOptions.Size = object.Length
 	part, err := c.putPart(ctx, request, upload, number, object, putOptions)

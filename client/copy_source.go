@@ -62,15 +62,11 @@ type sourceVersionKey struct{}
 
 // withSourceVersion returns a context under which a copy stores the ID of the version that it has read with its
 // outcome, where a repetition that has read another version finds it.
-func (c *Client) withSourceVersion(ctx context.Context, id VersionID) (context.Context, error) {
+func withSourceVersion(ctx context.Context, id VersionID) context.Context {
 	if id == "" || getIdempotencyToken(ctx) == "" {
-		return ctx, nil
+		return ctx
 	}
-	version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion2)
-	if err != nil || version < protocol.ClusterVersion2 {
-		return ctx, err
-	}
-	return context.WithValue(ctx, sourceVersionKey{}, string(id)), nil
+	return context.WithValue(ctx, sourceVersionKey{}, string(id))
 }
 
 // getStoredSourceVersion returns the version of withSourceVersion, or "" for a request that is an internal step.

@@ -53,15 +53,11 @@ func (c *Client) DeleteObject(
 	if err := c.checkWriteAdmission(ctx, owner); err != nil {
 		return DeleteResult{}, err
 	}
-	mutation, err := c.newDeleteMutation(ctx, bucket, key, settings)
-	if mutation == nil {
-		return DeleteResult{}, err
-	}
 	fields := settings.getIdentity(bucket, key)
 	if replay.GetSignature(ctx) != nil {
 		fields = append(fields, string(settings.VersionID)) // One request may delete both a key and its null version.
 	}
-	outcome, err := c.mutateOnce(ctx, fields, owner, mutation,
+	outcome, err := c.mutateOnce(ctx, fields, owner, newDeleteMutation(bucket, key, settings),
 		func(ctx context.Context) (*protocol.Outcome, error) { return c.confirmDeletion(ctx, owner, settings) })
 	result := DeleteResult{VersionID: VersionID(outcome.GetVersionId()), IsDeleteMarker: outcome.GetIsDeleteMarker()}
 	return result, exportError(err)
@@ -88,32 +84,15 @@ func (o DeleteOptions) getIdentity(bucket, key string) identity {
 	return fields
 }
 
-// newDeleteMutation returns neither a mutation nor an error for a version that the cluster cannot have.
-func (c *Client) newDeleteMutation(
-	ctx context.Context, bucket, key string, options DeleteOptions,
-) (_ *protocol.Mutation, err error) {
-	if err := c.checkCondition(ctx, options.Condition); err != nil {
-		return nil, err
-	}
-	condition, namesVersion := encodeCondition(options.Condition), false
-	if options.VersionID != "" {
-		namesVersion, err = c.supportsVersionRequests(ctx)
-	}
-	switch {
-	case err != nil:
-		return nil, err
-	case namesVersion:
-		return &protocol.Mutation{Operation: &protocol.Mutation_DeleteVersion{DeleteVersion: &protocol.DeleteVersion{
-			Bucket: bucket, Key: key, VersionId: string(options.VersionID), Condition: condition,
-			IfUnversioned: options.IfUnversioned, IfOlderVersion: uint64(options.ifOlderVersion),
-		}}}, nil
-	case options.VersionID == "" || options.VersionID == NullVersionID:
+func newDeleteMutation(bucket, key string, options DeleteOptions) *protocol.Mutation {
+	condition := encodeCondition(options.Condition)
+	if options.VersionID == "" {
 		return &protocol.Mutation{Operation: &protocol.Mutation_DeleteObject{
 			DeleteObject: &protocol.DeleteObject{Bucket: bucket, Key: key, Condition: condition},
-		}}, nil
-	case condition != nil:
-		return nil, ErrVersionNotFound
-	default:
-		return nil, nil
+		}}
 	}
+	return &protocol.Mutation{Operation: &protocol.Mutation_DeleteVersion{DeleteVersion: &protocol.DeleteVersion{
+		Bucket: bucket, Key: key, VersionId: string(options.VersionID), Condition: condition,
+		IfUnversioned: options.IfUnversioned, IfOlderVersion: uint64(options.ifOlderVersion),
+	}}}
 }

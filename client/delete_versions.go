@@ -135,12 +135,9 @@ func (d *versionDeletion) startLatestDelete(ctx context.Context, key *keyDeletio
 func (d *versionDeletion) sendDelete(ctx context.Context, version ObjectInfo, condition Condition) error {
 	options := &DeleteOptions{VersionID: version.VersionID, Condition: condition}
 	if version.VersionID == NullVersionID {
-		switch isSupported, err := d.client.supportsVersionRequests(ctx); {
-		case err != nil:
-			return err
-		case isSupported && version.Version != unknownVersion:
+		if version.Version != unknownVersion {
 			options.Condition.IfVersion = version.Version
-		default:
+		} else {
 			options.IfUnversioned = true
 		}
 	}

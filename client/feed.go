@@ -71,22 +71,15 @@ func (c *Client) DisableFeed(ctx context.Context, bucket string) error {
 }
 
 func (c *Client) mutateFeed(ctx context.Context, bucket string, fields identity, mutation *protocol.Mutation) error {
-	if err := c.checkFeedSupport(ctx, bucket); err != nil {
+	if err := validateBucketName(bucket); err != nil {
 		return err
 	}
 	return c.mutateBucket(ctx, bucket, fields, mutation)
 }
 
-func (c *Client) checkFeedSupport(ctx context.Context, bucket string) error {
-	if err := validateBucketName(bucket); err != nil {
-		return err
-	}
-	return c.requireClusterVersion1(ctx, "a change feed")
-}
-
 // GetFeed describes the bucket's feed, or fails with [ErrFeedNotFound].
 func (c *Client) GetFeed(ctx context.Context, bucket string) (FeedInfo, error) {
-	if err := c.checkFeedSupport(ctx, bucket); err != nil {
+	if err := validateBucketName(bucket); err != nil {
 		return FeedInfo{}, err
 	}
 	response, err := c.readFeed(ctx, &protocol.ReadFeedRequest{Bucket: bucket})

@@ -35,7 +35,7 @@ func (c *Client) AdvanceFeedCheckpoint(
 	if err != nil {
 		return "", err
 	}
-	if err := c.checkFeedSupport(ctx, bucket); err != nil {
+	if err := validateBucketName(bucket); err != nil {
 		return "", err
 	}
 	request.ChecksHistory = true

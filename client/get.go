@@ -85,9 +85,6 @@ func (c *Client) lookUpObject(ctx context.Context, request *protocol.LookupReque
 		request.MaxResponseBytes = min(request.MaxResponseBytes, memory.ExemptBytes)
 	}
 	response, err := c.router.LookUp(ctx, request)
-	if request.IsPublicOnly {
-		err = c.confirmPublicLookup(ctx, response, err)
-	}
 	requesttrace.End(ctx, requesttrace.Lookup)
 	return response, protocol.WithoutEffect(err)
 }
@@ -166,14 +163,10 @@ func (c *Client) openVersion(
 	return object, nil
 }
 
-// checkFoundVersion fails unless response has the object that request names.
+// checkFoundVersion fails if response has a delete marker.
 func checkFoundVersion(request *protocol.LookupRequest, response *protocol.LookupResponse) error {
 	if response.DeleteMarker != nil {
 		return newDeleteMarkerError(request, response.DeleteMarker)
-	}
-	// A coordinator of the first release ignores the version ID.
-	if request.VersionId != "" && request.VersionId != cmp.Or(response.Object.VersionId, protocol.NullVersionID) {
-		return newErrorf(ErrVersionNotFound, "key %q has no version %s", request.Key, request.VersionId)
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"slices"
 	"strings"
 
@@ -16,7 +15,7 @@ const AllBuckets = "*"
 type Grant struct {
 	Bucket   string
 	CanWrite bool
-	// Actions, if not 0, is all that the grant allows. It excludes CanWrite, and needs cluster version 1.
+	// Actions, if not 0, is all that the grant allows. It excludes CanWrite.
 	Actions Actions
 }
 
@@ -85,15 +84,13 @@ func (g Grant) GetAllowedActions() Actions {
 	}
 }
 
-func (c *Client) checkGrant(ctx context.Context, grant Grant) error {
+func validateGrant(grant Grant) error {
 	switch err := validateBucketName(grant.Bucket); {
 	case err != nil && grant.Bucket != AllBuckets:
 		return err
-	case grant.Actions == 0:
-		return nil
-	case grant.CanWrite:
+	case grant.Actions != 0 && grant.CanWrite:
 		return newErrorf(ErrInvalidArgument, "grant for %q has both CanWrite and the Actions %v", grant.Bucket, grant.Actions)
 	default:
-		return c.requireClusterVersion1(ctx, "a grant of single actions")
+		return nil
 	}
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
 
 // generateLongTags returns count tags that take 4.5 KiB each when they are percent-encoded.
@@ -58,22 +56,5 @@ func TestLifecycleRuleMatchesTagsOfFullLength(t *testing.T) {
 		_, err := store.Head(t.Context(), bucket, "tagged")
 		require.ErrorIs(t, err, client.ErrKeyNotFound)
 		store.requireContent("untagged", []byte("photo"))
-	})
-}
-
-func TestClusterVersion1KeepsItsTagLimits(t *testing.T) {
-	config := clustertest.Config{InitialVersion: new(protocol.ClusterVersion1)}
-	runWithCluster(t, config, func(t *testing.T, store *fixture) {
-		options := &client.PutOptions{Headers: map[string]string{"cache-control": strings.Repeat("a", 4000)}}
-		_, err := store.Put(t.Context(), bucket, "headers", nil, options)
-		require.NoError(t, err)
-		store.putContent("plain", nil)
-		require.NoError(t, store.SetTags(t.Context(), bucket, "plain", generateLongTags(1)))
-		require.ErrorContains(t, store.SetTags(t.Context(), bucket, "headers", generateLongTags(1)), "8192")
-
-		rule := client.LifecycleRule{Tags: generateLongTags(1), ExpireAfter: client.Day}
-		require.NoError(t, store.SetLifecycle(t.Context(), bucket, rule))
-		rule.Tags = generateLongTags(2)
-		require.ErrorContains(t, store.SetLifecycle(t.Context(), bucket, rule), "8192")
 	})
 }

@@ -20,7 +20,7 @@ type Lifecycle struct {
 }
 
 // SetLifecycle replaces the bucket's rules and ends their suspension. Without rules, it removes them. Once it has
-// returned, only the new rules remove anything. It needs cluster version 1.
+// returned, only the new rules remove anything.
 func (c *Client) SetLifecycle(ctx context.Context, bucket string, rules ...LifecycleRule) error {
 	return c.writeLifecycle(ctx, nil, &protocol.SetLifecycle{Bucket: bucket}, Lifecycle{Rules: rules}, 0)
 }
@@ -81,12 +81,6 @@ func (c *Client) readLifecycle(ctx context.Context, bucket string) (*protocol.Li
 	if err := c.checkAdmission(ctx, admission.Read); err != nil {
 		return nil, err
 	}
-	if err := c.requireClusterVersion1(ctx, "a lifecycle rule"); errors.Is(err, ErrUnsupported) {
-		_, err := c.GetBucket(ctx, bucket)
-		return &protocol.Lifecycle{}, err
-	} else if err != nil {
-		return nil, err
-	}
 	request := &protocol.GetLifecycleRequest{Bucket: bucket}
 	stored, err := routing.CallAny(ctx, c.router, protocol.MethodGetLifecycle, request)
 	return stored, exportError(protocol.WithoutEffect(err))
@@ -99,9 +93,6 @@ func (c *Client) writeLifecycle(
 ) error {
 	rules, err := encodeLifecycleRules(lifecycle.Rules)
 	if err != nil {
-		return err
-	}
-	if err := c.requireClusterVersion1(ctx, "a lifecycle rule"); err != nil {
 		return err
 	}
 	change.Lifecycle = &protocol.Lifecycle{Revision: revision, Rules: rules, IsSuspended: lifecycle.Suspended}

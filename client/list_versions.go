@@ -57,11 +57,6 @@ func (c *Client) ListVersions(
 	if err := selection.validate(); err != nil {
 		return VersionsPage{}, err
 	}
-	if isSupported, err := c.supportsVersionRequests(ctx); err != nil {
-		return VersionsPage{}, err
-	} else if !isSupported {
-		return c.listNullVersions(ctx, bucket, selection.ListOptions)
-	}
 	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListVersions{
 		ListVersions: &protocol.ListVersions{
 			Range:               encodeListOptions(bucket, selection.ListOptions),
@@ -93,21 +88,6 @@ func (o ListVersionsOptions) validate() error {
 			o.StartAfterVersionID)
 	}
 	return o.StartAfterVersionID.validateIfSet()
-}
-
-func (c *Client) listNullVersions(ctx context.Context, bucket string, options ListOptions) (VersionsPage, error) {
-	objects, err := c.List(ctx, bucket, &options)
-	page := VersionsPage{
-		Versions: convertSlice(objects.Objects, func(object ObjectInfo) VersionInfo {
-			object.VersionID = NullVersionID
-			return VersionInfo{ObjectInfo: object, IsLatest: true}
-		}),
-		CommonPrefixes: objects.CommonPrefixes, IsTruncated: objects.IsTruncated,
-	}
-	if page.IsTruncated {
-		page.NextStartAfter, page.NextStartAfterVersionID = objects.NextStartAfter, NullVersionID
-	}
-	return page, err
 }
 
 // ListAllVersions is [Client.ListAll] for versions and delete markers. Each key's are yielded newest first.

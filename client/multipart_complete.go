@@ -39,7 +39,7 @@ func (c *Client) newCompleteCommand(
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(validatePartOrder(parts), c.checkCondition(ctx, options.Condition)); err != nil {
+	if err := validatePartOrder(parts); err != nil {
 		return nil, err
 	}
 	description, storedParts, err := c.readAllParts(ctx, reference)

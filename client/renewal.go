@@ -130,16 +130,14 @@ func (r *outcomeRenewer) checkRenewals() error {
 
 // renewOutcome returns the stored outcome of requestID, or nil, and keeps it for outcomeRenewalDuration. The commit of
 // no transaction does both, and stores nothing for a request that has no outcome. Unless holdStart is zero, it
-// also finds and holds the outcomes that were stored at that time, from cluster version 1 on.
+// also finds and holds the outcomes that were stored at that time.
 func (c *Client) renewOutcome(ctx context.Context, requestID []byte, holdStart time.Time) (*protocol.Outcome, error) {
 	request, err := c.newTokenRequest(ctx, requestID, outcomeRenewalDuration)
 	if err != nil {
 		return nil, err
 	}
 	commit := &protocol.Commit{Request: request}
-	if version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion1); err != nil {
-		return nil, err
-	} else if version >= protocol.ClusterVersion1 && !holdStart.IsZero() {
+	if !holdStart.IsZero() {
 		// Log time runs no faster than this clock, so the estimate is not too late.
 		commit.StartLogTime = max(1,
 			request.DeadlineLogTime-(outcomeRenewalDuration+time.Since(holdStart)).Milliseconds())

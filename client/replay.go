@@ -34,11 +34,6 @@ func (c *Client) runFinalStep(ctx context.Context, step finalStep) (*protocol.Ou
 	if signature == nil {
 		return step.send(ctx)
 	}
-	if version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion2); err != nil {
-		return nil, protocol.WithoutEffect(err)
-	} else if version < protocol.ClusterVersion2 {
-		return step.send(ctx)
-	}
 	outcome, err := c.sendUnlessApplied(ctx, signature, step)
 	if outcome == nil && err == nil {
 		outcome, err = step.sendIfRecent(ctx, signature)

@@ -33,8 +33,7 @@ type ObjectInfo struct {
 	Version  Version
 	// VersionID is empty if the bucket's versioning is off, unless the request was for versions.
 	VersionID VersionID
-	// SourceVersionID is the version that Copy has read. It is empty if the source's bucket has no versioning, and before
-	// cluster version 2 may be empty in a repetition under an idempotency token.
+	// SourceVersionID is the version that Copy has read. It is empty if the source's bucket has no versioning.
 	SourceVersionID VersionID
 	// IsDeleteMarker means that the version records a delete, and has no content and no ETag.
 	IsDeleteMarker bool
@@ -42,7 +41,7 @@ type ObjectInfo struct {
 	// current version set it.
 	Promoted time.Time
 	// SharesSecond means that the key has had another version with the same second of Modified, so that an HTTP date does
-	// not identify this one. It is set only for the [GetOptions] Check of a current version, from cluster version 2.
+	// not identify this one. It is set only for the [GetOptions] Check of a current version.
 	SharesSecond bool
 	// Headers has lower-case names. Only Get and Head set it.
 	Headers  map[string]string
@@ -52,7 +51,7 @@ type ObjectInfo struct {
 }
 
 // Version identifies one write of a key. Unlike an ETag it never repeats, even if the same content is put again. It
-// has no order, and is never 0. Where it is unknown, which needs data or requests of cluster version 0, it has a value
+// has no order, and is never 0. Where it is unknown, which needs data of the first release, it has a value
 // that no condition matches; Head then returns the true one.
 type Version uint64
 
@@ -76,7 +75,7 @@ type Condition struct {
 	IfMatch string
 	// IfAbsent requires that the key does not exist.
 	IfAbsent bool
-	// IfVersion, if not 0, is the version that the key must have. It needs cluster version 1.
+	// IfVersion, if not 0, is the version that the key must have.
 	IfVersion Version
 	// IfLatestVersion is IfVersion that also matches a delete marker. A write or delete that adds a version under it
 	// also requires that versioning is enabled, so that it replaces none.
@@ -94,7 +93,7 @@ type PutOptions struct {
 	// Headers holds content headers and user metadata. Names are stored in lower case. A part has none. S3 clients see
 	// only the content headers and the names that begin with x-amz-meta-.
 	Headers map[string]string
-	// Tags, if not nil, are the object's tags. They need cluster version 1, and a part has none.
+	// Tags, if not nil, are the object's tags. A part has none.
 	Tags map[string]string
 	// Condition does not apply to a part.
 	Condition Condition

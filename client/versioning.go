@@ -88,22 +88,13 @@ func (e *DeleteMarkerError) Error() string {
 
 func (e *DeleteMarkerError) Unwrap() error { return e.class }
 
-// SetVersioning enables or suspends a bucket's versioning. It needs cluster version 1. Every write that begins after
-// the call has returned obeys the change.
+// SetVersioning enables or suspends a bucket's versioning. Every write that begins after the call has returned
+// obeys the change.
 func (c *Client) SetVersioning(ctx context.Context, bucket string, versioning Versioning) error {
 	if versioning != VersioningEnabled && versioning != VersioningSuspended {
 		return newErrorf(ErrInvalidArgument, "versioning is %v, expected enabled or suspended", versioning)
 	}
-	if err := c.requireClusterVersion1(ctx, "versioning"); err != nil {
-		return err
-	}
 	change := &protocol.SetBucketVersioning{Bucket: bucket, Versioning: protocol.Versioning(versioning)}
 	return c.mutateBucket(ctx, bucket, identity{"SetVersioning", versioning.String()},
 		&protocol.Mutation{Operation: &protocol.Mutation_SetBucketVersioning{SetBucketVersioning: change}})
-}
-
-// supportsVersionRequests is false at cluster version 0, where every key has only its null version (R18).
-func (c *Client) supportsVersionRequests(ctx context.Context) (bool, error) {
-	version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion1)
-	return err == nil && version >= protocol.ClusterVersion1, exportError(err)
 }

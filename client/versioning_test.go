@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
 
 func (f *fixture) setVersioning(versioning client.Versioning) {
@@ -87,22 +85,4 @@ func TestDeleteAllVersionsMakesNoVersionCurrent(t *testing.T) {
 		}
 		require.Equal(t, map[client.EventKind]int{client.EventDeleteVersion: 202, client.EventDelete: 1}, eventCounts)
 	})
-}
-
-func TestClusterVersion0HasOnlyNullVersions(t *testing.T) {
-	runWithCluster(t, clustertest.Config{InitialVersion: new(protocol.ClusterVersion0)},
-		func(t *testing.T, store *fixture) {
-			const otherID = "0123456789abcdef0123456789abcdef"
-			ctx := t.Context()
-			require.ErrorIs(t, store.SetVersioning(ctx, bucket, client.VersioningEnabled), client.ErrUnsupported)
-			store.putContent("key", []byte("content"))
-			_, err := store.HeadVersion(ctx, bucket, "key", otherID)
-			require.ErrorIs(t, err, client.ErrVersionNotFound)
-			require.NoError(t, store.Delete(ctx, bucket, "key", &client.DeleteOptions{VersionID: otherID}))
-			store.requireRange("key", &client.GetOptions{VersionID: client.NullVersionID}, []byte("content"))
-			require.Equal(t, client.NullVersionID, store.listVersions("")[0].VersionID)
-			_, err = store.DeleteAllVersions(ctx, bucket, "key", nil)
-			require.NoError(t, err)
-			store.requireAbsent("key")
-		})
 }

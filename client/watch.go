@@ -109,7 +109,7 @@ func (c *Client) WatchPages(ctx context.Context, bucket string, cursor Cursor) i
 
 func (c *Client) readFirstPage(ctx context.Context, bucket string, cursor Cursor) (EventPage, error) {
 	if cursor != FromNow && cursor != FromOldest {
-		if err := c.checkFeedSupport(ctx, bucket); err != nil {
+		if err := validateBucketName(bucket); err != nil {
 			return EventPage{}, err
 		}
 		return c.readPage(ctx, bucket, cursor)

@@ -99,7 +99,6 @@ var maxVersionID = client.VersionID(strings.Repeat("f", protocol.VersionIDLength
 // abortEarlierWrites ends the undecided puts of key, which a refused delete does not (R4). It deletes an absent
 // version, because an unconditional delete of the key would add a marker, and could replace a null version.
 func abortEarlierWrites(ctx context.Context, store *client.Client, bucket, key string) error {
-	// Cluster version 0 knows only the null version.
 	err := store.Delete(ctx, bucket, key, &client.DeleteOptions{
 		VersionID: client.NullVersionID, IfUnversioned: true, Condition: client.Condition{IfAbsent: true},
 	})

@@ -75,10 +75,8 @@ func (f *removalFixture) abandonPut(key string) {
 }
 
 func TestAbandonedPutDoesNotUndoRemovalOfAnAbsentKey(t *testing.T) {
-	for version, versioning := range []client.Versioning{
-		client.VersioningOff, client.VersioningOff, client.VersioningEnabled,
-	} {
-		runWithRemovalFixture(t, protocol.ClusterVersion(version), func(t *testing.T, f *removalFixture) {
+	for _, versioning := range []client.Versioning{client.VersioningOff, client.VersioningEnabled} {
+		runWithRemovalFixture(t, protocol.SupportedClusterVersion, func(t *testing.T, f *removalFixture) {
 			if versioning != client.VersioningOff {
 				require.NoError(t, f.store.SetVersioning(t.Context(), "photos", versioning))
 			}

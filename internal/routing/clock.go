@@ -70,10 +70,3 @@ func (r *Router) GetClusterVersion(
 	view, err := r.FetchLeaderView(ctx)
 	return view.GetClusterVersion(), protocol.WithoutEffect(err)
 }
-
-func (r *Router) getKnownClusterVersion() protocol.ClusterVersion {
-	if sample := r.clock.Load(); sample != nil {
-		return sample.clusterVersion
-	}
-	return protocol.ClusterVersion0
-}

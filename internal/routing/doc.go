@@ -6,7 +6,7 @@
 // A get's row must be valid at or after the commit index of a leader that has committed in its term, and a majority of
 // that leader's voters, past R16, must report that term. No lease or cache stands in for this.
 //
-//   - From cluster version 1, the gateway or client runs the round, beside the lookup and the volume read. No answer
+//   - The gateway or client runs the round, beside the lookup and the volume read. No answer
 //     leaves before the round has ended, 304 and 412 included. The round and the row must come from the same cluster.
 //   - A row is valid through the last entry that its coordinator has received, committed or not, if no unapplied entry
 //     can write its key. That entry must have the leader's term.
@@ -28,8 +28,7 @@
 // cluster ID. Any other node refuses the call unexecuted, and the caller resolves the address again. A volume stays
 // with the cluster on its disk. A gateway or client changes to another cluster only once most of its volumes are live
 // there, as after a restore. A new one chooses none while its configured addresses show two clusters with unrelated
-// volumes, or while as many of them are silent and unknown to a cluster as are its present or initial members. Nodes of
-// the first release check nothing.
+// volumes, or while as many of them are silent and unknown to a cluster as are its present or initial members.
 //
 // Every dial looks the name up. If the lookup fails or takes over 200 ms, the dial uses the last known addresses while
 // the lookup continues for up to 30 s. Only "no such host" discards them. A call fails after 3 s without a connection,

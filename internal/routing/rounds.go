@@ -52,9 +52,9 @@ type roundQueue struct {
 }
 
 // JoinRound returns a round whose requests are all sent after the call has begun. It returns nil if the coordinators
-// have to confirm the lookup: at cluster version 0, and while rounds fail, as when the leader is out of reach.
+// have to confirm the lookup: before its first view, and while rounds fail, as when the leader is out of reach.
 func (r *Router) JoinRound() *Round {
-	if r.getKnownClusterVersion() < protocol.ClusterVersion1 {
+	if r.clock.Load() == nil {
 		return nil
 	}
 	q := &r.rounds

@@ -94,6 +94,11 @@ func WaitUntil(t testing.TB, check func() error) {
 	require.NoError(t, operator.WaitUntil(ctx, check))
 }
 
+// SetExecutable selects the program of later calls of StartDev and of commands.
+func (c *Cluster) SetExecutable(path string) {
+	c.config.Executable = path
+}
+
 // StartDev runs `zalstore dev` again after StopDev, with further arguments, and replaces the Node values.
 func (c *Cluster) StartDev(arguments ...string) {
 	c.t.Helper()

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,7 +16,9 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/deploy"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
+	"github.com/zalvora/zalstore/internal/admin/retained"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/test/fixture"
 	"github.com/zalvora/zalstore/test/testcluster"
 )
 
@@ -63,6 +67,56 @@ func TestBackupsOfEarlierReleasesRestoreAfterTheRaise(t *testing.T) {
 		c.restoreBackup(backupPath)
 		c.requireServiceOnlyAfterRaise(b)
 	})
+}
+
+// The first release wrote no completion records.
+func TestUploadsOfTheFirstReleaseAreRecoveredOnlyWithTheirETags(t *testing.T) {
+	t.Parallel()
+	c, backupPath := formCluster(t, protocol.ClusterVersion0), filepath.Join(t.TempDir(), "metadata.zbak")
+	c.newCommand(c.previous).MustRun(t, "backup", backupPath)
+	b, command := c.createBucketContents("later", c.Gateways[0], c.previous), c.newCommand(c.current)
+	testcluster.KillNodes(c.Coordinators...)
+	c.installOnNodes(slices.Concat(c.Volumes, c.Gateways)...)
+	c.restoreBackup(backupPath, "--force")
+	c.waitForVolumes()
+	command.MustRun(t, "cluster-version", "raise", "--yes")
+	c.waitUntilHealthy(c.current)
+	recoverWrites := func(flags ...string) map[string]retained.Entry {
+		entries := map[string]retained.Entry{}
+		for line := range strings.Lines(command.Run(t, append([]string{"retained", "recover"}, flags...)...).Stdout) {
+			var entry retained.Entry
+			require.NoError(t, json.Unmarshal([]byte(line), &entry))
+			entries[entry.Key] = entry
+		}
+		return entries
+	}
+	largeKeys, entries := []string{"two-chunks", "two-parts"}, recoverWrites()
+	etags := map[string]string{}
+	for _, object := range b.listing {
+		etags[*object.Key] = strings.Trim(*object.ETag, `"`)
+	}
+	etags[openUploadKey] = etags["two-parts"]
+	var lines bytes.Buffer
+	for _, key := range append(largeKeys, openUploadKey) {
+		require.Equal(t, retained.StateUnproven, entries[key].State, key)
+		require.NoError(t, json.NewEncoder(&lines).Encode(retained.Entry{Bucket: b.name, Key: key, ETag: etags[key]}))
+	}
+	etagsPath := filepath.Join(t.TempDir(), "etags.json")
+	require.NoError(t, os.WriteFile(etagsPath, lines.Bytes(), 0o600))
+
+	entries = recoverWrites("--etags", etagsPath)
+	require.Equal(t, retained.StateIncomplete, entries[openUploadKey].State)
+	status, err := c.admin.GetLeaderStatus(t.Context())
+	require.NoError(t, err)
+	for _, key := range largeKeys {
+		require.Equal(t, etags[key], entries[key].ETag)
+		object, err := c.NewClient().Get(t.Context(), fmt.Sprintf("recovered-%016x", status.ClusterId),
+			entries[key].RecoveredKey, nil)
+		require.NoError(t, err)
+		actual, err := io.ReadAll(object)
+		require.NoError(t, err)
+		fixture.RequireSameContent(t, b.objects[key], actual)
+	}
 }
 
 // Coordinators at version 0 or 1 would ignore some conditions and restrictions of this release's requests.

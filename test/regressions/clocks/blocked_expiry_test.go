@@ -21,10 +21,10 @@ import (
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
-// At cluster version 1 an expiry waits for earlier puts, and from version 2 it also aborts those that stall.
+// An expiry waits for earlier puts, and aborts those that stall.
 func TestRefusedPutsDoNotBlockExpiry(t *testing.T) {
 	for version, delay := range map[protocol.ClusterVersion]time.Duration{
-		protocol.ClusterVersion1: 30 * time.Millisecond, protocol.ClusterVersion2: 400 * time.Millisecond,
+		protocol.ClusterVersion2: 30 * time.Millisecond, protocol.ClusterVersion3: 400 * time.Millisecond,
 	} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			harness.RunWithCluster(t, clustertest.Config{InitialVersion: &version}, func(t *testing.T, f *harness.Fixture) {

@@ -84,12 +84,8 @@ func TestAgesStartNoEarlierThanTheRaise(t *testing.T) {
 	harness.RunWithCluster(t, config, func(t *testing.T, f *harness.Fixture) {
 		f.PutKeys("photo/", 1, 100)
 		rule := client.LifecycleRule{ExpireAfter: time.Minute}
-		require.ErrorIs(t, f.Store.SetLifecycle(t.Context(), harness.Bucket, rule), client.ErrUnsupported)
-		lifecycle, err := f.Store.GetLifecycle(t.Context(), harness.Bucket)
-		require.NoError(t, err)
-		require.Empty(t, lifecycle.Rules)
 		time.Sleep(2 * time.Minute)
-		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1))
+		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion))
 		time.Sleep(5 * time.Second)
 		f.SetRules(rule)
 		f.RequireObjectCount(1)

@@ -49,6 +49,11 @@ func NewWitnessedRackConfig() clustertest.Config {
 	}}
 }
 
+// ServingVersions lists the cluster versions at which clients are served.
+var ServingVersions = []protocol.ClusterVersion{protocol.ClusterVersion2, protocol.ClusterVersion3}
+
+// Version0Config stands in for the first release. Until the raise, it serves only the requests that release had, and
+// stores objects of one chunk as plaintext.
 var Version0Config = clustertest.Config{InitialVersion: new(protocol.ClusterVersion0)}
 
 var ShortGraceConfig = clustertest.Config{

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
@@ -18,14 +17,7 @@ func TestChunksLeaveMaintenanceAfterALeaderRestart(t *testing.T) {
 }
 
 func TestChunksLeaveMaintenanceAfterAFailover(t *testing.T) {
-	checkMaintenanceAcrossElection(t, 3, protocol.ClusterVersion2)
-}
-
-func TestChunksLeaveMaintenanceAfterAFailoverAtClusterVersion1(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "A new leader can miss chunks that repair has left only in maintenance", Failure: unreportedChunksFailure,
-	})
-	checkMaintenanceAcrossElection(t, 3, protocol.ClusterVersion1)
+	checkMaintenanceAcrossElection(t, 3, protocol.SupportedClusterVersion)
 }
 
 func TestNewLeaderReportsCopiesIntoMaintenanceThatEndedJustBeforeTheFailover(t *testing.T) {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -53,6 +54,8 @@ func TestCompletionAfterRestoreKeepsKeyReadable(t *testing.T) {
 }
 
 func runAtEveryVersion(t *testing.T, test func(*testing.T, *harness.RestoreFixture)) {
-	t.Run("version 0", func(t *testing.T) { harness.RunWithRestorableCluster(t, harness.Version0Config, test) })
-	t.Run("version 1", func(t *testing.T) { harness.RunWithRestorableCluster(t, clustertest.Config{}, test) })
+	for _, version := range harness.ServingVersions {
+		config := clustertest.Config{InitialVersion: &version}
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { harness.RunWithRestorableCluster(t, config, test) })
+	}
 }

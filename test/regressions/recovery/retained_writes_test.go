@@ -82,27 +82,6 @@ func TestUploadThatSpansBackupIsRecoveredWhole(t *testing.T) {
 	})
 }
 
-func TestUploadWithoutRecordIsRecoveredOnlyWithItsETag(t *testing.T) {
-	harness.RunWithRestorableCluster(t, harness.Version0Config, func(t *testing.T, f *harness.RestoreFixture) {
-		path, content, info := uploadAcrossBackup(f)
-		largeContent := harness.GenerateContent(2, protocol.MaxChunkBytes+1)
-		largeInfo := f.PutContent("large", largeContent)
-		f.RestoreCluster(path)
-
-		entries, summary := f.RecoverWrites()
-		require.Equal(t, retained.StateUnproven, entries["video"][0].State)
-		require.Zero(t, summary.RecoveredCount)
-
-		entries, summary = f.RecoverWrites(
-			retained.Entry{Bucket: harness.Bucket, Key: "video", ETag: info.ETag},
-			retained.Entry{Bucket: harness.Bucket, Key: "large", ETag: largeInfo.ETag},
-			retained.Entry{Bucket: harness.Bucket, Key: "unfinished", ETag: info.ETag})
-		require.Equal(t, retained.StateIncomplete, entries["unfinished"][0].State)
-		require.Equal(t, info.ETag, f.RequireObject(summary.Bucket, entries["video"][0].RecoveredKey, content).ETag)
-		f.RequireObject(summary.Bucket, entries["large"][0].RecoveredKey, largeContent)
-	})
-}
-
 func TestUploadThatLacksPartIsReportedAndRecoveredOnceItsVolumesReturn(t *testing.T) {
 	harness.RunWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *harness.RestoreFixture) {
 		path, _ := f.CreateBackup()
@@ -249,17 +228,4 @@ func TestObjectsThatMovedAfterBackupAreRecoveredOnlyIfUnreadable(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestUploadRightAfterRaiseHasCompletionRecord(t *testing.T) {
-	harness.RunWithRestorableCluster(t, harness.Version0Config, func(t *testing.T, f *harness.RestoreFixture) {
-		path, _ := f.CreateBackup()
-		f.PutKeys("photo", 1, 100) // The client caches version 0.
-		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion))
-		f.PutContent("large", harness.GenerateContent(2, protocol.MaxChunkBytes+1))
-		f.RestoreCluster(path)
-
-		entries, _ := f.RecoverWrites()
-		require.Equal(t, retained.StateRecovered, entries["large"][0].State)
-	})
 }

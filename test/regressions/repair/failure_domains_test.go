@@ -27,10 +27,9 @@ func newMachines(machineCount int) clustertest.Config {
 	return clustertest.Config{VolumeCount: machineCount * volumesPerMachine, ConfigureVolume: configure}
 }
 
-// runClusterAtEveryVersion runs test for the rules that the leader enforces before the raise too.
 func runClusterAtEveryVersion(t *testing.T, config clustertest.Config, test func(*testing.T, *harness.Fixture)) {
 	t.Parallel()
-	for version := range protocol.SupportedClusterVersion + 1 {
+	for _, version := range harness.ServingVersions {
 		config := config
 		config.InitialVersion = &version
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { harness.RunWithCluster(t, config, test) })
@@ -90,9 +89,7 @@ func TestLossOfOneMachineAfterOutageOfTwoLosesNoKey(t *testing.T) {
 
 		f.StartVolumes(f.Cluster.Volumes[volumesPerMachine:])
 		time.Sleep(protocol.DefaultDeletionGrace + time.Minute)
-		if f.GetReport().ClusterVersion >= protocol.ClusterVersion1 {
-			requireSeparated(f, keys)
-		}
+		requireSeparated(f, keys)
 		harness.KillNodes(f.Cluster.Volumes[:volumesPerMachine])
 		require.Zero(t, f.CountUnreadableKeys(keys), "unreadable keys of %d after the loss of machine-1", len(keys))
 	})
@@ -177,7 +174,7 @@ func TestRaiseSeparatesTheChunksOfVersion0(t *testing.T) {
 		require.Equal(t, [4]int{2: len(keys)}, countKeysByDomainCount(f, keys))
 		require.Equal(t, len(keys), checkDomains(f).SharedDomainCount)
 
-		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1))
+		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion))
 		time.Sleep(10 * time.Second)
 		requireSeparated(f, keys)
 		require.Zero(t, checkDomains(f).ProblemCount)

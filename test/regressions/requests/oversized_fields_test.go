@@ -8,16 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
-// A condition of megabytes that reaches the log delays heartbeats, and causes elections. The refusal is the leader's,
-// so it protects a cluster at version 0 too.
+// A condition of megabytes that reaches the log delays heartbeats, and causes elections.
 func TestOversizedConditionIsRefusedBeforeItIsLogged(t *testing.T) {
-	config := clustertest.Config{InitialVersion: new(protocol.ClusterVersion0)}
-	harness.RunWithCluster(t, config, func(t *testing.T, f *harness.Fixture) {
+	harness.RunWithCluster(t, clustertest.Config{}, func(t *testing.T, f *harness.Fixture) {
 		keys, condition := f.PutKeys("photo/", 1, 1000), client.Condition{IfMatch: strings.Repeat("a", 1<<20)}
 		for _, content := range [][]byte{nil, []byte("content")} {
 			options := &client.PutOptions{Condition: condition}

@@ -33,37 +33,25 @@ func TestCallRightAfterRaiseUsesTheNewVersion(t *testing.T) {
 	}
 }
 
-// deleteAllVersionsAcrossRaise puts 3 keys, and raises the version and enables versioning after the first one's delete.
-func deleteAllVersionsAcrossRaise(f *harness.RestoreFixture, content []byte) error {
-	for _, key := range []string{"a", "b", "c"} {
-		f.PutContent(key, content)
+// The first release stored no Version for an empty object.
+func TestDeleteAllVersionsFollowsVersioningThatBeginsDuringItsListing(t *testing.T) {
+	for name, content := range map[string][]byte{"with versions": []byte("photo"), "without versions": nil} {
+		t.Run(name, func(t *testing.T) {
+			harness.RunWithRestorableCluster(t, harness.Version0Config, func(t *testing.T, f *harness.RestoreFixture) {
+				for _, key := range []string{"a", "b", "c"} {
+					f.PutContent(key, content)
+				}
+				require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion))
+				options := &client.DeleteAllVersionsOptions{Recursive: true, OnProgress: func(listedCount int) {
+					if listedCount == 2 {
+						time.Sleep(time.Second)
+						require.NoError(t, f.Store.SetVersioning(t.Context(), harness.Bucket, client.VersioningEnabled))
+					}
+				}}
+				_, err := f.Store.DeleteAllVersions(t.Context(), harness.Bucket, "", options)
+				require.NoError(t, err)
+				require.Zero(t, f.CountObjects())
+			})
+		})
 	}
-	raiseAfterFirstDelete := func(listedCount int) {
-		if listedCount == 2 {
-			time.Sleep(time.Second)
-			require.NoError(f.T, f.Admin.RaiseClusterVersion(f.T.Context(), protocol.SupportedClusterVersion))
-			require.NoError(f.T, f.Store.SetVersioning(f.T.Context(), harness.Bucket, client.VersioningEnabled))
-		}
-	}
-	_, err := f.Store.DeleteAllVersions(f.T.Context(), harness.Bucket, "",
-		&client.DeleteAllVersionsOptions{Recursive: true, OnProgress: raiseAfterFirstDelete})
-	return err
-}
-
-func TestDeleteAllVersionsFollowsARaiseDuringItsListing(t *testing.T) {
-	harness.RunWithRestorableCluster(t, harness.Version0Config, func(t *testing.T, f *harness.RestoreFixture) {
-		require.NoError(t, deleteAllVersionsAcrossRaise(f, []byte("photo")))
-		require.Zero(t, f.CountObjects())
-	})
-}
-
-// At cluster version 0, a listing has no Version for an empty object.
-func TestDeleteAllVersionsFailsAfterARaiseIfItsListingLacksVersions(t *testing.T) {
-	harness.RunWithRestorableCluster(t, harness.Version0Config, func(t *testing.T, f *harness.RestoreFixture) {
-		require.ErrorContains(t, deleteAllVersionsAcrossRaise(f, nil), "versioning began")
-		_, err := f.Store.DeleteAllVersions(t.Context(), harness.Bucket, "",
-			&client.DeleteAllVersionsOptions{Recursive: true})
-		require.NoError(t, err)
-		require.Zero(t, f.CountObjects())
-	})
 }

@@ -19,13 +19,13 @@ import (
 )
 
 func TestDeleteOfTheNullVersionAppliesOnceAcrossTheRaise(t *testing.T) {
-	config := clustertest.Config{InitialVersion: new(protocol.ClusterVersion0)}
+	config := clustertest.Config{InitialVersion: new(protocol.ClusterVersion2)}
 	harness.RunWithCluster(t, config, func(t *testing.T, f *harness.Fixture) {
 		ctx := client.WithIdempotencyToken(t.Context(), "token")
 		options := &client.DeleteOptions{VersionID: client.NullVersionID}
 		f.PutAndGetDate("photo", 100)
 		require.NoError(t, f.Store.Delete(ctx, harness.Bucket, "photo", options))
-		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1))
+		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion))
 		time.Sleep(5 * time.Second)
 		f.PutAndGetDate("photo", 200)
 

@@ -63,7 +63,7 @@ func TestRollbackToBeforeTheRaiseErasesNothing(t *testing.T) {
 	config := clustertest.Config{VolumeCount: harness.RollbackVolumeCount, InitialVersion: new(protocol.ClusterVersion0)}
 	harness.RunWithCluster(t, config, func(t *testing.T, f *harness.Fixture) {
 		r := f.PrepareRollback()
-		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1))
+		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion))
 		f.PutKeys("new/", 20, harness.RollbackKeyBytes)
 		expectedBytes := countSurvivingBytes(r)
 		r.Execute(true)
@@ -73,7 +73,7 @@ func TestRollbackToBeforeTheRaiseErasesNothing(t *testing.T) {
 		require.Len(t, ahead, harness.SurvivorCount)
 		require.Contains(t, f.GetReport().Problems[0], "answer from the old metadata")
 		require.ErrorContains(t, f.Admin.DismissVolumes(t.Context(), ahead), "cluster-version raise")
-		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1))
+		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion))
 		time.Sleep(5 * time.Second)
 		require.NoError(t, f.Admin.DismissVolumes(t.Context(), ahead))
 		f.WaitUntilHealthy()

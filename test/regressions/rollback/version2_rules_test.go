@@ -9,29 +9,27 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/health"
-	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
-// requireCounterexampleOnlyAtVersion1 runs scenario, which reports whether a property was violated, under the frozen
-// rules of cluster version 1 and under those of version 2.
-func requireCounterexampleOnlyAtVersion1(
+// requireNoViolation runs scenario, which reports whether a property was violated, at each version.
+func requireNoViolation(
 	t *testing.T, config clustertest.Config, scenario func(*harness.Fixture) bool,
 ) {
-	for _, version := range []protocol.ClusterVersion{protocol.ClusterVersion1, protocol.ClusterVersion2} {
+	for _, version := range harness.ServingVersions {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			config.InitialVersion = &version
 			harness.RunWithCluster(t, config, func(t *testing.T, f *harness.Fixture) {
-				require.Equal(t, version == protocol.ClusterVersion1, scenario(f), "whether the property was violated")
+				require.False(t, scenario(f), "the property was violated")
 			})
 		})
 	}
 }
 
-func TestUploadIDRepeatsAfterRollbackOnlyAtVersion1(t *testing.T) {
+func TestUploadIDDoesNotRepeatAfterRollback(t *testing.T) {
 	config := clustertest.Config{VolumeCount: harness.RollbackVolumeCount}
-	requireCounterexampleOnlyAtVersion1(t, config, func(f *harness.Fixture) bool {
+	requireNoViolation(t, config, func(f *harness.Fixture) bool {
 		createUploadID := func() string {
 			upload, err := f.Store.CreateUpload(f.T.Context(), harness.Bucket, "upload", nil)
 			require.NoError(f.T, err)
@@ -48,9 +46,9 @@ func TestUploadIDRepeatsAfterRollbackOnlyAtVersion1(t *testing.T) {
 	})
 }
 
-func TestAddressSwapCancelsDrainOnlyAtVersion1(t *testing.T) {
+func TestAddressSwapCancelsNoDrain(t *testing.T) {
 	config := clustertest.Config{CoordinatorCount: 1, VolumeCount: 5}
-	requireCounterexampleOnlyAtVersion1(t, config, func(f *harness.Fixture) bool {
+	requireNoViolation(t, config, func(f *harness.Fixture) bool {
 		report := f.SwapAddressOfDrainingVolume()
 		require.True(f.T, report.IsLive)
 		return report.State != health.StateDrained
@@ -58,9 +56,9 @@ func TestAddressSwapCancelsDrainOnlyAtVersion1(t *testing.T) {
 }
 
 // Each round of the race enables versioning 10 ms later, so that one falls between a check and the deletion.
-func TestVersionedBucketIsDeletedAsUnversionedOnlyAtVersion1(t *testing.T) {
+func TestVersionedBucketIsNotDeletedAsUnversioned(t *testing.T) {
 	config := clustertest.Config{}
-	requireCounterexampleOnlyAtVersion1(t, config, func(f *harness.Fixture) (isViolated bool) {
+	requireNoViolation(t, config, func(f *harness.Fixture) (isViolated bool) {
 		const delayedHost = "delayed-client"
 		deleter := f.ConnectClient(delayedHost, 0)
 		for _, node := range f.Cluster.Coordinators {

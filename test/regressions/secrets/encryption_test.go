@@ -36,7 +36,7 @@ func countVolumesWith(f *harness.Fixture, pattern []byte) (count int) {
 func raiseWithRootKey(f *harness.Fixture, path string) *chunkcipher.RootKey {
 	key, err := f.Admin.PrepareRootKey(f.T.Context(), path)
 	require.NoError(f.T, err)
-	require.NoError(f.T, f.Admin.RaiseClusterVersion(f.T.Context(), protocol.ClusterVersion1))
+	require.NoError(f.T, f.Admin.RaiseClusterVersion(f.T.Context(), protocol.SupportedClusterVersion))
 	require.NoError(f.T, f.Admin.SetRootKey(f.T.Context(), key))
 	return key
 }

@@ -1,9 +1,7 @@
 package secrets
 
 import (
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,25 +40,5 @@ func TestClientCannotCommitWithInventedVotes(t *testing.T) {
 		}
 		outcome, err := routing.CallLeader(t.Context(), router, protocol.MethodCommit, commit)
 		require.False(t, err == nil && outcome.Code == protocol.Code_OK, "invented votes were accepted")
-	})
-}
-
-func TestPutWithUnsignedVotesSucceedsAcrossTheRaise(t *testing.T) {
-	config := clustertest.Config{VolumeCount: 3, InitialVersion: new(protocol.ClusterVersion1)}
-	harness.RunWithCluster(t, config, func(t *testing.T, f *harness.Fixture) {
-		f.PutKeys("before/", 1, 1000)
-		for _, volume := range f.Cluster.Volumes {
-			f.Cluster.Fabric.SetDelay(volume.Name, "client", 800*time.Millisecond)
-		}
-		result := make(chan error, 1)
-		go func() {
-			_, err := f.Store.Put(t.Context(), harness.Bucket, "photo", strings.NewReader("content"), nil)
-			result <- err
-		}()
-		time.Sleep(100 * time.Millisecond)
-		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion2))
-		require.Empty(t, result, "the put ended before the raise")
-		require.NoError(t, <-result)
-		require.Equal(t, 2, f.CountObjects())
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func TestForgedMarksStopNoRequest(t *testing.T) {
-	for _, version := range []protocol.ClusterVersion{protocol.ClusterVersion1, protocol.ClusterVersion2} {
+	for _, version := range harness.ServingVersions {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			harness.RunWithCluster(t, clustertest.Config{InitialVersion: &version}, func(t *testing.T, f *harness.Fixture) {
 				keys := f.PutKeys("photo/", 3, 1000)
@@ -24,10 +24,6 @@ func TestForgedMarksStopNoRequest(t *testing.T) {
 				for _, volume := range status.Volumes[:protocol.RollbackVolumeCount] {
 					heartbeat := volume.Heartbeat
 					heartbeat.Mark = &protocol.Mark{ClusterId: status.ClusterId, TermId: 1, Index: 1 << 30}
-					// Only a signature also stops the volume's own process.
-					if version == protocol.ClusterVersion1 {
-						heartbeat.ProcessId++
-					}
 					require.NoError(t, getCallError(t, protocol.MethodHeartbeat, leader, heartbeat))
 				}
 				time.Sleep(5 * time.Second)

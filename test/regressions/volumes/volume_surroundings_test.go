@@ -121,7 +121,7 @@ func setMounted(t *testing.T, fs disk.FS, directory string, isMounted bool) {
 }
 
 func TestMissingMountIsRefusedAndReplacedDiskRejoins(t *testing.T) {
-	for _, initialVersion := range []protocol.ClusterVersion{protocol.ClusterVersion0, protocol.ClusterVersion1} {
+	for _, initialVersion := range []protocol.ClusterVersion{protocol.ClusterVersion0, protocol.ClusterVersion2} {
 		t.Run(fmt.Sprint("formed at version ", initialVersion), func(t *testing.T) {
 			var isMounted atomic.Bool
 			isMounted.Store(true)
@@ -131,7 +131,7 @@ func TestMissingMountIsRefusedAndReplacedDiskRejoins(t *testing.T) {
 			harness.RunWithCluster(t, config, func(t *testing.T, f *harness.Fixture) {
 				keys, node := f.PutKeys("photo/", 20, 1000), f.Cluster.Volumes[0]
 				if initialVersion == protocol.ClusterVersion0 {
-					require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.ClusterVersion1))
+					require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion))
 					time.Sleep(time.Minute)
 				}
 				node.Kill()
