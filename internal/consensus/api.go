@@ -173,6 +173,8 @@ type Member struct {
 
 	// LagEntries is the number of applied entries that the member is not known to hold. It is 0 for the leader.
 	LagEntries uint64
+	// IsLagUnknown means that the member has acknowledged nothing in this term, so LagEntries is the whole log.
+	IsLagUnknown bool
 	// IsResponsive means that the member takes part in Raft and has recently answered.
 	IsResponsive bool
 	// SupportedVersion is the highest cluster version that the member supported when it last answered in this term.

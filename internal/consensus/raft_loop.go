@@ -294,6 +294,7 @@ func (r *raftLoop) publishMembership() {
 	r.node.publishMembership(r.configurations, func(member *Member) {
 		if id := getMemberID(member.Address); id != r.id {
 			member.LagEntries = r.appliedIndex - min(r.leader.gate.durableIndexes[id], r.appliedIndex)
+			member.IsLagUnknown = r.leader.gate.durableIndexes[id] == 0
 		}
 		member.IsResponsive = r.leader.isResponsive(member.Address)
 		member.SupportedVersion = r.leader.getSupportedVersion(member.Address)

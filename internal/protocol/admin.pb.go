@@ -454,6 +454,8 @@ type CoordinatorStatus struct {
 	IsLearner bool                   `protobuf:"varint,3,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
 	// The number of applied log entries that this coordinator has not acknowledged.
 	LagEntries uint64 `protobuf:"varint,4,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
+	// The coordinator has acknowledged nothing to this leader, so lag_entries is only an upper bound.
+	IsLagUnknown bool `protobuf:"varint,5,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
 	// Absent if the coordinator did not answer the last comparison (R19).
 	StateCheck *StateCheck `protobuf:"bytes,9,opt,name=state_check,json=stateCheck,proto3" json:"state_check,omitempty"`
 	// The symptom for which the coordinator counts as slow (R22), or empty.
@@ -522,6 +524,13 @@ func (x *CoordinatorStatus) GetLagEntries() uint64 {
 		return x.LagEntries
 	}
 	return 0
+}
+
+func (x *CoordinatorStatus) GetIsLagUnknown() bool {
+	if x != nil {
+		return x.IsLagUnknown
+	}
+	return false
 }
 
 func (x *CoordinatorStatus) GetStateCheck() *StateCheck {
@@ -1741,14 +1750,15 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x0eheadroom_bytes\x18\x02 \x01(\x12R\rheadroomBytes\x12'\n" +
 	"\x0fheadroom_domain\x18\x03 \x01(\tR\x0eheadroomDomain\x124\n" +
 	"\x16pending_deletion_count\x18\x04 \x01(\x04R\x14pendingDeletionCount\x126\n" +
-	"\x17pending_deletion_millis\x18\x05 \x01(\x03R\x15pendingDeletionMillis\"\xac\x02\n" +
+	"\x17pending_deletion_millis\x18\x05 \x01(\x03R\x15pendingDeletionMillis\"\xd2\x02\n" +
 	"\x11CoordinatorStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
 	"is_learner\x18\x03 \x01(\bR\tisLearner\x12\x1f\n" +
 	"\vlag_entries\x18\x04 \x01(\x04R\n" +
-	"lagEntries\x128\n" +
+	"lagEntries\x12$\n" +
+	"\x0eis_lag_unknown\x18\x05 \x01(\bR\fisLagUnknown\x128\n" +
 	"\vstate_check\x18\t \x01(\v2\x17.zalstore.v1.StateCheckR\n" +
 	"stateCheck\x12\x1f\n" +
 	"\vslow_reason\x18( \x01(\tR\n" +

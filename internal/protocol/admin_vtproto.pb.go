@@ -157,6 +157,7 @@ func (m *CoordinatorStatus) CloneVT() *CoordinatorStatus {
 	r.IsLeader = m.IsLeader
 	r.IsLearner = m.IsLearner
 	r.LagEntries = m.LagEntries
+	r.IsLagUnknown = m.IsLagUnknown
 	r.StateCheck = m.StateCheck.CloneVT()
 	r.SlowReason = m.SlowReason
 	r.IsNonVoting = m.IsNonVoting
@@ -740,6 +741,9 @@ func (this *CoordinatorStatus) EqualVT(that *CoordinatorStatus) bool {
 		return false
 	}
 	if this.LagEntries != that.LagEntries {
+		return false
+	}
+	if this.IsLagUnknown != that.IsLagUnknown {
 		return false
 	}
 	if !this.StateCheck.EqualVT(that.StateCheck) {
@@ -1718,6 +1722,16 @@ func (m *CoordinatorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x4a
+	}
+	if m.IsLagUnknown {
+		i--
+		if m.IsLagUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.LagEntries != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagEntries))
@@ -2978,6 +2992,9 @@ func (m *CoordinatorStatus) SizeVT() (n int) {
 	}
 	if m.LagEntries != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagEntries))
+	}
+	if m.IsLagUnknown {
+		n += 2
 	}
 	if m.StateCheck != nil {
 		l = m.StateCheck.SizeVT()
@@ -4568,6 +4585,26 @@ func (m *CoordinatorStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLagUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLagUnknown = bool(v != 0)
 		case 9:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StateCheck", wireType)

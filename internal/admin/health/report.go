@@ -63,7 +63,8 @@ type CoordinatorReport struct {
 	State         State  `json:"state"`
 	IsVoter       bool   `json:"voter"`
 	IsNonVoting   bool   `json:"non_voting,omitempty"`
-	LagEntries    uint64 `json:"lag_entries"`
+	// LagEntries is nil if the coordinator has acknowledged nothing to this leader.
+	LagEntries *uint64 `json:"lag_entries"`
 	// StateCheck is nil if the leader has not compared its metadata with this coordinator's.
 	StateCheck *protocol.StateCheck `json:"state_check,omitempty"`
 	// Activity is nil if the coordinator is down.
@@ -103,6 +104,9 @@ type VolumeReport struct {
 	Disk               DiskReport `json:"disk"`
 	// ProbeError is the cause of StateUnreachable.
 	ProbeError string `json:"probe_error,omitempty"`
+	// IsUsageUnknown means that the byte counts of Usage are 0, because the volume is lost or the leader has no heartbeat
+	// from it.
+	IsUsageUnknown bool `json:"usage_unknown"`
 	Usage
 }
 
@@ -221,7 +225,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 			IsNonVoting:   coordinator.IsNonVoting,
 			Release:       quoteLineBreaks(activities[index].GetRelease()),
 			IsVoter:       !coordinator.IsLearner,
-			LagEntries:    coordinator.LagEntries,
+			LagEntries:    getLagEntries(coordinator),
 			StateCheck:    coordinator.StateCheck,
 			Activity:      activities[index],
 		})
@@ -240,6 +244,13 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 	}
 	report.AssessHealth()
 	return report
+}
+
+func getLagEntries(status *protocol.CoordinatorStatus) *uint64 {
+	if status.IsLagUnknown {
+		return nil
+	}
+	return new(status.LagEntries)
 }
 
 // quoteLineBreaks keeps a name that an earlier release has accepted from forging a line or a column of a report.
@@ -267,6 +278,7 @@ func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 		MaintenanceSeconds: (status.MaintenanceMillis + 999) / 1000,
 		RestartCount:       status.RestartCount,
 		IsFlapping:         status.IsFlapping,
+		IsUsageUnknown:     !status.IsLive && status.CapacityBytes == 0 || volume.State == protocol.VolumeState_VOLUME_LOST,
 		Disk:               newDiskReport(status.Heartbeat),
 		SlowReason:         status.SlowReason,
 		UnreadyReason:      quoteLineBreaks(status.Heartbeat.GetUnreadyReason()),

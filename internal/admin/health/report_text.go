@@ -26,9 +26,8 @@ func (r *Report) WriteText(table io.Writer) {
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(table, "Warning\t%s\n", warning)
 	}
-	fmt.Fprintf(table, "Storage\t%s in %d replicas; %s of %s free\n", humanize.IBytes(r.Usage.LiveBytes),
-		r.Usage.ReplicaCount,
-		humanize.IBytes(r.Usage.FreeBytes), humanize.IBytes(r.Usage.CapacityBytes))
+	fmt.Fprintf(table, "Storage\t%s; %s of %s free%s\n", r.DescribeStorage(),
+		humanize.IBytes(r.Usage.FreeBytes), humanize.IBytes(r.Usage.CapacityBytes), r.DescribeUnknownUsage())
 	r.writeSpace(table)
 	if r.Buckets != nil {
 		fmt.Fprintf(table, "Buckets\t%d\n", r.Buckets.Count)
@@ -47,7 +46,7 @@ func (r *Report) WriteText(table io.Writer) {
 
 	fmt.Fprintln(table, "\nCOORDINATOR\tSTATE\tLAG")
 	for _, coordinator := range r.Coordinators {
-		fmt.Fprintf(table, "%s\t%s\t%d\n", coordinator.Address, coordinator.State, coordinator.LagEntries)
+		fmt.Fprintf(table, "%s\t%s\t%s\n", coordinator.Address, coordinator.State, coordinator.FormatLag())
 	}
 	r.writeGateways(table)
 	r.writeBuckets(table)
@@ -92,6 +91,6 @@ func WriteVolumeTable(table io.Writer, volumes []VolumeReport) {
 	fmt.Fprintln(table, "VOLUME\tID\tADDRESS\tDOMAIN\tSTATE\tREPLICAS\tSTORED\tFREE")
 	for _, volume := range volumes {
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%s\n", volume.Name, volume.ID, volume.Address, volume.FailureDomain,
-			volume.State, volume.ReplicaCount, humanize.IBytes(volume.LiveBytes), humanize.IBytes(volume.FreeBytes))
+			volume.State, volume.ReplicaCount, volume.FormatBytes(volume.LiveBytes), volume.FormatBytes(volume.FreeBytes))
 	}
 }

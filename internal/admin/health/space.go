@@ -41,16 +41,16 @@ func (r *Report) writeSpace(table io.Writer) {
 	if space == nil {
 		return
 	}
-	fmt.Fprintf(table, "Space\t%s usable for new objects", humanize.IBytes(space.UsableBytes))
+	fmt.Fprintf(table, "Space\tabout %s usable for new objects", humanize.IBytes(space.UsableBytes))
 	if space.HeadroomDomain != "" && space.HeadroomBytes >= 0 {
-		fmt.Fprintf(table, "; %s of headroom if %s is lost",
+		fmt.Fprintf(table, "; about %s of headroom if %s is lost",
 			humanize.IBytes(uint64(space.HeadroomBytes)), space.HeadroomDomain)
 	}
 	fmt.Fprintln(table)
 	if count := space.PendingDeletionCount; count > 0 {
-		estimatedBytes := float64(r.Usage.LiveBytes) * float64(count) / float64(r.Usage.ReplicaCount+count)
-		fmt.Fprintf(table, "Deletions\t%d replicas of about %s are not freed yet; the last one's grace ends in %v\n",
-			count, humanize.IBytes(uint64(estimatedBytes)), time.Duration(space.PendingDeletionSeconds)*time.Second)
+		// The queues hold no sizes, and the mean size of the other replicas can be wrong by any factor.
+		fmt.Fprintf(table, "Deletions\t%d replicas are not freed yet; the last one's grace ends in %v\n",
+			count, time.Duration(space.PendingDeletionSeconds)*time.Second)
 	}
 }
 
@@ -97,7 +97,7 @@ func describeNegativeHeadroom(r *Report) string {
 	if r.Space == nil || r.Space.HeadroomBytes >= 0 {
 		return ""
 	}
-	return fmt.Sprintf("no headroom: if failure domain %s is lost, its repair will lack %s",
+	return fmt.Sprintf("no headroom: if failure domain %s is lost, its repair will lack about %s",
 		r.Space.HeadroomDomain, humanize.IBytes(uint64(-r.Space.HeadroomBytes)))
 }
 

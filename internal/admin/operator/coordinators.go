@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -40,7 +41,9 @@ func (c *Client) addMember(
 	}
 	defer c.reportProgress(ctx, onProgress, func(status *protocol.ClusterStatus) string {
 		for _, coordinator := range status.Coordinators {
-			if coordinator.Address == address {
+			if coordinator.Address == address && coordinator.IsLagUnknown {
+				return address + " is catching up, and has acknowledged no log entry yet"
+			} else if coordinator.Address == address {
 				return fmt.Sprintf("%s is catching up: %d log entries behind", address, coordinator.LagEntries)
 			}
 		}
@@ -131,8 +134,9 @@ func (c *Client) TransferLeadership(ctx context.Context, address string) error {
 		if len(followers) == 0 {
 			return fmt.Errorf("leader %s has no healthy follower", report.Leader)
 		}
+		unknownLag := new(uint64(math.MaxUint64))
 		address = slices.MinFunc(followers, func(a, b health.CoordinatorReport) int {
-			return cmp.Compare(a.LagEntries, b.LagEntries)
+			return cmp.Compare(*cmp.Or(a.LagEntries, unknownLag), *cmp.Or(b.LagEntries, unknownLag))
 		}).Address
 	}
 	_, err := routing.CallLeader(ctx, c.Router, protocol.MethodTransferLeadership,

@@ -53,14 +53,15 @@ func (s *Service) GetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.C
 	status.BackupAgeMillis, status.HasBackup = backupAge.Milliseconds(), hasBackup
 	for _, member := range group.Members {
 		status.Coordinators = append(status.Coordinators, &protocol.CoordinatorStatus{
-			SlowReason:  s.GetSlowReason(member.Address),
-			BrokenLinks: s.DescribeBrokenLinks(member.Address),
-			Address:     member.Address,
-			IsLeader:    member.Address == group.LeaderAddress,
-			IsLearner:   member.IsLearner,
-			IsNonVoting: member.IsNonVoting,
-			LagEntries:  member.LagEntries,
-			StateCheck:  s.StateChecker.GetCheck(member.Address),
+			SlowReason:   s.GetSlowReason(member.Address),
+			BrokenLinks:  s.DescribeBrokenLinks(member.Address),
+			Address:      member.Address,
+			IsLeader:     member.Address == group.LeaderAddress,
+			IsLearner:    member.IsLearner,
+			IsNonVoting:  member.IsNonVoting,
+			LagEntries:   member.LagEntries,
+			IsLagUnknown: member.IsLagUnknown,
+			StateCheck:   s.StateChecker.GetCheck(member.Address),
 		})
 	}
 	// The transactions are read before the counters, so one that commits meanwhile is not missed.
