@@ -118,7 +118,7 @@ func (h *handler) copyObject(r *request) error {
 	switch directive := r.Header.Get("X-Amz-Metadata-Directive"); strings.ToUpper(directive) {
 	case "", "COPY":
 		hasOtherChange := r.Header.Get(checksumAlgorithmHeader) != "" || r.Header.Get("X-Amz-Storage-Class") != "" ||
-			options.Tags != nil
+			r.Header.Get(encryptionHeader) != "" || options.Tags != nil
 		if source.Bucket == r.bucket && source.Key == r.key && source.VersionID == "" && !hasOtherChange {
 			return s3error.InvalidRequest.Errorf("a copy of a key onto itself must change something; " +
 				"set x-amz-metadata-directive to REPLACE")

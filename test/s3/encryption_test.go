@@ -31,3 +31,11 @@ func (s *s3Suite) TestServerSideEncryptionIsHonoured() {
 	s.EqualValues("AES256",
 		output.ServerSideEncryptionConfiguration.Rules[0].ApplyServerSideEncryptionByDefault.SSEAlgorithm)
 }
+
+func (s *s3Suite) TestCopyOntoItselfThatAsksForEncryptionKeepsItsHeaders() {
+	s.requireStatus(200, s.sendSigned(http.MethodPut, "key", "content", headers{"Content-Type": "image/png"}))
+	s.requireStatus(200, s.sendSigned(http.MethodPut, "key", "",
+		headers{"X-Amz-Copy-Source": s.bucket + "/key", "X-Amz-Server-Side-Encryption": "AES256"}))
+	s.Equal("image/png", s.sendSigned(http.MethodHead, "key", "", nil).header.Get("Content-Type"))
+	s.requireContent("key", []byte("content"))
+}
