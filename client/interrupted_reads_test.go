@@ -10,12 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
@@ -113,26 +111,35 @@ func TestGetIsHedgedAgainAfterASlowLinkHasRecovered(t *testing.T) {
 	})
 }
 
+// connectWithoutReplicas returns a new client for which lost is unreadable, and other objects have one replica.
+func (f *fixture) connectWithoutReplicas(lost client.ObjectInfo) *fixture {
+	volumes := f.cluster.Volumes
+	for _, volume := range volumes[:2] {
+		f.cluster.Fabric.Isolate(volume.Name)
+	}
+	require.NoError(f.t, f.cluster.LoseReplicas(volumes[2].Address, protocol.TransactionID(lost.Version)))
+	time.Sleep(time.Second)
+	return f.connect(client.Config{CacheBytes: client.CacheDisabled})
+}
+
 func TestUnreadableGetFailsInTimeBesideOtherGets(t *testing.T) {
-	runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, store *fixture) {
-		lost, content := store.putContent("lost", generateContent(1000)), generateContent(100_000)
-		store.putContent("key", content)
-		volumes := store.cluster.Volumes
-		for _, volume := range volumes[:2] {
-			store.cluster.Fabric.Isolate(volume.Name)
-		}
-		require.NoError(t, store.cluster.LoseReplicas(volumes[2].Address, protocol.TransactionID(lost.Version)))
-		time.Sleep(time.Second)
-		reader := store.connect(client.Config{CacheBytes: client.CacheDisabled})
-		defer async.StartPeriodic(t.Context(), 100*time.Millisecond, func(context.Context) {
-			_, err := reader.readContent("key", nil)
-			assert.NoError(t, err)
-		})()
-		time.Sleep(time.Second)
-		duration := measureDuration(func() {
-			_, err := reader.readContent("lost", nil)
-			require.ErrorIs(t, err, client.ErrUnreadable)
+	for name, sizes := range map[string]struct{ lostBytes, otherBytes int }{
+		"small beside large": {1000, 100_000}, "small beside small": {1000, 30_000}, "large beside small": {100_000, 30_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, store *fixture) {
+				lost := store.putContent("lost", generateContent(sizes.lostBytes))
+				store.putContent("key", generateContent(sizes.otherBytes))
+				reader := store.connectWithoutReplicas(lost)
+				defer reader.startGets("key", 100*time.Millisecond)()
+				time.Sleep(time.Second)
+				duration := measureDuration(func() {
+					_, err := reader.readContent("lost", nil)
+					require.ErrorIs(t, err, client.ErrUnreadable)
+				})
+				transferSeconds := sizes.lostBytes / protocol.MinTransferBytesPerSecond
+				require.Less(t, duration, time.Duration(6+transferSeconds)*time.Second)
+			})
 		})
-		require.Less(t, duration, 6*time.Second)
-	})
+	}
 }

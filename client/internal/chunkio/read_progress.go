@@ -16,13 +16,13 @@ const (
 	// slowLinkHedgeFactor times as long as the last read.
 	slowLinkStallTime   = 2 * time.Second
 	slowLinkHedgeFactor = 3
-	// maxSlowTransferAge is the idle time after which the link may have recovered.
-	maxSlowTransferAge = 5 * time.Second
 )
 
 // readProgress observes the bytes that arrive from the volumes which one read has called. Its times are measured from
 // the start of the read.
 type readProgress struct {
+	// isLarge excludes the bytes of small replies, which have connections of their own.
+	isLarge                  bool
 	peers                    []rpc.Peer
 	byteCount, fastReadCount uint64
 	sampleTime, progressTime time.Duration
@@ -32,7 +32,14 @@ type readProgress struct {
 // addPeer ignores the bytes that peer has delivered so far.
 func (p *readProgress) addPeer(peer rpc.Peer) {
 	p.peers = append(p.peers, peer)
-	p.byteCount += peer.CountReceivedBytes()
+	p.byteCount += p.countBytes(peer)
+}
+
+func (p *readProgress) countBytes(peer rpc.Peer) uint64 {
+	if p.isLarge {
+		return peer.CountLargeTransferBytes()
+	}
+	return peer.CountReceivedBytes()
 }
 
 // takeSample ignores an interval in which fastReadCount has grown, because its bytes may be those of the other reads.
@@ -42,7 +49,7 @@ func (p *readProgress) takeSample(elapsed time.Duration, fastReadCount uint64) {
 	}
 	var byteCount uint64
 	for _, peer := range p.peers {
-		byteCount += peer.CountReceivedBytes()
+		byteCount += p.countBytes(peer)
 	}
 	if byteCount >= p.byteCount+minProgressBytes && fastReadCount == p.fastReadCount {
 		p.progressTime = elapsed

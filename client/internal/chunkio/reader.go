@@ -53,12 +53,8 @@ type Reader struct {
 	reportLimiter *rate.Limiter
 	// queueProgressTime is the end of the last read that succeeded after queuedReadTime, or nil.
 	queueProgressTime atomic.Pointer[time.Time]
-	// slowTransferTime is the time.Duration of the last slow transfer, or 0 if a fast read has followed it.
-	slowTransferTime atomic.Int64
-	// slowTransferEndTime is the end of that transfer, or nil.
-	slowTransferEndTime atomic.Pointer[time.Time]
-	// fastReadCount is the number of reads that succeeded within progressInterval.
-	fastReadCount atomic.Uint64
+	// A large read consults only largeReads, because a small one is fast even on a slow link.
+	allReads, largeReads linkHistory
 }
 
 // NewReader returns a reader that logs damaged replicas to logger.
@@ -107,7 +103,11 @@ func (r *Reader) readReplicas(
 	for _, replica := range replicas {
 		healths = append(healths, r.volumes.getHealth(replica.VolumeId))
 	}
-	progress := readProgress{fastReadCount: r.fastReadCount.Load()}
+	history, isLarge := &r.allReads, rpc.IsLargeTransfer(size)
+	if isLarge {
+		history = &r.largeReads
+	}
+	progress := readProgress{isLarge: isLarge, fastReadCount: history.fastReadCount.Load()}
 	var pausedTime time.Duration
 	startTime := time.Now()
 	call := retry.HedgedCall[*protocol.ReadResponse]{
@@ -133,26 +133,23 @@ func (r *Reader) readReplicas(
 		},
 		IsPermanent: isDamage,
 		ExtendsTimeout: func(elapsed time.Duration) bool {
-			return r.isQueueAdvancing(elapsed) || !progress.isStalled(elapsed) && r.isLinkSlow() && elapsed < maxQueuedReadTime
+			return r.isQueueAdvancing(elapsed) ||
+				!progress.isStalled(elapsed) && history.isSlow() && elapsed < maxQueuedReadTime
 		},
 		PausedTime: &pausedTime,
 		// A hedge would share the slow link, and a cancelled reply is still sent.
 		PostponesHedge: func(elapsed time.Duration) bool {
-			progress.takeSample(elapsed, r.fastReadCount.Load())
-			return !progress.isStalled(elapsed) && elapsed < slowLinkHedgeFactor*r.getSlowTransferTime(startTime)
+			progress.takeSample(elapsed, history.fastReadCount.Load())
+			return !progress.isStalled(elapsed) && elapsed < slowLinkHedgeFactor*history.getSlowTransferTime(startTime)
 		},
 	}
 	reply, err := call.Run(ctx, &r.hedger)
 	if err == nil && time.Since(startTime) >= queuedReadTime {
 		r.queueProgressTime.Store(new(time.Now()))
 	}
-	if progress.isSlowTransfer() {
-		r.slowTransferEndTime.Store(new(time.Now()))
-		r.slowTransferTime.Store(int64(time.Since(startTime) - pausedTime))
-	} else if err == nil && time.Since(startTime) < progressInterval {
-		if r.fastReadCount.Add(1); r.isLinkSlow() {
-			r.slowTransferTime.Store(0)
-		}
+	duration := time.Since(startTime)
+	if r.allReads.recordRead(&progress, duration, pausedTime, err == nil); isLarge {
+		r.largeReads.recordRead(&progress, duration, pausedTime, err == nil)
 	}
 	switch {
 	case hasMismatch:
@@ -164,18 +161,6 @@ func (r *Reader) readReplicas(
 		return nil, fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
 	return reply.Payload, err
-}
-
-// getSlowTransferTime returns 0 if the last slow transfer is too old to describe a read that began at startTime.
-func (r *Reader) getSlowTransferTime(startTime time.Time) time.Duration {
-	if endTime := r.slowTransferEndTime.Load(); endTime == nil || startTime.Sub(*endTime) > maxSlowTransferAge {
-		return 0
-	}
-	return time.Duration(r.slowTransferTime.Load())
-}
-
-func (r *Reader) isLinkSlow() bool {
-	return r.slowTransferTime.Load() != 0
 }
 
 func (r *Reader) isQueueAdvancing(elapsed time.Duration) bool {
