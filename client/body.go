@@ -39,6 +39,8 @@ type putBody struct {
 	chunkCount  int
 	expectedMD5 []byte
 	verify      func() (Checksum, error)
+	// declaredBytes is 0 if the size is unknown.
+	declaredBytes int64
 	// size and digests are set once readChunk has returned the last chunk.
 	size    int64
 	digests *protocol.Digests
@@ -68,7 +70,7 @@ func (c *Client) openBody(
 	}
 	return &putBody{
 		splitter: c.allocator.NewSplitter(reader, options.Size, options.Tee), expectedMD5: options.ExpectedMD5,
-		verify: options.Verify, request: request, client: c, owner: owner,
+		verify: options.Verify, request: request, client: c, owner: owner, declaredBytes: options.Size,
 	}, nil
 }
 

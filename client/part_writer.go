@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zalvora/zalstore/client/internal/chunkio"
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -63,24 +64,33 @@ func (w *partWriter) write(ctx context.Context, first *splitter.Chunk) error {
 	return nil
 }
 
-// writeChunks reads each chunk while earlier ones are being written. It passes every error to fail.
+// writeChunks reads each chunk while earlier ones are being transferred, so at most one waits for the link. It passes
+// every error to fail.
 func (w *partWriter) writeChunks(ctx context.Context, first *splitter.Chunk, fail func(error)) {
 	var writes sync.WaitGroup
 	defer writes.Wait()
-	slots := make(chan struct{}, maxPipelinedChunks)
+	slots, bodyBytes := make(chan struct{}, maxPipelinedChunks), w.body.declaredBytes
+	if first.IsLast {
+		bodyBytes = w.body.size
+	}
 	for index, next := uint32(0), first; ; index++ {
-		chunk := next
+		chunk, dequeued := next, make(chan struct{})
+		onDequeue := sync.OnceFunc(func() { close(dequeued) })
+		chunkContext := chunkio.WithBodyChunk(ctx, chunkio.BodyChunk{
+			UploadID: w.upload.UploadId, IsFirst: index == 0, BodyBytes: bodyBytes, OnStart: onDequeue,
+		})
 		slots <- struct{}{}
 		writes.Go(func() {
-			if err := w.writeChunk(ctx, index, chunk); err != nil {
+			if err := w.writeChunk(chunkContext, index, chunk); err != nil {
 				fail(err)
 			}
+			onDequeue()
 			<-slots
 		})
 		if chunk.IsLast {
 			return
 		}
-		if !w.client.uploadBudget.HasRoom(0, pipelineUtilization) {
+		if <-dequeued; !w.client.uploadBudget.HasRoom(0, pipelineUtilization) {
 			writes.Wait()
 		}
 		var err error

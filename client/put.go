@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/zalvora/zalstore/client/internal/chunkio"
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -41,6 +42,11 @@ func (c *Client) put(
 	headers, err := c.encodeTaggedHeaders(ctx, options.Headers, options.Tags)
 	if err = cmp.Or(validateObjectName(bucket, key), err, c.checkCondition(ctx, options.Condition)); err != nil {
 		return ObjectInfo{}, err
+	}
+	if options.Size > protocol.MaxChunkBytes {
+		if err := c.writer.CheckBacklog(ctx, chunkio.NewUploadID, options.Size); err != nil {
+			return ObjectInfo{}, err
+		}
 	}
 	body, err := c.openBody(ctx, request, &protocol.Owner{Bucket: bucket, Key: key}, reader, options)
 	if err != nil {

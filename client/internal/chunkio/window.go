@@ -23,10 +23,13 @@ const (
 	minWindowBytes     = 512 << 10
 	// maxTransferTime is how long the link may need for the window's content. It is well within every write's deadline.
 	maxTransferTime = protocol.BaseRequestTimeout / 3
+	// A write that has waited for senderCheckWait is dropped if its sender has disconnected. An earlier check would report
+	// a truncated body as a disconnect.
+	senderCheckWait = time.Second
 )
 
 var errWindowFull = protocol.Errorf(protocol.Code_OVERLOADED,
-	"earlier writes of this client have occupied its link to the volumes for a third of this write's deadline")
+	"earlier writes of this client have occupied its link to the volumes for as long as this write may wait")
 
 // window makes a burst of large writes wait in the client, where it holds no lock. They would otherwise overflow the
 // cluster's queues, or share a slow link until all have missed their deadlines. Small writes pass freely.
@@ -39,13 +42,18 @@ type window struct {
 	storedBytes             int64
 	// queue is ordered by deadline.
 	queue []*windowEntry
+	rate  saturatedRate
 }
 
 type windowEntry struct {
-	size     int
-	deadline time.Time
-	started  chan struct{}
-	// The other fields are set before started is closed.
+	size  int
+	share backlogShare
+	// deadline orders the queue. If canExpire is set, the write is refused at that time.
+	deadline  time.Time
+	canExpire bool
+	dequeued  chan struct{}
+	// The other fields are set before dequeued is closed. err is set if the write is refused.
+	err                error
 	reservedBytes      int
 	initialStoredBytes int64
 	startTime          time.Time
@@ -55,26 +63,42 @@ func newWindow() *window {
 	return &window{limitBytes: initialWindowBytes}
 }
 
-// acquire refuses a write with a deadline that would begin with less than two thirds of its time left.
-func (w *window) acquire(ctx context.Context, size int, hasDeadline bool) (entry *windowEntry, err error) {
+// newWindowEntry lets a write with a deadline expire once less than two thirds of its time are left.
+func newWindowEntry(ctx context.Context, size int, hasDeadline bool) *windowEntry {
+	entry := &windowEntry{size: size, canExpire: hasDeadline, dequeued: make(chan struct{})}
 	timeout := ComputeRequestTimeout(size) / 3
-	entry = &windowEntry{size: size, deadline: time.Now().Add(timeout), started: make(chan struct{})}
+	if chunk := getBodyChunk(ctx); chunk.UploadID != 0 {
+		entry.share = chunk.getBacklogShare(ctx)
+		entry.canExpire, timeout = entry.share.isRefusable, uploadQueueTimeout
+	} else {
+		entry.share.bytes = int64(size)
+		entry.share.isRefusable = hasDeadline && timeout > maxBacklogTime && disconnect.HasDetector(ctx)
+	}
+	entry.deadline = time.Now().Add(timeout)
+	return entry
+}
+
+// acquire waits until the window has room for entry.
+func (w *window) acquire(ctx context.Context, entry *windowEntry) (err error) {
 	w.mutex.Lock()
 	index := sort.Search(len(w.queue), func(i int) bool { return w.queue[i].deadline.After(entry.deadline) })
 	w.queue = slices.Insert(w.queue, index, entry)
 	w.startQueuedWrites()
 	hasStarted := entry.reservedBytes > 0
+	if !hasStarted && entry.share.isRefusable {
+		w.refuseExcessWrites()
+	}
 	w.mutex.Unlock()
 	if hasStarted {
-		return entry, nil
+		return nil
 	}
 	var expired <-chan time.Time
-	if hasDeadline {
-		expired = time.After(timeout)
+	if entry.canExpire {
+		expired = time.After(time.Until(entry.deadline))
 	}
 	select {
-	case <-entry.started:
-		return entry, nil
+	case <-entry.dequeued:
+		return entry.err
 	case <-ctx.Done():
 		err = protocol.WithCode(protocol.Code_UNAVAILABLE, async.GetContextError(ctx))
 	case <-expired:
@@ -85,7 +109,7 @@ func (w *window) acquire(ctx context.Context, size int, hasDeadline bool) (entry
 	w.activeBytes -= entry.reservedBytes
 	w.queue = slices.DeleteFunc(w.queue, func(queued *windowEntry) bool { return queued == entry })
 	w.startQueuedWrites()
-	return nil, err
+	return err
 }
 
 func (w *window) startQueuedWrites() {
@@ -97,8 +121,9 @@ func (w *window) startQueuedWrites() {
 		}
 		w.activeBytes += reservedBytes
 		entry.reservedBytes, entry.initialStoredBytes, entry.startTime = reservedBytes, w.storedBytes, time.Now()
-		close(entry.started)
+		close(entry.dequeued)
 	}
+	w.rate = saturatedRate{}
 }
 
 // release shrinks the window to the measured rate after a slow write, and extends a full one after a fast write.
@@ -115,7 +140,9 @@ func (w *window) release(entry *windowEntry, isStored bool) {
 	} else if isStored && duration < maxTransferTime/2 && len(w.queue) > 0 {
 		w.limitBytes = min(w.limitBytes+entry.size, windowBytes)
 	}
-	w.startQueuedWrites()
+	if w.startQueuedWrites(); len(w.queue) > 0 && isStored && w.rate.recordWrite(w.storedBytes) {
+		w.refuseExcessWrites()
+	}
 }
 
 // runWrite calls write once the window has room for size bytes. If a write has timed out meanwhile, it fails instead,
@@ -124,14 +151,21 @@ func (w *window) runWrite(ctx context.Context, size int, hasDeadline bool, write
 	if size <= memory.ExemptBytes {
 		return write()
 	}
-	earlierOutage := w.outage.Load()
-	entry, err := w.acquire(ctx, size, hasDeadline)
-	if err != nil {
+	earlierOutage, entry, queueTime := w.outage.Load(), newWindowEntry(ctx, size, hasDeadline), time.Now()
+	if err := w.acquire(ctx, entry); err != nil {
 		return err
 	}
 	defer func() { w.release(entry, err == nil) }()
 	if outage := w.outage.Load(); outage != nil && outage != earlierOutage {
 		return protocol.WithoutEffect(*outage)
+	}
+	if entry.startTime.Sub(queueTime) >= senderCheckWait {
+		if err := disconnect.Check(ctx); err != nil {
+			return protocol.WithoutEffect(err)
+		}
+	}
+	if onStart := getBodyChunk(ctx).OnStart; onStart != nil {
+		onStart()
 	}
 	err = write()
 	if ctx.Err() == nil && isOutage(err) {

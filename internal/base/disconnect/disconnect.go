@@ -26,6 +26,11 @@ func WithDetector(ctx context.Context, detector Detector) context.Context {
 	return context.WithValue(ctx, detectorKey{}, detector)
 }
 
+// HasDetector reports whether ctx belongs to a request of a remote sender, whose timeout is unknown.
+func HasDetector(ctx context.Context) bool {
+	return ctx.Value(detectorKey{}) != nil
+}
+
 type guardKey struct{}
 
 // WithGuard returns a context under which Check calls guard after those of ctx. It may block briefly, and its error
