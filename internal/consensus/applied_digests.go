@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"math"
 	"sort"
 	"sync"
 
 	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol/loghistory"
 )
 
 const (
@@ -70,10 +72,10 @@ func (d *appliedDigests) contradictsDigest(digest *consensuspb.EntryDigest) bool
 	defer d.mutex.Unlock()
 	index := digest.GetIndex()
 	blockIndex := sort.Search(len(d.blocks), func(i int) bool { return d.blocks[i].getEndIndex() > index })
-	if blockIndex == len(d.blocks) {
+	if blockIndex == len(d.blocks) || index < d.blocks[blockIndex].firstIndex {
 		return false
 	}
 	block := d.blocks[blockIndex]
-	return index >= block.firstIndex && block.term == digest.GetTerm() &&
-		block.checksums[index-block.firstIndex] != uint32(digest.GetChecksum())
+	own := loghistory.Entry{Index: index, Term: block.term, Checksum: uint64(block.checksums[index-block.firstIndex])}
+	return contradictsChecksum(own, digest, math.MaxUint32)
 }

@@ -3,12 +3,14 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol/loghistory"
 )
 
 // Raft assumes that a term and an index determine an entry. A leader that is reverted with its memory breaks that, and
@@ -26,8 +28,20 @@ func newEntryDigest(entry *raftpb.Entry) *consensuspb.EntryDigest {
 
 // contradictsDigest reports whether entry has the position of digest and other content. Either may be nil.
 func contradictsDigest(entry *raftpb.Entry, digest *consensuspb.EntryDigest) bool {
-	return entry != nil && entry.GetIndex() == digest.GetIndex() && entry.GetTerm() == digest.GetTerm() &&
-		xxh3.Hash(entry.Data) != digest.GetChecksum()
+	if entry == nil {
+		return false
+	}
+	own := loghistory.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Checksum: xxh3.Hash(entry.Data)}
+	return contradictsChecksum(own, digest, math.MaxUint64)
+}
+
+// contradictsChecksum is contradictsDigest for an entry of whose checksum the node has kept the bits checksumMask.
+func contradictsChecksum(own loghistory.Entry, digest *consensuspb.EntryDigest, checksumMask uint64) bool {
+	own.HasChecksum = true
+	other := loghistory.Entry{
+		Index: digest.GetIndex(), Term: digest.GetTerm(), Checksum: digest.GetChecksum() & checksumMask, HasChecksum: true,
+	}
+	return loghistory.Compare(loghistory.History{Last: own}, other) == loghistory.Diverged
 }
 
 // recentEntries is the end of the log of a running Raft loop, including unsynced entries. Elements are never

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol/loghistory"
 	"github.com/zalvora/zalstore/internal/quorum"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -35,6 +36,12 @@ func (n *Node) contradictsMark(mark *consensuspb.AppliedMark) bool {
 	return ok && mark != nil && machine.ContradictsMark(mark)
 }
 
+// isMarkAhead reports whether mark, which may be nil, is of term and follows a log that ends at lastIndex.
+func isMarkAhead(mark *consensuspb.AppliedMark, term, lastIndex uint64) bool {
+	history := loghistory.History{Last: loghistory.Entry{Index: lastIndex, Term: term}}
+	return loghistory.Compare(history, mark.ToEntry()) == loghistory.Ahead
+}
+
 // isFromOtherHistory takes the reply, or nil, to a request that had this node's mark.
 func (n *Node) isFromOtherHistory(report *consensuspb.Report) bool {
 	return report.GetCluster().GetClusterId() == n.getClusterID() &&
@@ -45,8 +52,8 @@ func (n *Node) isFromOtherHistory(report *consensuspb.Report) bool {
 // it requested the reports. The node does not rebuild, because it may hold the only copy of its history.
 func (n *Node) checkMajorityHistory(active configurations, mark *consensuspb.AppliedMark, received reports) error {
 	lacksMark := func(report *consensuspb.Report) bool {
-		return report.GetCluster().GetClusterId() == n.getClusterID() && mark.GetTerm() != 0 &&
-			report.GetLast().GetTerm() == mark.Term && report.Last.Index < mark.Index
+		return report.GetCluster().GetClusterId() == n.getClusterID() &&
+			isMarkAhead(mark, report.GetLast().GetTerm(), report.GetLast().GetIndex())
 	}
 	// A leader that was reverted with its memory keeps the ID of its term, but lacks entries of that term.
 	hasRevertedLeader := slices.ContainsFunc(slices.Collect(maps.Values(received)), func(report *consensuspb.Report) bool {
@@ -99,7 +106,7 @@ func newRollbackError(evidence string) error {
 func (r *raftLoop) admitHistory(incoming incomingMessage) bool {
 	senderID, mark := incoming.message.GetFrom(), incoming.mark
 	hasDiverged := r.node.contradictsMark(mark) || r.node.contradictsMessage(incoming) ||
-		r.leader != nil && mark.GetTerm() == r.state.term && mark.GetIndex() > r.state.lastIndex
+		r.leader != nil && isMarkAhead(mark, r.state.term, r.state.lastIndex)
 	if !hasDiverged {
 		delete(r.divergedMembers, senderID)
 	} else if !r.divergedMembers[senderID] {

@@ -5,6 +5,7 @@ import (
 	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
+	"github.com/zalvora/zalstore/internal/protocol/loghistory"
 )
 
 var _ consensus.MarkingStateMachine = (*Store)(nil)
@@ -31,13 +32,7 @@ func (s *Store) GetAppliedMark() *consensuspb.AppliedMark {
 // ContradictsMark implements [consensus.MarkingStateMachine].
 func (s *Store) ContradictsMark(mark *consensuspb.AppliedMark) bool {
 	return readSummary(s, func(s *summary) bool {
-		if mark.Index > s.state.AppliedIndex {
-			// If this state has ended the mark's term, it has done so before the mark.
-			_, hasEnded := s.endedTerms[mark.TermId]
-			own := s.appliedMark.Load()
-			return hasEnded || mark.ConflictsWith(own) || mark.Term != 0 && mark.Term < own.GetTerm()
-		}
-		return !s.endedTerms.ContainsMark(
-			&protocol.Mark{TermId: mark.TermId, Index: mark.Index}, s.state.TermId, s.state.AppliedIndex)
+		last := loghistory.Entry{Index: s.state.AppliedIndex, Term: s.appliedMark.Load().GetTerm(), TermID: s.state.TermId}
+		return loghistory.Compare(s.endedTerms.NewHistory(last), mark.ToEntry()) == loghistory.Diverged
 	})
 }

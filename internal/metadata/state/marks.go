@@ -8,6 +8,7 @@ import (
 	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/loghistory"
 )
 
 const (
@@ -34,14 +35,13 @@ func loadEndedTerms(r schema.Reader) EndedTerms {
 // ContainsMark reports whether the entry that mark names is part of a history that has reached appliedIndex in the term
 // currentTermID (R20). Every history contains a nil mark.
 func (t EndedTerms) ContainsMark(mark *protocol.Mark, currentTermID, appliedIndex uint64) bool {
-	if mark == nil {
-		return true
-	}
-	if mark.TermId == currentTermID && currentTermID != 0 {
-		return mark.Index <= appliedIndex
-	}
-	lastIndex, isKnown := t[mark.TermId]
-	return isKnown && mark.Index <= lastIndex
+	history := t.NewHistory(loghistory.Entry{Index: appliedIndex, TermID: currentTermID})
+	return mark == nil || loghistory.Compare(history, mark.ToEntry()) == loghistory.Contained
+}
+
+// NewHistory returns the history of a state that has ended the terms t and applied last.
+func (t EndedTerms) NewHistory(last loghistory.Entry) loghistory.History {
+	return loghistory.History{Last: last, IsApplied: true, EndedTerms: t}
 }
 
 // HasAppliedMark is [EndedTerms.ContainsMark] for the state that r reads.

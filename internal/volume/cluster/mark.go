@@ -13,6 +13,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/loghistory"
 	"github.com/zalvora/zalstore/internal/volume/statefile"
 )
 
@@ -53,10 +54,15 @@ func (h *knownHistory) getLatestMark() (mark *protocol.Mark, signature uint64) {
 	return h.mark, h.signature
 }
 
+// compareMark returns the relation of other, which may be nil, to the latest mark.
+func (h *knownHistory) compareMark(other *protocol.Mark) loghistory.Relation {
+	mark, _ := h.getLatestMark()
+	return loghistory.Compare(loghistory.History{Last: mark.ToEntry()}, other.ToEntry())
+}
+
 // observeCommits takes the mark of request, which may be nil, if that implies the present one.
 func (h *knownHistory) observeCommits(request *protocol.DecisionsRequest) {
-	mark, _ := h.getLatestMark()
-	if next := request.GetMark(); mark != nil && next.GetTermId() == mark.TermId && next.GetIndex() > mark.Index {
+	if h.compareMark(request.GetMark()) == loghistory.Ahead {
 		h.published.Store(request)
 	}
 }
@@ -168,8 +174,7 @@ func (t *markTracker) syncMark(ctx context.Context, request *protocol.DecisionsR
 	for pollCount := range markPollCount {
 		history := t.history.Load()
 		history.observeCommits(request)
-		if mark, _ := history.getLatestMark(); mark.GetTermId() == request.Mark.GetTermId() &&
-			mark.GetIndex() >= request.Mark.GetIndex() {
+		if history.compareMark(request.Mark) == loghistory.Contained {
 			return t.writeMark(ctx)
 		}
 		if history.isLost {
