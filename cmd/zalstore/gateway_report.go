@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/gateway"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -18,7 +19,7 @@ func startGatewayReports(ctx context.Context, config *gateway.Config, environmen
 	var expiryUnixSeconds, clockOffset atomic.Int64
 	config.GetClockOffset = func() time.Duration { return time.Duration(clockOffset.Load()) }
 	config.SetCertificateExpiry = func(expiry time.Time) { expiryUnixSeconds.Store(expiry.Unix()) }
-	name, metricsAddress := replaceWildcardHost(config.ListenAddress), replaceWildcardHost(environment.metricsAddress)
+	name := replaceWildcardHost(config.ListenAddress)
 	// Gateways behind a local proxy all listen on the same loopback address.
 	if host, _, _ := net.SplitHostPort(name); host == "localhost" || net.ParseIP(host).IsLoopback() {
 		name = fmt.Sprintf("%s on %s", name, getHostname())
@@ -27,6 +28,7 @@ func startGatewayReports(ctx context.Context, config *gateway.Config, environmen
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
+		metricsAddress := operator.FindRoutableAddress(ctx, environment.metricsAddress, environment.coordinators)
 		admin.ReportGateway(ctx, func() *protocol.GatewayReport {
 			return &protocol.GatewayReport{
 				Name: name, MetricsAddress: metricsAddress, Release: getVersion(),
@@ -44,7 +46,7 @@ func startGatewayReports(ctx context.Context, config *gateway.Config, environmen
 
 // replaceWildcardHost puts this machine's name into an address that listens on all interfaces.
 func replaceWildcardHost(address string) string {
-	if host, port, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
+	if _, port, _ := net.SplitHostPort(address); operator.HasWildcardHost(address) {
 		return net.JoinHostPort(getHostname(), port)
 	}
 	return address

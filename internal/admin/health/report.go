@@ -104,6 +104,8 @@ type VolumeReport struct {
 	Disk               DiskReport `json:"disk"`
 	// ProbeError is the cause of StateUnreachable.
 	ProbeError string `json:"probe_error,omitempty"`
+	// Directory is the data directory at the volume's last registration, or empty on a system without a mount table.
+	Directory string `json:"directory"`
 	// IsUsageUnknown means that the byte counts of Usage are 0, because the volume is lost or the leader has no heartbeat
 	// from it.
 	IsUsageUnknown bool `json:"usage_unknown"`
@@ -278,6 +280,7 @@ func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 		MaintenanceSeconds: (status.MaintenanceMillis + 999) / 1000,
 		RestartCount:       status.RestartCount,
 		IsFlapping:         status.IsFlapping,
+		Directory:          quoteLineBreaks(volume.Location.GetPath()),
 		IsUsageUnknown:     !status.IsLive && status.CapacityBytes == 0 || volume.State == protocol.VolumeState_VOLUME_LOST,
 		Disk:               newDiskReport(status.Heartbeat),
 		SlowReason:         status.SlowReason,

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -88,9 +89,10 @@ func writeDomainTable(table io.Writer, volumes []VolumeReport) {
 
 // WriteVolumeTable writes a header and one line of tab-separated columns per volume.
 func WriteVolumeTable(table io.Writer, volumes []VolumeReport) {
-	fmt.Fprintln(table, "VOLUME\tID\tADDRESS\tDOMAIN\tSTATE\tREPLICAS\tSTORED\tFREE")
+	fmt.Fprintln(table, "VOLUME\tID\tADDRESS\tDOMAIN\tSTATE\tREPLICAS\tSTORED\tFREE\tDIRECTORY")
 	for _, volume := range volumes {
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%s\n", volume.Name, volume.ID, volume.Address, volume.FailureDomain,
-			volume.State, volume.ReplicaCount, volume.FormatBytes(volume.LiveBytes), volume.FormatBytes(volume.FreeBytes))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%s\t%s\n", volume.Name, volume.ID, volume.Address,
+			volume.FailureDomain, volume.State, volume.ReplicaCount, volume.FormatBytes(volume.LiveBytes),
+			volume.FormatBytes(volume.FreeBytes), cmp.Or(volume.Directory, unknownFigure))
 	}
 }
