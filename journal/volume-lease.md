@@ -36,6 +36,9 @@ would stop serving after 30 s. Granting a full lease instead lets two fenced coo
 **Read rounds need no lease,** because every get has its own lookup, and that is checked. A gateway keeps its access keys for 5 s beyond the
 lease, but no request succeeds with them.
 
+**A fenced volume records no new disk.** The first version missed that: a volume that was added with the old manifest joined the fenced
+cluster, and returned its lease (`TestFencedVolumesLetNoNewVolumeJoinTheOldCluster`).
+
 **The wait is never skipped.** These ways to shorten it were considered, and none was built:
 
 - *All old coordinators refuse connections.* A firewall's reject looks the same, and a non-voting member may be unknown to the backup.
@@ -51,6 +54,6 @@ lease, but no request succeeds with them.
   succeeds without the survivor or the witnesses.
 - The previous release's `restore` does not wait. Its coordinators keep their own checks, since volumes answer them as before.
 - A virtual machine whose two clocks both stand still resumes with the rest of its lease.
-- An old copy of a disk, or an empty disk that registers with the old coordinators, grants them a lease. They see the same when all other
+- An old copy of a disk, or an empty disk at a volume's address that registers with the old coordinators, grants them a lease. They see the same when all other
   disks have died. `TestFencedCoordinatorsRegainNoLeaseFromAnEmptyDisk` is expected to fail.
 - Changes of buckets, uploads and keys no longer take a round trip to the volumes.

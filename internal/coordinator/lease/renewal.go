@@ -60,7 +60,7 @@ func (l *Lease) askVolume(ctx context.Context, clusterID protocol.ClusterID, vol
 	l.startCall(ctx, target, func(ctx context.Context, peer rpc.Peer) (time.Duration, error) {
 		_, err := protocol.MethodGrantLease.Call(ctx, peer,
 			&protocol.LeaseRequest{ClusterId: clusterID, VolumeId: volume.VolumeId})
-		if err != nil && ctx.Err() == nil {
+		if protocol.GetCode(err) == protocol.Code_UNIMPLEMENTED {
 			// A volume of the previous release lacks that method. It answers a poll only if it could grant the lease.
 			_, err = protocol.MethodPollVotes.Call(ctx, peer,
 				&protocol.PollVotesRequest{ClusterId: clusterID, VolumeId: volume.VolumeId})

@@ -51,6 +51,9 @@ func (m *Member) handleRecordMembership(ctx context.Context, next *protocol.Memb
 	ownID := m.status.Load().ClusterID
 	// A new disk takes the record for the volume whose address it has, so that all disks can be replaced at once.
 	if next.Applied == nil && (ownID == 0 || ownID == next.ClusterId) {
+		if m.isFenced() { // The new disk would join the replaced cluster, and grant it a lease.
+			return nil, m.newFenceError()
+		}
 		return &protocol.Empty{}, m.membership.edit(ctx, func(stored *protocol.Membership) {
 			addUnlistedVolumes(stored, next.Volumes)
 		})

@@ -67,6 +67,17 @@ func TestFencedLeaderRevokesNoKeyBesideReplacedDisk(t *testing.T) {
 	})
 }
 
+func TestFencedVolumesLetNoNewVolumeJoinTheOldCluster(t *testing.T) {
+	config := clustertest.Config{VolumeCount: 10}
+	harness.RunWithRestorableCluster(t, config, func(t *testing.T, f *harness.RestoreFixture) {
+		restoreBesideIsolatedCoordinators(f)
+		f.Cluster.AddVolume()
+		time.Sleep(time.Minute)
+		_, err := f.Store.List(t.Context(), harness.Bucket, nil)
+		require.ErrorContains(t, err, leaseRefusal)
+	})
+}
+
 func TestFencedCoordinatorsRegainNoLeaseFromAnEmptyDisk(t *testing.T) {
 	const failure = "the fenced cluster answered a read"
 	knownbug.ExpectFailure(t,
