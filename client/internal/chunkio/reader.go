@@ -81,17 +81,10 @@ type BlockRange struct {
 	Start, End int
 }
 
-// Read returns the verified bytes of blocks (R10), which the caller releases. It fails when every replica has, or after
-// silenceTimeout if their volumes do not even answer probes.
-//
-// Ciphertext arrives without a MAC, so a tag that does not match may be the network's fault. The read is then repeated
-// with a MAC, under which an altered reply ends its connection, and only that read reports damage (R25).
+// Read returns the verified bytes of blocks (R10), which the caller releases. It fails when too many shards have, or
+// after silenceTimeout if their volumes do not even answer probes.
 func (r *Reader) Read(ctx context.Context, blocks BlockRange, silenceTimeout time.Duration) (*buffer.Buffer, error) {
-	payload, err := r.readReplicas(ctx, blocks, silenceTimeout, len(blocks.Chunk.Encryption) > 0)
-	if errors.Is(err, errMismatchWithoutMAC) {
-		return r.readReplicas(ctx, blocks, silenceTimeout, false)
-	}
-	return payload, err
+	return getCodec(blocks.Chunk.GetLayout()).readBlocks(ctx, r, blocks, silenceTimeout)
 }
 
 // readReplicas ends with errMismatchWithoutMAC at the first wrong tag if omitsMAC.
@@ -99,7 +92,7 @@ func (r *Reader) readReplicas(
 	ctx context.Context, blocks BlockRange, silenceTimeout time.Duration, omitsMAC bool,
 ) (*buffer.Buffer, error) {
 	replicas, size, damagedCount, hasMismatch := blocks.Chunk.Replicas, blocks.End-blocks.Start, 0, false
-	healths := make([]*retry.Health, 0, protocol.ReplicaCount)
+	healths := make([]*retry.Health, 0, protocol.MaxShardCount)
 	for _, replica := range replicas {
 		healths = append(healths, r.volumes.getHealth(replica.VolumeId))
 	}

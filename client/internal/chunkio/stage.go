@@ -37,9 +37,9 @@ type staging struct {
 	pendingVolumeIDs []protocol.VolumeID
 	votes            []*protocol.Vote
 	// timedVotes is parallel to votes.
-	timedVotes [protocol.ReplicaCount]timedVote
+	timedVotes [protocol.MaxShardCount]timedVote
 	// calls and deliveryTimes are parallel to placement.Volumes. deliveryTimes is nil until its probes start.
-	calls         [protocol.ReplicaCount]rpc.Call
+	calls         [protocol.MaxShardCount]rpc.Call
 	deliveryTimes []atomic.Pointer[time.Time]
 	// abandonedVolumeIDs did not vote in time.
 	abandonedVolumeIDs []protocol.VolumeID
@@ -56,19 +56,21 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 	}
 	waiter := w.writer.waiters.Get(volumeCount, stageCheckInterval)
 	defer w.writer.waiters.Release(waiter)
+	encoder, chunk := getCodec(w.description.GetLayout()), sealedChunk{w.description, w.payload, w.seal}
 	for index, route := range placement.Volumes {
+		staged := encoder.getShard(chunk, index)
 		phase.pendingVolumeIDs[index] = route.VolumeId
 		peer := w.writer.volumes.rpcClient.GetPeer(route.Address)
 		phase.calls[index] = protocol.MethodStage.Start(peer, &protocol.StageRequest{
 			ClusterId: placement.ClusterId, VolumeId: route.VolumeId, TransactionId: placement.TransactionId,
-			Seal: w.seal, NeedsSignature: placement.NeedsSignatures,
-			Owner: w.description.Owner, Checksum: w.description.Checksum, IsReadSoon: w.isReadSoon(index, volumeCount),
-		}, w.payload, retry.NewCallback[*protocol.Vote](waiter, index))
+			Seal: staged.seal, NeedsSignature: placement.NeedsSignatures,
+			Owner: w.description.Owner, Checksum: staged.checksum, IsReadSoon: staged.isReadSoon,
+		}, staged.payload, retry.NewCallback[*protocol.Vote](waiter, index))
 	}
 	err := phase.collectVotes(ctx, waiter)
 	w.writer.reportVotes(phase.timedVotes[:len(phase.votes)], phase.abandonedVolumeIDs)
 	if err != nil {
-		for _, call := range phase.calls {
+		for _, call := range phase.calls[:volumeCount] {
 			call.Cancel()
 		}
 		w.mayCommit = w.mayCommit || !phase.wasRefused
@@ -77,11 +79,6 @@ func (w *chunkWrite) stage(ctx context.Context, placement *protocol.BeginRespons
 	mean := w.writer.meanStageTime.Load() // Losing a concurrent sample does not bias it.
 	w.writer.meanStageTime.Store(mean + (int64(time.Since(phase.startTime))-mean)/stageTimeSmoothing)
 	return phase.votes, nil
-}
-
-// isReadSoon reports whether the chunk is a whole object whose readers will prefer the replica at replicaIndex.
-func (w *chunkWrite) isReadSoon(replicaIndex, replicaCount int) bool {
-	return w.description.Owner.UploadId == 0 && replicaIndex == selectReplica(w.description.Checksum, 0, replicaCount)
 }
 
 func (s *staging) collectVotes(ctx context.Context, waiter *retry.Waiter) (err error) {
