@@ -27,7 +27,10 @@ type downloadedKey struct {
 
 // NewAccessKeyMirror returns a mirror that has downloaded nothing yet.
 func (c *Client) NewAccessKeyMirror() *AccessKeyMirror {
-	return &AccessKeyMirror{query: c.query, downloads: map[string]downloadedKey{}}
+	query := func(ctx context.Context, request *protocol.Query) (*protocol.QueryResult, error) {
+		return c.query(ctx, c.getSoleCell(), request) // Any cell may know of a revocation.
+	}
+	return &AccessKeyMirror{query: query, downloads: map[string]downloadedKey{}}
 }
 
 // List returns what [Client.ListAccessKeys] does. Results share memory, and must not be modified.

@@ -50,7 +50,8 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 		key.Grants = append(key.Grants,
 			&protocol.Grant{Bucket: grant.Bucket, CanWrite: grant.CanWrite, Actions: uint32(grant.Actions)})
 	}
-	outcome, err := c.mutate(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateAccessKey{
+	cell := c.cells.GetHomeCell()
+	outcome, err := c.mutate(ctx, cell, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateAccessKey{
 		CreateAccessKey: &protocol.CreateAccessKey{AccessKey: key},
 	}})
 	if err != nil {
@@ -82,13 +83,13 @@ func (c *Client) ListAccessKeys(ctx context.Context) ([]AccessKey, error) {
 		request := &protocol.ListAccessKeys{Page: &protocol.Page{StartAfter: last.GetId()}}
 		return &protocol.Query{Operation: &protocol.Query_ListAccessKeys{ListAccessKeys: request}}
 	}
-	keys, err := queryAllPages(ctx, c, newQuery, (*protocol.QueryResult).GetAccessKeys)
+	keys, err := queryAllPages(ctx, c, c.cells.GetHomeCell(), newQuery, (*protocol.QueryResult).GetAccessKeys)
 	return convertSlice(keys, decodeAccessKey), exportError(err)
 }
 
 // RevokeAccessKey removes an access key, or fails with [ErrAccessKeyNotFound].
 func (c *Client) RevokeAccessKey(ctx context.Context, id string) error {
-	_, err := c.mutate(ctx, identity{"RevokeAccessKey", id},
+	_, err := c.mutate(ctx, c.cells.GetHomeCell(), identity{"RevokeAccessKey", id},
 		&protocol.Mutation{Operation: &protocol.Mutation_RevokeAccessKey{
 			RevokeAccessKey: &protocol.RevokeAccessKey{Id: id},
 		}})

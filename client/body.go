@@ -25,8 +25,8 @@ type bodyRequest struct {
 }
 
 // startContentRequest returns the request of a put or a part. The caller stops its renewer.
-func (c *Client) startContentRequest(ctx context.Context, fields ...string) bodyRequest {
-	return bodyRequest{fields: fields, renewer: c.startRenewals(ctx, fields)}
+func (c *Client) startContentRequest(ctx context.Context, cell *cellClient, fields ...string) bodyRequest {
+	return bodyRequest{fields: fields, renewer: c.startRenewals(ctx, cell, fields)}
 }
 
 // putBody is the content of an object or a part, together with the caller's checks of it.
@@ -131,7 +131,7 @@ func (b *putBody) prepareOutcome(ctx context.Context) error {
 	}
 	if b.chunkCount == 1 && time.Since(renewer.startTime) < outcomeRenewalInterval {
 		// The steps below are correct at every version, so an outdated one suffices.
-		version, err := renewer.client.router.GetClusterVersion(ctx, protocol.ClusterVersion0)
+		version, err := renewer.cell.router.GetClusterVersion(ctx, protocol.ClusterVersion0)
 		if err != nil || version >= protocol.ClusterVersion1 {
 			return err
 		}
@@ -142,7 +142,7 @@ func (b *putBody) prepareOutcome(ctx context.Context) error {
 	if err := renewer.renewHeldOutcome(ctx, b.getIdentity()); err != nil {
 		return err
 	}
-	return renewer.client.storeLink(ctx, b.request.fields, b.getIdentity())
+	return renewer.storeLink(ctx, b.request.fields, b.getIdentity())
 }
 
 func (b *putBody) checkDigests() error {

@@ -75,7 +75,8 @@ func (c *Client) mutateBucket(ctx context.Context, bucket string, fields identit
 	if err := c.checkWriteAdmission(ctx, nil); err != nil {
 		return err
 	}
-	_, err := c.mutateOnce(ctx, append(fields, bucket), &protocol.Owner{Bucket: bucket}, mutation, nil)
+	owner := &protocol.Owner{Bucket: bucket}
+	_, err := c.mutateOnce(ctx, c.cells.GetHomeCell(), append(fields, bucket), owner, mutation, nil)
 	return exportError(err)
 }
 
@@ -84,7 +85,7 @@ func (c *Client) GetBucket(ctx context.Context, bucket string) (BucketInfo, erro
 	if err := validateBucketName(bucket); err != nil {
 		return BucketInfo{}, err
 	}
-	result, err := c.query(ctx, &protocol.Query{
+	result, err := c.query(ctx, c.getSoleCell(), &protocol.Query{
 		Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: bucket, IncludeUsage: true}},
 	})
 	if err != nil {
@@ -102,7 +103,7 @@ func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
 		}
 		return &protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: request}}
 	}
-	buckets, err := queryAllPages(ctx, c, newQuery, (*protocol.QueryResult).GetBuckets)
+	buckets, err := queryAllPages(ctx, c, c.getSoleCell(), newQuery, (*protocol.QueryResult).GetBuckets)
 	return convertSlice(buckets, decodeBucket), exportError(err)
 }
 

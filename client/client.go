@@ -7,24 +7,18 @@ import (
 	"sync/atomic"
 
 	"github.com/zalvora/zalstore/client/internal/chunkcache"
-	"github.com/zalvora/zalstore/client/internal/chunkio"
 	"github.com/zalvora/zalstore/client/internal/memory"
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/spool"
-	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
-	"github.com/zalvora/zalstore/internal/routing/keyring"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
 // Client is a connection to a cluster. It is safe for concurrent use, and a process needs only one.
 type Client struct {
 	rpcClient *rpc.Client
-	router    *routing.Router
-	keys      *keyring.Keyring
-	writer    *chunkio.Writer
-	reader    *chunkio.Reader
+	cells     *routing.Cells[*cellClient]
 	cache     *chunkcache.Cache
 	// The budgets are separate, so that a copy cannot deadlock and neither direction can starve the other.
 	uploadBudget    *memory.Budget
@@ -61,13 +55,10 @@ func New(config Config) (*Client, error) {
 	rpcClient := rpc.NewClient(network)
 	router := routing.New(rpcClient, config.Coordinators)
 	router.PinCluster(clusterID)
-	keys := keyring.New(router, protocol.MethodGetDataKey)
+	home := newCellClient(rpcClient, router, cmp.Or(config.Logger, slog.New(slog.DiscardHandler)))
 	client := &Client{
-		keys:            keys,
 		rpcClient:       rpcClient,
-		router:          router,
-		writer:          chunkio.NewWriter(rpcClient, router, keys),
-		reader:          chunkio.NewReader(rpcClient, router, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))),
+		cells:           routing.NewCells(home),
 		cache:           chunkcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
 		uploadBudget:    memory.NewBudget(bufferBytes),
 		downloadBudget:  memory.NewBudget(bufferBytes),
@@ -80,7 +71,7 @@ func New(config Config) (*Client, error) {
 	client.busyObjectTurns = admission.NewTurns(busyObjectTurnCount)
 	client.admission = admission.NewController(admission.Signals{
 		AreWriteBuffersFull: client.areWriteBuffersFull, GetSchedulingDelay: config.GetSchedulingDelay,
-		HasNewLeader: router.HasNewLeader,
+		HasNewLeader: client.hasNewLeader,
 	})
 	if err := client.registerMetrics(config.Registerer); err != nil {
 		_ = client.Close()
@@ -93,8 +84,9 @@ func New(config Config) (*Client, error) {
 // Close fails the requests in progress and closes all connections. It always returns nil.
 func (c *Client) Close() error {
 	defer c.cache.Clear()
-	c.router.Close()
-	c.writer.Close()
+	for _, cell := range c.cells.ListCells() {
+		cell.close()
+	}
 	c.rpcClient.Close()
 	if c.unregisterMetrics != nil {
 		c.unregisterMetrics()

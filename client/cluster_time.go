@@ -21,7 +21,7 @@ const (
 func (c *Client) fetchClusterTime(ctx context.Context) (time.Time, error) {
 	for startTime := time.Now(); time.Since(startTime) < clusterTimeTimeout; {
 		// The leader records nothing for a stopped gateway, and returns its time in every release.
-		response, err := routing.CallLeader(ctx, c.router, protocol.MethodReportGateway,
+		response, err := routing.CallLeader(ctx, c.getSoleCell().router, protocol.MethodReportGateway,
 			&protocol.GatewayReport{HasStopped: true})
 		if err != nil {
 			return time.Time{}, exportError(protocol.WithoutEffect(err))

@@ -8,7 +8,7 @@ import (
 
 // requireClusterVersion1 refuses feature in a cluster that can still be rolled back to the first release (R18).
 func (c *Client) requireClusterVersion1(ctx context.Context, feature string) error {
-	version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion1)
+	version, err := c.cells.GetHomeCell().router.GetClusterVersion(ctx, protocol.ClusterVersion1)
 	if err != nil || version >= protocol.ClusterVersion1 {
 		return exportError(err)
 	}

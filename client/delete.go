@@ -57,7 +57,8 @@ func (c *Client) DeleteObject(
 	if replay.GetSignature(ctx) != nil {
 		fields = append(fields, string(settings.VersionID)) // One request may delete both a key and its null version.
 	}
-	outcome, err := c.mutateOnce(ctx, fields, owner, newDeleteMutation(bucket, key, settings),
+	cell := c.cells.GetCellForKey(bucket, key)
+	outcome, err := c.mutateOnce(ctx, cell, fields, owner, newDeleteMutation(bucket, key, settings),
 		func(ctx context.Context) (*protocol.Outcome, error) { return c.confirmDeletion(ctx, owner, settings) })
 	result := DeleteResult{VersionID: VersionID(outcome.GetVersionId()), IsDeleteMarker: outcome.GetIsDeleteMarker()}
 	return result, exportError(err)
@@ -70,7 +71,8 @@ func (c *Client) HasDeleteResult(ctx context.Context, bucket, key string, option
 	if token == "" {
 		return false, nil
 	}
-	outcome, err := c.renewOutcome(ctx, getOptions(options).getIdentity(bucket, key).deriveRequestID(token), time.Time{})
+	requestID := getOptions(options).getIdentity(bucket, key).deriveRequestID(token)
+	outcome, err := c.cells.GetCellForKey(bucket, key).renewOutcome(ctx, requestID, time.Time{})
 	return outcome != nil, exportError(err)
 }
 

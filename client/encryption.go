@@ -8,6 +8,6 @@ import (
 // cluster has no root key, and refuses puts with [ErrRaiseRequired].
 func (c *Client) IsEncrypting(ctx context.Context) (bool, error) {
 	// The known key proves nothing, because the cluster may since have been restored without it.
-	key, err := c.keys.FetchWriteKey(ctx)
+	key, err := c.getSoleCell().keys.FetchWriteKey(ctx)
 	return key != nil, exportError(err)
 }

@@ -62,7 +62,7 @@ func (c *Client) verifyExpiredCheckpoint(
 	ctx context.Context, request *protocol.ReadFeedRequest,
 ) (*protocol.ReadFeedResponse, error) {
 	failure := newErrorf(ErrCursorExpired, "no coordinator remembers the checkpoint of bucket %q", request.Bucket)
-	for response, err := range routing.CallEach(ctx, c.router, protocol.MethodReadFeed, request) {
+	for response, err := range routing.CallEach(ctx, c.getSoleCell().router, protocol.MethodReadFeed, request) {
 		switch code := protocol.GetCode(err); {
 		case err == nil || code == protocol.Code_FEED_REPLACED:
 			return response, exportError(err)

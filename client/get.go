@@ -84,7 +84,7 @@ func (c *Client) lookUpObject(ctx context.Context, request *protocol.LookupReque
 	if !c.chunkListBudget.HasRoom(0, wholeLookupUtilization) {
 		request.MaxResponseBytes = min(request.MaxResponseBytes, memory.ExemptBytes)
 	}
-	response, err := c.router.LookUp(ctx, request)
+	response, err := c.cells.GetCellForKey(request.Bucket, request.Key).router.LookUp(ctx, request)
 	requesttrace.End(ctx, requesttrace.Lookup)
 	return response, protocol.WithoutEffect(err)
 }
@@ -92,7 +92,7 @@ func (c *Client) lookUpObject(ctx context.Context, request *protocol.LookupReque
 // openObject runs the lookup and the first read beside the round that confirms them (R8). A row that the round shows to
 // be too old is looked up once more, and then left to a coordinator's own round.
 func (c *Client) openObject(ctx context.Context, request *protocol.LookupRequest, options GetOptions) (*Object, error) {
-	round := c.router.JoinRound()
+	round := c.cells.GetCellForKey(request.Bucket, request.Key).router.JoinRound()
 	round.WaitForStart()
 	for attemptCount := 0; ; attemptCount++ {
 		request.AcceptsUnconfirmed = round != nil && (attemptCount == 0 || attemptCount == 1 && round.HasSucceeded())

@@ -35,7 +35,8 @@ func (c *Client) UpdateLifecycle(ctx context.Context, bucket string, update func
 		fields := identity{"UpdateLifecycle", strconv.Itoa(attemptIndex)}
 		if token := getIdempotencyToken(ctx); token != "" {
 			// update might refuse the rules that an earlier repetition has left.
-			switch outcome, err := c.renewOutcome(ctx, append(fields, bucket).deriveRequestID(token), time.Time{}); {
+			requestID := append(fields, bucket).deriveRequestID(token)
+			switch outcome, err := c.cells.GetHomeCell().renewOutcome(ctx, requestID, time.Time{}); {
 			case err != nil:
 				return exportError(err)
 			case outcome == nil:
@@ -82,7 +83,7 @@ func (c *Client) readLifecycle(ctx context.Context, bucket string) (*protocol.Li
 		return nil, err
 	}
 	request := &protocol.GetLifecycleRequest{Bucket: bucket}
-	stored, err := routing.CallAny(ctx, c.router, protocol.MethodGetLifecycle, request)
+	stored, err := routing.CallAny(ctx, c.cells.GetHomeCell().router, protocol.MethodGetLifecycle, request)
 	return stored, exportError(protocol.WithoutEffect(err))
 }
 

@@ -15,7 +15,7 @@ func (c *Client) List(ctx context.Context, bucket string, options *ListOptions) 
 	if err := validateBucketName(bucket); err != nil {
 		return ListPage{}, err
 	}
-	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListObjects{
+	result, err := c.query(ctx, c.getSoleCell(), &protocol.Query{Operation: &protocol.Query_ListObjects{
 		ListObjects: encodeListOptions(bucket, getOptions(options)),
 	}})
 	if err != nil {
@@ -58,12 +58,12 @@ func (c *Client) ListAll(ctx context.Context, bucket, prefix string) iter.Seq2[O
 // queryAllPages concatenates the rows of every page. newQuery gets the last row so far, which is nil for the first
 // page.
 func queryAllPages[Row any](
-	ctx context.Context, c *Client, newQuery func(last *Row) *protocol.Query,
+	ctx context.Context, c *Client, cell *cellClient, newQuery func(last *Row) *protocol.Query,
 	getRows func(*protocol.QueryResult) []*Row,
 ) ([]*Row, error) {
 	var rows []*Row
 	for {
-		result, err := c.query(ctx, newQuery(getLast(rows)))
+		result, err := c.query(ctx, cell, newQuery(getLast(rows)))
 		if err != nil {
 			return nil, err
 		}

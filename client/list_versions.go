@@ -57,7 +57,7 @@ func (c *Client) ListVersions(
 	if err := selection.validate(); err != nil {
 		return VersionsPage{}, err
 	}
-	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListVersions{
+	result, err := c.query(ctx, c.getSoleCell(), &protocol.Query{Operation: &protocol.Query_ListVersions{
 		ListVersions: &protocol.ListVersions{
 			Range:               encodeListOptions(bucket, selection.ListOptions),
 			StartAfterVersionId: string(selection.StartAfterVersionID),

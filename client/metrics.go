@@ -54,9 +54,13 @@ func (c *Client) registerMetrics(registerer prometheus.Registerer) error {
 		newMetric(prometheus.GaugeValue, "spool_bytes", "Disk space reserved by slow uploads in progress.",
 			func() uint64 { return uint64(c.spool.GetUsedBytes()) }),
 		newMetric(prometheus.CounterValue, "hedged_reads_total", "Reads started because another replica was slow.",
-			c.reader.CountHedges),
+			func() uint64 {
+				return c.sumOverCells(func(cell *cellClient) uint64 { return cell.reader.CountHedges() })
+			}),
 		newMetric(prometheus.CounterValue, "transaction_retries_total", "Transactions begun after a failed one.",
-			c.writer.CountRetries),
+			func() uint64 {
+				return c.sumOverCells(func(cell *cellClient) uint64 { return cell.writer.CountRetries() })
+			}),
 	}}
 	if err := registerer.Register(metrics); err != nil {
 		return err

@@ -35,7 +35,8 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options *
 func (c *Client) createUpload(
 	ctx context.Context, fields identity, upload *protocol.Upload,
 ) (*protocol.UploadReference, error) {
-	outcome, err := c.mutate(ctx, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateUpload{
+	cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
+	outcome, err := c.mutate(ctx, cell, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateUpload{
 		CreateUpload: &protocol.CreateUpload{Upload: upload},
 	}})
 	if err != nil {
@@ -51,7 +52,8 @@ func (c *Client) PutPart(
 ) (_ Part, err error) {
 	ctx, call := c.startCall(ctx, "PutPart", upload.Bucket, upload.Key)
 	defer call.end(&err)
-	request := c.startContentRequest(ctx, "PutPart", upload.ID, strconv.Itoa(number))
+	cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
+	request := c.startContentRequest(ctx, cell, "PutPart", upload.ID, strconv.Itoa(number))
 	defer request.renewer.stop()
 	part, err := c.putPart(ctx, request, upload, number, body, getOptions(options))
 	return part, exportError(err)
@@ -69,7 +71,8 @@ func (c *Client) putPart(
 			number, len(options.Headers), len(options.Tags), options.Condition)
 	}
 	if options.Size > 0 {
-		if err := c.writer.CheckBacklog(ctx, reference.UploadId, options.Size); err != nil {
+		cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
+		if err := cell.writer.CheckBacklog(ctx, reference.UploadId, options.Size); err != nil {
 			return Part{}, err
 		}
 	}
@@ -89,7 +92,8 @@ func (c *Client) putPart(
 		finish := func(ctx context.Context) (*protocol.Outcome, error) {
 			return part.finish(ctx, fields, getUploadOwner(reference))
 		}
-		outcome, err = c.runFinalStep(ctx, finalStep{fields: fields, send: finish, confirm: part.confirmPart})
+		step := finalStep{fields: fields, send: finish, confirm: part.confirmPart}
+		outcome, err = c.runFinalStep(ctx, part.getCell(), step)
 	}
 	if err != nil {
 		part.abort(ctx, err)
@@ -117,7 +121,7 @@ func (b *putBody) findFinishedPart(ctx context.Context, failure error) (*protoco
 		}
 		chunk.Release()
 	}
-	outcome, err := b.request.renewer.client.renewOutcome(ctx, b.getIdentity().deriveRequestID(token), time.Time{})
+	outcome, err := b.request.renewer.cell.renewOutcome(ctx, b.getIdentity().deriveRequestID(token), time.Time{})
 	if outcome == nil {
 		return nil, cmp.Or(err, failure)
 	}
@@ -143,7 +147,8 @@ func (c *Client) AbortUpload(ctx context.Context, upload Upload) (err error) {
 	}
 	if err == nil {
 		fields := identity{"AbortUpload", upload.Bucket, upload.Key, upload.ID}
-		_, err = c.mutateInOrder(ctx, fields, getUploadOwner(reference), newAbortUploadMutation(reference))
+		cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
+		_, err = c.mutateInOrder(ctx, cell, fields, getUploadOwner(reference), newAbortUploadMutation(reference))
 	}
 	return exportError(err)
 }

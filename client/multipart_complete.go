@@ -22,7 +22,8 @@ func (c *Client) CompleteUpload(
 		return ObjectInfo{}, exportError(err)
 	}
 	fields := identity{"CompleteUpload", upload.ID, string(command.Digests.Md5)}
-	outcome, err := c.mutateInOrder(ctx, fields, &protocol.Owner{Bucket: upload.Bucket, Key: upload.Key},
+	cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
+	outcome, err := c.mutateInOrder(ctx, cell, fields, &protocol.Owner{Bucket: upload.Bucket, Key: upload.Key},
 		&protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{CompleteUpload: command}})
 	if err != nil {
 		return ObjectInfo{}, exportError(err)
@@ -119,7 +120,7 @@ func (c *Client) readAllParts(
 	for {
 		// Refusing a completion would waste all of its parts.
 		query := &protocol.Query{Operation: &protocol.Query_ListParts{ListParts: request}}
-		result, err := c.runAdmittedQuery(ctx, query)
+		result, err := c.runAdmittedQuery(ctx, c.cells.GetCellForKey(upload.Bucket, upload.Key), query)
 		if err != nil {
 			return nil, nil, err
 		} else if !result.Uploads[0].IsMultipart {

@@ -25,7 +25,8 @@ func (c *Client) ListParts(ctx context.Context, upload Upload, options *ListPart
 		return PartsPage{}, err
 	}
 	selection := getOptions(options)
-	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListParts{ListParts: &protocol.ListParts{
+	cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
+	result, err := c.query(ctx, cell, &protocol.Query{Operation: &protocol.Query_ListParts{ListParts: &protocol.ListParts{
 		Upload: reference, StartAfterNumber: uint32(min(max(selection.StartAfterNumber, 0), MaxPartCount)),
 		Limit: encodeLimit(selection.Limit),
 	}}})
@@ -54,7 +55,7 @@ func (c *Client) ListUploads(
 	if !ok && selection.StartAfterID != "" {
 		return UploadsPage{}, newErrorf(ErrInvalidArgument, "%q is not an upload ID", selection.StartAfterID)
 	}
-	result, err := c.query(ctx, &protocol.Query{Operation: &protocol.Query_ListUploads{
+	result, err := c.query(ctx, c.getSoleCell(), &protocol.Query{Operation: &protocol.Query_ListUploads{
 		ListUploads: &protocol.ListUploads{
 			Range: encodeListOptions(bucket, selection.ListOptions), StartAfterUploadId: startAfterID,
 		},

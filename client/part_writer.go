@@ -32,12 +32,16 @@ type partWriter struct {
 	lastRenewal *protocol.Request
 }
 
+func (w *partWriter) getCell() *cellClient {
+	return w.client.cells.GetCellForKey(w.upload.Bucket, w.upload.Key)
+}
+
 // write begins the part and commits first, which it releases, and the rest of the body. Nothing becomes visible.
 func (w *partWriter) write(ctx context.Context, first *splitter.Chunk) error {
 	begin := &protocol.Mutation{
 		Operation: &protocol.Mutation_BeginPart{BeginPart: &protocol.BeginPart{Upload: w.upload, Number: w.number}},
 	}
-	outcome, err := w.client.mutate(ctx, nil, begin)
+	outcome, err := w.client.mutate(ctx, w.getCell(), nil, begin)
 	if err != nil {
 		first.Release()
 		return protocol.WithoutEffect(err)
@@ -115,7 +119,7 @@ func (w *partWriter) renewLease(ctx context.Context) error {
 	renewal := &protocol.Mutation{
 		Operation: &protocol.Mutation_RenewLease{RenewLease: &protocol.RenewLease{Upload: w.upload, PartId: w.partID}},
 	}
-	if _, err := w.client.mutate(ctx, nil, renewal); err != nil {
+	if _, err := w.client.mutate(ctx, w.getCell(), nil, renewal); err != nil {
 		return protocol.WithoutEffect(err)
 	}
 	w.lastRenewal = renewal.Request
@@ -127,7 +131,7 @@ func (w *partWriter) renewLease(ctx context.Context) error {
 func (w *partWriter) mutateUnderLease(
 	ctx context.Context, fields identity, owner *protocol.Owner, mutation *protocol.Mutation,
 ) (_ *protocol.Outcome, err error) {
-	if mutation.Request, err = w.client.newRequest(ctx, fields, 0); err != nil {
+	if mutation.Request, err = w.getCell().newRequest(ctx, fields, 0); err != nil {
 		return nil, err
 	}
 	if mutation.Request.DeadlineLogTime-w.lastRenewal.DeadlineLogTime > protocol.MaxLeaseAge.Milliseconds() {
@@ -135,7 +139,7 @@ func (w *partWriter) mutateUnderLease(
 			return nil, err
 		}
 	}
-	return w.client.mutateInOrder(ctx, fields, owner, mutation)
+	return w.client.mutateInOrder(ctx, w.getCell(), fields, owner, mutation)
 }
 
 // finish makes the written chunks the upload's current part of this number. owner is nil for a large put, whose
@@ -151,19 +155,19 @@ func (w *partWriter) finish(ctx context.Context, fields identity, owner *protoco
 // abort frees the part's chunks unless it has been finished.
 func (w *partWriter) abort(ctx context.Context, failure error) {
 	if w.partID != 0 {
-		w.client.cleanUp(ctx, failure, &protocol.Mutation{Operation: &protocol.Mutation_AbortPart{
+		w.client.cleanUp(ctx, w.getCell(), failure, &protocol.Mutation{Operation: &protocol.Mutation_AbortPart{
 			AbortPart: &protocol.AbortPart{Upload: w.upload, PartId: w.partID},
 		}})
 	}
 }
 
 // cleanUp tries to free the chunks of a write that ended with failure before its lease expires, also if ctx is done.
-func (c *Client) cleanUp(ctx context.Context, failure error, abort *protocol.Mutation) {
+func (c *Client) cleanUp(ctx context.Context, cell *cellClient, failure error, abort *protocol.Mutation) {
 	if protocol.IsOutcomeUnknown(failure) {
 		// abort could overtake the write's last mutation, whose refusal would be the outcome of every retry (R5).
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	_, _ = c.mutate(ctx, nil, abort)
+	_, _ = c.mutate(ctx, cell, nil, abort)
 }

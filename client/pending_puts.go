@@ -29,7 +29,7 @@ func (c *Client) WaitForPendingPuts(ctx context.Context, bucket, prefix string) 
 	for lastID := ""; ; {
 		var result *protocol.QueryResult
 		err := retryOverloaded(ctx, func() (err error) {
-			result, err = c.query(ctx, &protocol.Query{Operation: &protocol.Query_GetBucket{GetBucket: query}})
+			result, err = c.query(ctx, c.getSoleCell(), &protocol.Query{Operation: &protocol.Query_GetBucket{GetBucket: query}})
 			return exportError(err)
 		})
 		lastID = cmp.Or(lastID, result.GetLastVersionId())

@@ -19,7 +19,8 @@ func (c *Client) Put(
 ) (_ ObjectInfo, err error) {
 	ctx, call := c.startCall(ctx, "Put", bucket, key)
 	defer call.end(&err)
-	request, settings := c.startContentRequest(ctx, "Put", bucket, key), getOptions(options)
+	cell := c.cells.GetCellForKey(bucket, key)
+	request, settings := c.startContentRequest(ctx, cell, "Put", bucket, key), getOptions(options)
 	defer request.renewer.stop()
 	info, err := c.put(ctx, request, bucket, key, body, settings, encodeCondition(settings.Condition))
 	return info, exportError(err)
@@ -44,7 +45,8 @@ func (c *Client) put(
 		return ObjectInfo{}, err
 	}
 	if options.Size > protocol.MaxChunkBytes {
-		if err := c.writer.CheckBacklog(ctx, chunkio.NewUploadID, options.Size); err != nil {
+		cell := c.cells.GetCellForKey(bucket, key)
+		if err := cell.writer.CheckBacklog(ctx, chunkio.NewUploadID, options.Size); err != nil {
 			return ObjectInfo{}, err
 		}
 	}
@@ -77,7 +79,7 @@ func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
 	case !first.IsLast:
 		return p.writeUpload(ctx, first)
 	case first.Payload == nil:
-		return p.client.mutateOnce(ctx, p.body.getIdentity(), p.getOwner(),
+		return p.client.mutateOnce(ctx, p.getCell(), p.body.getIdentity(), p.getOwner(),
 			&protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{
 				PutEmptyObject: &protocol.PutEmptyObject{
 					Bucket: p.bucket, Key: p.key, Digests: p.body.digests, Headers: p.headers, Condition: p.condition,
@@ -94,7 +96,12 @@ func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
 func (p *objectPut) runFinalStep(
 	ctx context.Context, send func(context.Context) (*protocol.Outcome, error),
 ) (*protocol.Outcome, error) {
-	return p.client.runFinalStep(ctx, finalStep{fields: p.body.getIdentity(), send: send, confirm: p.confirmObject})
+	step := finalStep{fields: p.body.getIdentity(), send: send, confirm: p.confirmObject}
+	return p.client.runFinalStep(ctx, p.getCell(), step)
+}
+
+func (p *objectPut) getCell() *cellClient {
+	return p.client.cells.GetCellForKey(p.bucket, p.key)
 }
 
 func (p *objectPut) getOwner() *protocol.Owner {
@@ -142,7 +149,7 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 		})
 	}
 	if err != nil {
-		p.client.cleanUp(ctx, err, newAbortUploadMutation(upload))
+		p.client.cleanUp(ctx, p.getCell(), err, newAbortUploadMutation(upload))
 	}
 	if protocol.GetCode(err) == protocol.Code_UPLOAD_NOT_FOUND && !isFromCaller(err) {
 		// The lease expired or the bucket was deleted. The caller knows of no upload.
@@ -159,11 +166,12 @@ func (c *Client) writeChunk(
 	write := c.startWrite(ctx, description.Owner, payload.Len())
 	defer func() { write.end(outcome, err) }()
 
-	if description.Request, err = c.newRequest(ctx, fields, payload.Len()); err != nil {
+	cell := c.cells.GetCellForKey(description.Owner.Bucket, description.Owner.Key)
+	if description.Request, err = cell.newRequest(ctx, fields, payload.Len()); err != nil {
 		return nil, nil, err
 	}
 	description.SourceVersionId = getStoredSourceVersion(ctx, description.Request)
-	outcome, chunk, err = c.writer.Write(ctx, description, payload)
+	outcome, chunk, err = cell.writer.Write(ctx, description, payload)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -15,8 +15,17 @@ const sampledVolumeCount = 12
 // CheckVolumes returns an error if this process reaches none of a sample of the volumes that the coordinators find
 // live, which points to a fault of its own host or network. It takes up to 3 s, and suits a readiness check.
 func (c *Client) CheckVolumes(ctx context.Context) error {
-	c.router.RequestViews()
-	table, addresses := c.router.GetVolumes(), map[protocol.VolumeID]string{}
+	for _, cell := range c.cells.ListCells() {
+		if err := c.checkCellVolumes(ctx, cell); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) checkCellVolumes(ctx context.Context, cell *cellClient) error {
+	cell.router.RequestViews()
+	table, addresses := cell.router.GetVolumes(), map[protocol.VolumeID]string{}
 	for id, route := range table.Routes {
 		if route.IsLive && len(addresses) < sampledVolumeCount {
 			addresses[id] = route.Address
@@ -34,5 +43,7 @@ func (c *Client) CheckVolumes(ctx context.Context) error {
 // the volumes that it knows and for the coordinators.
 func (c *Client) EstimateConnectionCount() int {
 	const coordinatorConnectionCount = 32
-	return len(c.router.GetVolumes().Routes)*rpc.MaxConnectionsPerPeer + coordinatorConnectionCount
+	return int(c.sumOverCells(func(cell *cellClient) uint64 {
+		return uint64(len(cell.router.GetVolumes().Routes)*rpc.MaxConnectionsPerPeer + coordinatorConnectionCount)
+	}))
 }

@@ -30,6 +30,7 @@ const (
 // ends within outcomeRenewalInterval. A nil *outcomeRenewer belongs to a write without an idempotency token.
 type outcomeRenewer struct {
 	client     *Client
+	cell       *cellClient
 	identities []identity
 	startTime  time.Time
 	// needsHold is set while the body may be one chunk. An earlier repetition of such a write may have stored no link,
@@ -44,12 +45,14 @@ type outcomeRenewer struct {
 }
 
 // startRenewals renews the outcomes of identities, and those to which they are links, until the caller stops it.
-func (c *Client) startRenewals(ctx context.Context, identities ...identity) *outcomeRenewer {
+func (c *Client) startRenewals(ctx context.Context, cell *cellClient, identities ...identity) *outcomeRenewer {
 	if getIdempotencyToken(ctx) == "" {
 		return nil
 	}
 	now := time.Now()
-	r := &outcomeRenewer{client: c, identities: identities, startTime: now, deadline: now.Add(maxFirstRenewalDelay)}
+	r := &outcomeRenewer{
+		client: c, cell: cell, identities: identities, startTime: now, deadline: now.Add(maxFirstRenewalDelay),
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.timer = time.AfterFunc(outcomeRenewalInterval, func() { r.runRenewal(ctx) })
@@ -84,9 +87,9 @@ func (r *outcomeRenewer) runRenewal(ctx context.Context) {
 
 func (r *outcomeRenewer) renewOutcomes(ctx context.Context) error {
 	for _, fields := range r.identities {
-		outcome, err := r.client.renewOutcome(ctx, fields.deriveRequestID(getIdempotencyToken(ctx)), r.getHoldStart())
+		outcome, err := r.cell.renewOutcome(ctx, fields.deriveRequestID(getIdempotencyToken(ctx)), r.getHoldStart())
 		if targetID := outcome.GetLinkedRequestID(); targetID != nil {
-			_, err = r.client.renewOutcome(ctx, targetID, time.Time{})
+			_, err = r.cell.renewOutcome(ctx, targetID, time.Time{})
 		}
 		if err != nil {
 			return err
@@ -108,7 +111,7 @@ func (r *outcomeRenewer) renewHeldOutcome(ctx context.Context, content identity)
 	if !r.needsHold.Load() || time.Since(r.startTime) < outcomeRenewalInterval {
 		return nil
 	}
-	outcome, err := r.client.renewOutcome(ctx, content.deriveRequestID(getIdempotencyToken(ctx)), r.startTime)
+	outcome, err := r.cell.renewOutcome(ctx, content.deriveRequestID(getIdempotencyToken(ctx)), r.startTime)
 	if duration := time.Since(r.startTime); err == nil && outcome == nil && duration >= protocol.OutcomeHoldDuration {
 		return newErrorf(ErrUnavailable, "this body of at most %d bytes took %v, and after %v the cluster may have "+
 			"forgotten an earlier write under the same idempotency token", protocol.MaxChunkBytes,
@@ -131,7 +134,9 @@ func (r *outcomeRenewer) checkRenewals() error {
 // renewOutcome returns the stored outcome of requestID, or nil, and keeps it for outcomeRenewalDuration. The commit of
 // no transaction does both, and stores nothing for a request that has no outcome. Unless holdStart is zero, it
 // also finds and holds the outcomes that were stored at that time.
-func (c *Client) renewOutcome(ctx context.Context, requestID []byte, holdStart time.Time) (*protocol.Outcome, error) {
+func (c *cellClient) renewOutcome(
+	ctx context.Context, requestID []byte, holdStart time.Time,
+) (*protocol.Outcome, error) {
 	request, err := c.newTokenRequest(ctx, requestID, outcomeRenewalDuration)
 	if err != nil {
 		return nil, err
@@ -155,13 +160,13 @@ func (c *Client) renewOutcome(ctx context.Context, requestID []byte, holdStart t
 }
 
 // storeLink makes the outcome of link name the request of target, unless it already names one.
-func (c *Client) storeLink(ctx context.Context, link, target identity) (err error) {
+func (r *outcomeRenewer) storeLink(ctx context.Context, link, target identity) (err error) {
 	token := getIdempotencyToken(ctx)
 	mutation := protocol.NewRequestLink(target.deriveRequestID(token))
-	if mutation.Request, err = c.newTokenRequest(ctx, link.deriveRequestID(token), linkDuration); err != nil {
+	if mutation.Request, err = r.cell.newTokenRequest(ctx, link.deriveRequestID(token), linkDuration); err != nil {
 		return err
 	}
-	if outcome, err := c.mutate(ctx, nil, mutation); outcome.GetLinkedRequestID() == nil {
+	if outcome, err := r.client.mutate(ctx, r.cell, nil, mutation); outcome.GetLinkedRequestID() == nil {
 		return protocol.WithoutEffect(err)
 	}
 	return nil

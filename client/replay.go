@@ -29,12 +29,12 @@ type finalStep struct {
 
 // runFinalStep sends step. Under a replay.Signature with which an equal write has applied, the caller may be a delayed
 // attempt of that write or a new request, so the step neither applies nor returns the stored outcome (R28).
-func (c *Client) runFinalStep(ctx context.Context, step finalStep) (*protocol.Outcome, error) {
+func (c *Client) runFinalStep(ctx context.Context, cell *cellClient, step finalStep) (*protocol.Outcome, error) {
 	signature := replay.GetSignature(ctx)
 	if signature == nil {
 		return step.send(ctx)
 	}
-	outcome, err := c.sendUnlessApplied(ctx, signature, step)
+	outcome, err := c.sendUnlessApplied(ctx, cell, signature, step)
 	if outcome == nil && err == nil {
 		outcome, err = step.sendIfRecent(ctx, signature)
 	}
@@ -52,7 +52,7 @@ func (c *Client) runFinalStep(ctx context.Context, step finalStep) (*protocol.Ou
 // maxStoredRefusalCount were refused. A stored refusal may be outdated, so the step is then sent as the first of the
 // signature's further requests that has no outcome.
 func (c *Client) sendUnlessApplied(
-	ctx context.Context, signature *replay.Signature, step finalStep,
+	ctx context.Context, cell *cellClient, signature *replay.Signature, step finalStep,
 ) (outcome *protocol.Outcome, err error) {
 	// A success stores the source version of its sender, so callID tells this call's outcome from that of another.
 	callID := strconv.FormatUint(rand.Uint64(), 36)
@@ -60,7 +60,7 @@ func (c *Client) sendUnlessApplied(
 	for index := range maxStoredRefusalCount {
 		token, isFirstUse := signature.Token+"/"+strconv.Itoa(index), false
 		if index > 0 {
-			if outcome, err = c.renewOutcome(ctx, step.fields.deriveRequestID(token), time.Time{}); err != nil {
+			if outcome, err = cell.renewOutcome(ctx, step.fields.deriveRequestID(token), time.Time{}); err != nil {
 				return nil, err
 			}
 			isFirstUse = outcome == nil
@@ -104,11 +104,11 @@ func (s finalStep) sendIfRecent(ctx context.Context, signature *replay.Signature
 
 // mutateOnce is mutateInOrder as the finalStep of a write.
 func (c *Client) mutateOnce(
-	ctx context.Context, fields identity, owner *protocol.Owner, mutation *protocol.Mutation,
+	ctx context.Context, cell *cellClient, fields identity, owner *protocol.Owner, mutation *protocol.Mutation,
 	confirm func(context.Context) (*protocol.Outcome, error),
 ) (*protocol.Outcome, error) {
 	send := func(ctx context.Context) (*protocol.Outcome, error) {
-		return c.mutateInOrder(ctx, fields, owner, &protocol.Mutation{Operation: mutation.Operation})
+		return c.mutateInOrder(ctx, cell, fields, owner, &protocol.Mutation{Operation: mutation.Operation})
 	}
-	return c.runFinalStep(ctx, finalStep{fields: fields, send: send, confirm: confirm})
+	return c.runFinalStep(ctx, cell, finalStep{fields: fields, send: send, confirm: confirm})
 }

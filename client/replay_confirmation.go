@@ -17,7 +17,8 @@ var unusedVersionID = strings.Repeat("f", protocol.VersionIDLength)
 func (c *Client) readSettledVersion(
 	ctx context.Context, owner *protocol.Owner, id VersionID,
 ) (*protocol.Object, error) {
-	_, err := c.mutateInOrder(ctx, nil, owner, &protocol.Mutation{Operation: &protocol.Mutation_DeleteVersion{
+	cell := c.cells.GetCellForKey(owner.Bucket, owner.Key)
+	_, err := c.mutateInOrder(ctx, cell, nil, owner, &protocol.Mutation{Operation: &protocol.Mutation_DeleteVersion{
 		DeleteVersion: &protocol.DeleteVersion{Bucket: owner.Bucket, Key: owner.Key, VersionId: unusedVersionID},
 	}})
 	if err != nil {
@@ -71,7 +72,7 @@ func (p *objectPut) confirmObject(ctx context.Context) (*protocol.Outcome, error
 
 // confirmPart is the finalStep.confirm of a part.
 func (w *partWriter) confirmPart(ctx context.Context) (*protocol.Outcome, error) {
-	result, err := w.client.runAdmittedQuery(ctx, &protocol.Query{Operation: &protocol.Query_ListParts{
+	result, err := w.client.runAdmittedQuery(ctx, w.getCell(), &protocol.Query{Operation: &protocol.Query_ListParts{
 		ListParts: &protocol.ListParts{Upload: w.upload, StartAfterNumber: w.number - 1, Limit: 1},
 	}})
 	if err != nil || len(result.Parts) == 0 || result.Parts[0].Number != w.number ||

@@ -49,7 +49,7 @@ func (i identity) deriveRequestID(token string) []byte {
 }
 
 // newRequest fixes the ID and the deadline (R5) of a mutation that carries payloadBytes.
-func (c *Client) newRequest(ctx context.Context, fields identity, payloadBytes int) (*protocol.Request, error) {
+func (c *cellClient) newRequest(ctx context.Context, fields identity, payloadBytes int) (*protocol.Request, error) {
 	logTime, err := c.router.GetLogTime(ctx)
 	if err != nil {
 		return nil, protocol.WithoutEffect(err)
@@ -68,7 +68,7 @@ func (c *Client) newRequest(ctx context.Context, fields identity, payloadBytes i
 }
 
 // newTokenRequest returns a request whose outcome is kept for at least timeout, and which can apply for as long.
-func (c *Client) newTokenRequest(ctx context.Context, id []byte, timeout time.Duration) (*protocol.Request, error) {
+func (c *cellClient) newTokenRequest(ctx context.Context, id []byte, timeout time.Duration) (*protocol.Request, error) {
 	logTime, err := c.router.GetLogTime(ctx)
 	if err != nil {
 		return nil, protocol.WithoutEffect(err)
@@ -80,21 +80,23 @@ func (c *Client) newTokenRequest(ctx context.Context, id []byte, timeout time.Du
 }
 
 // mutate is mutateInOrder for a mutation that cannot undo a later one.
-func (c *Client) mutate(ctx context.Context, fields identity, mutation *protocol.Mutation) (*protocol.Outcome, error) {
-	return c.mutateInOrder(ctx, fields, nil, mutation)
+func (c *Client) mutate(
+	ctx context.Context, cell *cellClient, fields identity, mutation *protocol.Mutation,
+) (*protocol.Outcome, error) {
+	return c.mutateInOrder(ctx, cell, fields, nil, mutation)
 }
 
 // mutateInOrder applies mutation at most once, and first derives its Request from fields unless it has one. Once
 // abandoned, it overtakes no later write of owner (R23). An outcome other than Code_OK is returned as an error.
 func (c *Client) mutateInOrder(
-	ctx context.Context, fields identity, owner *protocol.Owner, mutation *protocol.Mutation,
+	ctx context.Context, cell *cellClient, fields identity, owner *protocol.Owner, mutation *protocol.Mutation,
 ) (outcome *protocol.Outcome, err error) {
 	defer requesttrace.End(ctx, requesttrace.Commit)
 	write := c.startWrite(ctx, owner, 0)
 	defer func() { write.end(outcome, err) }()
 	startTime := time.Now()
 	if mutation.Request == nil {
-		if mutation.Request, err = c.newRequest(ctx, fields, 0); err != nil {
+		if mutation.Request, err = cell.newRequest(ctx, fields, 0); err != nil {
 			return nil, err
 		}
 	}
@@ -102,10 +104,10 @@ func (c *Client) mutateInOrder(
 	var backoff retry.Backoff
 	for {
 		if owner != nil {
-			outcome, err = routing.MutateInOrder(ctx, c.router, owner, mutation, protocol.BaseRequestTimeout)
+			outcome, err = routing.MutateInOrder(ctx, cell.router, owner, mutation, protocol.BaseRequestTimeout)
 		} else {
 			outcome, err = routing.CallLeaderWithTimeout(
-				ctx, c.router, protocol.MethodMutate, mutation, protocol.BaseRequestTimeout)
+				ctx, cell.router, protocol.MethodMutate, mutation, protocol.BaseRequestTimeout)
 		}
 		if err == nil {
 			return outcome, getOutcomeError(outcome)
@@ -122,25 +124,27 @@ func (c *Client) mutateInOrder(
 
 // query admits and makes a linearizable read of the metadata. Access keys are control traffic, which never waits
 // behind other requests (R24).
-func (c *Client) query(ctx context.Context, query *protocol.Query) (*protocol.QueryResult, error) {
+func (c *Client) query(ctx context.Context, cell *cellClient, query *protocol.Query) (*protocol.QueryResult, error) {
 	if query.GetListAccessKeys() != nil {
-		return c.sendQuery(ctx, query)
+		return cell.sendQuery(ctx, query)
 	}
 	if err := c.checkAdmission(ctx, admission.Read); err != nil {
 		return nil, err
 	}
-	return c.runAdmittedQuery(ctx, query)
+	return c.runAdmittedQuery(ctx, cell, query)
 }
 
 // runAdmittedQuery is query for a step that finishes admitted work.
-func (c *Client) runAdmittedQuery(ctx context.Context, query *protocol.Query) (*protocol.QueryResult, error) {
+func (c *Client) runAdmittedQuery(
+	ctx context.Context, cell *cellClient, query *protocol.Query,
+) (*protocol.QueryResult, error) {
 	activity := c.admission.StartActivity(ctx, admission.Read)
-	result, err := c.sendQuery(ctx, query)
+	result, err := cell.sendQuery(ctx, query)
 	activity.End(!errors.Is(exportError(err), ErrUnavailable))
 	return result, err
 }
 
-func (c *Client) sendQuery(ctx context.Context, query *protocol.Query) (*protocol.QueryResult, error) {
+func (c *cellClient) sendQuery(ctx context.Context, query *protocol.Query) (*protocol.QueryResult, error) {
 	query.SupportedVersion = protocol.SupportedClusterVersion
 	result, err := routing.CallAny(ctx, c.router, protocol.MethodQuery, query)
 	requesttrace.End(ctx, requesttrace.Lookup)

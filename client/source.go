@@ -114,14 +114,15 @@ func (s *versionSource) readBlocks(ctx context.Context, selection chunkRange) (c
 func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRange) (*buffer.Buffer, error) {
 	blocks := chunkio.BlockRange{Bucket: s.bucket, Key: s.key, Chunk: selection.chunk}
 	blocks.Start, blocks.End = selection.alignToBlocks()
+	cell := s.client.cells.GetCellForKey(s.bucket, s.key)
 	var err error
-	if blocks.DataKey, err = s.client.keys.FindKey(ctx, blocks.Chunk.Encryption); err != nil {
+	if blocks.DataKey, err = cell.keys.FindKey(ctx, blocks.Chunk.Encryption); err != nil {
 		return nil, err
 	}
 	var backoff retry.Backoff
 	for startTime, interruptionCount := time.Now(), 0; ; {
 		silenceTimeout := max(protocol.UnavailableTimeout-time.Since(startTime), minSilenceTimeout)
-		payload, readError := s.client.reader.Read(ctx, blocks, silenceTimeout)
+		payload, readError := cell.reader.Read(ctx, blocks, silenceTimeout)
 		if readError == nil || ctx.Err() != nil || protocol.GetCode(readError) == protocol.Code_OVERLOADED {
 			return payload, readError
 		}

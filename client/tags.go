@@ -60,7 +60,8 @@ func (c *Client) SetVersionTags(
 		return "", err
 	}
 	change := &protocol.SetObjectTags{Bucket: bucket, Key: key, Tags: encoded, VersionId: string(id)}
-	outcome, err := c.mutateOnce(ctx, identity{"SetTags", bucket, key, string(id), encoded}, owner,
+	cell := c.cells.GetCellForKey(bucket, key)
+	outcome, err := c.mutateOnce(ctx, cell, identity{"SetTags", bucket, key, string(id), encoded}, owner,
 		&protocol.Mutation{Operation: &protocol.Mutation_SetObjectTags{SetObjectTags: change}},
 		func(ctx context.Context) (*protocol.Outcome, error) { return c.confirmTags(ctx, change) })
 	return VersionID(outcome.GetVersionId()), exportError(err)
@@ -112,7 +113,7 @@ func (c *Client) encodeTaggedHeaders(ctx context.Context, headers, tags map[stri
 	if err == nil || headers[protocol.TagsHeader] == "" {
 		return encoded, err
 	}
-	version, err := c.router.GetClusterVersion(ctx, protocol.ClusterVersion2)
+	version, err := c.cells.GetHomeCell().router.GetClusterVersion(ctx, protocol.ClusterVersion2)
 	if err != nil {
 		return nil, exportError(err)
 	}

@@ -75,7 +75,8 @@ func (u *undeletion) copyParts(ctx context.Context, source CopySource, condition
 	}
 	defer func() {
 		if reference, _ := encodeUpload(upload); err != nil {
-			u.client.cleanUp(ctx, err, newAbortUploadMutation(reference))
+			cell := u.client.cells.GetCellForKey(upload.Bucket, upload.Key)
+			u.client.cleanUp(ctx, cell, err, newAbortUploadMutation(reference))
 		}
 	}()
 	parts := make([]Part, len(object.Parts))
