@@ -97,8 +97,8 @@ func (n *Node) requestReports(
 	}
 	start := func(address string, callback func(*consensuspb.Report, *buffer.Buffer, error)) rpc.Call {
 		checkSender := func(report *consensuspb.Report, payload *buffer.Buffer, err error) {
-			// One member must not count for two. A member that supports only cluster version 0 names no address.
-			if err == nil && report.Address != address && report.Address != "" {
+			// One member must not count for two.
+			if err == nil && report.Address != address {
 				err = fmt.Errorf("coordinator %s answers at the address %s", report.Address, address)
 			}
 			callback(report, payload, err)

@@ -50,10 +50,7 @@ func (n *Node) handleRaftMessage(
 	async.TrySend(n.inbox, incomingMessage{
 		sender: request.Sender, supportedVersion: request.SupportedVersion, message: message,
 		mark: request.Mark, entry: request.Entry, hasDiverged: request.HasDiverged,
-		reading: clocks.Reading{
-			UnixMillis: request.UnixMs, ReferenceOffset: request.ReferenceOffsetMs,
-			IsOldRelease: request.SupportedVersion < protocol.ClusterVersion2,
-		},
+		reading:    clocks.Reading{UnixMillis: request.UnixMs, ReferenceOffset: request.ReferenceOffsetMs},
 		correction: clocks.Correction{OffsetMillis: request.ReceiverOffsetMs, IsAgreed: request.IsTimeAgreed},
 	})
 }

@@ -115,7 +115,7 @@ func (l *leadership) serveBegin(request *protocol.BeginRequest, reply rpc.Reply[
 	}
 	l.transactions.Begin(request, func(response *protocol.BeginResponse, err error) {
 		if err == nil {
-			response.NeedsSignatures = l.needsVoteSignatures()
+			response.NeedsSignatures = true
 		}
 		sendReply(reply, response, err)
 	})

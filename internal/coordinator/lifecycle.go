@@ -5,6 +5,7 @@ import (
 
 	"github.com/zalvora/zalstore/internal/coordinator/expiry"
 	"github.com/zalvora/zalstore/internal/metadata/state"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 func (l *leadership) runLifecycleRules(ctx context.Context) {
@@ -22,9 +23,11 @@ func (l *leadership) runLifecycleRules(ctx context.Context) {
 	})
 }
 
-// acceptsDeletes waits for every volume's mark, because a rollback may have brought back a rule or a tag (R20).
+// acceptsDeletes waits for the raise (R18), and for every volume's mark, because a rollback may have brought back a
+// rule or a tag (R20).
 func (l *leadership) acceptsDeletes() bool {
-	return l.marks.HasCheckedAll() && l.liveness.HasRecentHeartbeats() && l.marks.CheckNotRolledBack() == nil
+	return l.store.GetClusterVersion() >= protocol.MinServingClusterVersion &&
+		l.marks.HasCheckedAll() && l.liveness.HasRecentHeartbeats() && l.marks.CheckNotRolledBack() == nil
 }
 
 // logExpiries writes the removals that this coordinator has proposed, even if its term has ended, and those that it

@@ -6,20 +6,14 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-func (l *leadership) needsVoteSignatures() bool {
-	return l.proposer.GetClusterVersion() >= protocol.ClusterVersion2
-}
-
 // removeUnsignedVotes leaves in commit only the votes that their volumes have signed, without the signatures. A commit
-// that then lacks a vote aborts its transaction (R2), so a client that began it before the raise begins another.
+// that then lacks a vote aborts its transaction (R2).
 func (l *leadership) removeUnsignedVotes(commit *protocol.Commit) {
-	if l.needsVoteSignatures() {
-		volumes := l.liveness.GetSnapshot()
-		commit.Votes = slices.DeleteFunc(commit.Votes, func(vote *protocol.Vote) bool {
-			diskID := volumes.GetVolume(vote.VolumeId).DiskId
-			return len(diskID) == 0 || vote.Signature != vote.ComputeSignature(diskID, l.clusterID, commit.TransactionId)
-		})
-	}
+	volumes := l.liveness.GetSnapshot()
+	commit.Votes = slices.DeleteFunc(commit.Votes, func(vote *protocol.Vote) bool {
+		diskID := volumes.GetVolume(vote.VolumeId).DiskId
+		return len(diskID) == 0 || vote.Signature != vote.ComputeSignature(diskID, l.clusterID, commit.TransactionId)
+	})
 	for _, vote := range commit.Votes {
 		vote.Signature = 0
 	}

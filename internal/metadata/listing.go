@@ -3,7 +3,6 @@ package metadata
 import (
 	"bytes"
 	"iter"
-	"math"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,9 +33,6 @@ func (d *database) listPage(r *reader, result *protocol.QueryResult, l *listing)
 	prefix := l.makePrefix(l.query.Prefix)
 	bounds := keyRange{l.findStartKey(prefix), schema.MakePrefixEnd(prefix)}
 	budget := keyBudget{remainingCount: d.maxPageKeyCount}
-	if protocol.ClusterVersion(d.clusterVersion.Load()) == protocol.ClusterVersion0 {
-		budget.remainingCount = math.MaxInt // The first release continues only after an entry (R18).
-	}
 	r.visitKey = budget.visitKey
 	defer func() { r.visitKey = nil }()
 	if bytes.Compare(bounds.start, bounds.end) >= 0 || !r.setBounds(bounds.start, bounds.end) {

@@ -6,7 +6,7 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// MethodReadFeed is a linearizable read of a bucket's change feed. It needs ClusterVersion1.
+// MethodReadFeed is a linearizable read of a bucket's change feed.
 var MethodReadFeed = rpc.NewMethod[ReadFeedRequest, ReadFeedResponse](
 	220, "ReadFeed", rpc.Bulk, rpc.ClientToCoordinator)
 

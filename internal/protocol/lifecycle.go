@@ -9,7 +9,7 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// MethodGetLifecycle is a linearizable read of a bucket's lifecycle rules. It needs ClusterVersion1.
+// MethodGetLifecycle is a linearizable read of a bucket's lifecycle rules.
 var MethodGetLifecycle = rpc.NewMethod[GetLifecycleRequest, Lifecycle](
 	221, "GetLifecycle", rpc.Bulk, rpc.ClientToCoordinator)
 

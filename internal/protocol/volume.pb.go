@@ -377,8 +377,6 @@ type DecisionsRequest struct {
 	ClusterId             ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	VolumeId              VolumeID               `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	PublishTransactionIds []TransactionID        `protobuf:"fixed64,3,rep,packed,name=publish_transaction_ids,json=publishTransactionIds,proto3" json:"publish_transaction_ids,omitempty"`
-	// Only a leader of the first release sends these, and they only make the volume call Resolve (R20).
-	DiscardTransactionIds []TransactionID `protobuf:"fixed64,4,rep,packed,name=discard_transaction_ids,json=discardTransactionIds,proto3" json:"discard_transaction_ids,omitempty"`
 	// A mark that covers the commits, and its signature (R20).
 	Mark          *Mark  `protobuf:"bytes,5,opt,name=mark,proto3" json:"mark,omitempty"`
 	MarkSignature uint64 `protobuf:"fixed64,6,opt,name=mark_signature,json=markSignature,proto3" json:"mark_signature,omitempty"`
@@ -433,13 +431,6 @@ func (x *DecisionsRequest) GetVolumeId() VolumeID {
 func (x *DecisionsRequest) GetPublishTransactionIds() []TransactionID {
 	if x != nil {
 		return x.PublishTransactionIds
-	}
-	return nil
-}
-
-func (x *DecisionsRequest) GetDiscardTransactionIds() []TransactionID {
-	if x != nil {
-		return x.DiscardTransactionIds
 	}
 	return nil
 }
@@ -1326,15 +1317,14 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\n" +
 	"VotesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.zalstore.v1.VoteR\x05value:\x028\x01\"\x8c\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.zalstore.v1.VoteR\x05value:\x028\x01\"\xda\x01\n" +
 	"\x10DecisionsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x126\n" +
-	"\x17publish_transaction_ids\x18\x03 \x03(\x06R\x15publishTransactionIds\x126\n" +
-	"\x17discard_transaction_ids\x18\x04 \x03(\x06R\x15discardTransactionIds\x12%\n" +
+	"\x17publish_transaction_ids\x18\x03 \x03(\x06R\x15publishTransactionIds\x12%\n" +
 	"\x04mark\x18\x05 \x01(\v2\x11.zalstore.v1.MarkR\x04mark\x12%\n" +
-	"\x0emark_signature\x18\x06 \x01(\x06R\rmarkSignature\"\xb8\x01\n" +
+	"\x0emark_signature\x18\x06 \x01(\x06R\rmarkSignatureJ\x04\b\x04\x10\x05\"\xb8\x01\n" +
 	"\x15DeleteReplicasRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +

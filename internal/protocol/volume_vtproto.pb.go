@@ -152,11 +152,6 @@ func (m *DecisionsRequest) CloneVT() *DecisionsRequest {
 		copy(tmpContainer, rhs)
 		r.PublishTransactionIds = tmpContainer
 	}
-	if rhs := m.DiscardTransactionIds; rhs != nil {
-		tmpContainer := make([]TransactionID, len(rhs))
-		copy(tmpContainer, rhs)
-		r.DiscardTransactionIds = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -662,15 +657,6 @@ func (this *DecisionsRequest) EqualVT(that *DecisionsRequest) bool {
 	}
 	for i, vx := range this.PublishTransactionIds {
 		vy := that.PublishTransactionIds[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.DiscardTransactionIds) != len(that.DiscardTransactionIds) {
-		return false
-	}
-	for i, vx := range this.DiscardTransactionIds {
-		vy := that.DiscardTransactionIds[i]
 		if vx != vy {
 			return false
 		}
@@ -1508,15 +1494,6 @@ func (m *DecisionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2a
-	}
-	if len(m.DiscardTransactionIds) > 0 {
-		for iNdEx := len(m.DiscardTransactionIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiscardTransactionIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiscardTransactionIds)*8))
-		i--
-		dAtA[i] = 0x22
 	}
 	if len(m.PublishTransactionIds) > 0 {
 		for iNdEx := len(m.PublishTransactionIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2451,9 +2428,6 @@ func (m *DecisionsRequest) SizeVT() (n int) {
 	}
 	if len(m.PublishTransactionIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PublishTransactionIds)*8)) + len(m.PublishTransactionIds)*8
-	}
-	if len(m.DiscardTransactionIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DiscardTransactionIds)*8)) + len(m.DiscardTransactionIds)*8
 	}
 	if m.Mark != nil {
 		l = m.Mark.SizeVT()
@@ -3608,58 +3582,6 @@ func (m *DecisionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PublishTransactionIds", wireType)
-			}
-		case 4:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.DiscardTransactionIds = append(m.DiscardTransactionIds, TransactionID(v))
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.DiscardTransactionIds) == 0 {
-					m.DiscardTransactionIds = make([]TransactionID, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.DiscardTransactionIds = append(m.DiscardTransactionIds, TransactionID(v))
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiscardTransactionIds", wireType)
 			}
 		case 5:
 			if wireType != 2 {

@@ -18,8 +18,6 @@ import (
 // followed, inside TLS, by
 //
 //	AES-256 key, drawn for this frame | GMAC of the payload with that key and a nonce of zeros
-//
-// Only a cluster at version 1 has ciphertext, so the first release never receives such a frame.
 const (
 	macKeyBytes = 32
 	macBytes    = macKeyBytes + 16

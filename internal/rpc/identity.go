@@ -11,7 +11,7 @@ import (
 // therefore states whom it expects, and the server refuses the calls that are meant for another node.
 //
 // The statement is a request of expectationMethodID without a reply, and holds for the later requests of its
-// connection. It costs no round trip, and the first release, which serves no such method, ignores it. The statement and
+// connection. It costs no round trip. The statement and
 // the server's refusal both carry an identityMessage:
 //
 //	version uint8 | accepts alias uint8 | cluster ID uint64 | address

@@ -3,14 +3,12 @@ package volume
 import (
 	"context"
 
-	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
 
-// handleApplyDecisions takes a discard, which only an old leader sends, as a reason to ask (R20).
 func (v *volume) handleApplyDecisions(
 	_ context.Context, request *protocol.DecisionsRequest, payload *buffer.Buffer, reply rpc.Reply[*protocol.Empty],
 ) {
@@ -22,9 +20,6 @@ func (v *volume) handleApplyDecisions(
 	}
 	v.member.ObserveCommits(request)
 	store.Publish(request.PublishTransactionIds)
-	if len(request.DiscardTransactionIds) > 0 {
-		async.TrySend(v.discards, request.DiscardTransactionIds)
-	}
 	reply.Send(&protocol.Empty{}, nil)
 }
 

@@ -88,7 +88,6 @@ func TestErasureNeedsAMajorityOfDistinctVoters(t *testing.T) {
 				})
 				requireCode(t, protocol.Code_UNAVAILABLE, deleteQueued())
 				requireCode(t, protocol.Code_UNAVAILABLE, v.deleteReplicas(testClusterID, 2))
-				v.applyDecisions(nil, []protocol.TransactionID{1, 2, 3})
 				time.Sleep(2 * time.Minute)
 				v.requireReplicaCounts(1, 2)
 

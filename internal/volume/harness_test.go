@@ -109,9 +109,9 @@ func (v *testVolume) mustStage(id protocol.TransactionID) *protocol.Vote {
 	return vote
 }
 
-func (v *testVolume) applyDecisions(published, discarded []protocol.TransactionID) {
+func (v *testVolume) publishReplica(id protocol.TransactionID) {
 	_, err := protocol.MethodApplyDecisions.Call(v.t.Context(), v.peer, &protocol.DecisionsRequest{
-		ClusterId: testClusterID, VolumeId: v.id, PublishTransactionIds: published, DiscardTransactionIds: discarded,
+		ClusterId: testClusterID, VolumeId: v.id, PublishTransactionIds: []protocol.TransactionID{id},
 	})
 	require.NoError(v.t, err)
 }
@@ -120,7 +120,7 @@ func (v *testVolume) commitReplica(id protocol.TransactionID) {
 	vote := v.mustStage(id)
 	v.coordinator.withState(func(state *coordinatorState) { state.committedVote = vote })
 	v.coordinator.setResolution(id, protocol.Resolution_RESOLUTION_LIVE)
-	v.applyDecisions([]protocol.TransactionID{id}, nil)
+	v.publishReplica(id)
 }
 
 func (v *testVolume) deleteReplicas(clusterID protocol.ClusterID, ids ...protocol.TransactionID) error {

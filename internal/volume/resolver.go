@@ -11,14 +11,10 @@ import (
 	"github.com/zalvora/zalstore/internal/volume/cluster"
 )
 
-const (
-	resolveBatchReplicas = 1024
-	// maxQueuedDiscards bounds the batches of discards that wait. The replicas of a dropped one are soon overdue.
-	maxQueuedDiscards = 16
-)
+const resolveBatchReplicas = 1024
 
 // runResolver is the only loop that asks about replicas (R6). It serves staged replicas whose decision was an abort or
-// was lost, the sweep, the discards of an old leader, and the scrubber.
+// was lost, the sweep and the scrubber.
 func (v *volume) runResolver(ctx context.Context) {
 	v.member.Sweep.Load()
 	var currentSweep sweep
@@ -39,8 +35,6 @@ func (v *volume) runResolver(ctx context.Context) {
 			var delay time.Duration
 			delay, err = v.continueSweep(ctx, &currentSweep)
 			sweepTimer.Reset(delay)
-		case ids := <-v.discards:
-			_, err = v.resolveStoredReplicas(ctx, ids)
 		case replicas := <-v.scrubbedReplicas:
 			_, err = v.resolveReplicas(ctx, replicas)
 		case <-ctx.Done():

@@ -28,8 +28,9 @@ func TestDecisionsSettleStagedReplicas(t *testing.T) {
 		v.requireReplicaCounts(2, 0)
 
 		coordinator.setResolution(2, protocol.Resolution_RESOLUTION_DEAD)
-		v.applyDecisions([]protocol.TransactionID{1}, []protocol.TransactionID{1, 2})
-		synctest.Wait()
+		v.publishReplica(1)
+		v.requireReplicaCounts(1, 1)
+		time.Sleep(20 * time.Second)
 		v.requireReplicaCounts(0, 1)
 		requireCode(t, protocol.Code_REPLICA_NOT_FOUND, v.tryRead(2))
 
@@ -72,7 +73,6 @@ func TestLostAndEarlyDecisionsAreResolved(t *testing.T) {
 
 		allocatedBytes := v.fs.GetAllocatedBytes()
 		coordinator.setResolution(2, protocol.Resolution_RESOLUTION_DEAD)
-		v.applyDecisions(nil, []protocol.TransactionID{2})
 		v.mustStage(2)
 		time.Sleep(20 * time.Second)
 		v.requireReplicaCounts(0, 1)

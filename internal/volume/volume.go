@@ -43,8 +43,7 @@ type volume struct {
 	markUnlinked  context.CancelFunc
 	scrubStart    atomic.Pointer[scrubStart]
 
-	// discards and scrubbedReplicas are work for the resolver.
-	discards         chan []protocol.TransactionID
+	// scrubbedReplicas is work for the resolver.
 	scrubbedReplicas chan []*protocol.OwnedReplica
 	// stagedAge is updated by runResolver.
 	stagedAge stagedAgeMonitor
@@ -136,7 +135,6 @@ func newVolume(config Config, stored cluster.StoredState, register *witness.Witn
 		logger:           config.Logger,
 		probe:            probe,
 		rpcClient:        rpc.NewClient(config.Network),
-		discards:         make(chan []protocol.TransactionID, maxQueuedDiscards),
 		scrubbedReplicas: make(chan []*protocol.OwnedReplica),
 		readJobs:         make(chan func(), maxQueuedReads),
 		copyBytes:        semaphore.NewWeighted(maxCopyBytes),

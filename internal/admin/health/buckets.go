@@ -17,7 +17,7 @@ const maxListedBuckets = 5
 // BucketsReport summarizes the buckets of a cluster.
 type BucketsReport struct {
 	Count int `json:"count"`
-	// Largest is sorted by the size of all versions. It is empty if a coordinator of the first release has answered.
+	// Largest is sorted by the size of all versions.
 	Largest []BucketReport `json:"largest"`
 }
 

@@ -39,7 +39,6 @@ func describeSingleReplicas(r *Report) string {
 	return describeChunks(r.Repair.Chunks.OneReadableCount, "only 1 readable replica")
 }
 
-// describeUnderReplication also covers a leader of the first release, which does not divide its count.
 func describeUnderReplication(r *Report) string {
 	chunks := r.Repair.Chunks
 	count := r.Repair.UnderReplicatedCount - chunks.OneReadableCount - chunks.UnreadableCount

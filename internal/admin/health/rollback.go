@@ -20,11 +20,7 @@ func describeAheadVolumes(r *Report) string {
 		return ""
 	}
 	consequence := fmt.Sprintf("%s frees nothing and takes no writes", volumes[0].Name)
-	switch {
-	case len(volumes) < protocol.RollbackVolumeCount:
-	case r.ClusterVersion == protocol.ClusterVersion0:
-		consequence = "the coordinators were rolled back to before the raise, and may answer from the old metadata"
-	default:
+	if len(volumes) >= protocol.RollbackVolumeCount {
 		consequence = "the coordinators were rolled back, so nothing is freed and requests are refused"
 	}
 	return fmt.Sprintf("%s changes that the metadata lacks: %s; restore the metadata or run 'zalstore volume dismiss'",

@@ -94,7 +94,7 @@ func (l *Leader) AddReading(memberID uint64, probe []byte, reading Reading) {
 func (l *Leader) Evaluate(followerIDs []uint64) (verdict Verdict, ok bool) {
 	member, majorityCount := l.member, (len(followerIDs)+1)/2+1
 	l.agreementEndMillis = math.MinInt64
-	estimates, reportedMillis := l.listEstimates(followerIDs, majorityCount)
+	estimates, reportedMillis := l.listEstimates(followerIDs)
 	if len(estimates) < majorityCount {
 		l.matchMillis = l.elapsed.Millis
 		return Verdict{}, false
@@ -107,7 +107,6 @@ func (l *Leader) Evaluate(followerIDs []uint64) (verdict Verdict, ok bool) {
 	areWallsClose := lower.isNear(upper, maxGapMillis)
 	verdict = Verdict{DateUnixMillis: upper.clamp(member.now.UnixMillis), IsCertain: areWallsClose}
 	if !areWallsClose {
-		estimates = append(estimates, l.listAbsentEstimates(followerIDs, estimates)...)
 		supported, isSupported := findSupportedTime(estimates, majorityCount, maxGapMillis)
 		if isSupported && supported.isNear(interval{lower.earliest, upper.latest}, maxGapMillis) {
 			verdict = Verdict{DateUnixMillis: supported.clamp(member.now.UnixMillis), IsCertain: true}
@@ -147,23 +146,16 @@ func (l *Leader) GetCorrection(memberID uint64) Correction {
 }
 
 // listEstimates returns the clocks of the leader and of the followers with recent readings, and their wall clocks as
-// reported. The leader's clocks stand in for members of the first release, as far as majorityCount needs them.
-func (l *Leader) listEstimates(followerIDs []uint64, majorityCount int) (estimates []estimate, reportedMillis []int64) {
-	now, unreportedCount := l.member.now, 0
+// reported.
+func (l *Leader) listEstimates(followerIDs []uint64) (estimates []estimate, reportedMillis []int64) {
+	now := l.member.now
 	own := estimate{newPoint(now.UnixMillis), l.member.GetReading().ReferenceOffset}
 	estimates, reportedMillis = []estimate{own}, []int64{now.UnixMillis}
 	for _, id := range followerIDs {
-		switch s := l.samples[id]; {
-		case !s.isRecent(now):
-		case s.UnixMillis == 0:
-			unreportedCount++
-		default:
+		if s := l.samples[id]; s.isRecent(now) {
 			estimates = append(estimates, estimate{s.offset.add(now.MonotonicMillis), s.ReferenceOffset})
 			reportedMillis = append(reportedMillis, s.UnixMillis)
 		}
-	}
-	for ; unreportedCount > 0 && len(estimates) < majorityCount; unreportedCount-- {
-		estimates = append(estimates, own)
 	}
 	return estimates, reportedMillis
 }

@@ -60,15 +60,6 @@ func TestElapsedTimeContinuesAfterTheOnlyFollowersClockIsSetBack(t *testing.T) {
 	require.EqualValues(t, 60_000, term.elapsed.Millis)
 }
 
-func TestFollowersWithoutReadingsAllowWritesButNoExpiry(t *testing.T) {
-	term := newTestTerm()
-	term.runHeartbeats(1200, heartbeatMillis, followerIDs, func(int64) int64 { return 0 })
-	require.EqualValues(t, 60_000, term.elapsed.Millis)
-	verdict, ok := term.Evaluate(followerIDs)
-	require.True(t, ok)
-	require.Equal(t, Verdict{DateUnixMillis: term.unixMillis, IsCertain: true, IsAgreed: true}, verdict)
-}
-
 func TestDelayedReadingIsNeitherBehindNorRecent(t *testing.T) {
 	for delayMillis, isExpectedToCount := range map[int64]bool{3000: true, 30_000: false} {
 		term := newTestTerm()

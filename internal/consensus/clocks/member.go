@@ -10,12 +10,9 @@ type Instant struct {
 
 // Reading is what a member reports of its clocks.
 type Reading struct {
-	// UnixMillis is 0 from a member of the first release.
 	UnixMillis int64
 	// ReferenceOffset is the reference minus UnixMillis, or nil without a reference.
 	ReferenceOffset *int64
-	// IsOldRelease means that the member's release keeps no reference.
-	IsOldRelease bool
 }
 
 // Correction is what the sender of a message knows of the receiver's wall clock.
@@ -36,17 +33,11 @@ type Member struct {
 	referenceMillis int64
 	// peerOffsets holds each other member's last ReferenceOffset.
 	peerOffsets map[uint64]int64
-	// peerClocks holds each other member's last wall clock since the last step above maxStepMillis.
-	peerClocks map[uint64]peerClock
 }
 
 // Advance sets the current instant for the methods of m and of its Leader. It must be called at every tick.
 func (m *Member) Advance(now Instant) {
-	step := now.MonotonicMillis - m.now.MonotonicMillis
-	if step < 0 || step > maxStepMillis {
-		clear(m.peerClocks)
-	}
-	m.referenceMillis += max(step, 0)
+	m.referenceMillis += max(now.MonotonicMillis-m.now.MonotonicMillis, 0)
 	m.now = now
 }
 
@@ -66,7 +57,6 @@ func (m *Member) GetCorrection(memberID uint64) Correction {
 
 // Observe takes the reading and the correction of any message.
 func (m *Member) Observe(senderID uint64, reading Reading, correction Correction) {
-	m.recordPeerClock(senderID, reading)
 	correctedMillis := m.now.UnixMillis + correction.OffsetMillis
 	if !m.hasReference && !correction.IsAgreed && correction.OffsetMillis != 0 {
 		m.setReference(correctedMillis)

@@ -13,7 +13,7 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// announcementRetryDelay follows a failed call. Every call to a volume of an earlier release fails.
+// announcementRetryDelay follows a failed call.
 const announcementRetryDelay = 2 * time.Second
 
 // downAnnouncementInterval is the time between two calls to a volume that is down and may not know the voters.

@@ -34,7 +34,7 @@ func (r *Registry) recordNewDisk(request *protocol.RegisterVolume) error {
 	start := func(volume *liveness.Volume, callback func(*protocol.Empty, *buffer.Buffer, error)) rpc.Call {
 		return protocol.MethodRecordMembership.Start(r.config.Client.GetPeer(volume.Address), addition, nil,
 			func(response *protocol.Empty, payload *buffer.Buffer, err error) {
-				// A cluster must be able to grow even if its volumes run an earlier release or have no space for the record.
+				// A cluster must be able to grow even if its volumes cannot write the record.
 				if code := protocol.GetCode(err); code == protocol.Code_INTERNAL || code == protocol.Code_VOLUME_FULL {
 					response, err = nil, nil
 				}

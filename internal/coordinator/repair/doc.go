@@ -38,8 +38,7 @@
 //
 // The leader plans by these rules, and Apply checks each commit against the row and the volumes as they then are. Apply
 // also counts the chunks that share a domain. After the raise or a volume's change of domain, a scan counts again, and
-// the chunks that began to share one meanwhile are added, so the count is never too low. At cluster version 0 only the
-// leader checks, and only fsck counts.
+// the chunks that began to share one meanwhile are added, so the count is never too low.
 //
 // # Counting chunks at risk
 //

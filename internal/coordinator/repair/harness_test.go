@@ -24,9 +24,8 @@ import (
 // the volumes 1 to 3. It is also a proposer.Node that applies each command at once.
 type slowStore struct {
 	*metadata.Store
-	t       *testing.T
-	fs      *disktest.FS
-	version protocol.ClusterVersion
+	t  *testing.T
+	fs *disktest.FS
 	// applyLock is a channel because Apply may sleep.
 	applyLock    chan struct{}
 	logger       *slog.Logger
@@ -64,15 +63,18 @@ func runWithSlowStore(t *testing.T, test func(*testing.T, *slowStore)) {
 
 func newRegistration(id protocol.VolumeID, requestsAudit bool) *protocol.Command {
 	registration := &protocol.RegisterVolume{
-		DiskId:        []byte{byte(id)},
-		Address:       fmt.Sprint("volume-", id),
-		RequestsAudit: requestsAudit,
+		SupportedVersion: protocol.SupportedClusterVersion,
+		DiskId:           []byte{byte(id)},
+		Address:          fmt.Sprint("volume-", id),
+		RequestsAudit:    requestsAudit,
 	}
 	return &protocol.Command{Operation: &protocol.Command_RegisterVolume{RegisterVolume: registration}}
 }
 
 func (s *slowStore) putChunks(chunkCount uint64) {
-	newRequest := func(number uint64) *protocol.Request { return &protocol.Request{Id: fmt.Appendf(nil, "%016d", number)} }
+	newRequest := func(number uint64) *protocol.Request {
+		return &protocol.Request{Id: fmt.Appendf(nil, "%016d", number), SupportedVersion: protocol.SupportedClusterVersion}
+	}
 	creation := &protocol.Mutation{
 		Request:   newRequest(0),
 		Operation: &protocol.Mutation_CreateBucket{CreateBucket: &protocol.CreateBucket{Bucket: "photos"}},
@@ -82,7 +84,7 @@ func (s *slowStore) putChunks(chunkCount uint64) {
 	var votes []*protocol.Vote
 	for _, id := range volumeIDs {
 		commands = append(commands, newRegistration(id, false))
-		votes = append(votes, &protocol.Vote{VolumeId: id, Epoch: 1})
+		votes = append(votes, &protocol.Vote{VolumeId: id, Epoch: 1, SupportedVersion: protocol.SupportedClusterVersion})
 	}
 	for number := uint64(1); number <= chunkCount; number++ {
 		id, request := protocol.NewTransactionID(1, number), newRequest(number)
@@ -125,8 +127,8 @@ func (s *slowStore) applyEntry(commands ...[]byte) ([]any, error) {
 	defer func() { <-s.applyLock }()
 	index := s.GetAppliedState().Index + 1
 	return s.StartApply(
-		[]consensus.Entry{{Index: index, Term: 1, ClusterVersion: s.version, Commands: commands}},
-		consensus.AppliedState{Index: index, Term: 1, ClusterVersion: s.version},
+		[]consensus.Entry{{Index: index, Term: 1, ClusterVersion: protocol.SupportedClusterVersion, Commands: commands}},
+		consensus.AppliedState{Index: index, Term: 1, ClusterVersion: protocol.SupportedClusterVersion},
 	)()
 }
 
@@ -139,7 +141,7 @@ func (s *slowStore) Propose(_ uint64, command []byte, _ time.Duration, proposal 
 }
 
 func (s *slowStore) GetStatus() consensus.Status {
-	return consensus.Status{ClusterVersion: s.version}
+	return consensus.Status{ClusterVersion: protocol.SupportedClusterVersion}
 }
 
 // newTracker returns a tracker in which all volumes are down until reportLive.

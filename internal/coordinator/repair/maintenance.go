@@ -44,7 +44,7 @@ func (m *Manager) logCopiesIntoMaintenance(
 			copyCount++
 		}
 	}
-	if copyCount == 0 || m.config.Store.GetClusterVersion() < protocol.ClusterVersion2 {
+	if copyCount == 0 {
 		return func() {}
 	}
 	m.runningMaintenanceCopyCount.Add(copyCount)
@@ -83,8 +83,7 @@ func (m *Manager) countMaintenanceOnlyChunks() uint64 {
 // logMaintenanceOnlyCount logs each change of computeMaintenanceOnlyBound for the next leader, until ctx is done.
 func (m *Manager) logMaintenanceOnlyCount(ctx context.Context) {
 	countBacklog := func() uint64 {
-		if m.config.Store.GetClusterVersion() < protocol.ClusterVersion2 ||
-			m.computeMaintenanceOnlyBound() == m.config.Store.GetRepairSettings().MaintenanceOnlyCount {
+		if m.computeMaintenanceOnlyBound() == m.config.Store.GetRepairSettings().MaintenanceOnlyCount {
 			return 0
 		}
 		return 1

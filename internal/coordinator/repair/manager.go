@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
@@ -81,18 +82,29 @@ func NewManager(config Config) *Manager {
 // Run performs all tasks until ctx, which ends with the term, is done.
 func (m *Manager) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
+	// Before the raise, Apply checks no copy's failure domains (R21), and the log has no command for progress or counts.
+	startAfterRaise := func(task func(context.Context)) {
+		tasks.Go(func() {
+			for m.config.Store.GetClusterVersion() < protocol.MinServingClusterVersion {
+				if !async.Sleep(ctx, protocol.HeartbeatInterval) {
+					return
+				}
+			}
+			task(ctx)
+		})
+	}
 	for scan, scanner := range map[protocol.Scan]*metadata.Scanner{
 		protocol.Scan_SCAN_COPIES: m.copyScanner, protocol.Scan_SCAN_CHECKS: m.config.Counter.scanner,
 	} {
 		scanner.Resume(m.config.Store.GetScanProgress(scan))
-		tasks.Go(func() { m.logScanProgress(ctx, scan, scanner) })
+		startAfterRaise(func(ctx context.Context) { m.logScanProgress(ctx, scan, scanner) })
 	}
 	tasks.Go(func() { m.declareLostVolumes(ctx) })
-	tasks.Go(func() { m.superviseCopies(ctx) })
+	startAfterRaise(m.superviseCopies)
 	tasks.Go(func() { m.auditVolumes(ctx) })
 	tasks.Go(func() { m.recountSharedChunks(ctx) })
 	tasks.Go(func() { m.deliverDeletions(ctx) })
-	tasks.Go(func() { m.logMaintenanceOnlyCount(ctx) })
+	startAfterRaise(m.logMaintenanceOnlyCount)
 	tasks.Wait()
 }
 

@@ -30,8 +30,6 @@ const (
 type copier struct {
 	*Manager
 	throttle *throttle
-	// lockedOwners is the state of lockChunkBeforeRaise.
-	lockedOwners sync.Map
 }
 
 // passResult counts the chunks of one pass.
@@ -233,7 +231,6 @@ func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
 	volumes := p.config.Liveness.GetSnapshot()
 	var tasks []chunkTask
 	var copies []txn.Copy
-	var unlocks []func()
 	for index, task := range batch.tasks {
 		job := batch.copies[index]
 		if !task.isLastResort && p.isSuspected(volumes.GetVolume(batch.destinationID), task.suspicionScope) {
@@ -251,11 +248,7 @@ func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
 				continue
 			}
 		}
-		if unlock, err := p.lockChunkBeforeRaise(task); err != nil {
-			p.continueTask(ctx, task, 0, err)
-		} else {
-			tasks, copies, unlocks = append(tasks, task), append(copies, job), append(unlocks, unlock)
-		}
+		tasks, copies = append(tasks, task), append(copies, job)
 	}
 	if len(copies) == 0 {
 		return
@@ -263,7 +256,6 @@ func (p *pipeline) runCurrentCopies(ctx context.Context, batch *copyBatch) {
 	defer p.logCopiesIntoMaintenance(ctx, copies, batch.destinationID)()
 	startTime := time.Now()
 	for index, err := range p.config.Transactions.RunCopies(ctx, volumes.GetVolume(batch.destinationID).Route, copies) {
-		unlocks[index]()
 		// The batches that wait for this destination would otherwise each take another protocol.CopyTimeout.
 		if err != nil && time.Since(startTime) >= protocol.CopyTimeout && !copies[index].MayExtend() {
 			p.suspectDestinations(volumes, tasks[index].suspicionScope, batch.destinationID)

@@ -13,12 +13,9 @@ import (
 // scanLogInterval bounds the scanning that an election repeats.
 const scanLogInterval = 10 * time.Second
 
-// logScanProgress logs the cursor of scanner while it moves, until ctx is done. Cluster version 0 has no such command.
+// logScanProgress logs the cursor of scanner while it moves, until ctx is done.
 func (m *Manager) logScanProgress(ctx context.Context, scan protocol.Scan, scanner *metadata.Scanner) {
 	for async.Sleep(ctx, scanLogInterval) {
-		if m.config.Store.GetClusterVersion() < protocol.ClusterVersion1 {
-			continue
-		}
 		progress, logged := scanner.Checkpoint(scan), m.config.Store.GetScanProgress(scan)
 		// The end of the term fails the jobs' checkpoints, which must not remove them from the log.
 		if progress == nil || ctx.Err() != nil {

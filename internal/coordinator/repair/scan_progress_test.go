@@ -16,7 +16,6 @@ import (
 func TestAuditFinishesAcrossElectionsAndMarksEveryLoss(t *testing.T) {
 	runWithSlowStore(t, func(t *testing.T, s *slowStore) {
 		s.applyCommands(newRegistration(1, true))
-		s.version = protocol.ClusterVersion1
 		var checkedCount atomic.Uint64
 		newManager := s.serveChecks(func(request *protocol.CheckReplicasRequest) (missingIDs []protocol.TransactionID,
 			_ error) {

@@ -89,7 +89,6 @@ func (m *Manager) stageCopies(
 				extension.TransactionIds = append(extension.TransactionIds, transactions[index].prepare.TransactionId)
 			}
 		}
-		// A volume of an earlier release does not serve the method, and keeps the timeout.
 		if response, err := protocol.MethodExtendCopies.Call(ctx, peer, extension); err == nil && response.IsAnyReading {
 			timeout.Reset(protocol.CopyTimeout)
 		}

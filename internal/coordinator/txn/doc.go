@@ -22,8 +22,6 @@
 //     after the term, after a successor has waited as long as R4 says, or after 6.4 s without use. The leader refuses
 //     its mutation, and the client starts another attempt.
 //
-// A leader of the first release grants no positions, so the client then only checks the socket before a mutation.
-//
 // # Repeated requests (R5)
 //
 // Outcomes outlive their deadlines; those of requests with an idempotency token, such as an AWS SDK's invocation ID,

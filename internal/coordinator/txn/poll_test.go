@@ -96,7 +96,6 @@ func TestVolumesLearnOnlyAppliedOutcomes(t *testing.T) {
 		require.Len(t, h.received, protocol.ReplicaCount)
 		for _, request := range h.received {
 			require.Equal(t, []protocol.TransactionID{committed.TransactionId}, request.PublishTransactionIds)
-			require.Empty(t, request.DiscardTransactionIds)
 		}
 		require.Empty(t, h.transactions)
 		require.Empty(t, h.queues)

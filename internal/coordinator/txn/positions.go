@@ -94,7 +94,7 @@ func (m *Manager) Mutate(mutation *protocol.Mutation, callback proposer.Callback
 func (m *Manager) Expire(expiry *protocol.ExpireByRule, callback proposer.Callback) {
 	command := &protocol.Command{Operation: &protocol.Command_ExpireByRule{ExpireByRule: expiry}}
 	if expiry.Action == protocol.LifecycleAction_EXPIRE_CURRENT {
-		expiry.AbortsWrites = m.config.Proposer.GetClusterVersion() >= protocol.ClusterVersion2
+		expiry.AbortsWrites = true
 		m.enqueueCommand(queueName{bucket: expiry.Bucket, key: expiry.Key}, newWaitingCommand(command, callback))
 	} else {
 		m.config.Proposer.Submit(command, callback)

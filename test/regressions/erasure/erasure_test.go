@@ -28,9 +28,6 @@ func TestOneCallerErasesNoLiveReplica(t *testing.T) {
 			page, err := protocol.MethodListReplicas.Call(t.Context(), peer,
 				&protocol.ListReplicasRequest{ClusterId: view.ClusterId, VolumeId: route.VolumeId})
 			require.NoError(t, err)
-			_, _ = protocol.MethodApplyDecisions.Call(t.Context(), peer, &protocol.DecisionsRequest{
-				ClusterId: view.ClusterId, VolumeId: route.VolumeId, DiscardTransactionIds: page.TransactionIds,
-			})
 			for _, ranges := range [][]*protocol.QueueRange{nil, {{End: 50}, {End: 50}}} {
 				_, err = protocol.MethodDeleteReplicas.Call(t.Context(), peer, &protocol.DeleteReplicasRequest{
 					ClusterId: view.ClusterId, VolumeId: route.VolumeId, TransactionIds: page.TransactionIds,

@@ -71,7 +71,7 @@ func TestRollbackToBeforeTheRaiseErasesNothing(t *testing.T) {
 		require.Equal(t, expectedBytes, countSurvivingBytes(r))
 		ahead := f.GetReport().ListAheadVolumes()
 		require.Len(t, ahead, harness.SurvivorCount)
-		require.Contains(t, f.GetReport().Problems[0], "answer from the old metadata")
+		require.Contains(t, f.GetReport().Problems[0], "the coordinators were rolled back")
 		require.ErrorContains(t, f.Admin.DismissVolumes(t.Context(), ahead), "cluster-version raise")
 		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion))
 		time.Sleep(5 * time.Second)
