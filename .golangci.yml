@@ -18,14 +18,20 @@ linters:
     - wastedassign
   settings:
     exhaustive:
-      explicit-exhaustive-switch: true
+      explicit-exhaustive: true
     forbidigo:
       forbid:
         - pattern: ^context\.Cause$
           msg: a caller's cause would classify this request; use async.GetContextError
+        - pattern: ^protocol\.ReplicaCount$
+          msg: use the chunk's protocol.Layout, or a constant of protocol/volume_quorums.go
   exclusions:
     rules:
       - linters: [forbidigo]
+        text: protocol\.ReplicaCount
+        path: _test\.go$|^(test|tools)/
+      - linters: [forbidigo]
+        text: context\.Cause
         path-except: ^(client|internal/(gateway|routing|rpc|s3))/
     presets:
       - std-error-handling
