@@ -42,6 +42,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 ## Full disks
 
 [btrfs-deletes-free-no-space](btrfs-deletes-free-no-space.md), [full-cluster-refuses-erasure](full-cluster-refuses-erasure.md),
+[full-volume-compacts-late](full-volume-compacts-late.md),
 [full-coordinators-exit](full-coordinators-exit.md), [full-coordinators-refuse-markers](full-coordinators-refuse-markers.md),
 [full-follower-exits-at-checkpoint](full-follower-exits-at-checkpoint.md), [full-leader-transfer-loop](full-leader-transfer-loop.md),
 [full-voter-loops-in-volume-shortage](full-voter-loops-in-volume-shortage.md), [leadership-loops-through-full-voter](leadership-loops-through-full-voter.md)
