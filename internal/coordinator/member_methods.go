@@ -100,6 +100,7 @@ func (c *coordinator) getView(_ context.Context, request *protocol.ViewRequest) 
 	if view.VolumesVersion = volumes.RoutesVersion; view.VolumesVersion != request.VolumesVersion {
 		view.Volumes, view.InitialCoordinatorAddresses = volumes.Routes, c.node.GetStatus().InitialMembers
 	}
+	view.PredecessorClusterIds = c.node.GetPredecessorIDs()
 	c.linkMonitor.AddSlowNodes(view)
 	return view, nil
 }

@@ -185,6 +185,8 @@ type View struct {
 	IsDiskFull bool `protobuf:"varint,30,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// The members at the cluster's formation, which a caller's configuration may still name.
 	InitialCoordinatorAddresses []string `protobuf:"bytes,60,rep,name=initial_coordinator_addresses,json=initialCoordinatorAddresses,proto3" json:"initial_coordinator_addresses,omitempty"`
+	// The clusters that this one has replaced, which a caller's configuration may still name (R17). Only GetView sets it.
+	PredecessorClusterIds []ClusterID `protobuf:"fixed64,62,rep,packed,name=predecessor_cluster_ids,json=predecessorClusterIds,proto3" json:"predecessor_cluster_ids,omitempty"`
 	// Those of coordinator_addresses that only serve lookups.
 	NonVotingAddresses []string `protobuf:"bytes,61,rep,name=non_voting_addresses,json=nonVotingAddresses,proto3" json:"non_voting_addresses,omitempty"`
 	// The nodes that reads try last, as the leader has judged them (R22). Both lists are sorted.
@@ -305,6 +307,13 @@ func (x *View) GetIsDiskFull() bool {
 func (x *View) GetInitialCoordinatorAddresses() []string {
 	if x != nil {
 		return x.InitialCoordinatorAddresses
+	}
+	return nil
+}
+
+func (x *View) GetPredecessorClusterIds() []ClusterID {
+	if x != nil {
+		return x.PredecessorClusterIds
 	}
 	return nil
 }
@@ -1573,7 +1582,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x05Empty\"]\n" +
 	"\vViewRequest\x12'\n" +
 	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\x12%\n" +
-	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\x80\x06\n" +
+	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xb8\x06\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1587,7 +1596,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x11supported_version\x18\t \x01(\rR\x10supportedVersion\x12 \n" +
 	"\fis_disk_full\x18\x1e \x01(\bR\n" +
 	"isDiskFull\x12B\n" +
-	"\x1dinitial_coordinator_addresses\x18< \x03(\tR\x1binitialCoordinatorAddresses\x120\n" +
+	"\x1dinitial_coordinator_addresses\x18< \x03(\tR\x1binitialCoordinatorAddresses\x126\n" +
+	"\x17predecessor_cluster_ids\x18> \x03(\x06R\x15predecessorClusterIds\x120\n" +
 	"\x14non_voting_addresses\x18= \x03(\tR\x12nonVotingAddresses\x12&\n" +
 	"\x0fslow_volume_ids\x18( \x03(\rR\rslowVolumeIds\x12<\n" +
 	"\x1aslow_coordinator_addresses\x18) \x03(\tR\x18slowCoordinatorAddresses\x129\n" +

@@ -89,6 +89,11 @@ func (m *View) CloneVT() *View {
 		copy(tmpContainer, rhs)
 		r.InitialCoordinatorAddresses = tmpContainer
 	}
+	if rhs := m.PredecessorClusterIds; rhs != nil {
+		tmpContainer := make([]ClusterID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PredecessorClusterIds = tmpContainer
+	}
 	if rhs := m.NonVotingAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -614,6 +619,15 @@ func (this *View) EqualVT(that *View) bool {
 	}
 	for i, vx := range this.NonVotingAddresses {
 		vy := that.NonVotingAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.PredecessorClusterIds) != len(that.PredecessorClusterIds) {
+		return false
+	}
+	for i, vx := range this.PredecessorClusterIds {
+		vy := that.PredecessorClusterIds[i]
 		if vx != vy {
 			return false
 		}
@@ -1302,6 +1316,17 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PredecessorClusterIds) > 0 {
+		for iNdEx := len(m.PredecessorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorClusterIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PredecessorClusterIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.NonVotingAddresses) > 0 {
 		for iNdEx := len(m.NonVotingAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -2795,6 +2820,9 @@ func (m *View) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.PredecessorClusterIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PredecessorClusterIds)*8)) + len(m.PredecessorClusterIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3873,6 +3901,58 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NonVotingAddresses = append(m.NonVotingAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 62:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PredecessorClusterIds = append(m.PredecessorClusterIds, ClusterID(v))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PredecessorClusterIds) == 0 {
+					m.PredecessorClusterIds = make([]ClusterID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PredecessorClusterIds = append(m.PredecessorClusterIds, ClusterID(v))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorClusterIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,17 +42,24 @@ func (r *Router) PinCluster(id protocol.ClusterID) {
 	r.pinnedClusterID = id
 }
 
-// checkPin returns an error if the pin excludes the cluster of view, which the coordinator at address has sent.
-func (r *Router) checkPin(address string, view *protocol.View) error {
+// ClusterDescription is a message in which a coordinator names its cluster.
+type ClusterDescription interface {
+	GetClusterId() protocol.ClusterID
+	GetPredecessorClusterIds() []protocol.ClusterID
+}
+
+// CheckPin returns an error if PinCluster has excluded cluster, to which the coordinator at address belongs.
+func (r *Router) CheckPin(address string, cluster ClusterDescription) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// An empty coordinator has no ID, and one of an earlier release lists no predecessors.
-	if pin := r.pinnedClusterID; pin == 0 || view.ClusterId == 0 || view.ClusterId == pin ||
-		r.isOwnCluster(view.ClusterId) {
+	id, pin := cluster.GetClusterId(), r.pinnedClusterID
+	if pin == 0 || id == 0 || id == pin || r.isOwnCluster(id) || slices.Contains(cluster.GetPredecessorClusterIds(), pin) {
 		return nil
 	}
-	return protocol.Errorf(protocol.Code_NOT_LEADER, "coordinator %s belongs to cluster %016x, expected the configured "+
-		"cluster_id %016x or a restore of it", address, view.ClusterId, r.pinnedClusterID)
+	return protocol.Errorf(protocol.Code_NOT_LEADER,
+		"coordinator %s belongs to cluster %016x, expected the configured cluster_id %016x or a restore of it",
+		address, id, pin)
 }
 
 // isOwnCluster requires r.mutex.

@@ -201,7 +201,7 @@ func (r *Router) startViewRequest(address string, callback func(*protocol.View, 
 		func(view *protocol.View, _ *buffer.Buffer, err error) {
 			if err != nil {
 				callback(view, err)
-			} else if err := r.checkPin(address, view); err != nil {
+			} else if err := r.CheckPin(address, view); err != nil {
 				// Without its volumes, the cluster is no rival of the pinned one.
 				callback(&protocol.View{ClusterId: view.ClusterId}, err)
 			} else {

@@ -1,6 +1,6 @@
 # A new client can join another cluster that has the same secret
 
-Found by earlier reviews and checks ([peer-identity.md](../peer-identity.md)). **Open.** It needs a configuration in which most addresses
+Found by earlier reviews and checks ([peer-identity.md](../peer-identity.md)). **Open without `cluster_id`.** It needs a configuration in which most addresses
 lead to the other cluster, while all addresses of the own one are silent.
 
 **Cause.** A client's configuration has only addresses and a secret. The client sees exactly the same when its addresses are aliases
@@ -10,12 +10,20 @@ on these inputs is right in both cases.
 **Failed attempt.** Refusing while any configured address is silent and unknown to the cluster passes this bug's test. It fails
 `TestNewClientWithAliasesStartsWhileOneCoordinatorIsSilent`, and does not help if all addresses lead to the other cluster.
 
-**Why an ID in the configuration is no default.** These options were compared by reasoning:
+**Fix.** `cluster.json` can have a `cluster_id`, and `Config` a `ClusterID`. The router then ignores every coordinator whose cluster neither has that ID nor lists it
+as a [predecessor](../predecessors.md), so the pin survives restores. `status` and `coordinator resume`, which call coordinators directly, apply the same check.
+`zalstore dev` writes the ID.
+
+**Why `init` writes none.** It runs before the cluster has an ID. These options were compared by reasoning:
 
 | option | obstacle |
 |---|---|
-| an ID that `init` generates | `init` already generates a new secret, so clusters share one only through copied files, and a copied configuration has the ID too |
-| the cluster's ID, added after formation | it is a manual step on every client, must be repeated after each restore, and no existing configuration has it |
-| remembering the first cluster on disk | a new client has no such record, and a Go client has no directory |
+| `init` chooses the cluster's ID | Coordinators that form again on empty disks would reuse the ID, and the old volumes would take them for their cluster (R7). |
+| `init` chooses an alias that the founder records | `init` already generates a new secret, so clusters share one only through copied files, which have the alias too. A founder that runs 33daf671, or without that file, would lock out every client. |
+| remembering the first cluster on disk | A new client has no such record, and a Go client has no directory. |
 
-**Test.** `routing.TestNewRouterTakesNoForeignClusterAtMostOfItsAddresses`, expected to fail.
+**Tests.** `routing.TestPinnedRouterTakesNoForeignClusterAtMostOfItsAddresses`, `TestPinnedClientFollowsRestoresButNoOtherCluster` and `TestManifestPinsTheClusterID`.
+`routing.TestNewRouterTakesNoForeignClusterAtMostOfItsAddresses` has no pin, and is expected to fail.
+
+**Cost.** A restore by 33daf671 records no predecessors, so pinned clients refuse it until the ID is updated. A test copy that is restored from the pinned cluster's
+backup passes the pin, so it still needs its own secret. A new volume does not check the pin.

@@ -84,7 +84,7 @@ func (s *source) openCheckpoint(ctx context.Context) error {
 	s.checkpointID = checkpoint.Id
 	s.header = backupfile.Header{
 		ClusterID: view.ClusterId, Coordinators: view.CoordinatorAddresses, Created: startTime,
-		AppliedIndex: checkpoint.Applied.GetIndex(),
+		AppliedIndex: checkpoint.Applied.GetIndex(), PredecessorIDs: view.PredecessorClusterIds,
 	}
 	for _, file := range checkpoint.Files {
 		s.header.Files = append(s.header.Files, backupfile.FileInfo{Name: file.Name, Size: file.Size})

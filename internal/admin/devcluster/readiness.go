@@ -69,6 +69,7 @@ func (l *launcher) checkReady(ctx context.Context, admin *operator.Client, requi
 	if err := admin.CheckWritable(ctx, volumeCount); err != nil {
 		return err
 	}
+	l.cluster.ClusterID = protocol.FormatClusterID(admin.Router.GetVolumes().ClusterID)
 	return l.ensureAccessKey(ctx)
 }
 

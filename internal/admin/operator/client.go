@@ -70,6 +70,8 @@ func (c *Client) describeOutage(ctx context.Context) string {
 		switch joinError := outage.diagnoses[address].GetJoinError(); {
 		case probeErrs[index] != nil:
 			lines = append(lines, fmt.Sprintf("%s is down: %v", address, errors.Unwrap(probeErrs[index])))
+		case outage.pinErrors[address] != nil:
+			lines = append(lines, outage.pinErrors[address].Error())
 		case joinError != "":
 			lines = append(lines, address+" is running, but cannot join: "+joinError)
 			if len(downAddresses) == 0 {

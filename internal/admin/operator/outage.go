@@ -22,6 +22,8 @@ type outage struct {
 	diagnoses map[string]*consensuspb.Diagnosis
 	// latest is the diagnosis with the most advanced log, or nil.
 	latest *consensuspb.Diagnosis
+	// pinErrors replaces the diagnoses of the coordinators that belong to another cluster than the configured one.
+	pinErrors map[string]error
 }
 
 // diagnoseOutage asks the configured coordinators, and then the voters that the most advanced log names, except for
@@ -30,7 +32,8 @@ func (c *Client) diagnoseOutage(ctx context.Context, downAddresses []string) out
 	start := func(address string, callback func(*consensuspb.Diagnosis, *buffer.Buffer, error)) rpc.Call {
 		return consensuspb.MethodDiagnose.Start(c.RPC.GetPeer(address).WithAlias(), &consensuspb.Empty{}, nil, callback)
 	}
-	result, skipped := outage{diagnoses: map[string]*consensuspb.Diagnosis{}}, slices.Clone(downAddresses)
+	result := outage{diagnoses: map[string]*consensuspb.Diagnosis{}, pinErrors: map[string]error{}}
+	skipped := slices.Clone(downAddresses)
 	for addresses := slices.Clone(c.coordinators); ; addresses = result.listMissingVoters() {
 		addresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(skipped, address) })
 		if len(addresses) == 0 {
@@ -38,7 +41,10 @@ func (c *Client) diagnoseOutage(ctx context.Context, downAddresses []string) out
 		}
 		received, _ := quorum.Gather(ctx, diagnosisTimeout, addresses, start, nil)
 		for _, address := range addresses {
-			if report := received[address].GetReport(); report != nil {
+			report := received[address].GetReport()
+			if err := c.Router.CheckPin(address, report.GetCluster()); err != nil {
+				result.pinErrors[address] = err
+			} else if report != nil {
 				result.diagnoses[report.Address] = received[address]
 				if result.latest == nil || result.latest.Report.Last.IsBehind(report.Last) {
 					result.latest = received[address]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -43,7 +44,8 @@ type Resumption struct {
 func (c *Client) PlanResumption(ctx context.Context, abandoned []string, areDisksCurrent bool) (*Resumption, error) {
 	state := c.diagnoseOutage(ctx, nil)
 	if state.latest == nil {
-		return nil, fmt.Errorf("none of the coordinators %q answers", c.coordinators)
+		silence := fmt.Errorf("none of the coordinators %q answers", c.coordinators)
+		return nil, errors.Join(append(slices.Collect(maps.Values(state.pinErrors)), silence)...)
 	}
 	missing := state.listMissingVoters()
 	if err := state.checkAbandoned(abandoned); err != nil {

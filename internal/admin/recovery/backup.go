@@ -48,7 +48,9 @@ func restoreFile(ctx context.Context, config Config, file *backupfile.File) (*Pl
 			return nil, err
 		}
 		return openOrigin(config.FS, stagingDirectory, func(opened *origin) error {
-			opened.cluster = &consensuspb.Cluster{ClusterId: file.ClusterID, InitialMembers: file.Coordinators}
+			opened.cluster = &consensuspb.Cluster{
+				ClusterId: file.ClusterID, InitialMembers: file.Coordinators, PredecessorClusterIds: file.PredecessorIDs,
+			}
 			opened.backupTime = file.Created
 			if err := opened.store.RestoreCheckpoint(checkpointDirectory); err != nil {
 				return err

@@ -33,6 +33,8 @@ const (
 type Header struct {
 	ClusterID    protocol.ClusterID `json:"cluster_id,string"`
 	Coordinators []string           `json:"coordinators"`
+	// PredecessorIDs holds the clusters that ClusterID has replaced (R17). Earlier releases ignore it.
+	PredecessorIDs []protocol.ClusterID `json:"predecessor_ids,omitempty"`
 	// The backup has every write that was acknowledged before Created.
 	Created      time.Time `json:"created"`
 	AppliedIndex uint64    `json:"applied_index"`
