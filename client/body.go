@@ -123,18 +123,11 @@ func (b *putBody) getIdentity() identity {
 }
 
 // prepareOutcome checks that a slow write can still find an earlier outcome, and lets a slow repetition find its own.
-// A body of one chunk that arrived quickly costs no call, except at cluster version 0, which cannot hold outcomes.
+// A body of one chunk that arrived quickly costs no call.
 func (b *putBody) prepareOutcome(ctx context.Context) error {
 	renewer := b.request.renewer
-	if renewer == nil {
+	if renewer == nil || b.chunkCount == 1 && time.Since(renewer.startTime) < outcomeRenewalInterval {
 		return nil
-	}
-	if b.chunkCount == 1 && time.Since(renewer.startTime) < outcomeRenewalInterval {
-		// The steps below are correct at every version, so an outdated one suffices.
-		version, err := renewer.cell.router.GetClusterVersion(ctx, protocol.ClusterVersion0)
-		if err != nil || version >= protocol.ClusterVersion1 {
-			return err
-		}
 	}
 	if err := renewer.checkRenewals(); err != nil || b.request.isCopy {
 		return err

@@ -34,7 +34,7 @@ func validateObjectName(bucket, key string) error {
 	return cmp.Or(validateBucketName(bucket), classifyError(ErrInvalidKey, protocol.ValidateKey(key)))
 }
 
-func encodeHeaders(headers map[string]string, version protocol.ClusterVersion) ([]*protocol.Header, error) {
+func encodeHeaders(headers map[string]string) ([]*protocol.Header, error) {
 	encoded := make([]*protocol.Header, 0, len(headers))
 	for name, value := range headers {
 		encoded = append(encoded, &protocol.Header{Name: strings.ToLower(name), Value: value})
@@ -45,7 +45,7 @@ func encodeHeaders(headers map[string]string, version protocol.ClusterVersion) (
 			return nil, newErrorf(ErrInvalidHeaders, "header %q occurs twice, in different letter case", name)
 		}
 	}
-	return encoded, classifyError(ErrInvalidHeaders, protocol.ValidateHeadersAtVersion(encoded, version))
+	return encoded, classifyError(ErrInvalidHeaders, protocol.ValidateHeaders(encoded))
 }
 
 // decodeHeadersInto overwrites headers, or allocates a map if that is nil and encoded is not empty.

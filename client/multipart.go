@@ -15,8 +15,8 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options *
 	ctx, call := c.startCall(ctx, "CreateUpload", bucket, key)
 	defer call.end(&err)
 	settings := getOptions(options)
-	headers, err := c.encodeTaggedHeaders(ctx, settings.Headers, settings.Tags)
-	if err = cmp.Or(validateObjectName(bucket, key), err, c.checkCondition(ctx, settings.Condition)); err != nil {
+	headers, err := encodeTaggedHeaders(settings.Headers, settings.Tags)
+	if err = cmp.Or(validateObjectName(bucket, key), err); err != nil {
 		return Upload{}, err
 	}
 	if err := c.checkWriteAdmission(ctx, nil); err != nil {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/s3/sigv4"
 )
 
@@ -57,7 +56,7 @@ func NewPresigner(endpoint string, key AccessKey) (*Presigner, error) {
 // Presign returns a path-style URL for requests of key with method, such as [net/http.MethodPut].
 func (p *Presigner) Presign(method, bucket, key string, options *PresignOptions) (string, error) {
 	settings := getOptions(options)
-	headers, err := encodeHeaders(settings.Headers, protocol.ClusterVersion2)
+	headers, err := encodeHeaders(settings.Headers)
 	if err := cmp.Or(validateObjectName(bucket, key), err); err != nil {
 		return "", err
 	}

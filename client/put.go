@@ -40,8 +40,8 @@ func (c *Client) put(
 	ctx context.Context, request bodyRequest, bucket, key string, reader io.Reader, options PutOptions,
 	condition *protocol.Condition,
 ) (ObjectInfo, error) {
-	headers, err := c.encodeTaggedHeaders(ctx, options.Headers, options.Tags)
-	if err = cmp.Or(validateObjectName(bucket, key), err, c.checkCondition(ctx, options.Condition)); err != nil {
+	headers, err := encodeTaggedHeaders(options.Headers, options.Tags)
+	if err = cmp.Or(validateObjectName(bucket, key), err); err != nil {
 		return ObjectInfo{}, err
 	}
 	if options.Size > protocol.MaxChunkBytes {

@@ -19,8 +19,7 @@ const (
 	MaxTagValueLength = 256
 )
 
-// GetTags returns the tags in i.Headers, where they are stored as "x-amz-tagging". Before cluster version 2, they
-// count towards the limit of 8 KiB.
+// GetTags returns the tags in i.Headers, where they are stored as "x-amz-tagging".
 func (i *ObjectInfo) GetTags() map[string]string {
 	return decodeTags(i.Headers[protocol.TagsHeader])
 }
@@ -34,8 +33,7 @@ func decodeTags(encoded string) map[string]string {
 	return tags
 }
 
-// SetTags replaces the tags of the current version of key, and keeps its Version, ETag and date. It needs cluster
-// version 1.
+// SetTags replaces the tags of the current version of key, and keeps its Version, ETag and date.
 func (c *Client) SetTags(ctx context.Context, bucket, key string, tags map[string]string) error {
 	_, err := c.SetVersionTags(ctx, bucket, key, "", tags)
 	return err
@@ -50,9 +48,6 @@ func (c *Client) SetVersionTags(
 	defer call.end(&err)
 	encoded, err := encodeTags(tags)
 	if err := cmp.Or(validateObjectName(bucket, key), id.validateIfSet(), err); err != nil {
-		return "", err
-	}
-	if err := c.requireClusterVersion1(ctx, "tagging"); err != nil {
 		return "", err
 	}
 	owner := &protocol.Owner{Bucket: bucket, Key: key}
@@ -97,27 +92,15 @@ func validateTagText(name, text string, maxLength int) error {
 }
 
 // encodeTaggedHeaders is encodeHeaders that first replaces the tags among headers, unless tags is nil.
-func (c *Client) encodeTaggedHeaders(ctx context.Context, headers, tags map[string]string) ([]*protocol.Header, error) {
+func encodeTaggedHeaders(headers, tags map[string]string) ([]*protocol.Header, error) {
 	if tags != nil {
 		encodedTags, err := encodeTags(tags)
-		if err == nil && encodedTags != "" {
-			err = c.requireClusterVersion1(ctx, "tagging")
-		}
 		if err != nil {
 			return nil, err
 		}
 		headers = replaceTagsHeader(headers, encodedTags)
 	}
-	// Only headers that exceed the older limit need the cluster's version.
-	encoded, err := encodeHeaders(headers, protocol.ClusterVersion1)
-	if err == nil || headers[protocol.TagsHeader] == "" {
-		return encoded, err
-	}
-	version, err := c.cells.GetHomeCell().router.GetClusterVersion(ctx, protocol.ClusterVersion2)
-	if err != nil {
-		return nil, exportError(err)
-	}
-	return encodeHeaders(headers, version)
+	return encodeHeaders(headers)
 }
 
 // replaceTagsHeader does not modify headers.

@@ -40,7 +40,7 @@ func (c *coordinator) registerMetrics() {
 	addGauge("zalstore_puts_in_doubt", "In-doubt transactions other than copies, which can take minutes.",
 		c.countPutsInDoubt)
 	addGauge("zalstore_backup_age_seconds",
-		"Time since the last verified backup, or since the cluster formed; 0 at cluster version 0.", func() uint64 {
+		"Time since the last verified backup, or since the cluster formed.", func() uint64 {
 			age, _ := c.store.GetBackupAge(c.node.GetStatus().LogTime)
 			return uint64(age.Seconds())
 		})

@@ -20,8 +20,6 @@ const (
 type clockSample struct {
 	logTime   int64
 	localTime time.Time
-	// clusterVersion comes from the same view.
-	clusterVersion protocol.ClusterVersion
 }
 
 func (s *clockSample) isFresh() bool {
@@ -56,17 +54,4 @@ func (r *Router) FetchLeaderView(ctx context.Context) (*protocol.View, error) {
 				callback(view, nil, err)
 			})
 		})
-}
-
-// GetClusterVersion returns the version that a leader reported within maxSampleAge (R18). A cached version may precede
-// a raise, so one below expectedVersion is returned only if the leader reported it after the call began.
-func (r *Router) GetClusterVersion(
-	ctx context.Context, expectedVersion protocol.ClusterVersion,
-) (protocol.ClusterVersion, error) {
-	if sample := r.clock.Load(); sample.isFresh() && sample.clusterVersion >= expectedVersion {
-		r.refreshSample(sample)
-		return sample.clusterVersion, nil
-	}
-	view, err := r.FetchLeaderView(ctx)
-	return view.GetClusterVersion(), protocol.WithoutEffect(err)
 }

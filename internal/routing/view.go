@@ -144,7 +144,7 @@ func (r *Router) observeGroup(view *protocol.View, isFromLeader bool) {
 	leader := r.leader.Load()
 	isNewLeader := view.Term > leader.term || isFromLeader && leader.address == ""
 	if isFromLeader {
-		r.clock.Store(&clockSample{logTime: view.LogTime, localTime: time.Now(), clusterVersion: view.ClusterVersion})
+		r.clock.Store(&clockSample{logTime: view.LogTime, localTime: time.Now()})
 	}
 	if isFromLeader || isNewLeader {
 		// A lagging follower can name a leader that its member list lacks, and only members are polled.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/admin/operator"
-	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/test/history"
@@ -71,13 +70,10 @@ func (c *cluster) runWorkload(ctx context.Context) error {
 	return err
 }
 
-// startExpiringBuckets waits for the cluster version that versions, expiry and feeds need.
 func (c *cluster) startExpiringBuckets(ctx context.Context, workers *sync.WaitGroup) error {
-	for *featureWorkerCount == 0 || !c.isVersionRaised(ctx) {
-		if async.Sleep(ctx, time.Second); ctx.Err() != nil {
-			log.Print("versions, expiry and feeds are NOT checked: they need cluster version 1 and -feature-workers")
-			return nil
-		}
+	if *featureWorkerCount == 0 {
+		log.Print("versions, expiry and feeds are NOT checked: they need -feature-workers")
+		return nil
 	}
 	for index, prefix := range []string{"unversioned/", "versioned/"} {
 		created, err := c.createBucket(ctx, prefix, client.Grant{Actions: client.AllActions})
@@ -91,11 +87,6 @@ func (c *cluster) startExpiringBuckets(ctx context.Context, workers *sync.WaitGr
 		created.startWorkers(ctx, workers, *featureWorkerCount)
 	}
 	return nil
-}
-
-func (c *cluster) isVersionRaised(ctx context.Context) bool {
-	report, err := c.admin.GetReport(ctx)
-	return err == nil && report.ClusterVersion > 0
 }
 
 func (c *cluster) checkRecovery(ctx context.Context) error {
