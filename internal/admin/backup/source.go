@@ -67,7 +67,7 @@ func (s *source) openCheckpoint(ctx context.Context) error {
 	startTime := time.Now().UTC().Truncate(time.Second)
 	query := &protocol.Query{
 		SupportedVersion: protocol.SupportedClusterVersion,
-		Operation:        &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{OmitCors: true}},
+		Operation:        &protocol.Query_ListBuckets{ListBuckets: &protocol.ListBuckets{OmitCors: true, IsBarrier: true}},
 	}
 	if _, err := protocol.MethodQuery.Call(ctx, s.peer, query); err != nil {
 		return err
