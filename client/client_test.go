@@ -14,11 +14,11 @@ import (
 )
 
 func TestNewRefusesBadConfig(t *testing.T) {
-	coordinators, secret := []string{"127.0.0.1:1"}, rpc.GenerateSecret().Encode()
+	coordinators, secret := []string{"127.0.0.1:1"}, client.NewSecret(rpc.GenerateSecret().Encode())
 	for expected, config := range map[string]client.Config{
 		"no coordinator":        {Secret: secret},
 		"host:port":             {Coordinators: []string{"localhost"}, Secret: secret},
-		"64 hexadecimal digits": {Coordinators: coordinators, Secret: "password"},
+		"64 hexadecimal digits": {Coordinators: coordinators, Secret: client.NewSecret("password")},
 		"below the minimum":     {Coordinators: coordinators, Secret: secret, BufferBytes: 1},
 	} {
 		_, err := client.New(config)
@@ -37,7 +37,7 @@ func TestWrongSecretIsReported(t *testing.T) {
 	t.Cleanup(serving.Wait)
 
 	store, err := client.New(client.Config{
-		Coordinators: []string{listener.Addr().String()}, Secret: rpc.GenerateSecret().Encode(),
+		Coordinators: []string{listener.Addr().String()}, Secret: client.NewSecret(rpc.GenerateSecret().Encode()),
 	})
 	require.NoError(t, err)
 	defer store.Close()

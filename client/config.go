@@ -34,8 +34,8 @@ type Config struct {
 	// ClusterID, unless empty, is an ID as 'zalstore status' prints it. The client then uses only that cluster or a
 	// restore of it, even if Coordinators leads to another one with the same secret.
 	ClusterID string
-	// Secret is the content of the cluster's secret file. A printed or marshalled Config has a placeholder instead.
-	Secret string
+	// Secret is the content of the cluster's secret file, from [NewSecret] or [ReadConfig].
+	Secret Secret
 	// CacheBytes bounds the cache of object content, which never affects consistency. 0 selects DefaultCacheBytes,
 	// and CacheDisabled no cache.
 	CacheBytes int64
@@ -52,14 +52,14 @@ type Config struct {
 	Dialer Dialer
 	// GetSchedulingDelay, if not nil, reports how long the process's incoming requests wait for a CPU. The client admits
 	// fewer calls at a time while that is high. It is called up to 10 times a second, and must not block.
-	GetSchedulingDelay func() time.Duration `json:"-"`
+	GetSchedulingDelay func() time.Duration `json:"-" toml:"-" xml:"-" yaml:"-"`
 	// Logger receives warnings about damaged replicas. nil discards them.
 	Logger *slog.Logger
 	// Registerer, if not nil, receives the client's metrics.
 	Registerer prometheus.Registerer
 	// OnCall, if not nil, runs at the end of each call for objects or uploads, on its goroutine and with its context. It
 	// has what a log line or a span needs.
-	OnCall func(context.Context, Call) `json:"-"`
+	OnCall func(context.Context, Call) `json:"-" toml:"-" xml:"-" yaml:"-"`
 }
 
 // Dialer opens authenticated connections to nodes.
@@ -81,7 +81,9 @@ func ReadConfig(manifestPath string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	return Config{Coordinators: cluster.Coordinators, ClusterID: cluster.ClusterID, Secret: secret.Encode()}, nil
+	return Config{
+		Coordinators: cluster.Coordinators, ClusterID: cluster.ClusterID, Secret: NewSecret(secret.Encode()),
+	}, nil
 }
 
 func (c *Config) validate() error {
@@ -118,7 +120,7 @@ func (c *Config) newNetwork() (rpc.Network, error) {
 	if c.Dialer != nil {
 		return dialOnlyNetwork{c.Dialer}, nil
 	}
-	secret, err := rpc.ParseSecret(c.Secret)
+	secret, err := rpc.ParseSecret(c.Secret.Reveal())
 	if err != nil {
 		return nil, err
 	}

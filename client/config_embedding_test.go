@@ -8,25 +8,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 func TestConfigInAnUnexportedFieldHidesItsSecret(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "A `client.Config` in an unexported field prints its secret", Failure: "should not contain",
-	})
-	application := struct{ config client.Config }{client.Config{Secret: "confidential"}}
-	require.NotContains(t, fmt.Sprint(application), "confidential")
+	application := struct{ config client.Config }{client.Config{Secret: client.NewSecret("confidential")}}
+	for _, format := range []string{"%v", "%+v", "%#v", "%s", "%q", "%x", "%d"} {
+		text := fmt.Sprintf(format, application)
+		require.NotContains(t, text, "confidential")
+		require.NotContains(t, text, fmt.Sprintf("%x", "confidential"))
+	}
 }
 
 func TestStructThatEmbedsConfigKeepsItsFieldsInJSON(t *testing.T) {
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "A struct that embeds `client.Config` loses its own fields in JSON", Failure: "does not contain",
-	})
-	encoded, err := json.Marshal(struct {
+	var settings struct {
 		client.Config
 		Port int
-	}{})
+	}
+	require.NoError(t, json.Unmarshal([]byte(`{"Secret": "confidential", "Port": 80}`), &settings))
+	require.Equal(t, "confidential", settings.Secret.Reveal())
+	encoded, err := json.Marshal(settings)
 	require.NoError(t, err)
-	require.Contains(t, string(encoded), "Port")
+	require.Contains(t, string(encoded), `"Port":80`)
+	require.Contains(t, string(encoded), `"Secret":"[redacted]"`)
 }

@@ -68,7 +68,7 @@ type clusterAccess struct {
 
 // configureClient makes config connect to the cluster.
 func (a clusterAccess) configureClient(config client.Config) client.Config {
-	config.Coordinators, config.Secret = a.coordinators, a.secret.Encode()
+	config.Coordinators, config.Secret = a.coordinators, client.NewSecret(a.secret.Encode())
 	if a.clusterID != 0 {
 		config.ClusterID = protocol.FormatClusterID(a.clusterID)
 	}

@@ -112,7 +112,8 @@ func (l *launcher) checkNodeReady(nodeIndex int) error {
 // revoked.
 func (l *launcher) ensureAccessKey(ctx context.Context) error {
 	store, err := client.New(client.Config{
-		Coordinators: l.cluster.Coordinators, Secret: l.secret.Encode(), CacheBytes: client.CacheDisabled,
+		Coordinators: l.cluster.Coordinators, Secret: client.NewSecret(l.secret.Encode()),
+		CacheBytes: client.CacheDisabled,
 	})
 	if err != nil {
 		return err

@@ -42,7 +42,7 @@ func TestConfigurationsRevealNoSecret(t *testing.T) {
 	secret := strings.Repeat("ab", 32)
 	clusterSecret, err := rpc.ParseSecret(secret)
 	require.NoError(t, err)
-	config := client.Config{Coordinators: []string{"host:1"}, Secret: secret}
+	config := client.Config{Coordinators: []string{"host:1"}, Secret: client.NewSecret(secret)}
 	for _, value := range []any{
 		config, &config, []client.Config{config}, struct{ Store client.Config }{config}, clusterSecret,
 		manifest.Manifest{S3: manifest.S3{SecretAccessKey: secret}}, bench.S3Config{SecretAccessKey: redact.Secret(secret)},
