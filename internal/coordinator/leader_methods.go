@@ -143,8 +143,8 @@ func (l *leadership) serveKeepalive(request *protocol.KeepaliveRequest, reply rp
 	reply.Send(&protocol.Empty{}, nil)
 }
 
-func (l *leadership) servePositionRequest(request *protocol.PositionRequest, reply rpc.Reply[*protocol.Position]) {
-	l.transactions.TakePosition(request, func(position *protocol.Position, err error) {
+func (l *leadership) servePositionRequest(request *protocol.PositionRequest, reply rpc.Reply[*protocol.QueueTicket]) {
+	l.transactions.TakePosition(request, func(position *protocol.QueueTicket, err error) {
 		sendReply(reply, position, err)
 	})
 }

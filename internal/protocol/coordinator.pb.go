@@ -737,8 +737,8 @@ func (x *PositionRequest) GetRetryCount() uint32 {
 	return 0
 }
 
-// Position is a mutation's entry in a queue in the leader's memory (R23). It is never logged.
-type Position struct {
+// QueueTicket is a mutation's entry in a queue in the leader's memory (R23). It is never logged.
+type QueueTicket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each term of each leader, because a restored cluster uses terms again.
 	LeadershipId  uint64 `protobuf:"fixed64,1,opt,name=leadership_id,json=leadershipId,proto3" json:"leadership_id,omitempty"`
@@ -747,20 +747,20 @@ type Position struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Position) Reset() {
-	*x = Position{}
+func (x *QueueTicket) Reset() {
+	*x = QueueTicket{}
 	mi := &file_internal_protocol_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Position) String() string {
+func (x *QueueTicket) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Position) ProtoMessage() {}
+func (*QueueTicket) ProtoMessage() {}
 
-func (x *Position) ProtoReflect() protoreflect.Message {
+func (x *QueueTicket) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -772,19 +772,19 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Position.ProtoReflect.Descriptor instead.
-func (*Position) Descriptor() ([]byte, []int) {
+// Deprecated: Use QueueTicket.ProtoReflect.Descriptor instead.
+func (*QueueTicket) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Position) GetLeadershipId() uint64 {
+func (x *QueueTicket) GetLeadershipId() uint64 {
 	if x != nil {
 		return x.LeadershipId
 	}
 	return 0
 }
 
-func (x *Position) GetSequence() uint64 {
+func (x *QueueTicket) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
@@ -793,7 +793,7 @@ func (x *Position) GetSequence() uint64 {
 
 type PositionedMutation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Position *QueueTicket           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Mutation *Mutation              `protobuf:"bytes,2,opt,name=mutation,proto3" json:"mutation,omitempty"`
 	// The request is in a gateway's log, so the leader need not record it in its own.
 	IsLogged      bool `protobuf:"varint,3,opt,name=is_logged,json=isLogged,proto3" json:"is_logged,omitempty"`
@@ -831,7 +831,7 @@ func (*PositionedMutation) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *PositionedMutation) GetPosition() *Position {
+func (x *PositionedMutation) GetPosition() *QueueTicket {
 	if x != nil {
 		return x.Position
 	}
@@ -1638,12 +1638,12 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x0fPositionRequest\x12(\n" +
 	"\x05owner\x18\x01 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12\x1f\n" +
 	"\vretry_count\x18\x02 \x01(\rR\n" +
-	"retryCount\"K\n" +
-	"\bPosition\x12#\n" +
+	"retryCount\"N\n" +
+	"\vQueueTicket\x12#\n" +
 	"\rleadership_id\x18\x01 \x01(\x06R\fleadershipId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x97\x01\n" +
-	"\x12PositionedMutation\x121\n" +
-	"\bposition\x18\x01 \x01(\v2\x15.zalstore.v1.PositionR\bposition\x121\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x9a\x01\n" +
+	"\x12PositionedMutation\x124\n" +
+	"\bposition\x18\x01 \x01(\v2\x18.zalstore.v1.QueueTicketR\bposition\x121\n" +
 	"\bmutation\x18\x02 \x01(\v2\x15.zalstore.v1.MutationR\bmutation\x12\x1b\n" +
 	"\tis_logged\x18\x03 \x01(\bR\bisLogged\"\xc0\x01\n" +
 	"\x10KeepaliveRequest\x12'\n" +
@@ -1751,7 +1751,7 @@ var file_internal_protocol_coordinator_proto_goTypes = []any{
 	(*BeginRequest)(nil),       // 6: zalstore.v1.BeginRequest
 	(*BeginResponse)(nil),      // 7: zalstore.v1.BeginResponse
 	(*PositionRequest)(nil),    // 8: zalstore.v1.PositionRequest
-	(*Position)(nil),           // 9: zalstore.v1.Position
+	(*QueueTicket)(nil),        // 9: zalstore.v1.QueueTicket
 	(*PositionedMutation)(nil), // 10: zalstore.v1.PositionedMutation
 	(*KeepaliveRequest)(nil),   // 11: zalstore.v1.KeepaliveRequest
 	(*VoteLatencies)(nil),      // 12: zalstore.v1.VoteLatencies
@@ -1774,7 +1774,7 @@ var file_internal_protocol_coordinator_proto_depIdxs = []int32{
 	18, // 2: zalstore.v1.BeginRequest.write:type_name -> zalstore.v1.ChunkWrite
 	5,  // 3: zalstore.v1.BeginResponse.volumes:type_name -> zalstore.v1.VolumeRoute
 	19, // 4: zalstore.v1.PositionRequest.owner:type_name -> zalstore.v1.Owner
-	9,  // 5: zalstore.v1.PositionedMutation.position:type_name -> zalstore.v1.Position
+	9,  // 5: zalstore.v1.PositionedMutation.position:type_name -> zalstore.v1.QueueTicket
 	20, // 6: zalstore.v1.PositionedMutation.mutation:type_name -> zalstore.v1.Mutation
 	12, // 7: zalstore.v1.KeepaliveRequest.vote_latencies:type_name -> zalstore.v1.VoteLatencies
 	21, // 8: zalstore.v1.RegisterResponse.volume:type_name -> zalstore.v1.Volume

@@ -244,11 +244,11 @@ func (m *PositionRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Position) CloneVT() *Position {
+func (m *QueueTicket) CloneVT() *QueueTicket {
 	if m == nil {
-		return (*Position)(nil)
+		return (*QueueTicket)(nil)
 	}
-	r := new(Position)
+	r := new(QueueTicket)
 	r.LeadershipId = m.LeadershipId
 	r.Sequence = m.Sequence
 	if len(m.unknownFields) > 0 {
@@ -258,7 +258,7 @@ func (m *Position) CloneVT() *Position {
 	return r
 }
 
-func (m *Position) CloneMessageVT() proto.Message {
+func (m *QueueTicket) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -826,7 +826,7 @@ func (this *PositionRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Position) EqualVT(that *Position) bool {
+func (this *QueueTicket) EqualVT(that *QueueTicket) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -841,8 +841,8 @@ func (this *Position) EqualVT(that *Position) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Position) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Position)
+func (this *QueueTicket) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*QueueTicket)
 	if !ok {
 		return false
 	}
@@ -1875,7 +1875,7 @@ func (m *PositionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Position) MarshalVT() (dAtA []byte, err error) {
+func (m *QueueTicket) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1888,12 +1888,12 @@ func (m *Position) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Position) MarshalToVT(dAtA []byte) (int, error) {
+func (m *QueueTicket) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *QueueTicket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2964,7 +2964,7 @@ func (m *PositionRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *Position) SizeVT() (n int) {
+func (m *QueueTicket) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4872,7 +4872,7 @@ func (m *PositionRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Position) UnmarshalVT(dAtA []byte) error {
+func (m *QueueTicket) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4895,10 +4895,10 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Position: wiretype end group for non-group")
+			return fmt.Errorf("proto: QueueTicket: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Position: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: QueueTicket: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5011,7 +5011,7 @@ func (m *PositionedMutation) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Position == nil {
-				m.Position = &Position{}
+				m.Position = &QueueTicket{}
 			}
 			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err

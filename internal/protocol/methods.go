@@ -34,7 +34,7 @@ var (
 	// MethodReportDamage is called by a client whose read missed or failed verification, and by the scrubber.
 	MethodReportDamage = rpc.NewMethod[MarkDamaged, Empty](16, "ReportDamage", rpc.Control, rpc.AnyToCoordinator)
 
-	MethodTakePosition = rpc.NewMethod[PositionRequest, Position](
+	MethodTakePosition = rpc.NewMethod[PositionRequest, QueueTicket](
 		26, "TakePosition", rpc.Control, rpc.ClientToCoordinator)
 	MethodMutateAtPosition = rpc.NewMethod[PositionedMutation, Outcome](
 		27, "MutateAtPosition", rpc.Control, rpc.ClientToCoordinator)

@@ -23,7 +23,7 @@ type position struct {
 	stallTimeout time.Duration
 	grantTime    time.Time
 	// onGranted is nil, and sequence stays 0, for a mutation that arrived without a position.
-	onGranted func(*protocol.Position, error)
+	onGranted func(*protocol.QueueTicket, error)
 	sequence  uint64
 	mutation  waitingCommand
 }
@@ -33,7 +33,7 @@ func (p *position) hasMutation() bool {
 }
 
 // TakePosition appends a position to the queue that request names, after the puts that already wait to begin.
-func (m *Manager) TakePosition(request *protocol.PositionRequest, callback func(*protocol.Position, error)) {
+func (m *Manager) TakePosition(request *protocol.PositionRequest, callback func(*protocol.QueueTicket, error)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch count := len(m.unusedPositions); {
@@ -150,7 +150,7 @@ func (m *Manager) enqueuePosition(entry *position) {
 	m.lastPositionSequence++
 	entry.sequence = m.lastPositionSequence
 	m.unusedPositions[entry.sequence] = entry
-	entry.onGranted(&protocol.Position{LeadershipId: m.leadershipID, Sequence: entry.sequence}, nil)
+	entry.onGranted(&protocol.QueueTicket{LeadershipId: m.leadershipID, Sequence: entry.sequence}, nil)
 }
 
 // voidPosition removes an unused position, and proposes the commands that no longer have to wait.

@@ -12,17 +12,17 @@ import (
 )
 
 // requestPosition returns a position that is zero until it has been granted.
-func (h *harness) requestPosition(key string, retryCount uint32) *protocol.Position {
-	result := &protocol.Position{}
+func (h *harness) requestPosition(key string, retryCount uint32) *protocol.QueueTicket {
+	result := &protocol.QueueTicket{}
 	request := &protocol.PositionRequest{Owner: &protocol.Owner{Bucket: "photos", Key: key}, RetryCount: retryCount}
-	h.TakePosition(request, func(granted *protocol.Position, _ error) {
+	h.TakePosition(request, func(granted *protocol.QueueTicket, _ error) {
 		result.LeadershipId, result.Sequence = granted.GetLeadershipId(), granted.GetSequence()
 	})
 	return result
 }
 
 // deleteAt returns the code of the reply, which is Code_OUTCOME_UNKNOWN until there is one.
-func (h *harness) deleteAt(position *protocol.Position, key string) *protocol.Code {
+func (h *harness) deleteAt(position *protocol.QueueTicket, key string) *protocol.Code {
 	code := protocol.Code_OUTCOME_UNKNOWN
 	h.MutateAtPosition(&protocol.PositionedMutation{Position: position, Mutation: newDelete(key)},
 		func(_ *protocol.Outcome, err error) { code = protocol.GetCode(err) })
@@ -106,7 +106,7 @@ func TestUnusedPositionExpires(t *testing.T) {
 func TestForeignPositionIsRefused(t *testing.T) {
 	runWithManager(t, "a b c", nil, func(t *testing.T, h *harness) {
 		granted := h.requestPosition("k", 0)
-		ofOtherLeader := &protocol.Position{LeadershipId: granted.LeadershipId + 1, Sequence: granted.Sequence}
+		ofOtherLeader := &protocol.QueueTicket{LeadershipId: granted.LeadershipId + 1, Sequence: granted.Sequence}
 		require.Equal(t, protocol.Code_ABORTED, *h.deleteAt(ofOtherLeader, "k"))
 		require.Equal(t, protocol.Code_ABORTED, *h.deleteAt(nil, "k"))
 		require.Equal(t, protocol.Code_INVALID_ARGUMENT, *h.deleteAt(granted, "other"))
@@ -121,7 +121,7 @@ func TestPositionsAreBounded(t *testing.T) {
 			require.NotZero(t, h.requestPosition("k", 0).Sequence)
 		}
 		var refusal error
-		h.TakePosition(&protocol.PositionRequest{}, func(_ *protocol.Position, err error) { refusal = err })
+		h.TakePosition(&protocol.PositionRequest{}, func(_ *protocol.QueueTicket, err error) { refusal = err })
 		require.Equal(t, protocol.Code_OVERLOADED, protocol.GetCode(refusal))
 	})
 }
