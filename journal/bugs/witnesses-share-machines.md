@@ -19,6 +19,8 @@ of the previous release keeps the result. `status` and the maintenance preview a
 
 **Tests.** `TestLossOfLeaderAndTwoMachinesNeedsNoOperator`, `TestMaintenanceOfMachineWaitsUntilReturnedMachineHasWitness` and
 `TestWitnessesSpreadOverMachinesInOneChange` each fail without their part of the fix. The last one checks 2,000 random layouts for balance and stability.
+With separate processes and the layout above, a rolling upgrade of the coordinators moved the witnesses from 3 machines to 12 in one change.
+A rollback and a second upgrade changed nothing.
 
 **Cost and limits.** A machine that is down for over 30 s causes a second change of the set when it returns. A slow witness stays if no other
 disk gives the same spread. With 3 racks of under 4 machines, some machines have 2 or more witnesses, so the loss of a rack with a
