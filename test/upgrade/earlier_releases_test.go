@@ -17,6 +17,7 @@ import (
 	"github.com/zalvora/zalstore/internal/admin/deploy"
 	"github.com/zalvora/zalstore/internal/admin/recovery"
 	"github.com/zalvora/zalstore/internal/admin/retained"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/test/fixture"
 	"github.com/zalvora/zalstore/test/testcluster"
@@ -117,6 +118,24 @@ func TestUploadsOfTheFirstReleaseAreRecoveredOnlyWithTheirETags(t *testing.T) {
 		require.NoError(t, err)
 		fixture.RequireSameContent(t, b.objects[key], actual)
 	}
+}
+
+func TestDevDirectoriesOfEarlierReleasesServeAfterTheRaise(t *testing.T) {
+	runWithEarlierReleases(t, func(c *mixedCluster, b *bucketContents) {
+		access := c.Manifest.S3
+		c.StopDev()
+		c.SetExecutable(c.current.executable)
+		c.StartDev()
+		c.Manifest.S3 = access
+		c.requireServiceOnlyAfterRaise(b)
+		testcluster.WaitUntil(c.t, func() error {
+			written, err := manifest.Read(c.ManifestPath)
+			if err == nil && written.S3.AccessKeyID != access.AccessKeyID {
+				return fmt.Errorf("the manifest has the access key %q, expected %q", written.S3.AccessKeyID, access.AccessKeyID)
+			}
+			return err
+		})
+	})
 }
 
 // Coordinators at version 0 or 1 would ignore some conditions and restrictions of this release's requests.

@@ -2,10 +2,11 @@ package devcluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -59,6 +60,9 @@ func (l *launcher) isNew() bool {
 }
 
 func (l *launcher) checkReady(ctx context.Context, admin *operator.Client, requiresAllNodes bool) error {
+	if err := l.checkIsRaised(ctx, admin); err != nil {
+		return err
+	}
 	if err := l.checkRequiredNodes(l.checkNodeReady, requiresAllNodes); err != nil {
 		return err
 	}
@@ -71,6 +75,22 @@ func (l *launcher) checkReady(ctx context.Context, admin *operator.Client, requi
 	}
 	l.cluster.ClusterID = protocol.FormatClusterID(admin.Router.GetVolumes().ClusterID)
 	return l.ensureAccessKey(ctx)
+}
+
+// checkIsRaised returns an error if the directory of an earlier release needs a raise before it accepts puts. It then
+// writes a manifest without an access key, through which that command finds the cluster.
+func (l *launcher) checkIsRaised(ctx context.Context, admin *operator.Client) error {
+	if l.isNew() {
+		return nil
+	}
+	status, err := admin.GetLeaderStatus(ctx)
+	if err != nil || status.ClusterVersion >= protocol.MinServingClusterVersion &&
+		(status.Encryption.GetRootKeyHash() != 0 || len(status.Volumes) == 0) {
+		return err
+	}
+	path := filepath.Join(l.config.Directory, manifest.FileName)
+	return cmp.Or(manifest.Write(path, l.cluster),
+		fmt.Errorf("the upgrade is unfinished: run 'zalstore cluster-version raise --cluster %s'", path))
 }
 
 // checkRequiredNodes returns an error of check if it fails for more nodes of one role than a put can do without, or,
@@ -129,19 +149,13 @@ func (l *launcher) ensureAccessKey(ctx context.Context) error {
 	})
 	if index >= 0 {
 		key = keys[index]
-	} else if key, err = createAccessKey(ctx, store); err != nil {
-		return err
+	} else {
+		grants := []client.Grant{{Bucket: client.AllBuckets, Actions: client.AllActions}}
+		if key, err = store.CreateAccessKey(ctx, "dev", grants); err != nil {
+			return err
+		}
 	}
 	l.settings.AccessKeyID = key.ID
 	l.cluster.S3.AccessKeyID, l.cluster.S3.SecretAccessKey = key.ID, key.Secret
 	return writeSettings(l.config.Directory, l.settings)
-}
-
-// createAccessKey grants every action that the cluster's version has.
-func createAccessKey(ctx context.Context, store *client.Client) (client.AccessKey, error) {
-	key, err := store.CreateAccessKey(ctx, "dev", []client.Grant{{Bucket: client.AllBuckets, Actions: client.AllActions}})
-	if errors.Is(err, client.ErrUnsupported) {
-		return store.CreateAccessKey(ctx, "dev", []client.Grant{{Bucket: client.AllBuckets, CanWrite: true}})
-	}
-	return key, err
 }
