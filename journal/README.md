@@ -166,6 +166,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Following the manual under systemd](following-the-manual.md)
 - [Where the cluster version is logged](version-in-the-configuration.md)
 - [Old volumes and callers after the raise](old-programs-after-the-raise.md)
+- [Serving only from cluster version 2, and only with a root key](serving-only-from-version-2.md)
 - [Testing an upgrade against the real previous release](upgrade-test.md)
 
 ## Tests and measurement
