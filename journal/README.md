@@ -114,6 +114,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Telling an earlier cluster from a later one](predecessors.md)
 - [Recovering the writes that a restored backup lacks](recovering-retained-writes.md)
 - [Detecting a rollback of all coordinators](rollback-mark.md)
+- [One function compares histories](comparing-histories.md)
 
 ## Overload and memory
 

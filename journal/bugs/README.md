@@ -9,14 +9,16 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [clock-step-reports-overdue-erasure](clock-step-reports-overdue-erasure.md), [clock-step-reports-overdue-scrub](clock-step-reports-overdue-scrub.md),
 [dates-too-early-or-equal](dates-too-early-or-equal.md), [due-objects-do-not-expire](due-objects-do-not-expire.md),
 [early-date-after-pause](early-date-after-pause.md), [gateway-with-wrong-clock-is-ready](gateway-with-wrong-clock-is-ready.md),
-[one-of-two-clocks-dates-objects](one-of-two-clocks-dates-objects.md), [stale-clock-reading-expires-objects](stale-clock-reading-expires-objects.md),
-[undated-put-commits-late](undated-put-commits-late.md), [upgrade-with-one-wrong-clock](upgrade-with-one-wrong-clock.md)
+[one-of-two-clocks-dates-objects](one-of-two-clocks-dates-objects.md), [short-age-fails-terraform](short-age-fails-terraform.md),
+[stale-clock-reading-expires-objects](stale-clock-reading-expires-objects.md), [undated-put-commits-late](undated-put-commits-late.md),
+[upgrade-with-one-wrong-clock](upgrade-with-one-wrong-clock.md)
 
 ## Command line
 
-[get-long-file-name](get-long-file-name.md), [get-replaces-redirected-file](get-replaces-redirected-file.md),
-[interrupted-pipe-is-stored](interrupted-pipe-is-stored.md), [rm-recursive-undone-by-put](rm-recursive-undone-by-put.md),
-[rm-undone-by-abandoned-put](rm-undone-by-abandoned-put.md)
+[all-public-without-confirmation](all-public-without-confirmation.md), [get-long-file-name](get-long-file-name.md),
+[get-replaces-redirected-file](get-replaces-redirected-file.md), [interrupted-pipe-is-stored](interrupted-pipe-is-stored.md),
+[rm-recursive-undone-by-put](rm-recursive-undone-by-put.md), [rm-undone-by-abandoned-put](rm-undone-by-abandoned-put.md),
+[volume-list-omits-directory](volume-list-omits-directory.md)
 
 ## Coordinators and witnesses
 
@@ -25,11 +27,12 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [fork-before-first-witnesses](fork-before-first-witnesses.md), [handover-for-flapping-volume](handover-for-flapping-volume.md),
 [hung-member-blocks-starts](hung-member-blocks-starts.md), [new-leader-skips-volume-checks](new-leader-skips-volume-checks.md),
 [old-sole-voter-leads](old-sole-voter-leads.md), [old-witness-and-old-coordinator](old-witness-and-old-coordinator.md),
-[rack-and-witness-stop-small-cluster](rack-and-witness-stop-small-cluster.md), [restart-after-resumption](restart-after-resumption.md),
-[returned-rack-has-no-witness](returned-rack-has-no-witness.md), [slow-failover-at-peak-load](slow-failover-at-peak-load.md),
-[slow-link-blocks-join](slow-link-blocks-join.md), [small-cluster-needs-operator](small-cluster-needs-operator.md),
-[swapped-witnesses-block-commits](swapped-witnesses-block-commits.md), [transfer-selects-unresponsive-voter](transfer-selects-unresponsive-voter.md),
-[wiped-founder-stops-formation](wiped-founder-stops-formation.md), [witness-writes-reach-clone](witness-writes-reach-clone.md)
+[rack-and-witness-stop-small-cluster](rack-and-witness-stop-small-cluster.md), [replaced-disk-is-no-witness](replaced-disk-is-no-witness.md),
+[restart-after-resumption](restart-after-resumption.md), [returned-rack-has-no-witness](returned-rack-has-no-witness.md),
+[slow-failover-at-peak-load](slow-failover-at-peak-load.md), [slow-link-blocks-join](slow-link-blocks-join.md),
+[small-cluster-needs-operator](small-cluster-needs-operator.md), [swapped-witnesses-block-commits](swapped-witnesses-block-commits.md),
+[transfer-selects-unresponsive-voter](transfer-selects-unresponsive-voter.md), [wiped-founder-stops-formation](wiped-founder-stops-formation.md),
+[witness-writes-reach-clone](witness-writes-reach-clone.md), [witnesses-share-machines](witnesses-share-machines.md)
 
 ## Damaged files and disks
 
@@ -64,7 +67,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [relayed-change-hides-caller](relayed-change-hides-caller.md), [slow-log-reader-stops-expiry](slow-log-reader-stops-expiry.md),
 [status-counts-unreachable-replicas](status-counts-unreachable-replicas.md), [status-healthy-with-two-voters](status-healthy-with-two-voters.md),
 [status-hides-maintenance-refusal](status-hides-maintenance-refusal.md), [status-misses-slow-restart-loop](status-misses-slow-restart-loop.md),
-[status-names-absent-restore](status-names-absent-restore.md), [unprobed-coordinator-links](unprobed-coordinator-links.md)
+[status-names-absent-restore](status-names-absent-restore.md), [status-shows-guesses](status-shows-guesses.md), [target-has-host-name](target-has-host-name.md),
+[unprobed-coordinator-links](unprobed-coordinator-links.md)
 
 ## Maintenance, drains and removal
 
@@ -90,8 +94,9 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [mirror-gives-up](mirror-gives-up.md), [mirror-keeps-deleted-key](mirror-keeps-deleted-key.md),
 [mirror-pending-keys-after-rollback](mirror-pending-keys-after-rollback.md), [mirror-retries-starve-listing](mirror-retries-starve-listing.md),
 [mirror-rewrites-state-file](mirror-rewrites-state-file.md), [mirror-stalls-on-slow-link](mirror-stalls-on-slow-link.md),
-[watch-omits-events](watch-omits-events.md), [watch-omits-line-in-progress](watch-omits-line-in-progress.md),
-[watch-repeats-event-of-another-feed](watch-repeats-event-of-another-feed.md), [watch-saves-oldest](watch-saves-oldest.md)
+[resync-destroys-unmirrored-writes](resync-destroys-unmirrored-writes.md), [watch-omits-events](watch-omits-events.md),
+[watch-omits-line-in-progress](watch-omits-line-in-progress.md), [watch-repeats-event-of-another-feed](watch-repeats-event-of-another-feed.md),
+[watch-saves-oldest](watch-saves-oldest.md)
 
 ## Overload and memory
 
@@ -120,22 +125,23 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 ## Repair
 
 [dns-failure-stops-repair-and-elections](dns-failure-stops-repair-and-elections.md), [last-replica-waits-behind-backlog](last-replica-waits-behind-backlog.md),
-[outage-marks-intact-replicas](outage-marks-intact-replicas.md), [repair-livelock-on-slow-link](repair-livelock-on-slow-link.md),
-[repair-raises-stuck-writes-alert](repair-raises-stuck-writes-alert.md), [repair-retries-four-destinations](repair-retries-four-destinations.md),
-[repair-retries-one-destination](repair-retries-one-destination.md), [repair-stalls-under-one-megabit](repair-stalls-under-one-megabit.md),
-[slow-destination-is-not-avoided](slow-destination-is-not-avoided.md), [slow-source-delays-repair](slow-source-delays-repair.md),
-[slow-source-suspects-all-destinations](slow-source-suspects-all-destinations.md), [slow-volume-delays-other-copies](slow-volume-delays-other-copies.md),
-[unreachable-volume-awaits-audit](unreachable-volume-awaits-audit.md), [unreachable-volume-is-never-repaired](unreachable-volume-is-never-repaired.md),
+[mass-outage-never-ends](mass-outage-never-ends.md), [outage-marks-intact-replicas](outage-marks-intact-replicas.md),
+[repair-livelock-on-slow-link](repair-livelock-on-slow-link.md), [repair-raises-stuck-writes-alert](repair-raises-stuck-writes-alert.md),
+[repair-retries-four-destinations](repair-retries-four-destinations.md), [repair-retries-one-destination](repair-retries-one-destination.md),
+[repair-stalls-under-one-megabit](repair-stalls-under-one-megabit.md), [slow-destination-is-not-avoided](slow-destination-is-not-avoided.md),
+[slow-source-delays-repair](slow-source-delays-repair.md), [slow-source-suspects-all-destinations](slow-source-suspects-all-destinations.md),
+[slow-volume-delays-other-copies](slow-volume-delays-other-copies.md), [unreachable-volume-awaits-audit](unreachable-volume-awaits-audit.md),
+[unreachable-volume-is-never-repaired](unreachable-volume-is-never-repaired.md),
 [unreachable-volumes-leave-one-replica](unreachable-volumes-leave-one-replica.md), [urgent-repair-skipped-in-a-round](urgent-repair-skipped-in-a-round.md)
 
 ## Restores and fences
 
 [earlier-leader-undoes-fence](earlier-leader-undoes-fence.md), [failed-restore-blocks-witnesses](failed-restore-blocks-witnesses.md),
 [fence-skips-moved-disk](fence-skips-moved-disk.md), [fenced-leader-accepts-settings](fenced-leader-accepts-settings.md),
-[forced-recover-needs-every-volume](forced-recover-needs-every-volume.md), [foreign-root-key-hash](foreign-root-key-hash.md),
-[foreign-volumes-supersede-cluster](foreign-volumes-supersede-cluster.md), [half-fenced-witnesses-block-start](half-fenced-witnesses-block-start.md),
-[new-client-joins-foreign-cluster](new-client-joins-foreign-cluster.md), [moves-blocked-after-skipped-fence](moves-blocked-after-skipped-fence.md),
-[old-leader-undoes-fence](old-leader-undoes-fence.md),
+[fenced-leader-trusts-new-disk](fenced-leader-trusts-new-disk.md), [forced-recover-needs-every-volume](forced-recover-needs-every-volume.md),
+[foreign-root-key-hash](foreign-root-key-hash.md), [foreign-volumes-supersede-cluster](foreign-volumes-supersede-cluster.md),
+[half-fenced-witnesses-block-start](half-fenced-witnesses-block-start.md), [moves-blocked-after-skipped-fence](moves-blocked-after-skipped-fence.md),
+[new-client-joins-foreign-cluster](new-client-joins-foreign-cluster.md), [old-leader-undoes-fence](old-leader-undoes-fence.md),
 [paused-coordinators-write-after-fence](paused-coordinators-write-after-fence.md), [pending-move-undoes-fence](pending-move-undoes-fence.md),
 [raise-after-restore-repeats-data-key](raise-after-restore-repeats-data-key.md), [recover-applies-discarded-entries](recover-applies-discarded-entries.md),
 [recover-omits-acknowledged-write](recover-omits-acknowledged-write.md), [recover-trusts-old-copy](recover-trusts-old-copy.md),
@@ -173,8 +179,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [repeated-undelete-reverts-later-writes](repeated-undelete-reverts-later-writes.md), [undelete-deletes-older-key](undelete-deletes-older-key.md),
 [undelete-misjudges-changes](undelete-misjudges-changes.md), [undelete-misreads-promotions](undelete-misreads-promotions.md),
 [undelete-repeats-relative-time](undelete-repeats-relative-time.md), [undelete-reverts-put-in-doubt](undelete-reverts-put-in-doubt.md),
-[unreadable-version-blocks-undelete](unreadable-version-blocks-undelete.md), [version-listing-repeats-key](version-listing-repeats-key.md),
-[versioned-bucket-deletion-race](versioned-bucket-deletion-race.md)
+[undelete-skips-overwrites](undelete-skips-overwrites.md), [unreadable-version-blocks-undelete](unreadable-version-blocks-undelete.md),
+[version-listing-repeats-key](version-listing-repeats-key.md), [versioned-bucket-deletion-race](versioned-bucket-deletion-race.md)
 
 ## Volumes and placement
 
@@ -193,8 +199,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [ignored-write-restrictions](ignored-write-restrictions.md), [late-write-after-delayed-close](late-write-after-delayed-close.md),
 [latin1-header-changes](latin1-header-changes.md), [long-non-ascii-tags](long-non-ascii-tags.md),
 [multipart-calls-on-upload-of-put](multipart-calls-on-upload-of-put.md), [prepared-put-commits-after-its-deadline](prepared-put-commits-after-its-deadline.md),
-[put-deadline-in-the-window](put-deadline-in-the-window.md), [repeated-version-2-put-reverts-tags](repeated-version-2-put-reverts-tags.md),
-[repeated-version-2-put-undone](repeated-version-2-put-undone.md), [repeated-writes-at-cluster-version-0](repeated-writes-at-cluster-version-0.md),
-[retried-copy-names-another-source](retried-copy-names-another-source.md), [retry-misses-first-result](retry-misses-first-result.md),
-[stale-version-after-raise](stale-version-after-raise.md), [version-2-retry-is-refused](version-2-retry-is-refused.md),
-[version-2-urls-drop-conditions](version-2-urls-drop-conditions.md)
+[presigned-write-applied-twice](presigned-write-applied-twice.md), [put-deadline-in-the-window](put-deadline-in-the-window.md),
+[repeated-version-2-put-reverts-tags](repeated-version-2-put-reverts-tags.md), [repeated-version-2-put-undone](repeated-version-2-put-undone.md),
+[repeated-writes-at-cluster-version-0](repeated-writes-at-cluster-version-0.md), [retried-copy-names-another-source](retried-copy-names-another-source.md),
+[retry-misses-first-result](retry-misses-first-result.md), [stale-version-after-raise](stale-version-after-raise.md),
+[version-2-retry-is-refused](version-2-retry-is-refused.md), [version-2-urls-drop-conditions](version-2-urls-drop-conditions.md)
