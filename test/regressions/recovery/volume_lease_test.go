@@ -105,6 +105,7 @@ func TestAnyOneVolumeRenewsTheLease(t *testing.T) {
 		require.ErrorContains(t, err, leaseRefusal)
 		require.ErrorContains(t, f.Admin.SetRepairRate(t.Context(), 1<<20), leaseRefusal)
 
+		f.CreateBackup()
 		require.NoError(t, f.Admin.TransferLeadership(t.Context(), ""))
 		time.Sleep(time.Second)
 		for _, address := range f.Cluster.CoordinatorAddresses {
