@@ -39,6 +39,17 @@ Foreign volumes needed no order at all, because the disk ID identifies them. The
 This removed the leader's unconditional claim and the volume's record of recent enrollments. The nonces stay: without them, a claim that is delayed across a
 restore undoes its fence.
 
+## Runs with both releases
+
+Each ran once with separate processes and 3 volumes, and every object was read back.
+
+| Run | Result |
+|---|---|
+| 33daf671 restores, with and without the fence, while the volumes run this release | All volumes move. |
+| The original coordinators are then upgraded and started, after the fence | They report that a restored cluster has replaced them. |
+| This release restores without the fence. All nodes return to 33daf671, which then restores a backup that has predecessors | It opens the identity and the backup, and all volumes move. |
+| Two volumes of another cluster have the witnesses' addresses for 15 s | 33daf671 is superseded. This release serves when its volumes return. |
+
 ## Cost
 
 - 8 bytes per restore, and one more read of the registers by a restore and by a leader without witnesses.
