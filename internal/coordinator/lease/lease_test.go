@@ -27,10 +27,11 @@ func newTestLease(client *rpc.Client, status consensus.Status, volumes ...*proto
 	for _, volume := range volumes {
 		tracked = append(tracked, &liveness.Volume{Volume: volume, Health: liveness.Health{IsLive: true}})
 	}
+	snapshot := liveness.NewSnapshot(tracked)
 	status.ClusterID = testClusterID
 	return New(Config{
 		Client: client, GetStatus: func() consensus.Status { return status },
-		GetVolumes:  func() *liveness.Snapshot { return liveness.NewSnapshot(tracked) },
+		GetVolumes:  func() *liveness.Snapshot { return snapshot },
 		ListVolumes: func() []*protocol.Volume { return volumes },
 	})
 }
