@@ -56,7 +56,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [get-fails-on-slow-link](get-fails-on-slow-link.md), [other-gets-prolong-unreadable-get](other-gets-prolong-unreadable-get.md),
 [paused-caller-blames-the-leader](paused-caller-blames-the-leader.md), [paused-get-reports-unreadable](paused-get-reports-unreadable.md),
 [relay-without-leader-is-kept](relay-without-leader-is-kept.md), [slow-link-changes-route](slow-link-changes-route.md),
-[slow-payload-counted-as-silence](slow-payload-counted-as-silence.md), [slow-transfer-disables-hedging](slow-transfer-disables-hedging.md)
+[slow-payload-counted-as-silence](slow-payload-counted-as-silence.md), [slow-transfer-disables-hedging](slow-transfer-disables-hedging.md),
+[small-gets-fail-large-get](small-gets-fail-large-get.md)
 
 ## Logs and status
 
@@ -203,4 +204,5 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [repeated-version-2-put-reverts-tags](repeated-version-2-put-reverts-tags.md), [repeated-version-2-put-undone](repeated-version-2-put-undone.md),
 [repeated-writes-at-cluster-version-0](repeated-writes-at-cluster-version-0.md), [retried-copy-names-another-source](retried-copy-names-another-source.md),
 [retry-misses-first-result](retry-misses-first-result.md), [stale-version-after-raise](stale-version-after-raise.md),
-[version-2-retry-is-refused](version-2-retry-is-refused.md), [version-2-urls-drop-conditions](version-2-urls-drop-conditions.md)
+[version-2-retry-is-refused](version-2-retry-is-refused.md), [version-2-urls-drop-conditions](version-2-urls-drop-conditions.md),
+[encrypting-copy-refused](encrypting-copy-refused.md), [missing-round-trip-sample](missing-round-trip-sample.md)
