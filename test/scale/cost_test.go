@@ -21,7 +21,7 @@ import (
 var (
 	repeatedMillions = flag.Uint64("repeated-million-keys", 60, "size of a store of repeated tables, up to 3300")
 	profileDirectory = flag.String("profiles", "",
-		"directory that receives the CPU profiles of TestCoordinatorCost (default none)")
+		"directory that receives the CPU profiles of TestCoordinatorCost and TestPutCost (default none)")
 )
 
 // TestCoordinatorCost measures the CPU time of a commit, and what a lookup of a uniformly random key adds to it.

@@ -42,6 +42,8 @@ type group struct {
 	photoCount uint64
 	// hasUniformLookups makes every lookup miss the caches.
 	hasUniformLookups bool
+	// putRouters have separate connections, and each put uses a random one.
+	putRouters []*routing.Router
 }
 
 func startGroup(t *testing.T, coordinatorCount int) *group {
@@ -65,10 +67,12 @@ func startGroup(t *testing.T, coordinatorCount int) *group {
 	}
 	g.admin = operator.NewClient(network, g.addresses)
 	t.Cleanup(g.admin.Close)
+	g.putRouters = []*routing.Router{g.admin.Router}
 	g.restartCold()
 	for index := range volumeCount {
 		g.volumes = append(g.volumes, g.startStubVolume(index))
 	}
+	g.waitForVolumes()
 	g.createBucket()
 	return g
 }

@@ -4,6 +4,7 @@ package scale
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -22,11 +23,12 @@ import (
 )
 
 const (
-	workersPerOperation   = 2048
 	requestDeadlineMillis = 30_000
 	// unlimitedRate makes each worker start an operation as soon as its previous one has ended.
 	unlimitedRate = math.MaxInt
 )
+
+var workerCount = flag.Int("workers", 2048, "limit of the concurrent puts, and of the concurrent lookups")
 
 // latencies is a histogram in microseconds.
 type latencies struct {
@@ -96,7 +98,7 @@ func (g *group) fetchDataKey() *chunkcipher.DataKey {
 func (l *metadataLoad) startWorkers(rate int, recorded *latencies, operate func() error) {
 	var startedCount atomic.Int64
 	startTime := time.Now()
-	for range workersPerOperation {
+	for range *workerCount {
 		l.workers.Go(func() error {
 			for l.ctx.Err() == nil {
 				dueTime := time.Now()
@@ -163,8 +165,8 @@ func (l *metadataLoad) commitNextPhoto() (err error) {
 }
 
 func (g *group) runTransaction(write *protocol.ChunkWrite) (isCommitted bool, err error) {
-	ctx := context.Background()
-	begun, err := routing.CallLeader(ctx, g.admin.Router, protocol.MethodBegin, &protocol.BeginRequest{Write: write})
+	ctx, router := context.Background(), g.putRouters[rand.IntN(len(g.putRouters))]
+	begun, err := routing.CallLeader(ctx, router, protocol.MethodBegin, &protocol.BeginRequest{Write: write})
 	if err != nil {
 		return false, err
 	}
@@ -175,7 +177,7 @@ func (g *group) runTransaction(write *protocol.ChunkWrite) (isCommitted bool, er
 		vote.Signature = vote.ComputeSignature(volume.registration.DiskId, begun.ClusterId, begun.TransactionId)
 		commit.Votes = append(commit.Votes, vote)
 	}
-	outcome, err := routing.CallLeader(ctx, g.admin.Router, protocol.MethodCommit, commit)
+	outcome, err := routing.CallLeader(ctx, router, protocol.MethodCommit, commit)
 	if err != nil || outcome.Code == protocol.Code_ABORTED {
 		return false, err
 	} else if outcome.Code != protocol.Code_OK {

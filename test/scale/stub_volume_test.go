@@ -4,6 +4,7 @@ package scale
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -24,6 +25,8 @@ import (
 
 const stubCapacityBytes = 16 << 40
 
+var markDelay = flag.Duration("mark-delay", 0, "time that a stub volume takes to sync a mark")
+
 // stubVolume is a volume as the coordinators see it: it registers, sends heartbeats, receives decisions and is a
 // witness. It stores no replicas, and the load generator casts its votes.
 type stubVolume struct {
@@ -32,7 +35,7 @@ type stubVolume struct {
 	epoch        atomic.Uint64
 	// committedCount and auditedCount are the replicas that the volume has been given, and that audits have asked for.
 	committedCount, auditedCount atomic.Uint64
-	copiedCount                  atomic.Uint64
+	copiedCount, markCallCount   atomic.Uint64
 	isStopped                    atomic.Bool
 	isWritable                   atomic.Bool
 }
@@ -85,7 +88,12 @@ func (v *stubVolume) addHandlers(server *rpc.Server) {
 		})
 	protocol.MethodSyncMark.HandleInline(server,
 		func(_ context.Context, _ *protocol.DecisionsRequest, _ *buffer.Buffer, reply rpc.Reply[*protocol.Empty]) {
-			reply.Send(&protocol.Empty{}, nil)
+			v.markCallCount.Add(1)
+			if *markDelay == 0 {
+				reply.Send(&protocol.Empty{}, nil)
+			} else {
+				time.AfterFunc(*markDelay, func() { reply.Send(&protocol.Empty{}, nil) })
+			}
 		})
 	protocol.MethodCopy.HandleInline(server,
 		func(_ context.Context, request *protocol.CopyRequest, _ *buffer.Buffer, reply rpc.Reply[*protocol.Vote]) {
@@ -96,6 +104,10 @@ func (v *stubVolume) addHandlers(server *rpc.Server) {
 		func(context.Context, *protocol.DeleteReplicasRequest) (*protocol.Empty, error) {
 			return &protocol.Empty{}, nil
 		})
+	protocol.MethodRecordMembership.Handle(server,
+		func(context.Context, *protocol.Membership) (*protocol.Empty, error) { return &protocol.Empty{}, nil })
+	protocol.MethodGrantLease.Handle(server,
+		func(context.Context, *protocol.LeaseRequest) (*protocol.Empty, error) { return &protocol.Empty{}, nil })
 	protocol.MethodCheckReplicas.Handle(server,
 		func(_ context.Context, request *protocol.CheckReplicasRequest) (*protocol.CheckReplicasResponse, error) {
 			v.auditedCount.Add(uint64(len(request.TransactionIds)))
