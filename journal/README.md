@@ -19,6 +19,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [The cost of the safety rules](cost-of-the-safety-rules.md)
 - [Why the rules R17 to R26 are worded as they are](protocol-reasons.md)
 - [Bugs without a possible fix](bugs-without-a-fix.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 
 ## Writes
 
