@@ -14,6 +14,8 @@
 //
 //   - No message from the leader for 400 ms: a follower refuses reads and grants votes.
 //   - None for 500 ms: the first follower campaigns, and each further one 75 ms later.
+//   - The leader's connection ends, and its machine rejects a new one: a follower grants votes at once. The first
+//     campaigns within 25 ms, and each further one 50 ms later.
 //   - The leader hears from no majority for 1 to 2 s: it steps down.
 //   - The leader's log write takes 1 s while a majority is ahead, or one Apply takes 5 s: it hands leadership over.
 //   - A follower's reads wait 150 ms for Apply: it refuses reads until it has caught up.

@@ -18,6 +18,8 @@ const (
 	// timeout, this neither splits the vote nor doubles the worst case.
 	electionTicks = int(protocol.ElectionTimeout / protocol.RaftTickInterval)
 	staggerTicks  = 3
+	// exitStaggerTicks applies after the leader's exit, which all followers notice at about the same time.
+	exitStaggerTicks = 2
 	// preVoteRetryTicks is the shortest interval between two campaigns of one member.
 	preVoteRetryTicks = 6
 	// Each term without a leader doubles the election timeout, up to maxElectionBackoff times, to suit slow disks.
@@ -32,6 +34,9 @@ type electionTimer struct {
 	remainingTicks      int
 	leaderlessTermCount int
 	hasYielded          bool
+	// connectionDone is closed when the connection of the leader's last message ends. It may be nil.
+	connectionDone  <-chan struct{}
+	hasLeaderExited bool
 	// voteRequests holds the requests of the current Ready.
 	voteRequests []*raftpb.Message
 }
@@ -42,13 +47,18 @@ func newElectionTimer() electionTimer {
 }
 
 func (t *electionTimer) observeLeader(leaderID uint64) {
-	*t = electionTimer{lastLeaderID: leaderID, remainingTicks: electionTicks}
+	*t = electionTimer{lastLeaderID: leaderID, remainingTicks: electionTicks, connectionDone: t.connectionDone}
+}
+
+// observeLeaderExit leaves silentTicks as it is, so reads wait for the next leader instead of failing.
+func (t *electionTimer) observeLeaderExit() {
+	t.remainingTicks, t.hasLeaderExited = 1, true
 }
 
 func (t *electionTimer) observeElection() {
 	t.remainingTicks = electionTicks << min(t.leaderlessTermCount, maxElectionBackoff)
 	t.leaderlessTermCount++
-	t.hasYielded = false
+	t.hasYielded, t.hasLeaderExited = false, false
 }
 
 // observePreVote gives the member that got this one's pre-vote time to win. It does so once per term, because that
@@ -77,9 +87,13 @@ func (r *raftLoop) tickElection() {
 	if timer.lastLeaderID != r.id {
 		candidates = removeAddress(candidates, r.addresses[timer.lastLeaderID])
 	}
-	if rank := slices.Index(candidates, r.node.config.Address); rank >= 0 &&
-		timer.remainingTicks <= -rank*staggerTicks {
-		timer.remainingTicks = preVoteRetryTicks + rand.IntN(preVoteRetryTicks)
+	rank, rankTicks, retryTicks := slices.Index(candidates, r.node.config.Address), staggerTicks, preVoteRetryTicks
+	if timer.hasLeaderExited && !timer.isLeaderSilent() {
+		// A follower ignores pre-votes until it has noticed the exit too.
+		rankTicks, retryTicks = exitStaggerTicks, 1
+	}
+	if rank >= 0 && timer.remainingTicks <= -rank*rankTicks {
+		timer.remainingTicks = retryTicks + rand.IntN(retryTicks)
 		_ = r.raft.Campaign()
 	}
 }

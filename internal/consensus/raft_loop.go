@@ -143,6 +143,8 @@ func (r *raftLoop) runLoop() error {
 			if !r.node.contradictsMark(reply.State.Mark) {
 				r.reads.ReceiveReply(reply)
 			}
+		case <-r.election.connectionDone:
+			r.probeLeader()
 		case complete := <-r.completions:
 			r.stop(complete())
 		case action := <-r.node.actions:

@@ -27,11 +27,13 @@ type incomingMessage struct {
 	mark             *consensuspb.AppliedMark
 	entry            *consensuspb.EntryDigest
 	hasDiverged      bool
+	// connectionDone is closed when the message's connection ends.
+	connectionDone <-chan struct{}
 }
 
 // handleRaftMessage drops what it cannot queue, which Raft tolerates.
 func (n *Node) handleRaftMessage(
-	_ context.Context, request *consensuspb.RaftMessage, _ *buffer.Buffer, reply rpc.Reply[*consensuspb.Empty],
+	ctx context.Context, request *consensuspb.RaftMessage, _ *buffer.Buffer, reply rpc.Reply[*consensuspb.Empty],
 ) {
 	defer reply.Send(nil, nil)
 	if request.ClusterId != n.getClusterID() || n.raftState.Load() == nil {
@@ -49,7 +51,7 @@ func (n *Node) handleRaftMessage(
 	}
 	async.TrySend(n.inbox, incomingMessage{
 		sender: request.Sender, supportedVersion: request.SupportedVersion, message: message,
-		mark: request.Mark, entry: request.Entry, hasDiverged: request.HasDiverged,
+		mark: request.Mark, entry: request.Entry, hasDiverged: request.HasDiverged, connectionDone: ctx.Done(),
 		reading:    clocks.Reading{UnixMillis: request.UnixMs, ReferenceOffset: request.ReferenceOffsetMs},
 		correction: clocks.Correction{OffsetMillis: request.ReceiverOffsetMs, IsAgreed: request.IsTimeAgreed},
 	})
@@ -95,6 +97,7 @@ func (r *raftLoop) receiveMessage(incoming incomingMessage) {
 	}
 	if isFromLeader(message) && message.GetTerm() >= r.state.term {
 		r.election.observeLeader(message.GetFrom())
+		r.election.connectionDone = incoming.connectionDone
 		if err := cmp.Or(r.checkSameHistory(message), r.checkLogIsReachable(message)); err != nil {
 			r.stop(err)
 			return
