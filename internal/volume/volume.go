@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -152,7 +151,7 @@ func newVolume(config Config, stored cluster.StoredState, register *witness.Witn
 }
 
 // ReadState reads the state files in dataDirectory.
-func ReadState(fs vfs.FS, dataDirectory string) (cluster.State, error) {
+func ReadState(fs disk.FS, dataDirectory string) (cluster.State, error) {
 	return cluster.ReadState(statefile.Directory{FS: fs, Path: dataDirectory})
 }
 

@@ -44,7 +44,11 @@ func WriteStateFileWithoutSync(fs vfs.FS, path string, formatVersion uint32, con
 }
 
 func encodeStateFile(formatVersion uint32, content []byte) []byte {
-	encoded := make([]byte, 0, stateFileHeaderBytes+len(content)+crc32.Size)
+	return appendStateFile(make([]byte, 0, stateFileHeaderBytes+len(content)+crc32.Size), formatVersion, content)
+}
+
+// appendStateFile encodes into the capacity of the empty slice encoded.
+func appendStateFile(encoded []byte, formatVersion uint32, content []byte) []byte {
 	encoded = binary.LittleEndian.AppendUint32(append(encoded, stateFileMagic...), formatVersion)
 	encoded = append(encoded, content...)
 	return binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
@@ -80,11 +84,24 @@ func readVersionedStateFile(
 	fs vfs.FS, path string, minVersion, maxVersion uint32,
 ) (content []byte, version uint32, err error) {
 	encoded, err := readFile(fs, path)
-	if IsDamaged(err) {
-		return nil, 0, fmt.Errorf("read %s: %w: %w", path, ErrCorrupt, err)
-	} else if err != nil {
-		return nil, 0, fmt.Errorf("read %s: %w", path, err)
+	if err != nil {
+		return nil, 0, wrapReadError(path, err)
 	}
+	return decodeStateFile(path, encoded, minVersion, maxVersion)
+}
+
+// wrapReadError adds ErrCorrupt to an error that means that the disk cannot read the file at path.
+func wrapReadError(path string, err error) error {
+	if IsDamaged(err) {
+		return fmt.Errorf("read %s: %w: %w", path, ErrCorrupt, err)
+	}
+	return fmt.Errorf("read %s: %w", path, err)
+}
+
+// decodeStateFile verifies encoded, which was read from path.
+func decodeStateFile(
+	path string, encoded []byte, minVersion, maxVersion uint32,
+) (content []byte, version uint32, err error) {
 	checksumOffset := len(encoded) - crc32.Size
 	if checksumOffset < stateFileHeaderBytes || string(encoded[:len(stateFileMagic)]) != stateFileMagic {
 		return nil, 0, fmt.Errorf("read %s: %w: no state file header in %d bytes", path, ErrCorrupt, len(encoded))

@@ -2,19 +2,15 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"os"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zalvora/zalstore/internal/base/async"
-	"github.com/zalvora/zalstore/internal/base/disk"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/protocol/loghistory"
-	"github.com/zalvora/zalstore/internal/volume/statefile"
 )
 
 // syncMark waits for a heartbeat's reply for markPollCount times markPollInterval.
@@ -22,15 +18,6 @@ const (
 	markPollInterval = 10 * time.Millisecond
 	markPollCount    = 20
 )
-
-var markFile = statefile.File[storedMark]{Name: "mark", FormatVersion: 1, OptionalBytes: 8}
-
-// storedMark is the content of markFile. Its zero value means no mark.
-type storedMark struct {
-	ClusterID     protocol.ClusterID
-	TermID, Index uint64
-	Signature     uint64
-}
 
 // knownHistory is what the volume has last heard from a leader whose state contained its mark (R20).
 type knownHistory struct {
@@ -40,7 +27,7 @@ type knownHistory struct {
 	voters    []string
 	// rootKeyHash is the cluster's, or 0 if the leader has named none.
 	rootKeyHash uint64
-	// isLost means that the volume may have had a mark before its start.
+	// isLost means that the volume may have had a later mark before its start.
 	isLost bool
 	// published, the only field that changes, is the latest batch of commits whose mark is later in the same term.
 	published atomic.Pointer[protocol.DecisionsRequest]
@@ -60,46 +47,37 @@ func (h *knownHistory) compareMark(other *protocol.Mark) loghistory.Relation {
 	return loghistory.Compare(loghistory.History{Last: mark.ToEntry()}, other.ToEntry())
 }
 
-// observeCommits takes the mark of request, which may be nil, if that implies the present one.
+// observeCommits takes the mark of request, which may be nil, if that implies the present one. It need not
+// imply a lost one.
 func (h *knownHistory) observeCommits(request *protocol.DecisionsRequest) {
-	if h.compareMark(request.GetMark()) == loghistory.Ahead {
+	if !h.isLost && h.compareMark(request.GetMark()) == loghistory.Ahead {
 		h.published.Store(request)
 	}
 }
 
 func newKnownHistory(state StoredState, clusterID protocol.ClusterID) *knownHistory {
-	stored := state.mark
-	if stored.ClusterID != clusterID || stored.TermID == 0 {
-		return &knownHistory{isLost: state.hasNoMarkFile && state.isRaised && state.identity.ClusterID == clusterID}
+	history := &knownHistory{isLost: state.isMarkIncomplete && state.isRaised && state.identity.ClusterID == clusterID}
+	if stored := state.mark; stored.ClusterID == clusterID && stored.TermID != 0 {
+		history.mark = &protocol.Mark{ClusterId: clusterID, TermId: stored.TermID, Index: stored.Index}
+		history.signature = stored.Signature
 	}
-	mark := &protocol.Mark{ClusterId: clusterID, TermId: stored.TermID, Index: stored.Index}
-	return &knownHistory{mark: mark, signature: stored.Signature}
-}
-
-// readMark returns no mark if the file is missing or damaged. The other volumes' marks still reveal a rollback.
-func readMark(directory statefile.Directory) (mark storedMark, isMissing bool, err error) {
-	mark, err = markFile.Read(directory)
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
-		return storedMark{}, true, nil
-	}
-	return mark, false, err
+	return history
 }
 
 // markTracker holds the volume's knownHistory, and keeps its mark durable.
 type markTracker struct {
-	directory statefile.Directory
-	logger    *slog.Logger
-	history   atomic.Pointer[knownHistory]
-	changes   async.Signal
-	// lock guards durableMark and its file.
-	lock        *semaphore.Weighted
-	durableMark storedMark
+	logger  *slog.Logger
+	history atomic.Pointer[knownHistory]
+	changes async.Signal
+	// lock guards file.
+	lock *semaphore.Weighted
+	file *markFile
 }
 
 func newMarkTracker(config Config, stored StoredState, clusterID protocol.ClusterID) *markTracker {
 	tracker := &markTracker{
-		directory: config.Directory, logger: config.Logger, changes: async.NewSignal(),
-		lock: semaphore.NewWeighted(1), durableMark: stored.mark,
+		logger: config.Logger, changes: async.NewSignal(), lock: semaphore.NewWeighted(1),
+		file: newMarkFile(config.Directory, stored),
 	}
 	tracker.history.Store(newKnownHistory(stored, clusterID))
 	return tracker
@@ -148,18 +126,14 @@ func (t *markTracker) writeMark(ctx context.Context) error {
 		return err
 	}
 	defer t.lock.Release(1)
-	mark, signature := t.history.Load().getLatestMark()
-	next := storedMark{
+	history := t.history.Load()
+	if history.isLost {
+		return nil // An intact file would hide the loss from the next start.
+	}
+	mark, signature := history.getLatestMark()
+	return t.file.write(storedMark{
 		ClusterID: mark.GetClusterId(), TermID: mark.GetTermId(), Index: mark.GetIndex(), Signature: signature,
-	}
-	if next == t.durableMark {
-		return nil
-	}
-	err := markFile.Write(t.directory, next)
-	if err == nil {
-		t.durableMark = next
-	}
-	return err
+	})
 }
 
 // reset durably forgets the history.
@@ -173,12 +147,12 @@ func (t *markTracker) reset(ctx context.Context) error {
 func (t *markTracker) syncMark(ctx context.Context, request *protocol.DecisionsRequest, requestHeartbeat func()) error {
 	for pollCount := range markPollCount {
 		history := t.history.Load()
+		if history.isLost {
+			break // It gets no mark until the leader has checked those of all other volumes.
+		}
 		history.observeCommits(request)
 		if history.compareMark(request.Mark) == loghistory.Contained {
 			return t.writeMark(ctx)
-		}
-		if history.isLost {
-			break // It gets no mark until the leader has checked those of all other volumes.
 		}
 		if pollCount == 0 {
 			requestHeartbeat()

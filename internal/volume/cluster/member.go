@@ -142,6 +142,7 @@ func (m *Member) DrainWrites(ctx context.Context) {
 func (m *Member) Close() {
 	m.config.SetReadiness(errStopping)
 	m.router.Close()
+	m.marks.file.close()
 }
 
 // GetStatus returns the current status, which the caller must not modify.

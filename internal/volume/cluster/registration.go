@@ -74,6 +74,7 @@ func (m *Member) MaintainRegistration(ctx context.Context, store Store) error {
 		}
 		m.restoreIdentity(next.identity, &hasRetained)
 		m.format.adoptClusterVersion(&next, exchange.response.GetView())
+		m.marks.file.usesSlots.Store(next.clusterVersion >= protocol.ClusterVersion3)
 		// Sync can fail only temporarily, on a full disk. Any other failure stops the store.
 		next.isEpochDurable = next.isEpochDurable || store.Sync(ctx) == nil
 		m.setStatus(next)

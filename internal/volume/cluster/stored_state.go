@@ -17,7 +17,7 @@ type StoredState struct {
 	hasRetentionFile bool
 	deletions        deletionProgress
 	mark             storedMark
-	hasNoMarkFile    bool
+	isMarkIncomplete bool
 	rootKeyHash      chunkcipher.RootKeyHash
 	isRaised         bool
 }
@@ -50,7 +50,7 @@ func readStoredState(directory statefile.Directory) (stored StoredState, err err
 	if stored.rootKeyHash, err = readRootKeyHash(directory); err != nil {
 		return stored, err
 	}
-	if stored.mark, stored.hasNoMarkFile, err = readMark(directory); err != nil {
+	if stored.mark, stored.isMarkIncomplete, err = readMark(directory); err != nil {
 		return stored, err
 	}
 	stored.deletions, err = readDeletionProgress(directory)

@@ -7,14 +7,12 @@ import (
 	"os"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/zalvora/zalstore/internal/base/disk"
 )
 
 // Directory is a volume's data directory.
 type Directory struct {
-	FS   vfs.FS
+	FS   disk.FS
 	Path string
 }
 
