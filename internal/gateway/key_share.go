@@ -5,14 +5,12 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/gateway/http1"
-	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 const (
@@ -21,8 +19,6 @@ const (
 	// An XML body counts as at least minDocumentWeight bytes of its key's share.
 	maxDocumentBytesPerKey = 2 * maxListDocumentBytes
 	minDocumentWeight      = maxDocumentBytesPerKey / maxConcurrencyPerKey
-	// maxBulkDeletesPerKey bounds the deletes of all DeleteObjects requests together. Concurrent ones share Raft entries.
-	maxBulkDeletesPerKey = 64
 )
 
 var errTooManyConnections = fmt.Errorf("%w: the access key holds its share of the connections", client.ErrOverloaded)
@@ -49,25 +45,6 @@ func newKeyShare(largeDocuments *largeDocumentStorage) *keyShare {
 		xmlTurns:       admission.NewTurns(1),
 		largeDocuments: largeDocuments,
 	}
-}
-
-// runBulkDelete calls deleteKey within the key's share. If the cluster fails another delete during the wait, it fails
-// instead, so that the queued deletes do not each wait for their own timeout in turn.
-func (s *keyShare) runBulkDelete(ctx context.Context, deleteKey func() error) error {
-	failedCount := s.failedBulkDeleteCount.Load()
-	if err := s.bulkDeletes.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.bulkDeletes.Release(1)
-	if s.failedBulkDeleteCount.Load() != failedCount {
-		return fmt.Errorf("%w: an earlier delete of the same access key has failed", client.ErrUnavailable)
-	}
-	startTime := time.Now()
-	err := deleteKey()
-	if err != nil && time.Since(startTime) >= protocol.PendingCallTimeout && translateError(err).Code.IsServerError() {
-		s.failedBulkDeleteCount.Add(1)
-	}
-	return err
 }
 
 // limitListings returns serve under the concurrency limit of the request's access key.

@@ -5,11 +5,7 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
-	"fmt"
 	"slices"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
@@ -133,16 +129,14 @@ func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]client.Del
 	}
 	isAmbiguousRetry := make([]bool, len(entries))
 	if r.getInvocationID() != "" {
-		_, err := runDeletes(r.ctx, len(phases[1]), func(position int) error {
+		_, err := r.accessKey.share.runDeletes(r.ctx, listKeys(entries, phases[1]), func(position int) (err error) {
 			index := phases[1][position]
 			related := []deleteEntry{entries[index]}
 			for _, nullIndex := range nullIndexesByKey[entries[index].Key] {
 				related = append(related, entries[nullIndex])
 			}
-			return r.accessKey.share.runBulkDelete(r.ctx, func() (err error) {
-				isAmbiguousRetry[index], err = h.detectUnversionedAttempt(r, related)
-				return err
-			})
+			isAmbiguousRetry[index], err = h.detectUnversionedAttempt(r, related)
+			return err
 		})
 		if err != nil {
 			return nil, nil, err
@@ -151,14 +145,12 @@ func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]client.Del
 	// Such a result is from before versioning began. An earlier release stored it without a versioning probe.
 	hasUnversionedResult := func(index int) bool { return entryErrors[index] == nil && results[index].VersionID == "" }
 	for phase, indexes := range phases {
-		phaseErrors, err := runDeletes(r.ctx, len(indexes), func(position int) error {
+		phaseErrors, err := r.accessKey.share.runDeletes(r.ctx, listKeys(entries, indexes), func(position int) (err error) {
 			index := indexes[position]
 			needsProbe := phase == 1 && r.getInvocationID() != "" &&
 				!slices.ContainsFunc(nullIndexesByKey[entries[index].Key], hasUnversionedResult)
-			return r.accessKey.share.runBulkDelete(r.ctx, func() (err error) {
-				results[index], err = h.deleteEntry(r, entries[index], needsProbe, isAmbiguousRetry[index])
-				return err
-			})
+			results[index], err = h.deleteEntry(r, entries[index], needsProbe, isAmbiguousRetry[index])
+			return err
 		})
 		if err != nil && phase == 1 {
 			return nil, nil, newPartialDeleteError(err)
@@ -170,6 +162,14 @@ func (h *handler) deleteEntries(r *request, entries []deleteEntry) ([]client.Del
 		}
 	}
 	return results, entryErrors, nil
+}
+
+func listKeys(entries []deleteEntry, indexes []int) []string {
+	keys := make([]string, len(indexes))
+	for position, index := range indexes {
+		keys[position] = entries[index].Key
+	}
+	return keys
 }
 
 // newProbeOptions describes the versioning probe, a delete whose condition never holds.
@@ -236,42 +236,6 @@ func (h *handler) selectKeyDeleteContext(
 	return ctx, s3error.InvalidBucketState.Errorf(
 		"an earlier attempt of this request may have deleted the key before versioning began, " +
 			"so this retry adds no delete marker: send a new request if the key is still to be deleted")
-}
-
-// newPartialDeleteError hides the code of cause, such as an overload, which would claim that the request had no effect.
-func newPartialDeleteError(cause error) error {
-	return fmt.Errorf("%w for some of the keys: %s", client.ErrOutcomeUnknown, cause.Error())
-}
-
-// runDeletes returns one error or nil for each entry. A server error fails the whole request instead, because
-// clients retry a failed request but not a failed entry.
-func runDeletes(ctx context.Context, entryCount int, runDelete func(index int) error) ([]error, error) {
-	entryErrors := make([]error, entryCount)
-	var mayHaveDeleted atomic.Bool
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxBulkDeletesPerKey)
-	for index := range entryCount {
-		group.Go(func() error {
-			// A failure prevents further deletes. Cancelling those in progress would make their outcomes unknown.
-			if err := groupContext.Err(); err != nil {
-				return err
-			}
-			err := runDelete(index)
-			if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
-				mayHaveDeleted.Store(true)
-			}
-			if err != nil && translateError(err).Code.IsServerError() {
-				return err
-			}
-			entryErrors[index] = err
-			return nil
-		})
-	}
-	err := group.Wait()
-	if err != nil && mayHaveDeleted.Load() {
-		err = newPartialDeleteError(err)
-	}
-	return entryErrors, err
 }
 
 func (e deleteEntry) parseOptions() (options client.DeleteOptions, _ error) {

@@ -21,7 +21,8 @@ func TestBulkDeleteReportsOverloadOnlyWithoutEffect(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var startedCount atomic.Int64
-			_, err := runDeletes(t.Context(), maxDeleteKeyCount, func(index int) error {
+			keys := make([]string, maxDeleteKeyCount) // The deletes of one key have the lowest concurrency.
+			_, err := newKeyShare(nil).runDeletes(t.Context(), keys, func(index int) error {
 				startedCount.Add(1)
 				time.Sleep(time.Second)
 				if index == 0 {
@@ -31,7 +32,7 @@ func TestBulkDeleteReportsOverloadOnlyWithoutEffect(t *testing.T) {
 				return client.ErrOverloaded
 			})
 			require.Equal(t, expected, translateError(err).Code, firstResult)
-			require.EqualValues(t, maxBulkDeletesPerKey, startedCount.Load())
+			require.EqualValues(t, maxBulkDeletesPerKey/maxBulkDeleteWeight, startedCount.Load())
 		})
 	}
 }

@@ -20,6 +20,11 @@ type Caller struct {
 	SpoolBytes atomic.Int64
 }
 
+// HasRivals reports whether other callers have sent requests recently.
+func (c *Caller) HasRivals() bool {
+	return c.loads[allRequests].hasRivals.Load()
+}
+
 // callerLoad is what one limiter knows about a caller. It requires the limiter's mutex.
 type callerLoad struct {
 	activeCount int

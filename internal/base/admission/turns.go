@@ -20,7 +20,7 @@ func NewTurns(slotCount int64) Turns {
 // Take waits for a turn for the Ticket of ctx, which the caller ends by calling release. It never refuses: after
 // MaxWaitTime, or when ctx ends, the work proceeds without a turn.
 func (t Turns) Take(ctx context.Context) (release func()) {
-	if caller := GetCaller(ctx); caller != nil && caller.loads[allRequests].hasRivals.Load() {
+	if caller := GetCaller(ctx); caller != nil && caller.HasRivals() {
 		ctx, cancel := context.WithTimeout(ctx, MaxWaitTime)
 		defer cancel()
 		if t.slots.Acquire(ctx, 1) == nil {
