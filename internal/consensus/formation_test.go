@@ -34,7 +34,9 @@ func (c *cluster) startScriptedMember(m *member, clusterIDs ...protocol.ClusterI
 		consensuspb.MethodReport.Handle(server,
 			func(context.Context, *consensuspb.ReportRequest) (*consensuspb.Report, error) {
 				clusterID := clusterIDs[min(int(reportCount.Add(1)), len(clusterIDs))-1]
-				return &consensuspb.Report{Cluster: &consensuspb.Cluster{ClusterId: clusterID, InitialMembers: m.peers}}, nil
+				return &consensuspb.Report{
+					Address: m.name, Cluster: &consensuspb.Cluster{ClusterId: clusterID, InitialMembers: m.peers},
+				}, nil
 			})
 		return func(ctx context.Context) error {
 			<-ctx.Done()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,7 +65,7 @@ func (f *feedConsumers) resumeWithRelease(r release) {
 	ctx, command, key := f.t.Context(), f.newCommand(r), fmt.Sprint("key-", f.runCount)
 	_, err := f.store.Put(ctx, watchedBucket, key, strings.NewReader(key), nil)
 	require.NoError(f.t, err)
-	expectedEvents := append(f.repeatedEvents, "put "+key)
+	expectedEvents := append(slices.Clone(f.repeatedEvents), "put "+key)
 	if previousKey := fmt.Sprint("key-", f.runCount-1); f.runCount > 0 {
 		require.NoError(f.t, f.store.Delete(ctx, watchedBucket, previousKey, nil))
 		expectedEvents = append(expectedEvents, "delete "+previousKey)
