@@ -185,6 +185,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [The load generator](load-generator.md)
 - [Measuring faults on real processes](failure-benchmarks.md)
 - [Repeatable runs on separate machines](measuring-on-machines.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 - [Do the published figures still hold?](confirming-the-figures.md)
 
 ## Reviews

@@ -4,6 +4,48 @@
 request's time or a machine's time into parts. Speed work needs both first. `tools/report-time` prints them, and
 [the tools' page](../tools/machines/README.md#where-the-time-goes) has the method.
 
+**The limits** are computed, from the floors of [puts](put-prototypes.md) and [gets](get-prototypes.md). Those are 270 µs of CPU time
+for a small put (40 of them in the leader), 80 µs for an operation of the small mix, 1,760 µs for the put of a photo and 540 µs for an
+operation of the photos' mix. They come from a faster processor, so the true limits are somewhat higher.
+
+## One machine
+
+32 cores and one disk, on an otherwise idle virtual machine, ran 3 coordinators, 3 gateways and 3 generators, with origin reads. 33daf671 alternated
+three times with 342a4e86, which has the fixes and the restructuring but no speed work. No request failed, and no answer was wrong.
+
+    VOLUMES_PER_HOST=10 tools/measure-time 4KB 3000 12000 60000 4000
+    tools/measure-time 400KB 400 1000 10000 600
+
+| phase, 288 requests in flight | 33daf671, s | 342a4e86, s | limit, s | what sets the limit |
+|---|---|---|---|---|
+| 36,000 puts of 4 KB, 30 volumes | 8.5; 6.0; 5.8 | 7.4; 5.9; 5.9 | 0.3 | the floor on 32 cores |
+| 180,000 requests of that mix | 8.8; 7.1; 6.4 | 9.9; 6.6; 6.6 | 0.45 | the same |
+| 3,000 puts of photos, 6 volumes | 1.3; 1.5; 1.3 | 1.4; 1.3; 1.4 | 1.25 | 3.6 GB at 2.9 GB/s, the disk's highest rate in any run |
+| 30,000 requests of that mix | 3.7; 2.0; 4.0 | 3.7; 3.5; 3.2 | 1.5 | 4.3 GB at that rate, which the disk holds for only a few seconds |
+
+All three generators finished within 0.1 s of each other. In the first pair of runs, the host withheld up to 22% of the cores. The
+restructuring has no visible cost. The rest of this section is the third run of 33daf671.
+
+| ms in the gateway | admission and receive | begin | stage | commit | lookup | read |
+|---|---|---|---|---|---|---|
+| put of 4 KB, typical; slowest 1% | 0.1; 0.1 | 2.6; 2.8 | 11; 18 | **31; 47** | | |
+| get of 4 KB in the mix | | | | | 2.9; 6.3 | 1.0; 4.5 |
+| put of a photo in the mix | 0.8; 0.8 | 2.9; 3.1 | 33; **393** | 69; **446** | | |
+| get of a photo in the mix | | | | | 3.0; 2.5 | 1.6; **73** |
+
+| % of the machine's time | user | kernel and interrupts | idle with disk I/O | idle | cores of volumes; gateways; coordinators |
+|---|---|---|---|---|---|
+| puts of 4 KB | 18 | 29 | 38 | 15 | 8.8; 3.1; 2.3 |
+| mix of 4 KB | 30 | 40 | 24 | 6 | 10.8; 6.1; 2.7 |
+| mix of photos | 15 | 19 | 28 | 38 | 3.0; 5.4; 1.3 |
+
+Small puts wait for syncs, and their volumes use 1,420 µs each, 17 times the floor. Photos wait for the disk, and so do their slowest gets.
+
+**A wrong first series.** The script first wrote a plain random secret, which is the first release's format, and 33daf671 then
+silently formed a cluster of version 0. That showed only when the newer program refused to serve. The three runs are a useful bound, though,
+because version 0 has neither mark syncs nor encryption: 12,900 small puts per second instead of 6,000, a commit of 11 ms instead
+of 31, and 650 µs in the volumes.
+
 ## The question for separate machines
 
 One machine carries 13% of the peak rate, with a tenth of the volumes, and all of its nodes share one disk. That disk inflates every
@@ -13,3 +55,65 @@ the commit and its mark syncs still dominate a put, which role runs out of CPU t
 The smallest cluster that can answer it has 45 machines of 8 cores. Earlier, 20 volume machines were the busiest at this rate, 5
 coordinators served its lookups, and a gateway machine of 4 cores fell behind at 10,260 requests per second. So 20 gateway machines of 8
 cores should suffice. Objects have 1 KB, because the links carry at most a few hundred MB/s, and photos would need 4 GB/s per gateway.
+
+## 45 machines, at the full rate
+
+**One run** of f66bc04e, which has the same paths for puts and gets as 33daf671, with 400,000 initial keys and no gateway cache. This
+is the brief's rate and its number of volumes, but neither its object size nor its 3 billion keys: all metadata was in memory. Round trips took
+about 3 ms. The gateways logged every request. No answer was wrong.
+
+| phase | half done, s | 90%, s | last, s | limit, s | get p50; p99, ms | put p50; p99, ms |
+|---|---|---|---|---|---|---|
+| upload: 712,500 puts, 7,600 in flight | 18.6 | 18.9 | 18.9 | 3.6 | | 178; 485 |
+| serve: 6,150,000 requests of the mix, 16,000 in flight | 14.8 | 17.5 | **24.6** | 3.8 | 21; 49 | 146; 312 |
+| peak: 205,000 requests per second for 30 s | 30.1 | 30.1 | 30.1 | 30 | 12; 30 | **98; 249** |
+| a stateless echo at that rate, 10 s | 10.0 | 10.0 | 10.1 | 10 | 7; 136 | |
+
+Latencies are those of the median generator. One of the 20 missed the upload's start. The limit of both closed loops is the leader's floor on
+its 8 cores. Today's serial stages, at 10 µs per put, would need 7.1 and 7.5 s. At the peak, the least latency is 6 ms for a get (2 round
+trips) and 14 ms for a put (4 round trips and 2 syncs). **The peak missed both p99 limits.** So did the echo, in its own noisy 10 s.
+
+| ms in the gateway, typical; slowest 1% | admission | begin | stage | commit | lookup | read |
+|---|---|---|---|---|---|---|
+| upload | 0; 130 | 19; 48 | 26; 51 | **132; 361** | | |
+| serve | 0; 29 for puts | 15; 19 | 29; 101 | **100; 205** | 11; 32 | 9; 36 |
+| peak | 0; 0 | 11; 22 | 20; 87 | **70; 212** | 8; 40 | 6; 28 |
+
+| % of a machine's time until 90% were done: upload; serve; peak | user | kernel and interrupts | idle with disk I/O | idle | withheld by the host |
+|---|---|---|---|---|---|
+| leader | 36; 41; 30 | 25; 27; 26 | 2; 1; 1 | 26; 29; 39 | 11; 1; 4 |
+| follower | 15; 28; 17 | 12; 22; 21 | 2; 2; 1 | 53; 31; 46 | 18; 16; 14 |
+| 15 volumes | 9; 16; 13 | 29; 45; 40 | 14; 11; 12 | 31; 16; 24 | 17; 12; 11 |
+| gateway and generator | 8; 27; 20 | 14; 26; 24 | 0; 0; 0 | 68; 38; 43 | 10; 10; 13 |
+
+The network's tunnel, a management agent and kernel workers took 0.6 to 1.9 cores of each machine, which these shares include. CPU profiles of 8 s at the peak
+divide the nodes' own time:
+
+| % | cores | sending and receiving | disk calls | scheduler | allocation and collection | other Go code |
+|---|---|---|---|---|---|---|
+| leader | 2.9 | 9 | 5 | 9 | 10 | 68 |
+| a follower | 1.8 | 9 | 5 | 15 | 10 | 60 |
+| a volume | 0.14 | 29 | 11 | 22 | 7 | 31 |
+| a gateway | 2.2 | 22 | 1 | 7 | 7 | 63 |
+
+**Why the last were last: slower machines.** In the serve phase, a generator's time correlates with the share that its host withheld (r = 0.95). The
+last two lost 39% and 28%, and the first nothing. At the peak, the get p99 follows that share too (r = 0.80), and was 397 ms at worst. Generators are
+bound to one gateway here. A load balancer that counts open requests would move that work.
+
+**Hard cases.** In 45 s more at the peak, a follower was down from second 9 to 27, and the leader was killed at second 28.
+
+- The median generator's p99 rose to 1.0 s for gets and 1.2 s for puts, and no request failed because of it. With one coordinator gone and one just back, the get p99
+  then stayed at two to five times its earlier 30 ms in most seconds. 14 of 20 generators had not recovered when the run ended.
+- One gateway lost 60 to 69% of its cores to the host in the first 10 s, and refused 16,665 requests with `SlowDown`.
+- One follower lost 46% throughout the peak. Clients sent it 13,000 lookups per second instead of 57,000, as designed.
+
+## What follows
+
+1. **Puts mostly wait, so the coordination has to change.** The commit takes 70% of a put at every load, although the Raft log syncs in 1.3 ms and a
+   round of the voters takes 5. That leaves about 60 ms for queues and the mark syncs. This run did not separate those two, but on one machine the commit
+   fell by two thirds without the syncs.
+2. **Volume machines are the busiest,** mostly in the kernel. Each replica of 1 KB costs 16 KB of writes and 1.5 write requests, and a
+   volume commits 140 batches per second for 250 replicas. They need less to do per put.
+3. **The leader is next,** at 113 µs per put at the peak. It still idled for a quarter of the upload, which reached 38,000 puts per second.
+4. **Gets take twice their least latency** at the median. Their tail follows the hosts, and their cost is the gateway's Go code: 200 µs per request.
+5. **An election stops gets,** and the cluster recovers slowly at the peak.

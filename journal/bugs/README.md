@@ -171,7 +171,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 ## Tests
 
 [backup-test-races-with-compaction](backup-test-races-with-compaction.md), [history-check-times-out](history-check-times-out.md),
-[intermittent-unit-tests](intermittent-unit-tests.md)
+[intermittent-unit-tests](intermittent-unit-tests.md), [fsck-test-races-with-scrubber](fsck-test-races-with-scrubber.md),
+[removed-volume-exit-code](removed-volume-exit-code.md)
 
 ## Versioning and undelete
 
