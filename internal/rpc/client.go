@@ -88,6 +88,7 @@ type Peer struct {
 	replyBytes   int
 	clusterID    uint64
 	acceptsAlias bool
+	sendMode     sendMode
 	// connection, if not nil, replaces the one that the method's class selects.
 	connection *clientConnection
 }
@@ -95,6 +96,13 @@ type Peer struct {
 // WithConnectionOf returns a peer whose requests arrive after that of call, which must have the same destination.
 func (p Peer) WithConnectionOf(call Call) Peer {
 	p.connection = call.connection
+	return p
+}
+
+// WithDirectWrite returns a peer whose requests the calling goroutine may write to the socket itself, as in
+// Reply.WithDirectWrite.
+func (p Peer) WithDirectWrite() Peer {
+	p.sendMode = sendByCaller
 	return p
 }
 

@@ -41,17 +41,17 @@ type clientConnection struct {
 
 // startCall queues a request, which is one-way if call has no callback. After an error the callback does not run.
 func (c *clientConnection) startCall(
-	expected expectation, request Message, payload *buffer.Buffer, call pendingCall,
+	expected expectation, request Message, payload *buffer.Buffer, call pendingCall, mode sendMode,
 ) (uint64, error) {
 	header, callID := frameHeader{kind: kindRequest, methodID: call.method.id}, c.lastCallID.Add(1)
 	if call.callback == nil {
-		return 0, c.enqueueRequest(expected, header, request, payload)
+		return 0, c.enqueueRequest(expected, header, request, payload, mode)
 	}
 	// The call is in the table before it is queued, so both its reply and failCalls find it.
 	header.callID = callID
 	c.countCall(call, 1)
 	c.calls.add(callID, call)
-	if err := c.enqueueRequest(expected, header, request, payload); err != nil {
+	if err := c.enqueueRequest(expected, header, request, payload, mode); err != nil {
 		if _, isPending := c.removeCall(callID); isPending {
 			return 0, err
 		}
@@ -61,9 +61,9 @@ func (c *clientConnection) startCall(
 
 // enqueueRequest returns the dial's error if the dial has failed since the caller selected this connection.
 func (c *clientConnection) enqueueRequest(
-	expected expectation, header frameHeader, request Message, payload *buffer.Buffer,
+	expected expectation, header frameHeader, request Message, payload *buffer.Buffer, mode sendMode,
 ) error {
-	err := c.writer.enqueueRequest(expected, header, request, payload)
+	err := c.writer.enqueueRequest(expected, header, request, payload, mode)
 	if err != nil {
 		if failure := c.failure.Load(); failure != nil && errors.Is(failure.err, ErrNotSent) {
 			return failure.err

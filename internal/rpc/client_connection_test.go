@@ -15,7 +15,7 @@ func TestCallThatStartsAfterFailedDialReportsItsCause(t *testing.T) {
 	connection.failCalls(&connectionFailure{err: fmt.Errorf("%w: %w", ErrNotSent, ErrWrongSecret)})
 	for _, callback := range []any{nil, func() {}} {
 		call := pendingCall{method: &untypedMethod{}, callback: callback}
-		_, err := connection.startCall(expectation{}, rawMessage{}, nil, call)
+		_, err := connection.startCall(expectation{}, rawMessage{}, nil, call, sendByWriter)
 		require.ErrorIs(t, err, ErrWrongSecret)
 		require.ErrorIs(t, err, ErrNotSent)
 	}
@@ -25,7 +25,8 @@ func TestEndOfAConnectionIsNotTheEndOfAStream(t *testing.T) {
 	connection := &clientConnection{writer: newFrameWriter(&callCounter{})}
 	var failure error
 	method := &untypedMethod{invokeCallback: func(_ any, _ Message, _ *buffer.Buffer, err error) { failure = err }}
-	_, err := connection.startCall(expectation{}, rawMessage{}, nil, pendingCall{method: method, callback: func() {}})
+	call := pendingCall{method: method, callback: func() {}}
+	_, err := connection.startCall(expectation{}, rawMessage{}, nil, call, sendByWriter)
 	require.NoError(t, err)
 	connection.failCalls(&connectionFailure{err: fmt.Errorf("connection failed: %w", io.EOF)})
 	require.ErrorIs(t, failure, io.ErrUnexpectedEOF)

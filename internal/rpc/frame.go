@@ -130,10 +130,10 @@ type frameReader struct {
 // newFrameReader returns a reader that adds the bytes of each read of connection to readCount.
 func newFrameReader(connection io.Reader, writer *frameWriter, readCount *atomic.Uint64) frameReader {
 	reader := frameReader{
-		input: bufio.NewReader(countingReader{connection.Read, readCount}), writer: writer, readCount: readCount,
+		input: bufio.NewReader(countingReader{connection.Read, readCount, writer}), writer: writer, readCount: readCount,
 	}
 	if stream, hasTLS := connection.(rawStream); hasTLS {
-		reader.rawInput = countingReader{stream.readRaw, readCount}
+		reader.rawInput = countingReader{stream.readRaw, readCount, writer}
 	}
 	return reader
 }
@@ -141,9 +141,11 @@ func newFrameReader(connection io.Reader, writer *frameWriter, readCount *atomic
 type countingReader struct {
 	read      func([]byte) (int, error)
 	readCount *atomic.Uint64
+	writer    *frameWriter
 }
 
 func (r countingReader) Read(destination []byte) (int, error) {
+	r.writer.flushReplies()
 	byteCount, err := r.read(destination)
 	r.readCount.Add(uint64(max(byteCount, 0)))
 	return byteCount, err

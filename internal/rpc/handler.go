@@ -14,6 +14,7 @@ type serverCall struct {
 	header frameHeader
 	// replyMode applies if the reply's payload is ciphertext.
 	replyMode payloadMode
+	sendMode  sendMode
 	// reservedBytes is the call's part of the replyWindow.
 	reservedBytes int
 }
@@ -38,7 +39,7 @@ func (c serverCall) finish(response Message, payload *buffer.Buffer, err error) 
 	} else if err != nil {
 		header.kind, response, payload = kindError, newErrorMessage(err), nil
 	}
-	if err := c.writer.enqueue(header, response, payload); err != nil {
+	if err := c.writer.enqueueReply(header, response, payload, c.sendMode); err != nil {
 		// The handler has run, so the caller must see an unknown outcome, not a refusal.
 		c.server.logger.Debug("reply dropped", "method", c.header.methodID, "error", err)
 		c.writer.close()
@@ -48,6 +49,13 @@ func (c serverCall) finish(response Message, payload *buffer.Buffer, err error) 
 // Reply completes one call. Exactly one of its methods must be called, once, from any goroutine. None blocks.
 type Reply[Response Message] struct {
 	call serverCall
+}
+
+// WithDirectWrite returns a reply that the calling goroutine may write to the socket itself, without waiting for the
+// peer. That takes a system call, so the caller should hold no mutex and have no other work.
+func (r Reply[Response]) WithDirectWrite() Reply[Response] {
+	r.call.sendMode = sendByCaller
+	return r
 }
 
 // Send encodes response before it returns, and takes its own reference to payload, which may be nil.
@@ -102,7 +110,7 @@ func (m Method[Request, Response]) HandleWithPayload(
 	m.HandleInline(server, func(ctx context.Context, request Request, payload *buffer.Buffer, reply Reply[Response]) {
 		server.goroutines.Go(func() {
 			response, responsePayload, err := handler(ctx, request, payload)
-			reply.call.finish(response, responsePayload, err)
+			reply.WithDirectWrite().call.finish(response, responsePayload, err)
 			responsePayload.Release()
 			payload.Release()
 		})

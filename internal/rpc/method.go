@@ -94,7 +94,7 @@ func (m *untypedMethod) enqueueRequest(
 		call.connection, err = peer.endpoint.getConnection(m, pending.transferBytes)
 	}
 	if err == nil {
-		call.id, err = call.connection.startCall(peer.getExpectation(), request, payload, pending)
+		call.id, err = call.connection.startCall(peer.getExpectation(), request, payload, pending, peer.sendMode)
 	}
 	if err != nil {
 		return Call{}, m.wrapError(peer.endpoint.address, err)
@@ -136,6 +136,7 @@ func (m Method[Request, Response]) CallWithPayload(
 		isClaimed atomic.Bool
 	}
 	done := make(chan struct{})
+	peer = peer.WithDirectWrite()
 	call := m.Start(peer, request, payload, func(response Response, responsePayload *buffer.Buffer, err error) {
 		if result.isClaimed.Swap(true) {
 			responsePayload.Release()

@@ -38,10 +38,15 @@ func (c *callCounter) computeWritePause(writtenBytes int) time.Duration {
 // directly after the goroutine that woke it, so calls that start together get one system call each
 // (journal/cost-of-a-request.md).
 func (c *callCounter) yieldIfBusy() {
-	const minCallCount = 4
-	if c.Load() >= minCallCount {
+	if c.isBusy() {
 		runtime.Gosched()
 	}
+}
+
+// isBusy reports whether other calls are likely to queue frames soon.
+func (c *callCounter) isBusy() bool {
+	const minCallCount = 4
+	return c.Load() >= minCallCount
 }
 
 // NewClient returns the client of the server's process. The calls of both pace the writes of both.

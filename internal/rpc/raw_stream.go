@@ -57,6 +57,9 @@ func (c *tlsConnection) writeRawPages(data []byte) (int, error) {
 	defer s.outputMutex.Unlock()
 	records := s.output.Bytes()[:s.outputBytes]
 	s.outputBytes = 0
+	if s.directSocket != nil {
+		return s.sendOrKeep(connection.TryWritePages, records, data)
+	}
 	writtenBytes, err := connection.WritePages(records, data)
 	return max(writtenBytes-len(records), 0), err
 }

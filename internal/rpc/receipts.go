@@ -59,6 +59,7 @@ func (w *frameWriter) countReceivedPayload(payloadBytes int) {
 	w.receipts.receivedCount++
 	if w.receipts.unreportedBytes += payloadBytes; w.receipts.unreportedBytes >= maxUnreportedBytes {
 		w.enqueueReceiptLocked()
+		w.wakeWriterLocked()
 	}
 }
 
@@ -76,5 +77,6 @@ func (w *frameWriter) exchangeReceipts() {
 	defer w.mutex.Unlock()
 	if w.receipts.unreportedBytes > 0 || len(w.receipts.unconfirmed) > 0 {
 		_ = w.enqueueLocked(frameHeader{kind: kindPing}, nil, nil)
+		w.wakeWriterLocked()
 	}
 }

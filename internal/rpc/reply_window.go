@@ -34,6 +34,19 @@ func (r Reply[Response]) ReserveSpace(sizeBytes int, prepare func(Reply[Response
 	return hasRoom
 }
 
+// HasSpace reports whether ReserveSpace would call prepare at once. An inline handler may then reply without it.
+func (r Reply[Response]) HasSpace() bool {
+	w := r.call.writer
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.window.waiting) == 0 && w.hasReplySpace()
+}
+
+// hasReplySpace requires w.mutex.
+func (w *frameWriter) hasReplySpace() bool {
+	return w.queuedBytes+w.window.reservedBytes < replyWindowBytes
+}
+
 func (w *frameWriter) releaseReplySpace(sizeBytes int) {
 	w.mutex.Lock()
 	w.window.reservedBytes -= sizeBytes
@@ -43,7 +56,7 @@ func (w *frameWriter) releaseReplySpace(sizeBytes int) {
 // unlockAndAdmitReplies releases w.mutex, and prepares the waiting replies for which there is room.
 func (w *frameWriter) unlockAndAdmitReplies() {
 	window, count := &w.window, 0
-	for count < len(window.waiting) && (w.isClosed || w.queuedBytes+window.reservedBytes < replyWindowBytes) {
+	for count < len(window.waiting) && (w.isClosed || w.hasReplySpace()) {
 		window.reservedBytes += window.waiting[count].sizeBytes
 		count++
 	}

@@ -122,6 +122,9 @@ func (s *Server) dispatchFrame(
 		return errors.Join(s.refuseCall(writer, header.callID), reader.discardPayload(header))
 	}
 	call := serverCall{server: s, writer: writer, header: header}
+	if header.callID != 0 {
+		writer.dispatchedCallID.Store(header.callID)
+	}
 	callCount := s.activeCallCount.Add(1)
 	requestBytes := s.activeRequestBytes.Add(call.getRequestBytes())
 	// Small requests are exempt from the byte limit, so that payload cannot crowd out control calls.

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/base/tcp"
 )
 
 const (
@@ -27,6 +28,9 @@ type bufferedSocket struct {
 	outputMutex sync.Mutex
 	output      *buffer.Buffer
 	outputBytes int
+	// While directSocket is set, no write waits: what the kernel does not accept is appended to backlog.
+	directSocket *tcp.Conn
+	backlog      []byte
 }
 
 func (s *bufferedSocket) Read(destination []byte) (int, error) {
@@ -65,7 +69,7 @@ func (s *bufferedSocket) Write(data []byte) (int, error) {
 		}
 	}
 	if len(data) > s.output.Len() {
-		return s.Conn.Write(data)
+		return s.sendBytes(data)
 	}
 	s.outputBytes += copy(s.output.Bytes()[s.outputBytes:], data)
 	return len(data), nil
@@ -75,9 +79,31 @@ func (s *bufferedSocket) flushOutput() error {
 	if s.outputBytes == 0 {
 		return nil
 	}
-	_, err := s.Conn.Write(s.output.Bytes()[:s.outputBytes])
+	_, err := s.sendBytes(s.output.Bytes()[:s.outputBytes])
 	s.outputBytes = 0
 	return err
+}
+
+// sendBytes requires outputMutex.
+func (s *bufferedSocket) sendBytes(data []byte) (int, error) {
+	if s.directSocket == nil {
+		return s.Conn.Write(data)
+	}
+	return s.sendOrKeep(s.directSocket.TryWrite, nil, data)
+}
+
+// sendOrKeep passes prefix and data to tryWrite, and appends the rest to the backlog. It requires outputMutex.
+func (s *bufferedSocket) sendOrKeep(tryWrite func(prefix, data []byte) (int, error), prefix, data []byte) (int, error) {
+	var sentBytes int
+	if len(s.backlog) == 0 {
+		var err error
+		if sentBytes, err = tryWrite(prefix, data); err != nil {
+			return 0, err
+		}
+	}
+	prefixBytes := min(sentBytes, len(prefix))
+	s.backlog = append(append(s.backlog, prefix[prefixBytes:]...), data[sentBytes-prefixBytes:]...)
+	return len(data), nil
 }
 
 func (s *bufferedSocket) beginBatch() {

@@ -35,8 +35,9 @@ type batchWriter interface {
 
 // frameBatch holds encoded frames. Payload is not copied: each entry belongs at an offset of encoded.
 type frameBatch struct {
-	encoded  []byte
-	payloads []queuedPayload
+	encoded      []byte
+	payloads     []queuedPayload
+	payloadBytes int
 }
 
 type queuedPayload struct {
@@ -45,32 +46,47 @@ type queuedPayload struct {
 	mode    payloadMode
 }
 
+func (b *frameBatch) countBytes() int {
+	return len(b.encoded) + b.payloadBytes
+}
+
 // reset releases the batch's payload and returns the number of bytes that the batch held.
 func (b *frameBatch) reset() int {
-	totalBytes := len(b.encoded)
+	totalBytes := b.countBytes()
 	for _, queued := range b.payloads {
-		totalBytes += queued.payload.Len()
 		queued.payload.Release()
 	}
 	clear(b.payloads)
-	b.encoded, b.payloads = b.encoded[:0], b.payloads[:0]
+	b.encoded, b.payloads, b.payloadBytes = b.encoded[:0], b.payloads[:0], 0
 	if cap(b.encoded) > maxRetainedBatchBytes {
 		b.encoded = nil
 	}
 	return totalBytes
 }
 
-// frameWriter is the send queue of one connection.
+// frameWriter is the send queue of one connection. One goroutine at a time, its owner, writes to the connection: that
+// of run, or one that writes directly (direct_write.go).
 type frameWriter struct {
+	// wakeup passes the ownership to run.
 	wakeup async.Signal
 	load   *callCounter
 	// writtenSliceCount rises while the peer accepts a large payload.
 	writtenSliceCount atomic.Uint64
-	// deadline and sliceBytes, the bytes written since writtenSliceCount rose, belong to run.
+	// dispatchedCallID is the last call that the reading goroutine has dispatched, or 0 if it has flushed since.
+	dispatchedCallID atomic.Uint64
+
+	// These fields belong to the owner.
+	connection net.Conn
+	batch      frameBatch
 	deadline   time.Time
-	sliceBytes int
+	// sliceBytes is the bytes written since writtenSliceCount rose, and writtenBytes those that queuedBytes still counts.
+	sliceBytes, writtenBytes int
+	// backlog and directErr are what a direct write has left to run.
+	backlog   []byte
+	directErr error
 
 	mutex       sync.Mutex
+	hasOwner    bool
 	pending     frameBatch
 	queuedBytes int
 	isClosed    bool
@@ -84,6 +100,7 @@ func newFrameWriter(load *callCounter) *frameWriter {
 	preamble := appendPreamble(nil)
 	return &frameWriter{
 		wakeup: async.NewSignal(), load: load, pending: frameBatch{encoded: preamble}, queuedBytes: len(preamble),
+		hasOwner: true,
 	}
 }
 
@@ -91,16 +108,26 @@ func newFrameWriter(load *callCounter) *frameWriter {
 // that consist of a header, so that a refusal can still be reported.
 func (w *frameWriter) enqueue(header frameHeader, message Message, payload *buffer.Buffer) error {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	defer w.unlockAndSend(sendByWriter)
+	return w.enqueueLocked(header, message, payload)
+}
+
+// enqueueReply is enqueue that leaves the reply of an inline handler to the reading goroutine.
+func (w *frameWriter) enqueueReply(header frameHeader, message Message, payload *buffer.Buffer, mode sendMode) error {
+	w.mutex.Lock()
+	if w.dispatchedCallID.Load() == header.callID {
+		mode = sendBeforeRead
+	}
+	defer w.unlockAndSend(mode)
 	return w.enqueueLocked(header, message, payload)
 }
 
 // enqueueRequest is enqueue for a request that only a node which meets expected may execute.
 func (w *frameWriter) enqueueRequest(
-	expected expectation, header frameHeader, message Message, payload *buffer.Buffer,
+	expected expectation, header frameHeader, message Message, payload *buffer.Buffer, mode sendMode,
 ) error {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	defer w.unlockAndSend(mode)
 	if expected != w.expected {
 		statement := frameHeader{kind: kindRequest, methodID: expectationMethodID}
 		if err := w.enqueueLocked(statement, new(identityMessage(expected)), nil); err != nil {
@@ -134,11 +161,9 @@ func (w *frameWriter) enqueueLocked(header frameHeader, message Message, payload
 	if header.payloadBytes > 0 {
 		w.pending.payloads = append(w.pending.payloads,
 			queuedPayload{offset: len(encoded), payload: payload.Retain(), mode: header.payloadMode})
+		w.pending.payloadBytes += header.payloadBytes
 	}
 	w.queuedBytes += len(encoded) - previousBytes + header.payloadBytes
-	if previousBytes == 0 {
-		w.wakeup.Notify()
-	}
 	return nil
 }
 
@@ -149,35 +174,49 @@ func (w *frameWriter) close() {
 	w.isClosed = true
 	w.pending.reset()
 	w.receipts.unconfirmed = nil
-	w.wakeup.Notify()
+	w.wakeWriterLocked()
+}
+
+// wakeWriterLocked makes run the owner, unless there is one, which checks for frames before it gives up.
+func (w *frameWriter) wakeWriterLocked() {
+	if !w.hasOwner {
+		w.hasOwner = true
+		w.wakeup.Notify()
+	}
 }
 
 // run writes frames to connection until a write fails or close is called.
 func (w *frameWriter) run(connection net.Conn) error {
-	var batch frameBatch
-	writtenBytes := 0
+	w.connection = connection
 	for {
 		w.mutex.Lock()
-		w.queuedBytes -= writtenBytes
-		batch, w.pending = w.pending, batch
-		isClosed := w.isClosed
+		w.queuedBytes -= w.writtenBytes
+		w.batch, w.pending, w.writtenBytes = w.pending, w.batch, 0
+		isClosed, hasFrames := w.isClosed, len(w.batch.encoded) > 0
+		w.hasOwner = isClosed || hasFrames
 		w.unlockAndAdmitReplies()
 		if isClosed {
 			return net.ErrClosed
 		}
-		if len(batch.encoded) == 0 {
-			writtenBytes = 0
+		if !hasFrames {
 			<-w.wakeup
+			if err := w.finishDirectWrite(); err != nil {
+				return err
+			}
 			w.load.yieldIfBusy()
 			continue
 		}
-		err := w.writeBatch(connection, &batch)
-		writtenBytes = batch.reset()
-		if err != nil {
+		if err := w.writeAndResetBatch(); err != nil {
 			return err
 		}
-		time.Sleep(w.load.computeWritePause(writtenBytes))
+		time.Sleep(w.load.computeWritePause(w.writtenBytes))
 	}
+}
+
+func (w *frameWriter) writeAndResetBatch() error {
+	err := w.writeBatch(w.connection, &w.batch)
+	w.writtenBytes += w.batch.reset()
+	return err
 }
 
 func (w *frameWriter) writeBatch(connection net.Conn, batch *frameBatch) error {

@@ -16,6 +16,8 @@ type Conn struct {
 	*net.TCPConn
 	rawConn       syscall.RawConn
 	input, output transfer
+	// tryOutput is the call of TryWrite in progress.
+	tryOutput transfer
 }
 
 // transfer is the call in progress in one direction. It is kept in the Conn so that a call does not allocate.
@@ -33,6 +35,7 @@ func NewConn(connection net.Conn) *Conn {
 	c := &Conn{TCPConn: connection.(*net.TCPConn)}
 	c.rawConn, _ = c.SyscallConn() // It fails only for a zero TCPConn.
 	c.input.attempt, c.output.attempt = c.input.attemptRead, c.output.attemptWrite
+	c.tryOutput.attempt = attemptOnce(c.tryOutput.attemptWrite)
 	return c
 }
 
@@ -55,6 +58,20 @@ func (c *Conn) Write(data []byte) (int, error) {
 func (c *Conn) WriteWithPrefix(prefix, data []byte) (int, error) {
 	writtenBytes, err := c.output.run(c.rawConn.Write, prefix, data)
 	return writtenBytes, c.wrapError("write", err)
+}
+
+// TryWrite is WriteWithPrefix that returns a short count without an error instead of waiting for the socket.
+func (c *Conn) TryWrite(prefix, data []byte) (int, error) {
+	writtenBytes, err := c.tryOutput.run(c.rawConn.Write, prefix, data)
+	return writtenBytes, c.wrapError("write", err)
+}
+
+// attemptOnce returns an argument for syscall.RawConn.Write that never waits for the socket.
+func attemptOnce(attempt func(descriptor uintptr) bool) func(uintptr) bool {
+	return func(descriptor uintptr) bool {
+		attempt(descriptor)
+		return true
+	}
 }
 
 func (c *Conn) wrapError(operation string, err error) error {

@@ -18,3 +18,8 @@ func (c *Conn) WriteWithPrefix(prefix, data []byte) (int, error) {
 	writtenBytes, err := buffers.WriteTo(c.TCPConn)
 	return int(writtenBytes), err
 }
+
+// TryWrite writes nothing, because every write may wait.
+func (c *Conn) TryWrite(_, _ []byte) (int, error) {
+	return 0, nil
+}

@@ -12,21 +12,34 @@ import (
 // WritePages is WriteWithPrefix that passes the pages of data to the socket instead of a copy. data must not change
 // until the peer has read it, even if the write fails or the connection is closed.
 func (c *Conn) WritePages(prefix, data []byte) (int, error) {
+	return c.splicePages(prefix, data, true)
+}
+
+// TryWritePages is WritePages that returns a short count without an error instead of waiting for the socket.
+func (c *Conn) TryWritePages(prefix, data []byte) (int, error) {
+	return c.splicePages(prefix, data, false)
+}
+
+func (c *Conn) splicePages(prefix, data []byte, mayWait bool) (int, error) {
 	write := spliceWrite{pipe: acquirePipe(), prefix: prefix, data: data}
-	if write.pipe == nil {
-		return c.WriteWithPrefix(prefix, data)
+	attempt, writeCopy := write.attempt, c.WriteWithPrefix
+	if !mayWait {
+		attempt, writeCopy = attemptOnce(attempt), c.TryWrite
 	}
-	pollErr := c.rawConn.Write(write.attempt)
+	if write.pipe == nil {
+		return writeCopy(prefix, data)
+	}
+	pollErr := c.rawConn.Write(attempt)
 	if write.pipedBytes == 0 {
 		emptyPipes.Put(write.pipe)
 	} else {
 		write.pipe.close()
 	}
 	writtenBytes := len(prefix) + len(data) - write.countRemainingBytes()
-	if err := cmp.Or(pollErr, write.err); err != nil || len(write.data) == 0 {
+	if err := cmp.Or(pollErr, write.err); err != nil || !write.isRefused {
 		return writtenBytes, c.wrapError("write", err)
 	}
-	copiedBytes, err := c.Write(write.data)
+	copiedBytes, err := writeCopy(nil, write.data)
 	return writtenBytes + copiedBytes, err
 }
 
@@ -35,7 +48,9 @@ type spliceWrite struct {
 	pipe         *pipe
 	prefix, data []byte
 	pipedBytes   int
-	err          error
+	// isRefused means that vmsplice has failed, and only data remains.
+	isRefused bool
+	err       error
 }
 
 func (w *spliceWrite) countRemainingBytes() int {
@@ -53,6 +68,7 @@ func (w *spliceWrite) attempt(socket uintptr) bool {
 		case w.pipedBytes > 0:
 			errno = w.drainPipe(socket)
 		case w.fillPipe() != 0:
+			w.isRefused = true
 			return true
 		}
 		if errno == unix.EAGAIN {

@@ -6,3 +6,8 @@ package tcp
 func (c *Conn) WritePages(prefix, data []byte) (int, error) {
 	return c.WriteWithPrefix(prefix, data)
 }
+
+// TryWritePages is TryWrite.
+func (c *Conn) TryWritePages(prefix, data []byte) (int, error) {
+	return c.TryWrite(prefix, data)
+}
