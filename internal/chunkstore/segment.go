@@ -39,18 +39,23 @@ func roundUpToPage(offset int64) int64 {
 // ErrReadFailed is wrapped by the error for a replica that the disk failed to read. Its bytes may still be intact.
 var ErrReadFailed = errors.New("read failed")
 
-// readMode selects whether the page cache may answer a read.
-type readMode bool
+// errNotResident is the result of readResident for bytes that only the disk has.
+var errNotResident = errors.New("bytes are not in memory")
+
+// readMode selects whether the page cache, the disk or either may answer a read.
+type readMode uint8
 
 const (
-	readCached   readMode = false
-	readUncached readMode = true
+	readCached readMode = iota
+	readUncached
+	readResident
 )
 
 // segment is one file of the log.
 type segment struct {
 	footerCodec
-	file disk.SparseFile
+	file     disk.SparseFile
+	resident *disk.ResidentReader
 	// link is nil if file is an unreadableFile.
 	link     *disk.Link
 	openTime time.Time
@@ -114,6 +119,7 @@ func (s *Store) openSegment(segmentID uint32, isActive bool) (*segment, error) {
 func (s *Store) addSegment(segmentID uint32, file disk.SparseFile, link *disk.Link, isActive bool) *segment {
 	added := &segment{
 		footerCodec: footerCodec{marker: s.marker, segmentID: segmentID}, file: file, link: link, openTime: time.Now(),
+		resident: disk.NewResidentReader(file),
 	}
 	added.isActive.Store(isActive)
 	s.mutex.Lock()
@@ -163,10 +169,16 @@ func (g *segment) readExtent(target extent, mode readMode) (*buffer.Buffer, erro
 	content := buffer.Get(int(roundUpToPage(target.end) - offset))
 	var readBytes int
 	var err error
-	if mode == readUncached {
-		readBytes, err = g.file.ReadUncached(offset, content.Bytes())
-	} else {
+	switch mode {
+	case readCached:
 		readBytes, err = g.file.ReadAt(content.Bytes(), offset)
+	case readUncached:
+		readBytes, err = g.file.ReadUncached(offset, content.Bytes())
+	case readResident:
+		if readBytes = content.Len(); !g.resident.TryRead(content.Bytes(), offset) {
+			content.Release()
+			return nil, errNotResident
+		}
 	}
 	if offset+int64(readBytes) < target.end {
 		content.Release()

@@ -9,8 +9,24 @@ import (
 // Read returns the requested blocks of a replica, together with the block checksums of the whole replica. The caller
 // verifies the blocks (R10) and releases them. Only those of an encrypted replica are in a buffer that may leave TLS.
 func (s *Store) Read(request *protocol.ReadRequest) (*buffer.Buffer, protocol.BlockChecksums, error) {
+	return s.readBlocks(request, readCached)
+}
+
+// TryRead is Read that never waits for the disk. It returns nil unless the replica is small or requested whole, and
+// is in memory. Read then gives the answer or the error.
+func (s *Store) TryRead(request *protocol.ReadRequest) (*buffer.Buffer, protocol.BlockChecksums) {
+	blocks, blockChecksums, err := s.readBlocks(request, readResident)
+	if err != nil {
+		return nil, nil
+	}
+	return blocks, blockChecksums
+}
+
+func (s *Store) readBlocks(
+	request *protocol.ReadRequest, mode readMode,
+) (*buffer.Buffer, protocol.BlockChecksums, error) {
 	record, err := s.loadReplica(request.TransactionId, func(source *segment, entry index.Entry) (loadedRecord, error) {
-		return s.loadBlocks(source, entry, request)
+		return s.loadBlocks(source, entry, request, mode)
 	})
 	if record.payload.IsCiphertext() && !record.isEncrypted() {
 		defer record.payload.Release()
@@ -33,7 +49,9 @@ func selectBlocks(entry index.Entry, request *protocol.ReadRequest) (extent, err
 
 // loadBlocks reads a whole large payload past the page cache. Small payloads and ranges, which are mostly parts of
 // videos, use it (journal/direct-reads.md).
-func (s *Store) loadBlocks(source *segment, entry index.Entry, request *protocol.ReadRequest) (loadedRecord, error) {
+func (s *Store) loadBlocks(
+	source *segment, entry index.Entry, request *protocol.ReadRequest, mode readMode,
+) (loadedRecord, error) {
 	selection, err := selectBlocks(entry, request)
 	if err != nil {
 		return loadedRecord{}, err
@@ -51,8 +69,10 @@ func (s *Store) loadBlocks(source *segment, entry index.Entry, request *protocol
 	}
 	record := loadedRecord{footer: cached.footer}
 	switch {
+	case entry.PayloadBytes > maxSmallPayloadBytes && mode == readResident:
+		return loadedRecord{}, errNotResident
 	case entry.PayloadBytes <= maxSmallPayloadBytes, cached.payload == nil && !isWhole && !request.IsCiphertext:
-		return source.readRecord(entry, selection, readCached)
+		return source.readRecord(entry, selection, mode)
 	case cached.payload != nil:
 		record.payload = getBuffer(size)
 		copy(record.payload.Bytes(), cached.payload.Bytes()[selection.start:])

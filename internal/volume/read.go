@@ -44,6 +44,14 @@ func (v *volume) handleRead(
 		reply.Fail(err)
 		return
 	}
+	if reply.HasSpace() {
+		// Waking a worker would cost more than a read from memory (journal/inline-reads.md).
+		arrivalTime := time.Now()
+		if blocks, blockChecksums := v.store.Load().TryRead(request); blocks != nil {
+			v.sendBlocks(request, arrivalTime, reply, blocks, blockChecksums)
+			return
+		}
+	}
 	const maxBlockCount = protocol.MaxChunkBytes / protocol.BlockBytes
 	replyBytes := int(min(cmp.Or(request.BlockCount, maxBlockCount), maxBlockCount)) * protocol.BlockBytes
 	queueRead := func(reply rpc.Reply[*protocol.ReadResponse]) {
@@ -69,6 +77,14 @@ func (v *volume) serveRead(
 		reply.Fail(err)
 		return
 	}
+	v.sendBlocks(request, arrivalTime, reply.WithDirectWrite(), blocks, blockChecksums)
+}
+
+// sendBlocks releases blocks.
+func (v *volume) sendBlocks(
+	request *protocol.ReadRequest, arrivalTime time.Time, reply rpc.Reply[*protocol.ReadResponse],
+	blocks *buffer.Buffer, blockChecksums protocol.BlockChecksums,
+) {
 	defer blocks.Release()
 	v.store.Load().RecordRead(arrivalTime, blocks.Len())
 	v.metrics.reads.Inc()
