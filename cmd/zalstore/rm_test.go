@@ -75,8 +75,14 @@ func (f *removalFixture) abandonPut(key string) {
 }
 
 func TestAbandonedPutDoesNotUndoRemovalOfAnAbsentKey(t *testing.T) {
+	for version := protocol.MinServingClusterVersion; version <= protocol.SupportedClusterVersion; version++ {
+		checkRemovalBesideAbandonedPut(t, version)
+	}
+}
+
+func checkRemovalBesideAbandonedPut(t *testing.T, version protocol.ClusterVersion) {
 	for _, versioning := range []client.Versioning{client.VersioningOff, client.VersioningEnabled} {
-		runWithRemovalFixture(t, protocol.SupportedClusterVersion, func(t *testing.T, f *removalFixture) {
+		runWithRemovalFixture(t, version, func(t *testing.T, f *removalFixture) {
 			if versioning != client.VersioningOff {
 				require.NoError(t, f.store.SetVersioning(t.Context(), "photos", versioning))
 			}

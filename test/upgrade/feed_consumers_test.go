@@ -34,6 +34,23 @@ func TestUpgradeRollbackAndRaiseWithVersionsRulesAndFeed(t *testing.T) {
 	c.upgradeRollBackAndRaise(newFeedConsumers(c).resumeWithRelease)
 }
 
+func TestFeedConsumersOfTheSecondReleaseResumeAfterTheRaise(t *testing.T) {
+	t.Parallel()
+	c := formCluster(t, protocol.ClusterVersion1)
+	f, gateway := newFeedConsumers(c), c.newS3Client(c.Gateways[0], c.Manifest.S3)
+	require.NoError(t, gateway.PutBytes(t.Context(), watchedBucket, "key-0", []byte("key-0")))
+	require.Equal(t, []string{"put key-0"}, f.runConsumers(c.previous))
+	require.NoError(t, gateway.PutBytes(t.Context(), watchedBucket, "unread", nil))
+	c.newCommand(c.previous).MustRun(t, "rm", watchedBucket+"/unread")
+	f.runCount, f.pendingEvents = 1, []string{"put unread", "delete unread"}
+
+	c.installOnAllNodes()
+	c.waitForVolumes()
+	c.newCommand(c.current).MustRun(t, "cluster-version", "raise", "--yes")
+	c.waitUntilHealthy(c.current)
+	f.resumeWithRelease(c.current)
+}
+
 const (
 	watchedBucket  = "watched"
 	mirroredBucket = "mirrored"
@@ -45,8 +62,8 @@ type feedConsumers struct {
 	store                 *client.Client
 	statePath, cursorPath string
 	runCount              int
-	// repeatedEvents holds the last line of the previous watch, if that was this release's.
-	repeatedEvents []string
+	// pendingEvents precede those of the next run's writes. This release's watch repeats its last line.
+	pendingEvents []string
 }
 
 func newFeedConsumers(c *mixedCluster) *feedConsumers {
@@ -62,30 +79,22 @@ func newFeedConsumers(c *mixedCluster) *feedConsumers {
 
 // resumeWithRelease replaces the bucket's only key, and requires that both consumers of r see exactly that.
 func (f *feedConsumers) resumeWithRelease(r release) {
-	ctx, command, key := f.t.Context(), f.newCommand(r), fmt.Sprint("key-", f.runCount)
+	ctx, key := f.t.Context(), fmt.Sprint("key-", f.runCount)
 	_, err := f.store.Put(ctx, watchedBucket, key, strings.NewReader(key), nil)
 	require.NoError(f.t, err)
-	expectedEvents := append(slices.Clone(f.repeatedEvents), "put "+key)
+	expectedEvents := append(slices.Clone(f.pendingEvents), "put "+key)
 	if previousKey := fmt.Sprint("key-", f.runCount-1); f.runCount > 0 {
 		require.NoError(f.t, f.store.Delete(ctx, watchedBucket, previousKey, nil))
 		expectedEvents = append(expectedEvents, "delete "+previousKey)
 	}
 	f.runCount++
 
-	var actualEvents []string
-	for line := range strings.Lines(command.MustRun(f.t,
-		"watch", watchedBucket, "--from", "oldest", "--once", "--json", "--cursor-file", f.cursorPath)) {
-		var event struct{ Kind, Key string }
-		require.NoError(f.t, json.Unmarshal([]byte(line), &event))
-		actualEvents = append(actualEvents, event.Kind+" "+event.Key)
-	}
+	actualEvents := f.runConsumers(r)
 	require.Equal(f.t, expectedEvents, actualEvents)
-	if f.repeatedEvents = nil; r.executable == f.current.executable {
-		f.repeatedEvents = actualEvents[len(actualEvents)-1:]
+	if f.pendingEvents = nil; r.executable == f.current.executable {
+		f.pendingEvents = actualEvents[len(actualEvents)-1:]
 	}
 
-	command.MustRun(f.t,
-		"mirror", watchedBucket, mirroredBucket, "--to-cluster", f.ManifestPath, "--state-file", f.statePath, "--once")
 	var contents []string
 	for info, err := range f.store.ListAll(ctx, mirroredBucket, "") {
 		require.NoError(f.t, err)
@@ -97,4 +106,18 @@ func (f *feedConsumers) resumeWithRelease(r release) {
 		contents = append(contents, string(content))
 	}
 	require.Equal(f.t, []string{key}, contents)
+}
+
+// runConsumers runs the watch and the mirror of r to the end of the feed, and returns what the watch has printed.
+func (f *feedConsumers) runConsumers(r release) (events []string) {
+	command := f.newCommand(r)
+	for line := range strings.Lines(command.MustRun(f.t,
+		"watch", watchedBucket, "--from", "oldest", "--once", "--json", "--cursor-file", f.cursorPath)) {
+		var event struct{ Kind, Key string }
+		require.NoError(f.t, json.Unmarshal([]byte(line), &event))
+		events = append(events, event.Kind+" "+event.Key)
+	}
+	command.MustRun(f.t,
+		"mirror", watchedBucket, mirroredBucket, "--to-cluster", f.ManifestPath, "--state-file", f.statePath, "--once")
+	return events
 }

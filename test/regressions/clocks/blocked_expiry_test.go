@@ -23,10 +23,16 @@ import (
 
 // An expiry waits for earlier puts, and aborts those that stall.
 func TestRefusedPutsDoNotBlockExpiry(t *testing.T) {
-	for version, delay := range map[protocol.ClusterVersion]time.Duration{
-		protocol.ClusterVersion2: 30 * time.Millisecond, protocol.ClusterVersion3: 400 * time.Millisecond,
+	for _, test := range []struct {
+		version protocol.ClusterVersion
+		delay   time.Duration
+	}{
+		{protocol.ClusterVersion2, 30 * time.Millisecond},
+		{protocol.ClusterVersion2, 400 * time.Millisecond},
+		{protocol.ClusterVersion3, 400 * time.Millisecond},
 	} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+		version, delay := test.version, test.delay
+		t.Run(fmt.Sprint("version ", version, ", delay ", delay), func(t *testing.T) {
 			harness.RunWithCluster(t, clustertest.Config{InitialVersion: &version}, func(t *testing.T, f *harness.Fixture) {
 				key := f.PutKeys("lock/", 1, 100)[0]
 				for _, node := range f.Cluster.Volumes {

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -17,7 +18,9 @@ func TestChunksLeaveMaintenanceAfterALeaderRestart(t *testing.T) {
 }
 
 func TestChunksLeaveMaintenanceAfterAFailover(t *testing.T) {
-	checkMaintenanceAcrossElection(t, 3, protocol.SupportedClusterVersion)
+	for _, version := range harness.ServingVersions {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { checkMaintenanceAcrossElection(t, 3, version) })
+	}
 }
 
 func TestNewLeaderReportsCopiesIntoMaintenanceThatEndedJustBeforeTheFailover(t *testing.T) {

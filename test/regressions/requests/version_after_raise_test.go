@@ -8,6 +8,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
@@ -54,4 +55,21 @@ func TestDeleteAllVersionsFollowsVersioningThatBeginsDuringItsListing(t *testing
 			})
 		})
 	}
+}
+
+func TestPutThatIsStagedBeforeTheRaiseCommitsAfterIt(t *testing.T) {
+	config := clustertest.Config{VolumeCount: 3, InitialVersion: new(protocol.SupportedClusterVersion - 1)}
+	harness.RunWithCluster(t, config, func(t *testing.T, f *harness.Fixture) {
+		f.PutKeys("before/", 1, 1000)
+		for _, volume := range f.Cluster.Volumes {
+			f.Cluster.Fabric.SetDelay(volume.Name, "client", 800*time.Millisecond)
+		}
+		result := make(chan error, 1)
+		go func() { result <- f.TryPut("photo") }()
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, f.Admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion))
+		require.Empty(t, result, "the put ended before the raise")
+		require.NoError(t, <-result)
+		require.Equal(t, 2, f.CountObjects())
+	})
 }
