@@ -71,7 +71,7 @@ func (w *readWindow) acquireBytes(ctx context.Context, byteCount int) error {
 func (w *readWindow) tryAcquireBytes(byteCount int) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.decayRecentBytes(); w.pendingBytes+byteCount > minReadWindowBytes+int(w.recentBytes) {
+	if w.decayRecentBytes(); w.pendingBytes+byteCount > max(minReadWindowBytes, int(w.recentBytes)) {
 		return false
 	}
 	w.pendingBytes += byteCount
