@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	m.registerMetrics()
 	stopStatus := async.StartPeriodic(ctx, config.StatusInterval, func(context.Context) { m.OnStatus(m.getStatus()) })
-	if err = m.prepareListing(ctx); err == nil {
+	if err = m.prepareListing(ctx, file); err == nil {
 		err = file.save(m.backlog.getState())
 	}
 	hasStarted := err == nil

@@ -38,6 +38,8 @@ type state struct {
 	Checkpoint client.FeedCheckpoint `json:"checkpoint"`
 	// NeedsResync is set once the source is not known to contain Checkpoint and Cursor.
 	NeedsResync bool `json:"needs_resync,omitempty"`
+	// HasUnfinishedResync is set while a resync compares the buckets, before its own state replaces this one.
+	HasUnfinishedResync bool `json:"unfinished_resync,omitempty"`
 	// Listing is the zero value unless the buckets are being compared.
 	Listing listingState `json:"listing,omitzero"`
 	// ReliesOnVersions is set during a listing and its visits if the destination's versioning keeps what they replace.
@@ -120,6 +122,9 @@ func prepareState(ctx context.Context, config Config, file *stateFile) (*state, 
 	}
 	if saved != nil && saved.NeedsResync && !config.Resyncs {
 		return nil, explainReplacedFeed(fmt.Errorf("%w in %s, as an earlier run has found", client.ErrCursorLost, file.path))
+	}
+	if saved != nil && saved.HasUnfinishedResync && !config.Resyncs {
+		return nil, fmt.Errorf("%s records a resync that ended during its comparison: %w", file.path, ErrNeedsResync)
 	}
 	for startTime := time.Now(); ; {
 		selected, err := selectState(ctx, config, file, saved)
