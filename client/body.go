@@ -2,13 +2,17 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/base/admission"
+	"github.com/zalvora/zalstore/internal/base/replay"
 	"github.com/zalvora/zalstore/internal/base/requesttrace"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -44,6 +48,8 @@ type putBody struct {
 	// size and digests are set once readChunk has returned the last chunk.
 	size    int64
 	digests *protocol.Digests
+	// contentHash tells the body from another with the same MD5. It is nil without a replay.Signature.
+	contentHash *xxh3.Hasher
 }
 
 // openBody admits a write of owner, which is nil for a part. The caller closes the result.
@@ -68,9 +74,15 @@ func (c *Client) openBody(
 	if request.renewer != nil {
 		request.renewer.needsHold.Store(!request.isCopy && options.Size <= protocol.MaxChunkBytes)
 	}
+	var contentHash *xxh3.Hasher
+	if replay.GetSignature(ctx) != nil {
+		contentHash = xxh3.New()
+		options.Tee = io.MultiWriter(cmp.Or(options.Tee, io.Discard), contentHash)
+	}
 	return &putBody{
 		splitter: c.allocator.NewSplitter(reader, options.Size, options.Tee), expectedMD5: options.ExpectedMD5,
 		verify: options.Verify, request: request, client: c, owner: owner, declaredBytes: options.Size,
+		contentHash: contentHash,
 	}, nil
 }
 

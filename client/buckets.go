@@ -76,7 +76,7 @@ func (c *Client) mutateBucket(ctx context.Context, bucket string, fields identit
 		return err
 	}
 	owner := &protocol.Owner{Bucket: bucket}
-	_, err := c.mutateOnce(ctx, c.cells.GetHomeCell(), append(fields, bucket), owner, mutation, nil)
+	_, err := c.mutateOnce(ctx, c.cells.GetHomeCell(), owner, mutation, finalStep{fields: append(fields, bucket)})
 	return exportError(err)
 }
 

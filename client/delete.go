@@ -58,8 +58,15 @@ func (c *Client) DeleteObject(
 		fields = append(fields, string(settings.VersionID)) // One request may delete both a key and its null version.
 	}
 	cell := c.cells.GetCellForKey(bucket, key)
-	outcome, err := c.mutateOnce(ctx, cell, fields, owner, newDeleteMutation(bucket, key, settings),
-		func(ctx context.Context) (*protocol.Outcome, error) { return c.confirmDeletion(ctx, owner, settings) })
+	outcome, err := c.mutateOnce(ctx, cell, owner, newDeleteMutation(bucket, key, settings), finalStep{
+		fields: fields,
+		confirm: func(ctx context.Context, _ string) (*protocol.Outcome, error) {
+			return c.confirmDeletion(ctx, owner, settings)
+		},
+		checkCondition: func(ctx context.Context) error {
+			return c.checkCurrentCondition(ctx, owner, settings.VersionID, encodeCondition(settings.Condition))
+		},
+	})
 	result := DeleteResult{VersionID: VersionID(outcome.GetVersionId()), IsDeleteMarker: outcome.GetIsDeleteMarker()}
 	return result, exportError(err)
 }

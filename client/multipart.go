@@ -92,7 +92,7 @@ func (c *Client) putPart(
 		finish := func(ctx context.Context) (*protocol.Outcome, error) {
 			return part.finish(ctx, fields, getUploadOwner(reference))
 		}
-		step := finalStep{fields: fields, send: finish, confirm: part.confirmPart}
+		step := finalStep{fields: fields, send: finish, callID: part.formatCallID(part.partID), confirm: part.confirmPart}
 		outcome, err = c.runFinalStep(ctx, part.getCell(), step)
 	}
 	if err != nil {

@@ -79,12 +79,12 @@ func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
 	case !first.IsLast:
 		return p.writeUpload(ctx, first)
 	case first.Payload == nil:
-		return p.client.mutateOnce(ctx, p.getCell(), p.body.getIdentity(), p.getOwner(),
+		return p.client.mutateOnce(ctx, p.getCell(), p.getOwner(),
 			&protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{
 				PutEmptyObject: &protocol.PutEmptyObject{
 					Bucket: p.bucket, Key: p.key, Digests: p.body.digests, Headers: p.headers, Condition: p.condition,
 				},
-			}}, p.confirmObject)
+			}}, p.newFinalStep(nil))
 	default:
 		defer first.Release()
 		return p.runFinalStep(ctx, func(ctx context.Context) (*protocol.Outcome, error) {
@@ -96,8 +96,16 @@ func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
 func (p *objectPut) runFinalStep(
 	ctx context.Context, send func(context.Context) (*protocol.Outcome, error),
 ) (*protocol.Outcome, error) {
-	step := finalStep{fields: p.body.getIdentity(), send: send, confirm: p.confirmObject}
-	return p.client.runFinalStep(ctx, p.getCell(), step)
+	return p.client.runFinalStep(ctx, p.getCell(), p.newFinalStep(send))
+}
+
+func (p *objectPut) newFinalStep(send func(context.Context) (*protocol.Outcome, error)) finalStep {
+	return finalStep{
+		fields: p.body.getIdentity(), send: send, confirm: p.confirmObject,
+		checkCondition: func(ctx context.Context) error {
+			return p.client.checkCurrentCondition(ctx, p.getOwner(), "", p.condition)
+		},
+	}
 }
 
 func (p *objectPut) getCell() *cellClient {

@@ -131,21 +131,27 @@ func (r *outcomeRenewer) checkRenewals() error {
 	return nil
 }
 
-// renewOutcome returns the stored outcome of requestID, or nil, and keeps it for outcomeRenewalDuration. The commit of
-// no transaction does both, and stores nothing for a request that has no outcome. Unless holdStart is zero, it
-// also finds and holds the outcomes that were stored at that time.
+// renewOutcome is renewOutcomeFor with outcomeRenewalDuration.
 func (c *cellClient) renewOutcome(
 	ctx context.Context, requestID []byte, holdStart time.Time,
 ) (*protocol.Outcome, error) {
-	request, err := c.newTokenRequest(ctx, requestID, outcomeRenewalDuration)
+	return c.renewOutcomeFor(ctx, requestID, holdStart, outcomeRenewalDuration)
+}
+
+// renewOutcomeFor returns the stored outcome of requestID, or nil, and keeps it for duration. The commit of
+// no transaction does both, and stores nothing for a request that has no outcome. Unless holdStart is zero, it
+// also finds and holds the outcomes that were stored at that time.
+func (c *cellClient) renewOutcomeFor(
+	ctx context.Context, requestID []byte, holdStart time.Time, duration time.Duration,
+) (*protocol.Outcome, error) {
+	request, err := c.newTokenRequest(ctx, requestID, duration)
 	if err != nil {
 		return nil, err
 	}
 	commit := &protocol.Commit{Request: request}
 	if !holdStart.IsZero() {
 		// Log time runs no faster than this clock, so the estimate is not too late.
-		commit.StartLogTime = max(1,
-			request.DeadlineLogTime-(outcomeRenewalDuration+time.Since(holdStart)).Milliseconds())
+		commit.StartLogTime = max(1, request.DeadlineLogTime-(duration+time.Since(holdStart)).Milliseconds())
 	}
 	outcome, err := routing.CallLeaderWithTimeout(ctx, c.router, protocol.MethodCommit,
 		commit, chunkio.ComputeRequestTimeout(0))

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/base/disconnect"
@@ -12,8 +14,12 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// maxStoredRefusalCount bounds the refusals that equal writes store, all of which a further one has to read.
-const maxStoredRefusalCount = 16
+const (
+	// maxStoredRefusalCount bounds the refusals that equal writes store, all of which a further one has to read.
+	maxStoredRefusalCount = 16
+	// postdatedSuffix follows the stored ID of a call whose signature was postdated.
+	postdatedSuffix = "+"
+)
 
 var errSignatureAged = errors.New("the signature is no longer recent")
 
@@ -22,9 +28,14 @@ type finalStep struct {
 	fields identity
 	// send executes the step as the request that fields and the idempotency token of ctx name.
 	send func(ctx context.Context) (*protocol.Outcome, error)
+	// callID differs from that of every other call. If it is empty, the call gets a random one.
+	callID string
+	// checkCondition, if not nil, returns the error of a condition that the current state fails.
+	checkCondition func(ctx context.Context) error
 	// confirm returns the write's outcome if the current state is what the write would leave, the error of a condition
-	// that this state fails, or else neither. It changes nothing. A nil confirm never finds that state.
-	confirm func(ctx context.Context) (*protocol.Outcome, error)
+	// that this state fails, or else neither. It changes nothing. A nil confirm never finds that state. appliedCallID
+	// is that of the equal write that has succeeded, or empty.
+	confirm func(ctx context.Context, appliedCallID string) (*protocol.Outcome, error)
 }
 
 // runFinalStep sends step. Under a replay.Signature with which an equal write has applied, the caller may be a delayed
@@ -34,12 +45,25 @@ func (c *Client) runFinalStep(ctx context.Context, cell *cellClient, step finalS
 	if signature == nil {
 		return step.send(ctx)
 	}
-	outcome, err := c.sendUnlessApplied(ctx, cell, signature, step)
-	if outcome == nil && err == nil {
+	// A success stores the source version of its sender, which therefore tells this call's outcome from that of another.
+	call := cmp.Or(step.callID, strconv.FormatUint(rand.Uint64(), 36))
+	if signature.IsPostdated() {
+		call += postdatedSuffix
+	}
+	outcome, err := step.sendUnlessApplied(context.WithValue(ctx, sourceVersionKey{}, call), cell, signature)
+	if err != nil {
+		return outcome, err
+	} else if outcome.GetSourceVersionId() == call {
+		outcome.SourceVersionId = ""
+		return outcome, nil
+	}
+	// A postdated signature becomes recent later, when an attempt can have been delayed for any time.
+	appliedCallID, wasPostdated := strings.CutSuffix(outcome.GetSourceVersionId(), postdatedSuffix)
+	if outcome = nil; !wasPostdated {
 		outcome, err = step.sendIfRecent(ctx, signature)
 	}
 	if outcome == nil && err == nil && step.confirm != nil {
-		outcome, err = step.confirm(ctx)
+		outcome, err = step.confirm(ctx, appliedCallID)
 		err = protocol.WithoutEffect(err)
 	}
 	if outcome == nil && err == nil {
@@ -48,36 +72,31 @@ func (c *Client) runFinalStep(ctx context.Context, cell *cellClient, step finalS
 	return outcome, err
 }
 
-// sendUnlessApplied returns neither an outcome nor an error if an equal write has succeeded, or if
-// maxStoredRefusalCount were refused. A stored refusal may be outdated, so the step is then sent as the first of the
+// sendUnlessApplied returns the success of this write or of an equal one. It returns neither an outcome nor an error
+// if maxStoredRefusalCount were refused. A stored refusal may be outdated, so the step is then sent as the first of the
 // signature's further requests that has no outcome.
-func (c *Client) sendUnlessApplied(
-	ctx context.Context, cell *cellClient, signature *replay.Signature, step finalStep,
-) (outcome *protocol.Outcome, err error) {
-	// A success stores the source version of its sender, so callID tells this call's outcome from that of another.
-	callID := strconv.FormatUint(rand.Uint64(), 36)
-	ctx = context.WithValue(ctx, sourceVersionKey{}, callID)
+func (s finalStep) sendUnlessApplied(
+	ctx context.Context, cell *cellClient, signature *replay.Signature,
+) (*protocol.Outcome, error) {
+	getToken := func(index int) string { return signature.Token + "/" + strconv.Itoa(index) }
+	outcome, err := s.send(WithIdempotencyToken(ctx, getToken(0)))
+	// After a conflict, a copy in place goes on to a request of its own.
+	if err == nil || protocol.IsOutcomeUnknown(err) || outcome == nil || outcome.Code == protocol.Code_VERSION_CHANGED {
+		return outcome, err
+	}
+	// A write that polls its condition must not use up the requests.
+	if s.checkCondition != nil {
+		if err := s.checkCondition(ctx); err != nil {
+			return nil, protocol.WithoutEffect(err)
+		}
+	}
 	for index := range maxStoredRefusalCount {
-		token, isFirstUse := signature.Token+"/"+strconv.Itoa(index), false
-		if index > 0 {
-			if outcome, err = cell.renewOutcome(ctx, step.fields.deriveRequestID(token), time.Time{}); err != nil {
-				return nil, err
-			}
-			isFirstUse = outcome == nil
-		}
-		if index == 0 || isFirstUse {
-			outcome, err = step.send(WithIdempotencyToken(ctx, token))
-			// After a conflict, a copy in place goes on to a request of its own.
-			if protocol.IsOutcomeUnknown(err) || outcome == nil || isFirstUse && err != nil ||
-				outcome.Code == protocol.Code_VERSION_CHANGED {
-				return outcome, err
-			}
-		}
-		if outcome.Code == protocol.Code_OK && outcome.SourceVersionId == callID {
-			outcome.SourceVersionId = ""
-			return outcome, nil
-		} else if outcome.Code == protocol.Code_OK {
-			break
+		// A success is found only while all refusals before it are stored, so those must outlast it.
+		outcome, err := cell.renewOutcomeFor(ctx, s.fields.deriveRequestID(getToken(index)), time.Time{}, linkDuration)
+		if err != nil || outcome != nil && outcome.Code == protocol.Code_OK {
+			return outcome, err
+		} else if outcome == nil {
+			return s.send(WithIdempotencyToken(ctx, getToken(index)))
 		}
 	}
 	return nil, nil
@@ -102,13 +121,12 @@ func (s finalStep) sendIfRecent(ctx context.Context, signature *replay.Signature
 	return outcome, err
 }
 
-// mutateOnce is mutateInOrder as the finalStep of a write.
+// mutateOnce is mutateInOrder as the send of step.
 func (c *Client) mutateOnce(
-	ctx context.Context, cell *cellClient, fields identity, owner *protocol.Owner, mutation *protocol.Mutation,
-	confirm func(context.Context) (*protocol.Outcome, error),
+	ctx context.Context, cell *cellClient, owner *protocol.Owner, mutation *protocol.Mutation, step finalStep,
 ) (*protocol.Outcome, error) {
-	send := func(ctx context.Context) (*protocol.Outcome, error) {
-		return c.mutateInOrder(ctx, cell, fields, owner, &protocol.Mutation{Operation: mutation.Operation})
+	step.send = func(ctx context.Context) (*protocol.Outcome, error) {
+		return c.mutateInOrder(ctx, cell, step.fields, owner, &protocol.Mutation{Operation: mutation.Operation})
 	}
-	return c.runFinalStep(ctx, cell, finalStep{fields: fields, send: send, confirm: confirm})
+	return c.runFinalStep(ctx, cell, step)
 }

@@ -2,9 +2,15 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"maps"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -12,8 +18,8 @@ import (
 // unusedVersionID has a transaction ID that no leader assigns.
 var unusedVersionID = strings.Repeat("f", protocol.VersionIDLength)
 
-// readSettledVersion returns the version of owner with id, which may be a delete marker, or nil if there is none. It
-// first aborts the key's undecided puts, as a write would (R4), so that no abandoned one replaces the result (R23).
+// readSettledVersion is readVersion that first aborts the key's undecided puts, as a write would (R4), so that no
+// abandoned one replaces the result (R23).
 func (c *Client) readSettledVersion(
 	ctx context.Context, owner *protocol.Owner, id VersionID,
 ) (*protocol.Object, error) {
@@ -24,6 +30,11 @@ func (c *Client) readSettledVersion(
 	if err != nil {
 		return nil, err
 	}
+	return c.readVersion(ctx, owner, id)
+}
+
+// readVersion returns the version of owner with id, which may be a delete marker, or nil if there is none.
+func (c *Client) readVersion(ctx context.Context, owner *protocol.Owner, id VersionID) (*protocol.Object, error) {
 	response, err := c.lookUpObject(ctx, &protocol.LookupRequest{
 		Bucket: owner.Bucket, Key: owner.Key, VersionId: string(id), OmitChunks: true, AcceptsDeleteMarker: true,
 	})
@@ -52,13 +63,24 @@ func checkETagCondition(key string, version *protocol.Object, condition *protoco
 	}
 }
 
+// checkCurrentCondition is the finalStep.checkCondition of a put or a delete. condition may be nil.
+func (c *Client) checkCurrentCondition(
+	ctx context.Context, owner *protocol.Owner, id VersionID, condition *protocol.Condition,
+) error {
+	if condition == nil {
+		return nil
+	}
+	version, err := c.readVersion(ctx, owner, id)
+	return cmp.Or(err, checkETagCondition(owner.Key, version, condition))
+}
+
 func (b *putBody) hasDigests(digests *protocol.Digests) bool {
 	return bytes.Equal(digests.GetMd5(), b.digests.Md5) && bytes.Equal(digests.GetChecksum(), b.digests.Checksum) &&
 		digests.GetChecksumAlgorithm() == b.digests.ChecksumAlgorithm
 }
 
 // confirmObject is the finalStep.confirm of a put or a copy.
-func (p *objectPut) confirmObject(ctx context.Context) (*protocol.Outcome, error) {
+func (p *objectPut) confirmObject(ctx context.Context, _ string) (*protocol.Outcome, error) {
 	current, err := p.client.readSettledVersion(ctx, p.getOwner(), "")
 	if err == nil {
 		err = checkETagCondition(p.key, current, p.condition)
@@ -67,15 +89,45 @@ func (p *objectPut) confirmObject(ctx context.Context) (*protocol.Outcome, error
 		!maps.Equal(decodeHeadersInto(nil, current.Headers), decodeHeadersInto(nil, p.headers)) {
 		return nil, err
 	}
+	if isEqual, err := p.hasEqualContent(ctx, current); !isEqual {
+		return nil, err
+	}
 	return &protocol.Outcome{Object: current, VersionId: current.VersionId}, nil
 }
 
+// hasEqualContent reads current, because MD5 has known collisions. It returns false if that is unreadable or has been
+// replaced.
+func (p *objectPut) hasEqualContent(ctx context.Context, current *protocol.Object) (bool, error) {
+	contentHash := xxh3.New()
+	object, err := p.client.Get(ctx, p.bucket, p.key, nil)
+	if err == nil {
+		defer object.Close()
+		if object.version != current.Version {
+			return false, nil
+		}
+		_, err = io.Copy(contentHash, object)
+	}
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnreadable) {
+		return false, nil
+	}
+	return err == nil && contentHash.Sum128() == p.body.contentHash.Sum128(), err
+}
+
+// formatCallID returns the finalStep.callID of the attempt with partID, if that has the content of w. A part cannot be
+// read, so its stored call ID is what tells it from another with the same MD5.
+func (w *partWriter) formatCallID(partID uint64) string {
+	if w.body.contentHash == nil {
+		return ""
+	}
+	return fmt.Sprintf("%x/%x", partID, w.body.contentHash.Sum128().Bytes())
+}
+
 // confirmPart is the finalStep.confirm of a part.
-func (w *partWriter) confirmPart(ctx context.Context) (*protocol.Outcome, error) {
+func (w *partWriter) confirmPart(ctx context.Context, appliedCallID string) (*protocol.Outcome, error) {
 	result, err := w.client.runAdmittedQuery(ctx, w.getCell(), &protocol.Query{Operation: &protocol.Query_ListParts{
 		ListParts: &protocol.ListParts{Upload: w.upload, StartAfterNumber: w.number - 1, Limit: 1},
 	}})
-	if err != nil || len(result.Parts) == 0 || result.Parts[0].Number != w.number ||
+	if err != nil || len(result.Parts) == 0 || w.formatCallID(result.Parts[0].PartId) != appliedCallID ||
 		!w.body.hasDigests(result.Parts[0].Digests) {
 		return nil, err
 	}

@@ -56,9 +56,11 @@ func (c *Client) SetVersionTags(
 	}
 	change := &protocol.SetObjectTags{Bucket: bucket, Key: key, Tags: encoded, VersionId: string(id)}
 	cell := c.cells.GetCellForKey(bucket, key)
-	outcome, err := c.mutateOnce(ctx, cell, identity{"SetTags", bucket, key, string(id), encoded}, owner,
-		&protocol.Mutation{Operation: &protocol.Mutation_SetObjectTags{SetObjectTags: change}},
-		func(ctx context.Context) (*protocol.Outcome, error) { return c.confirmTags(ctx, change) })
+	outcome, err := c.mutateOnce(ctx, cell, owner,
+		&protocol.Mutation{Operation: &protocol.Mutation_SetObjectTags{SetObjectTags: change}}, finalStep{
+			fields:  identity{"SetTags", bucket, key, string(id), encoded},
+			confirm: func(ctx context.Context, _ string) (*protocol.Outcome, error) { return c.confirmTags(ctx, change) },
+		})
 	return VersionID(outcome.GetVersionId()), exportError(err)
 }
 

@@ -1,7 +1,7 @@
 /*
  * Writes with one signature and no idempotency token (R28). A proxy can deliver any attempt late, and a
  * presigned URL can be used again, so a gateway cannot tell a retry from a new use. Other writers change
- * the key at any time. Defining a WITH* macro breaks one rule.
+ * the key at any time, and stored refusals expire. Defining a WITH* macro breaks one rule.
  */
 
 #include "../common.pml"
@@ -23,6 +23,8 @@ mtype = { repetition_confirmed, repetition_refused, applied_after_refusal, prede
 
 byte key, outcomes[REQUESTS], application_count, change_count;
 bool is_conditional, is_started;
+/* A renewed refusal outlasts every success that follows it. */
+bool is_renewed[REQUESTS];
 /* An abandoned put has all its votes, so the leader can still commit it. */
 bool has_predecessor;
 
@@ -61,20 +63,32 @@ inline execute(index) {
 }
 
 active [ATTEMPTS] proctype attempt() {
-  byte index;
-  bool is_first_use, is_own, is_repetition;
+  byte index, outcome;
+  bool is_first_use, is_own, is_repetition, has_met_refusal, is_skipped;
   d_step { is_started -> is_active[_pid] = true; follows_predecessor[_pid] = has_predecessor; observe(_pid) };
+next_request:
   do
   :: index == REQUESTS -> is_repetition = true; break
   :: else ->
-    /* The probe, which the first request goes without. */
-    is_first_use = (index > 0 && outcomes[index] == NONE);
+    /* The probe, which also renews. The first request goes without it until it has been refused. */
+    d_step {
+      is_first_use = (has_met_refusal && outcomes[index] == NONE);
+#ifndef WITHOUT_RENEWAL_OF_REFUSALS
+      WHEN(has_met_refusal && outcomes[index] == REFUSED, is_renewed[index] = true);
+#endif
+      is_skipped = (has_met_refusal && outcomes[index] == REFUSED)
+    };
+    if
+    :: is_skipped -> index++; goto next_request
+    :: else
+    fi;
     d_step {
 #ifdef WITHOUT_SIGNATURE_TOKEN
       outcomes[index] = NONE;
 #endif
       is_own = (outcomes[index] == NONE);
-      WHEN(is_own, execute(index))
+      WHEN(is_own, execute(index));
+      outcome = outcomes[index]
     };
 #ifdef WITH_REPLAYED_REFUSAL
     is_first_use = true;
@@ -83,13 +97,17 @@ active [ATTEMPTS] proctype attempt() {
     is_own = true;
 #endif
     if
-    :: outcomes[index] == APPLIED && is_own -> acknowledge(); break
-    :: outcomes[index] == APPLIED && !is_own -> is_repetition = true; break
-    :: outcomes[index] == REFUSED && is_first_use -> REQUIRE(refusal_is_current, saw_failed_condition[_pid]); break
+    :: outcome == APPLIED && is_own -> acknowledge(); break
+    :: outcome == APPLIED && !is_own -> is_repetition = true; break
+    :: outcome == REFUSED && is_first_use -> REQUIRE(refusal_is_current, saw_failed_condition[_pid]); break
 #ifdef WITH_UNRECORDED_REEVALUATION
-    :: outcomes[index] == REFUSED && !is_first_use -> d_step { execute(index); outcomes[index] = REFUSED }; break
+    :: outcome == REFUSED && !is_first_use -> d_step { execute(index); outcomes[index] = REFUSED }; break
 #else
-    :: outcomes[index] == REFUSED && !is_first_use -> index++
+    :: outcome == REFUSED && !is_first_use ->
+      if
+      :: d_step { !HOLDS -> REQUIRE(refusal_is_current, saw_failed_condition[_pid]) }; break
+      :: HOLDS -> has_met_refusal = true
+      fi
 #endif
     :: else -> break
     fi
@@ -120,6 +138,7 @@ active proctype environment() {
   :: d_step { change_count < CHANGES -> change_count++; set_key(ABSENT) }
   :: d_step { change_count < CHANGES -> change_count++; set_key(OTHER_CONTENT) }
   :: d_step { change_count < CHANGES && !has_predecessor -> change_count++; has_predecessor = true }
+  :: d_step { outcomes[0] == REFUSED && !is_renewed[0] -> outcomes[0] = NONE }
   :: d_step { has_predecessor -> set_key(OTHER_CONTENT) }
   od
 }

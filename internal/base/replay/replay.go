@@ -26,6 +26,11 @@ func (s *Signature) IsRecent() bool {
 	return time.Since(s.SigningTime).Abs() < recencyLimit
 }
 
+// IsPostdated reports whether the signature is not recent yet, because the signer's clock is ahead.
+func (s *Signature) IsPostdated() bool {
+	return time.Until(s.SigningTime) >= recencyLimit
+}
+
 type signatureKey struct{}
 
 // WithSignature returns a context under which a write does not undo what has changed since an equal write with
