@@ -157,13 +157,22 @@ func (j *joiner) getWitnessQuorum() witness.Quorum {
 	return witness.GetStartQuorum
 }
 
+// hasQuorumToRead reports whether the witnesses that have answered stand in for an unreachable voter in the floor.
+//
+// A learner needs no start quorum beside a running majority. That majority has every committed entry, so reachPosition
+// reveals any promotion of the node, without which none of its votes or acknowledgments has counted.
+func (j *joiner) hasQuorumToRead(active configurations, outcome witness.Outcome, voters voterCount) bool {
+	isLearner := active.holdsForAllVoters(func(address string) bool { return address != j.config.Address })
+	return isLearner && voters.hasRunningMajority || j.getWitnessQuorum().IsMet(active, outcome.Missing)
+}
+
 // checkWitnesses returns nil if enough witnesses have answered for the node to join with voters.
 func (j *joiner) checkWitnesses(active configurations, outcome witness.Outcome, voters voterCount) error {
 	var reason string
 	switch {
 	case j.witnesses.IsSuperseded():
 		return errSuperseded
-	case outcome.HasMajority && !voters.hasAll && !j.getWitnessQuorum().IsMet(active, outcome.Missing):
+	case outcome.HasMajority && !voters.hasAll && !j.hasQuorumToRead(active, outcome, voters):
 		return newRetryableError("too few witnesses answer for a start while a coordinator is unreachable; start that "+
 			"coordinator or %s", witness.FormatList(outcome.Missing))
 	case outcome.HasMajority || voters.isWaived:
