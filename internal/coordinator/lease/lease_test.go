@@ -13,6 +13,7 @@ import (
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 	"github.com/zalvora/zalstore/internal/rpc"
 	"github.com/zalvora/zalstore/internal/testutil/rpctest"
 )
@@ -92,6 +93,30 @@ func TestVolumeOfThePreviousReleaseGrantsTheLeaseByItsPoll(t *testing.T) {
 		time.Sleep(2 * protocol.VolumeLeaseDuration)
 		require.NoError(t, checkNow(lease))
 	})
+}
+
+func TestVolumeOfThePreviousReleaseGrantsTheLeaseOnlyByItsOwnUnfencedRegister(t *testing.T) {
+	for name, test := range map[string]struct {
+		register  *consensuspb.WitnessRegister
+		isGranted bool
+	}{
+		"own":          {&consensuspb.WitnessRegister{ClusterId: testClusterID, VolumeId: 1}, true},
+		"fenced":       {&consensuspb.WitnessRegister{ClusterId: testClusterID + 1, VolumeId: 1}, false},
+		"empty":        {&consensuspb.WitnessRegister{VolumeId: 1}, false},
+		"unregistered": {&consensuspb.WitnessRegister{ClusterId: testClusterID}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithPeer(t, func(server *rpc.Server) {
+				consensuspb.MethodUpdateWitness.Handle(server,
+					func(context.Context, *consensuspb.WitnessRegister) (*consensuspb.WitnessRegister, error) {
+						return test.register, nil
+					})
+			}, func(t *testing.T, lease *Lease) {
+				time.Sleep(protocol.VolumeLeaseDuration)
+				require.Equal(t, test.isGranted, checkNow(lease) == nil)
+			})
+		})
+	}
 }
 
 func TestSharedLeaseEndsWithTheOriginal(t *testing.T) {

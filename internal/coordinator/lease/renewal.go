@@ -9,6 +9,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -61,12 +62,27 @@ func (l *Lease) askVolume(ctx context.Context, clusterID protocol.ClusterID, vol
 		_, err := protocol.MethodGrantLease.Call(ctx, peer,
 			&protocol.LeaseRequest{ClusterId: clusterID, VolumeId: volume.VolumeId})
 		if protocol.GetCode(err) == protocol.Code_UNIMPLEMENTED {
-			// A volume of the previous release lacks that method. It answers a poll only if it could grant the lease.
-			_, err = protocol.MethodPollVotes.Call(ctx, peer,
-				&protocol.PollVotesRequest{ClusterId: clusterID, VolumeId: volume.VolumeId})
+			err = askVolumeOfPreviousRelease(ctx, peer, clusterID, volume.VolumeId)
 		}
 		return protocol.VolumeLeaseDuration, err
 	})
+}
+
+// askVolumeOfPreviousRelease returns nil only if the volume, which lacks protocol.MethodGrantLease, is unfenced. A poll
+// proves that unless the volume is ahead, full or being audited, and its register once this cluster has enrolled it.
+func askVolumeOfPreviousRelease(
+	ctx context.Context, peer rpc.Peer, clusterID protocol.ClusterID, volumeID protocol.VolumeID,
+) error {
+	_, pollErr := protocol.MethodPollVotes.Call(ctx, peer,
+		&protocol.PollVotesRequest{ClusterId: clusterID, VolumeId: volumeID})
+	if pollErr == nil {
+		return nil
+	}
+	register, err := consensuspb.MethodUpdateWitness.Call(ctx, peer, &consensuspb.WitnessRegister{})
+	if err != nil || register.ClusterId != clusterID || register.VolumeId != volumeID {
+		return pollErr
+	}
+	return nil
 }
 
 // askVoter obtains a lease that ends no later than that of the voter at address.
