@@ -67,24 +67,23 @@ func (c *coordinator) selectReadPool(request rpc.Message) *readPool {
 func (c *coordinator) checkAnswer(request rpc.Message, arrivalTime time.Time) error {
 	switch request.(type) {
 	case *protocol.LookupRequest, *protocol.Query, *protocol.ReadFeedRequest, *protocol.GetLifecycleRequest:
-		return cmp.Or(
-			checkIsServing(&c.config, c.store),
-			protocol.CheckSupportedVersion("gateway or client", getCallerVersion(request), c.store.GetClusterVersion()),
-			c.checkIsCurrent(request, arrivalTime))
+		versionErr := protocol.CheckSupportedVersion("gateway or client", getCallerVersion(request),
+			c.store.GetClusterVersion())
+		// A backup needs neither the raise nor the lease.
+		if query, _ := request.(*protocol.Query); query.GetListBuckets().GetIsBarrier() {
+			return cmp.Or(versionErr, c.marks.CheckNotRolledBack())
+		}
+		return cmp.Or(checkIsServing(&c.config, c.store), versionErr, c.checkIsCurrent(arrivalTime))
 	case *protocol.DataKey, *protocol.ListInventoryRequest, *protocol.GetInventoryRequest:
-		return c.checkIsCurrent(request, arrivalTime)
+		return c.checkIsCurrent(arrivalTime)
 	default:
 		return nil
 	}
 }
 
 // checkIsCurrent fails if the metadata may have been rolled back (R20), or replaced by a restore (R17).
-func (c *coordinator) checkIsCurrent(request rpc.Message, arrivalTime time.Time) error {
-	query, _ := request.(*protocol.Query)
-	if err := c.marks.CheckNotRolledBack(); err != nil || query.GetListBuckets().GetIsBarrier() {
-		return err
-	}
-	return c.lease.CheckRequest(arrivalTime, protocol.Code_UNAVAILABLE)
+func (c *coordinator) checkIsCurrent(arrivalTime time.Time) error {
+	return cmp.Or(c.marks.CheckNotRolledBack(), c.lease.CheckRequest(arrivalTime, protocol.Code_UNAVAILABLE))
 }
 
 func sendReply[Response rpc.Message](reply rpc.Reply[Response], response Response, err error) {

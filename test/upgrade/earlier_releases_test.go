@@ -55,6 +55,18 @@ func TestBackupsOfEarlierReleasesServeAfterTheRaise(t *testing.T) {
 	})
 }
 
+// The raise cannot be undone, so an operator may want a backup first.
+func TestBackupBeforeTheRaiseRestores(t *testing.T) {
+	runWithEarlierReleases(t, func(c *mixedCluster, b *bucketContents) {
+		backupPath := filepath.Join(c.t.TempDir(), "metadata.zbak")
+		c.installOnAllNodes()
+		c.waitForVolumes()
+		c.newCommand(c.current).MustRun(c.t, "backup", backupPath)
+		c.restoreBackup(backupPath, "--skip-fence")
+		c.requireServiceOnlyAfterRaise(b)
+	})
+}
+
 // The backup has no root key, and the volumes hold ciphertext by the time of the restore.
 func TestBackupsOfEarlierReleasesRestoreAfterTheRaise(t *testing.T) {
 	runWithEarlierReleases(t, func(c *mixedCluster, b *bucketContents) {
