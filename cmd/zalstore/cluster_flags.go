@@ -41,7 +41,8 @@ func addClusterFlags(command *cobra.Command) *clusterFlags {
 // if no coordinators are given, so that its secret is never offered to another cluster.
 func (f *clusterFlags) loadManifest() (*manifest.Manifest, error) {
 	if len(f.coordinators) > 0 && (f.manifestPath == "" || f.secretFile != "") {
-		return &manifest.Manifest{Coordinators: f.coordinators, SecretFile: f.secretFile}, nil
+		clusterID, err := f.readOverriddenPin()
+		return &manifest.Manifest{Coordinators: f.coordinators, SecretFile: f.secretFile, ClusterID: clusterID}, err
 	}
 	cluster, err := manifest.Read(cmp.Or(f.manifestPath, filepath.Join(defaultDevDirectory, manifest.FileName)))
 	if f.manifestPath == "" && errors.Is(err, fs.ErrNotExist) {
@@ -56,6 +57,21 @@ func (f *clusterFlags) loadManifest() (*manifest.Manifest, error) {
 	}
 	cluster.SecretFile = cmp.Or(f.secretFile, cluster.SecretFile)
 	return cluster, nil
+}
+
+// readOverriddenPin returns the cluster_id of a manifest whose other fields the flags replace, so it may be absent.
+func (f *clusterFlags) readOverriddenPin() (string, error) {
+	if f.manifestPath == "" {
+		return "", nil
+	}
+	cluster, err := manifest.Read(f.manifestPath)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return "", nil
+	case err != nil:
+		return "", err
+	}
+	return cluster.ClusterID, nil
 }
 
 // clusterAccess is what a process needs to call the nodes of a cluster.

@@ -66,6 +66,7 @@ func newRecoveryCommand(
 			return err
 		}
 		config.Coordinators, config.Client = admin.GetConfiguredCoordinators(), admin.RPC
+		config.PinnedClusterID = admin.Router.GetPinnedClusterID()
 		config.ConfirmPlan = func(plan *recovery.Plan) error {
 			return confirmation.ConfirmPreview(ctx, plan, plan.FormatPreview())
 		}

@@ -42,6 +42,13 @@ func (r *Router) PinCluster(id protocol.ClusterID) {
 	r.pinnedClusterID = id
 }
 
+// GetPinnedClusterID returns the argument of PinCluster, or 0.
+func (r *Router) GetPinnedClusterID() protocol.ClusterID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.pinnedClusterID
+}
+
 // ClusterDescription is a message in which a coordinator names its cluster.
 type ClusterDescription interface {
 	GetClusterId() protocol.ClusterID

@@ -32,6 +32,8 @@ type Config struct {
 	Coordinators []string
 	Address      string
 	Client       *rpc.Client
+	// PinnedClusterID, unless 0, must be a predecessor of the new cluster, so that the configured clients accept it.
+	PinnedClusterID protocol.ClusterID
 	// SkipsFence leaves the old cluster's witnesses alone, so the operator must keep its coordinators from returning.
 	SkipsFence bool
 	// IsForced fences the known witnesses even if the old cluster may have others, which does not count as fenced.
@@ -99,6 +101,11 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 	if !config.isOffline {
 		config.OnProgress("contacting the old coordinators and witnesses")
 		predecessor = successor.ProbePredecessor(ctx)
+	}
+	if pin := config.PinnedClusterID; pin != 0 && !successor.HasPredecessor(pin) {
+		return nil, fmt.Errorf("the metadata belongs to cluster %016x, expected the configured cluster_id %016x or a "+
+			"cluster of its volumes; use that cluster's metadata and start its volumes, or correct cluster_id",
+			source.cluster.ClusterId, pin)
 	}
 	if predecessor.HasMajority {
 		return nil, fmt.Errorf("cluster %016x has not lost its majority: the coordinators %q are running",

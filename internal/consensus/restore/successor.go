@@ -130,6 +130,11 @@ func (s *Successor) ProbePredecessor(ctx context.Context) PredecessorStatus {
 	return status
 }
 
+// HasPredecessor reports whether the new cluster will list id as a predecessor. It must follow ProbePredecessor.
+func (s *Successor) HasPredecessor(id protocol.ClusterID) bool {
+	return slices.Contains(s.earlierIDs, id)
+}
+
 func (s *Successor) requestReports(ctx context.Context) map[string]*consensuspb.Report {
 	start := func(address string, callback func(*consensuspb.Report, *buffer.Buffer, error)) rpc.Call {
 		// The request names no cluster, so that an empty coordinator does not take the sender for a member.
