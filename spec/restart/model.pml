@@ -29,7 +29,7 @@ mtype = {
 
 bool is_running;
 
-#define STEP(guard, step) :: d_step { is_running && guard -> step; sort_witnesses() }
+#define STEP(guard, step) :: d_step { is_running && guard -> step; check_longest_log(); sort_witnesses() }
 
 /* Entries of the last leader could only be lost by a later one, so it needs to append none. */
 #define HAS_SUCCESSOR(n) \

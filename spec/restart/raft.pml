@@ -79,12 +79,34 @@ inline check_deposed_leaders() {
 #define LACKS_COMMITTED_ENTRY(n, index) \
   (IS_IN_RAFT(n) && committed_log[index] != 0 && nodes[n].log[index] != committed_log[index])
 
+#ifdef CHECK_LONGEST_LOG
+/*
+ * A round without the leader relies on this (R8): the nodes that have been in Raft with a log that ends before an entry,
+ * at any times since its commit, are no majority. It replaces check_committed_entries, which looks at one time.
+ */
+byte short_nodes[LOG_SIZE + 1];
+#define HAS_SHORT_LOG(n, index) \
+  (IS_IN_RAFT(n) && committed_log[index] != 0 && ENTRY_TERM(committed_log[index]) == commit_terms[index] && \
+   LAST_POSITION(n) < commit_terms[index] * 4 + (index))
+inline check_longest_log() {
+  for (k : 0 .. NODES * LOG_SIZE - 1) {
+    short_nodes[k / NODES + 1] = short_nodes[k / NODES + 1] | (HAS_SHORT_LOG(k % NODES, k / NODES + 1) << (k % NODES));
+    REQUIRE(no_short_majority, !IS_MAJORITY(short_nodes[k / NODES + 1]))
+  }
+  skip
+}
+#else
+#define check_longest_log() skip
+#endif
+
 /* No majority of the nodes in Raft lacks a committed entry, so none can elect a leader without it. */
 inline check_committed_entries() {
   node_mask = 0;
+#ifndef CHECK_LONGEST_LOG
   for (k : 0 .. NODES * LOG_SIZE - 1) {
     node_mask = node_mask | (LACKS_COMMITTED_ENTRY(k % NODES, k / NODES + 1) << (k % NODES))
   }
+#endif
   REQUIRE(no_lost_commit, !IS_MAJORITY(node_mask))
 }
 
