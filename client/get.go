@@ -72,7 +72,7 @@ func newLookupRequest(bucket, key string, options GetOptions) (*protocol.LookupR
 		Bucket: bucket, Key: key, OmitChunks: options.OmitContent, IncludeParts: options.IncludeParts,
 		Offset: options.Offset, Length: uint64(options.Length), PartNumber: uint32(options.PartNumber),
 		IsPublicOnly: options.PublicOnly, VersionId: string(options.VersionID),
-		AcceptsDeleteMarker: !options.PublicOnly,
+		AcceptsDeleteMarker: !options.PublicOnly, AcceptsUnconfirmedNotFound: true,
 	}
 	return request, nil
 }
@@ -163,8 +163,11 @@ func (c *Client) openVersion(
 	return object, nil
 }
 
-// checkFoundVersion fails if response has a delete marker.
+// checkFoundVersion fails if response has no object.
 func checkFoundVersion(request *protocol.LookupRequest, response *protocol.LookupResponse) error {
+	if response.KeyNotFoundMessage != "" {
+		return protocol.Errorf(protocol.Code_KEY_NOT_FOUND, "%s", response.KeyNotFoundMessage)
+	}
 	if response.DeleteMarker != nil {
 		return newDeleteMarkerError(request, response.DeleteMarker)
 	}

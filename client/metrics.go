@@ -57,6 +57,10 @@ func (c *Client) registerMetrics(registerer prometheus.Registerer) error {
 			func() uint64 {
 				return c.sumOverCells(func(cell *cellClient) uint64 { return cell.reader.CountHedges() })
 			}),
+		newMetric(prometheus.CounterValue, "leaderless_rounds_total", "Read rounds that ended without the leader.",
+			func() uint64 {
+				return c.sumOverCells(func(cell *cellClient) uint64 { return cell.router.CountLeaderlessRounds() })
+			}),
 		newMetric(prometheus.CounterValue, "transaction_retries_total", "Transactions begun after a failed one.",
 			func() uint64 {
 				return c.sumOverCells(func(cell *cellClient) uint64 { return cell.writer.CountRetries() })

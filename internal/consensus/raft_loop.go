@@ -49,6 +49,8 @@ type raftLoop struct {
 	configurations configurations
 	addresses      map[uint64]string
 	encodingBuffer []byte
+	// followedTerm is the last term whose leader this Raft loop has heard, or has been.
+	followedTerm uint64
 	// tickCommitIndex is the commit index at the previous tick. Whatever has reached it counts as caught up.
 	tickCommitIndex uint64
 	// divergedMembers holds the IDs of the members whose last message belonged to another history.
@@ -189,7 +191,7 @@ func (r *raftLoop) handleTick() {
 	} else {
 		r.tickElection()
 	}
-	r.reads.Tick(r.leader != nil, r.tickCommitIndex)
+	r.reads.Tick(r.leader != nil, r.election.silentTicks, r.tickCommitIndex)
 	r.raft.Tick()
 	r.tickCommitIndex = r.appends.hardState.Commit
 }
@@ -225,7 +227,7 @@ func (r *raftLoop) handleReady(ready raft.Ready) {
 	r.setConfigurations(active)
 	r.publishEntries(ready.Entries)
 	r.updateState(ready)
-	if ready.HardState != nil || ready.SoftState != nil {
+	if ready.HardState != nil || ready.SoftState != nil || len(ready.Entries) > 0 {
 		r.publishMemberState()
 	}
 	r.addReceivedWrites(ready.Entries)
@@ -270,6 +272,7 @@ func (r *raftLoop) handleLeaderChange(isNewTerm bool) {
 	}
 	if r.leaderID != raft.None {
 		r.node.config.Logger.Info("leader changed", "leader", r.state.leaderAddress, "term", r.state.term)
+		r.followedTerm = r.state.term
 		r.election.observeLeader(r.leaderID)
 		r.reads.RepeatRound()
 	} else if isNewTerm {

@@ -12,6 +12,9 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
+// After maxLeaderlessTicks without a leader, no client's round can confirm a row any more (R5).
+const maxLeaderlessTicks = int(protocol.OverdueEntryTimeout / tickInterval)
+
 // StartRead calls callback with nil once scope reflects everything that was committed before the call (R8), or within
 // a bounded time with an error that wraps ErrUnavailable or ErrOverloaded. callback runs within StartRead or in the
 // Raft loop, so it must return at once and leave the read itself to another goroutine.
@@ -90,18 +93,24 @@ func (r *raftLoop) visitUncommittedScopes(logEntry *raftpb.Entry, visit func(Sco
 	}
 }
 
-// publishMemberState must precede every message and every Apply that depends on the term or the commit index.
+// publishMemberState must precede every message and every Apply that depends on the term, the commit index or the end
+// of the log.
 func (r *raftLoop) publishMemberState() {
 	state := &consensuspb.MemberState{MemberId: r.id, Term: r.state.term}
 	if r.leader != nil && r.commitIndex >= r.leader.termStartIndex {
 		state.CommitIndex, state.VoterIds = r.commitIndex, getMemberIDs(r.configurations.getApplied().Voters)
+	}
+	// After a rollback, the log may be a part of what the member has acknowledged in its last term (R20).
+	if r.state.lastTerm == r.followedTerm && len(r.configurations) == 1 {
+		state.LastIndex, state.LastTerm = r.state.lastIndex, r.state.lastTerm
+		state.ConfigurationIndex = r.configurations.getApplied().Index
 	}
 	r.node.reads.PublishState(state)
 }
 
 func (r *raftLoop) advanceReads() {
 	if r.election.isLeaderSilent() {
-		r.reads.RefuseWithoutLeader()
+		r.reads.RefuseWithoutLeader(r.election.silentTicks < maxLeaderlessTicks)
 	} else if r.reads.StartRound() && (r.leader == nil || r.isEstablishedLeader()) {
 		r.sendReadRound()
 	}

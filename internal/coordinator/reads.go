@@ -63,8 +63,11 @@ func (c *coordinator) handleLookups(duration prometheus.Observer) {
 				return
 			}
 			response, err := lookUp(request)
+			if request.AcceptsUnconfirmedNotFound && protocol.GetCode(err) == protocol.Code_KEY_NOT_FOUND {
+				response, err = &protocol.LookupResponse{KeyNotFoundMessage: err.Error()}, nil
+			}
 			if err != nil || c.checkAnswer(request, arrivalTime) != nil {
-				// An error, "not found" included, carries no position that the caller could check.
+				// An error carries no position that the caller could check.
 				startConfirmedRead(c, request, reply, duration, lookUp)
 				return
 			}

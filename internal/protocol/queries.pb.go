@@ -46,8 +46,10 @@ type LookupRequest struct {
 	AcceptsDeleteMarker bool `protobuf:"varint,12,opt,name=accepts_delete_marker,json=acceptsDeleteMarker,proto3" json:"accepts_delete_marker,omitempty"`
 	// The caller runs a ReadIndex round itself (R8), so the coordinator may answer without one.
 	AcceptsUnconfirmed bool `protobuf:"varint,20,opt,name=accepts_unconfirmed,json=acceptsUnconfirmed,proto3" json:"accepts_unconfirmed,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With accepts_unconfirmed, KEY_NOT_FOUND may be answered with key_not_found_message.
+	AcceptsUnconfirmedNotFound bool `protobuf:"varint,21,opt,name=accepts_unconfirmed_not_found,json=acceptsUnconfirmedNotFound,proto3" json:"accepts_unconfirmed_not_found,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -171,6 +173,13 @@ func (x *LookupRequest) GetAcceptsUnconfirmed() bool {
 	return false
 }
 
+func (x *LookupRequest) GetAcceptsUnconfirmedNotFound() bool {
+	if x != nil {
+		return x.AcceptsUnconfirmedNotFound
+	}
+	return false
+}
+
 type LookupResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -194,9 +203,11 @@ type LookupResponse struct {
 	ValidTerm  uint64    `protobuf:"varint,21,opt,name=valid_term,json=validTerm,proto3" json:"valid_term,omitempty"`
 	ClusterId  ClusterID `protobuf:"fixed64,22,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The ID of valid_term, or 0 if the coordinator has not applied it (R20).
-	ValidTermId   uint64 `protobuf:"fixed64,23,opt,name=valid_term_id,json=validTermId,proto3" json:"valid_term_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ValidTermId uint64 `protobuf:"fixed64,23,opt,name=valid_term_id,json=validTermId,proto3" json:"valid_term_id,omitempty"`
+	// Set instead of object, and only with valid_index, which an error cannot carry.
+	KeyNotFoundMessage string `protobuf:"bytes,24,opt,name=key_not_found_message,json=keyNotFoundMessage,proto3" json:"key_not_found_message,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
@@ -318,6 +329,13 @@ func (x *LookupResponse) GetValidTermId() uint64 {
 		return x.ValidTermId
 	}
 	return 0
+}
+
+func (x *LookupResponse) GetKeyNotFoundMessage() string {
+	if x != nil {
+		return x.KeyNotFoundMessage
+	}
+	return ""
 }
 
 // Query is any other linearizable read of the metadata.
@@ -1546,7 +1564,7 @@ var File_internal_protocol_queries_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/protocol/queries.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xd5\x03\n" +
+	"\x1finternal/protocol/queries.proto\x12\vzalstore.v1\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\x98\x04\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1f\n" +
@@ -1564,7 +1582,8 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\v \x01(\tR\tversionId\x122\n" +
 	"\x15accepts_delete_marker\x18\f \x01(\bR\x13acceptsDeleteMarker\x12/\n" +
-	"\x13accepts_unconfirmed\x18\x14 \x01(\bR\x12acceptsUnconfirmed\"\x99\x04\n" +
+	"\x13accepts_unconfirmed\x18\x14 \x01(\bR\x12acceptsUnconfirmed\x12A\n" +
+	"\x1daccepts_unconfirmed_not_found\x18\x15 \x01(\bR\x1aacceptsUnconfirmedNotFound\"\xcc\x04\n" +
 	"\x0eLookupResponse\x12+\n" +
 	"\x06object\x18\x01 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12!\n" +
 	"\frange_offset\x18\x02 \x01(\x04R\vrangeOffset\x12!\n" +
@@ -1581,7 +1600,8 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"valid_term\x18\x15 \x01(\x04R\tvalidTerm\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x16 \x01(\x06R\tclusterId\x12\"\n" +
-	"\rvalid_term_id\x18\x17 \x01(\x06R\vvalidTermId\"\xfb\x03\n" +
+	"\rvalid_term_id\x18\x17 \x01(\x06R\vvalidTermId\x121\n" +
+	"\x15key_not_found_message\x18\x18 \x01(\tR\x12keyNotFoundMessage\"\xfb\x03\n" +
 	"\x05Query\x127\n" +
 	"\n" +
 	"get_bucket\x18\x01 \x01(\v2\x16.zalstore.v1.GetBucketH\x00R\tgetBucket\x12=\n" +

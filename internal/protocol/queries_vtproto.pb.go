@@ -39,6 +39,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.VersionId = m.VersionId
 	r.AcceptsDeleteMarker = m.AcceptsDeleteMarker
 	r.AcceptsUnconfirmed = m.AcceptsUnconfirmed
+	r.AcceptsUnconfirmedNotFound = m.AcceptsUnconfirmedNotFound
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -66,6 +67,7 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 	r.ValidTerm = m.ValidTerm
 	r.ClusterId = m.ClusterId
 	r.ValidTermId = m.ValidTermId
+	r.KeyNotFoundMessage = m.KeyNotFoundMessage
 	if rhs := m.Chunks; rhs != nil {
 		tmpContainer := make([]*Chunk, len(rhs))
 		for k, v := range rhs {
@@ -591,6 +593,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.AcceptsUnconfirmed != that.AcceptsUnconfirmed {
 		return false
 	}
+	if this.AcceptsUnconfirmedNotFound != that.AcceptsUnconfirmedNotFound {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -672,6 +677,9 @@ func (this *LookupResponse) EqualVT(that *LookupResponse) bool {
 		return false
 	}
 	if this.ValidTermId != that.ValidTermId {
+		return false
+	}
+	if this.KeyNotFoundMessage != that.KeyNotFoundMessage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1470,6 +1478,18 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsUnconfirmedNotFound {
+		i--
+		if m.AcceptsUnconfirmedNotFound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.AcceptsUnconfirmed {
 		i--
 		if m.AcceptsUnconfirmed {
@@ -1600,6 +1620,15 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeyNotFoundMessage) > 0 {
+		i -= len(m.KeyNotFoundMessage)
+		copy(dAtA[i:], m.KeyNotFoundMessage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyNotFoundMessage)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.ValidTermId != 0 {
 		i -= 8
@@ -3005,6 +3034,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.AcceptsUnconfirmed {
 		n += 3
 	}
+	if m.AcceptsUnconfirmedNotFound {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3062,6 +3094,10 @@ func (m *LookupResponse) SizeVT() (n int) {
 	}
 	if m.ValidTermId != 0 {
 		n += 10
+	}
+	l = len(m.KeyNotFoundMessage)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3873,6 +3909,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsUnconfirmed = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsUnconfirmedNotFound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsUnconfirmedNotFound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4249,6 +4305,38 @@ func (m *LookupResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ValidTermId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyNotFoundMessage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyNotFoundMessage = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

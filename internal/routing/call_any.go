@@ -19,7 +19,7 @@ import (
 const viewRefreshInterval = time.Second
 
 // errLaggingMember rejects a row that no round can confirm. Its member answers promptly, so no hedge would avoid it.
-var errLaggingMember = errors.New("the coordinator's log ends before a known commit index")
+var errLaggingMember = errors.New("the coordinator's log ends before a known read index")
 
 // CallAny calls a read-only method on any voting coordinator, and on others if that one fails or is slow. It returns
 // Code_OVERLOADED at once if a coordinator is overloaded and no other answers, and Code_UNAVAILABLE after
@@ -63,7 +63,7 @@ func callReader[Request, Response rpc.Message](
 		if isLookup {
 			memberCount, hedger = len(members.addresses), &router.lookupHedger
 		}
-		commitIndex := router.rounds.commitIndex.Load()
+		lastResult := router.rounds.lastResult.Load()
 		firstIndex := members.selectReader(affinity, memberCount, router.leader.Load().address)
 		var pausedTime time.Duration
 		call := retry.HedgedCall[Response]{
@@ -73,8 +73,7 @@ func callReader[Request, Response rpc.Message](
 				return method.Start(members.peers[index], request, nil, callback)
 			},
 			Verify: func(reply retry.Reply[Response]) error {
-				if row, _ := any(reply.Response).(*protocol.LookupResponse); 0 < row.GetValidIndex() &&
-					row.ValidIndex < commitIndex {
+				if row, _ := any(reply.Response).(*protocol.LookupResponse); lastResult.isAheadOf(row) {
 					members.healths[reply.TargetIndex].MarkSlow()
 					return errLaggingMember
 				}

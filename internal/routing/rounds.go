@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,9 @@ import (
 const (
 	// Lookups share the next round, which starts when the last one ends or has run for roundInterval.
 	roundInterval = time.Millisecond
+	// After lateLeaderDelay, a round may end without the leader. Either end is linearizable, but the leader's commit index
+	// lets more rows pass.
+	lateLeaderDelay = 20 * time.Millisecond
 	// After roundTimeout, the lookups of a round leave it to the coordinators, which also wait out an election.
 	roundTimeout = protocol.ElectionTimeout
 	// failedRoundInterval is the time between rounds while they fail. No lookup waits for those.
@@ -25,11 +29,12 @@ const (
 
 // Round is a ReadIndex round that a router runs beside its lookups (R8).
 type Round struct {
-	// started is closed when the requests have been queued, and done when leader has its final value.
+	// started is closed when the requests have been queued, and done when result has its final value.
 	started, done chan struct{}
 	clusterID     protocol.ClusterID
-	// leader is nil if the round has failed.
-	leader *consensuspb.MemberState
+	startTime     time.Time
+	// result is nil if the round has failed.
+	result *roundResult
 
 	// roundQueue.mutex guards the remaining fields.
 	states       []*consensuspb.MemberState
@@ -37,6 +42,10 @@ type Round struct {
 	hasEnded     bool
 	timeout      *time.Timer
 	calls        []rpc.Call
+	// knownLeader is the result whose term the round may continue without the leader, or nil.
+	knownLeader *roundResult
+	// isLeaderLate means that the round no longer waits for the leader's reply.
+	isLeaderLate bool
 }
 
 // roundQueue batches the lookups of a router into rounds.
@@ -47,8 +56,19 @@ type roundQueue struct {
 	lastStartTime time.Time
 	isFailing     bool
 	timer         *time.Timer
-	// commitIndex is that of the last round to end, or 0 if it failed. It is read without the mutex.
-	commitIndex atomic.Uint64
+	// pending holds the rounds that have started and not ended, oldest first.
+	pending []*Round
+	// knownLeader is the latest result that a leader has given, and isLeaderLate says that a round has since done without.
+	knownLeader  *roundResult
+	isLeaderLate bool
+	// lastResult is that of the last round to end, or nil if it failed. It is read without the mutex.
+	lastResult      atomic.Pointer[roundResult]
+	leaderlessCount atomic.Uint64
+}
+
+// CountLeaderlessRounds returns the number of rounds that have ended with the longest log of a majority.
+func (r *Router) CountLeaderlessRounds() uint64 {
+	return r.rounds.leaderlessCount.Load()
 }
 
 // JoinRound returns a round whose requests are all sent after the call has begun. It returns nil if the coordinators
@@ -94,8 +114,12 @@ func (r *Router) startRound(round *Round) {
 		q.timer.Stop()
 	}
 	q.next, q.last, q.lastStartTime, q.timer = nil, round, time.Now(), nil
-	round.clusterID, round.pendingCount = members.clusterID, members.votingCount
-	round.timeout = time.AfterFunc(roundTimeout, func() { r.abandonRound(round) })
+	round.clusterID, round.startTime, round.pendingCount = members.clusterID, q.lastStartTime, members.votingCount
+	if q.knownLeader.canBeContinuedBy(round) {
+		round.knownLeader, round.isLeaderLate = q.knownLeader, q.isLeaderLate
+	}
+	round.timeout = time.AfterFunc(lateLeaderDelay, func() { r.stopWaitingForLeader(round) })
+	q.pending = append(q.pending, round)
 	q.mutex.Unlock()
 
 	callback := func(state *consensuspb.MemberState, _ *buffer.Buffer, err error) { r.addRoundReply(round, state, err) }
@@ -110,25 +134,68 @@ func (r *Router) startRound(round *Round) {
 }
 
 func (r *Router) addRoundReply(round *Round, state *consensuspb.MemberState, err error) {
-	r.rounds.mutex.Lock()
-	var leader *consensuspb.MemberState
-	if err == nil && !round.hasEnded {
+	q := &r.rounds
+	q.mutex.Lock()
+	var result *roundResult
+	// A leader's reply still renews q.knownLeader after the round has ended without it.
+	if err == nil && (!round.hasEnded || round.isLeaderLate) {
 		round.states = append(round.states, state)
-		leader = quorum.FindConfirmedLeader(round.states)
+		result = q.findResult(round)
 	}
 	round.pendingCount--
 	isLastReply := round.pendingCount == 0
-	r.rounds.mutex.Unlock()
 	if isLastReply {
 		round.timeout.Stop()
+		if !round.hasEnded && result == nil {
+			round.isLeaderLate = true
+			result = q.findResult(round)
+		}
 	}
-	if leader != nil || isLastReply {
-		r.endRound(round)
+	q.mutex.Unlock()
+	if result != nil || isLastReply {
+		r.endRound(round, result)
+	}
+}
+
+// findResult returns nil if the replies of round do not suffice. It requires q.mutex.
+func (q *roundQueue) findResult(round *Round) *roundResult {
+	if leader := quorum.FindConfirmedLeader(round.states); leader != nil {
+		result := newLeaderResult(round, leader)
+		if q.isLeaderLate = false; q.knownLeader == nil || !result.startTime.Before(q.knownLeader.startTime) {
+			q.knownLeader = result
+		}
+		return result
+	}
+	if round.hasEnded || !round.isLeaderLate {
+		return nil
+	}
+	result := round.knownLeader.continueWithLogs(round.states)
+	if result != nil {
+		q.isLeaderLate = true
+		q.leaderlessCount.Add(1)
+	}
+	return result
+}
+
+func (r *Router) stopWaitingForLeader(round *Round) {
+	q := &r.rounds
+	q.mutex.Lock()
+	if round.pendingCount > 0 {
+		round.timeout = time.AfterFunc(roundTimeout-lateLeaderDelay, func() { r.abandonRound(round) })
+	}
+	var result *roundResult
+	if !round.hasEnded {
+		round.isLeaderLate = true
+		result = q.findResult(round)
+	}
+	q.mutex.Unlock()
+	if result != nil {
+		r.endRound(round, result)
 	}
 }
 
 func (r *Router) abandonRound(round *Round) {
-	r.endRound(round)
+	r.endRound(round, nil)
 	r.rounds.mutex.Lock()
 	calls := round.calls
 	r.rounds.mutex.Unlock()
@@ -137,21 +204,22 @@ func (r *Router) abandonRound(round *Round) {
 	}
 }
 
-// endRound releases the lookups of round with the replies that it has, and starts the next round. It is idempotent.
-func (r *Router) endRound(round *Round) {
+// endRound releases the lookups of round with result, which may be nil, and starts the next round. Only its first call
+// for a round has an effect.
+func (r *Router) endRound(round *Round, result *roundResult) {
+	// Only a coordinator can tell which keys the leader's overdue entries write.
+	if result != nil && result.leader.OverdueIndex > 0 {
+		result = nil
+	}
 	q := &r.rounds
 	q.mutex.Lock()
 	var next *Round
 	if !round.hasEnded {
-		// Only a coordinator can tell which keys the leader's overdue entries write.
-		if leader := quorum.FindConfirmedLeader(round.states); leader.GetOverdueIndex() == 0 {
-			round.leader = leader
-		}
 		if !faulthook.IsPlanted(faulthook.GetWithoutConfirmation) {
-			q.commitIndex.Store(round.leader.GetCommitIndex())
+			q.lastResult.Store(result)
 		}
-		round.hasEnded, q.isFailing = true, round.leader == nil
-		close(round.done)
+		q.isFailing = result == nil
+		q.releaseLookups(round, result)
 		if q.last == round {
 			next = q.next
 		}
@@ -160,6 +228,21 @@ func (r *Router) endRound(round *Round) {
 	if next != nil {
 		r.startRound(next)
 	}
+}
+
+// releaseLookups also gives a result to the earlier rounds, because round began after their lookups too. They would
+// otherwise wait roundTimeout for a paused coordinator. It requires q.mutex.
+func (q *roundQueue) releaseLookups(round *Round, result *roundResult) {
+	endIndex := slices.Index(q.pending, round) + 1
+	startIndex := 0
+	if result == nil {
+		startIndex = endIndex - 1
+	}
+	for _, ended := range q.pending[startIndex:endIndex] {
+		ended.result, ended.hasEnded = result, true
+		close(ended.done)
+	}
+	q.pending = slices.Delete(q.pending, startIndex, endIndex)
 }
 
 // WaitForStart returns within roundInterval, when the round has sent its requests. A lookup that is sent earlier often
@@ -186,9 +269,7 @@ func (round *Round) Confirm(ctx context.Context, response *protocol.LookupRespon
 			return false
 		}
 	}
-	mark := consensuspb.AppliedMark{Term: response.ValidTerm, TermId: response.ValidTermId}
-	return round.leader != nil && response.ClusterId == round.clusterID && !mark.ConflictsWith(round.leader.Mark) &&
-		response.ValidTerm == round.leader.Term && response.ValidIndex >= round.leader.CommitIndex
+	return round.result.isReachedBy(response)
 }
 
 // HasEnded reports whether Confirm returns at once.
@@ -201,7 +282,7 @@ func (round *Round) HasEnded() bool {
 	}
 }
 
-// HasSucceeded reports whether the round has ended with a commit index, which a repeated lookup may reach.
+// HasSucceeded reports whether the round has ended with a read index, which a repeated lookup may reach.
 func (round *Round) HasSucceeded() bool {
-	return round.HasEnded() && round.leader != nil
+	return round.HasEnded() && round.result != nil
 }

@@ -56,7 +56,14 @@ func TestLaggingFollowerCausesNoStaleRead(t *testing.T) {
 func TestCutOffFollowerCausesNoStaleReadOfANewWrite(t *testing.T) {
 	s := startScenario(t, scenarioOptions{})
 	s.stopWorkload()
-	s.readFromCutOffFollower()
+	s.readFromCutOffFollower(false)
+	require.NoError(t, s.findViolations())
+}
+
+func TestCutOffFollowerCausesNoStaleReadWithoutTheLeader(t *testing.T) {
+	s := startScenario(t, scenarioOptions{})
+	s.stopWorkload()
+	s.readFromCutOffFollower(true)
 	require.NoError(t, s.findViolations())
 }
 
@@ -75,8 +82,9 @@ func (s *scenario) cutOffFollowers() {
 }
 
 // readFromCutOffFollower overwrites keys while a follower is cut off, and then reads them through the gateway. Both
-// are paused during the writes, so that neither notices the partition first, however long the writes take.
-func (s *scenario) readFromCutOffFollower() {
+// are paused during the writes, so that neither notices the partition first, however long the writes take. With
+// pausesLeader, only the followers answer those reads.
+func (s *scenario) readFromCutOffFollower(pausesLeader bool) {
 	const keyCount = 16
 	ctx := s.t.Context()
 	var workers sync.WaitGroup
@@ -95,7 +103,7 @@ func (s *scenario) readFromCutOffFollower() {
 	}
 	for index := range 8 {
 		s.MustRun("status", "--wait", testcluster.WaitTimeout.String())
-		_, _, followers := s.findLeader()
+		leader, _, followers := s.findLeader()
 		isolated := followers[index%len(followers)]
 		overwriteKeys(2 * index)
 		startReads()
@@ -106,10 +114,16 @@ func (s *scenario) readFromCutOffFollower() {
 		isolated.Pause()
 		heal := s.partition([]*node{isolated}, excludeNodes(s.Coordinators, isolated))
 		overwriteKeys(2*index + 1)
+		if pausesLeader {
+			leader.Pause()
+		}
 		startReads()
 		isolated.Resume()
 		s.Gateways[0].Resume()
 		workers.Wait()
+		if pausesLeader {
+			leader.Resume()
+		}
 		heal()
 	}
 }

@@ -24,7 +24,14 @@ func TestLookupWithoutReadIndexIsDetected(t *testing.T) {
 func TestGetWithoutConfirmationIsDetected(t *testing.T) {
 	s := startScenario(t, scenarioOptions{bug: faulthook.GetWithoutConfirmation})
 	s.stopWorkload()
-	s.readFromCutOffFollower()
+	s.readFromCutOffFollower(false)
+	s.requireViolation(history.ErrNotLinearizable)
+}
+
+func TestGetFromShortLogIsDetected(t *testing.T) {
+	s := startScenario(t, scenarioOptions{bug: faulthook.GetFromShortLog})
+	s.stopWorkload()
+	s.readFromCutOffFollower(true)
 	s.requireViolation(history.ErrNotLinearizable)
 }
 

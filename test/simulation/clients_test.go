@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/testutil/rpctest"
@@ -85,8 +87,10 @@ func (w *workload) startClientProcess(ctx context.Context, host *clientHost, ran
 		cancel()
 	}}
 	dialer.remainingWriteCount.Store(drawLogUniform[int64](random, 10, 2000))
+	registry := prometheus.NewRegistry()
 	started := w.cluster.newClient(client.Config{
 		Dialer: dialer, CacheBytes: w.cluster.ClientCacheBytes, BufferBytes: w.cluster.ClientBufferBytes, Logger: logger,
+		Registerer: registry,
 	})
 	host.client.Store(started)
 	w.workers.Go(func() {
@@ -100,7 +104,8 @@ func (w *workload) startClientProcess(ctx context.Context, host *clientHost, ran
 		for range workersPerClient {
 			workers.Go(func() { w.requests.RunWorker(processContext, w.newStore(host, started)) })
 		}
-		if <-processContext.Done(); ctx.Err() == nil {
+		<-processContext.Done()
+		if w.cluster.countMetrics(registry); ctx.Err() == nil {
 			w.startClientProcess(ctx, host, random)
 			_ = started.Close() // It never fails.
 		}

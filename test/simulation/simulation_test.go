@@ -39,6 +39,7 @@ var requiredEvents = []string{
 	"noncurrent versions after a round",
 	"polled the votes of in-doubt transactions",
 	"replica is damaged",
+	leaderlessRoundsEvent,
 	"zalstore_volume_compacted_bytes_total",
 	"abort: ok", "abort: refused", "complete: ok", "complete: refused", "complete: unknown",
 	"s3 get: ok", "s3 put: ok", "s3 put: unknown", "s3 delete: ok",

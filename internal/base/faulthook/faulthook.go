@@ -21,6 +21,8 @@ const (
 	LookupWithoutReadIndex Bug = "lookup-without-read-index"
 	// GetWithoutConfirmation makes a client use a row without checking it against its own round (R8).
 	GetWithoutConfirmation Bug = "get-without-confirmation"
+	// GetFromShortLog makes a round without the leader accept a row from any log of the leader's term (R8).
+	GetFromShortLog Bug = "get-from-short-log"
 	// CommitWithTwoVotes makes the client ask for a commit, and the coordinators grant it, with 2 of 3 votes (R2).
 	CommitWithTwoVotes Bug = "commit-with-two-votes"
 )

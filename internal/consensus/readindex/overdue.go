@@ -34,14 +34,22 @@ func (s *Service) PublishUncommitted(lastIndex uint64, proposalTime time.Time) {
 	s.uncommitted.lastIndex.Store(lastIndex)
 }
 
-// getState returns the member's share of a round, or nil. It reads the clock itself, because the Raft loop may have
-// been paused.
+// getState returns a copy of the member's share of a round, or nil. It reads the clock itself, because the Raft loop
+// may have been paused.
 func (s *Service) getState() *consensuspb.MemberState {
 	lastIndex, overdueTime := s.uncommitted.lastIndex.Load(), time.Duration(s.uncommitted.overdueTime.Load())
-	state := s.state.Load()
-	if len(state.GetVoterIds()) > 0 && lastIndex > state.CommitIndex && time.Since(s.startTime) > overdueTime {
-		state = state.CloneVT()
+	state := s.state.Load().CloneVT()
+	if len(state.GetVoterIds()) == 0 {
+		return state
+	}
+	remainingTime := protocol.OverdueEntryTimeout
+	if lastIndex > state.CommitIndex {
+		remainingTime = overdueTime - time.Since(s.startTime)
+	}
+	if remainingTime < 0 {
 		state.OverdueIndex = lastIndex
+	} else {
+		state.OverdueInMs = uint32(remainingTime.Milliseconds())
 	}
 	return state
 }

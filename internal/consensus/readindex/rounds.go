@@ -71,9 +71,14 @@ func (r *Rounds) Stop() {
 	r.refuseReads(errJoining)
 }
 
-// RefuseWithoutLeader fails the waiting reads, and new ones until the next StartRound.
-func (r *Rounds) RefuseWithoutLeader() {
-	r.refuseReads(errNoLeader)
+// RefuseWithoutLeader fails the waiting reads, and new ones until the next StartRound. If keepsValidPosition is set, a
+// member that has been serving continues with the reads that their callers confirm.
+func (r *Rounds) RefuseWithoutLeader(keepsValidPosition bool) {
+	if keepsValidPosition {
+		r.refuseQueuedReads(errNoLeader)
+	} else {
+		r.refuseReads(errNoLeader)
+	}
 }
 
 // StartRound moves the queued reads into a new round if one may start, and reports whether SendRound is due.
@@ -205,15 +210,20 @@ func (r *Rounds) failBatches(err error, minAgeTicks int) {
 
 // refuseReads fails the waiting reads, and new ones until the member can serve again.
 func (r *Rounds) refuseReads(err error) {
-	r.service.queue.setRefusal(err)
 	r.service.received.Store(nil)
+	r.refuseQueuedReads(err)
+}
+
+func (r *Rounds) refuseQueuedReads(err error) {
+	r.service.queue.setRefusal(err)
 	r.failBatches(err, 0)
 	r.isServing = false
 	failReads(r.service.queue.takeReads(), err)
 }
 
 // Tick advances the timeouts by protocol.RaftTickInterval. A member that has applied caughtUpIndex no longer lags.
-func (r *Rounds) Tick(isLeader bool, caughtUpIndex uint64) {
+// silentTicks is the time since the leader's last message.
+func (r *Rounds) Tick(isLeader bool, silentTicks int, caughtUpIndex uint64) {
 	for _, batches := range [...][]readBatch{r.pending, r.confirmed} {
 		for i := range batches {
 			batches[i].ageTicks++
@@ -227,7 +237,8 @@ func (r *Rounds) Tick(isLeader bool, caughtUpIndex uint64) {
 	switch {
 	case isLeader:
 		r.isLagging = false
-	case len(r.confirmed) > 0 && r.confirmed[0].ageTicks >= followerLagTicks:
+	// A leader that fails before it has sent its commit index makes all followers wait, and none of them lags.
+	case len(r.confirmed) > 0 && r.confirmed[0].ageTicks >= followerLagTicks && silentTicks <= followerLagTicks/2:
 		r.isLagging, r.lagIndex = true, r.confirmed[len(r.confirmed)-1].index
 	case r.appliedIndex >= max(r.lagIndex, caughtUpIndex):
 		r.isLagging = false

@@ -83,7 +83,7 @@ func (s *Service) GetReplies() <-chan *consensuspb.ReadIndexReply {
 func (s *Service) getMarkedState() *consensuspb.MemberState {
 	// The mark is read first, so its index does not exceed a leader's commit index.
 	mark := s.config.GetMark()
-	state := s.getState().CloneVT()
+	state := s.getState()
 	if state != nil {
 		state.Mark = mark
 	}

@@ -1860,15 +1860,22 @@ type MemberState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	MemberId uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// The remaining fields are set only by a leader that has committed an entry of its term.
+	// The next 4 fields are set only by a leader that has committed an entry of its term.
 	CommitIndex uint64   `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	VoterIds    []uint64 `protobuf:"fixed64,4,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
 	// If above commit_index, the end of entries that the leader has long failed to commit.
 	OverdueIndex uint64 `protobuf:"varint,5,opt,name=overdue_index,json=overdueIndex,proto3" json:"overdue_index,omitempty"`
+	// The time until an entry can become overdue, including any that has yet to be proposed.
+	OverdueInMs uint32 `protobuf:"varint,7,opt,name=overdue_in_ms,json=overdueInMs,proto3" json:"overdue_in_ms,omitempty"`
 	// Set by followers too.
-	Mark          *AppliedMark `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mark *AppliedMark `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The end of the log and its last configuration, for a round without the leader (R8). last_index is 0 unless that
+	// configuration is applied, and the member has heard the leader of last_term since it joined.
+	LastIndex          uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm           uint64 `protobuf:"varint,9,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	ConfigurationIndex uint64 `protobuf:"varint,10,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -1936,11 +1943,39 @@ func (x *MemberState) GetOverdueIndex() uint64 {
 	return 0
 }
 
+func (x *MemberState) GetOverdueInMs() uint32 {
+	if x != nil {
+		return x.OverdueInMs
+	}
+	return 0
+}
+
 func (x *MemberState) GetMark() *AppliedMark {
 	if x != nil {
 		return x.Mark
 	}
 	return nil
+}
+
+func (x *MemberState) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *MemberState) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *MemberState) GetConfigurationIndex() uint64 {
+	if x != nil {
+		return x.ConfigurationIndex
+	}
+	return 0
 }
 
 var File_internal_protocol_consensuspb_consensus_proto protoreflect.FileDescriptor
@@ -2103,14 +2138,20 @@ const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"\x0eReadIndexReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x128\n" +
-	"\x05state\x18\x03 \x01(\v2\".zalstore.consensus.v1.MemberStateR\x05state\"\xdb\x01\n" +
+	"\x05state\x18\x03 \x01(\v2\".zalstore.consensus.v1.MemberStateR\x05state\"\xec\x02\n" +
 	"\vMemberState\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x06R\bvoterIds\x12#\n" +
-	"\roverdue_index\x18\x05 \x01(\x04R\foverdueIndex\x126\n" +
-	"\x04mark\x18\x06 \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04markB;Z9github.com/zalvora/zalstore/internal/protocol/consensuspbb\x06proto3"
+	"\roverdue_index\x18\x05 \x01(\x04R\foverdueIndex\x12\"\n" +
+	"\roverdue_in_ms\x18\a \x01(\rR\voverdueInMs\x126\n" +
+	"\x04mark\x18\x06 \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04mark\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\b \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\t \x01(\x04R\blastTerm\x12/\n" +
+	"\x13configuration_index\x18\n" +
+	" \x01(\x04R\x12configurationIndexB;Z9github.com/zalvora/zalstore/internal/protocol/consensuspbb\x06proto3"
 
 var (
 	file_internal_protocol_consensuspb_consensus_proto_rawDescOnce sync.Once
