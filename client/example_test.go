@@ -8,21 +8,31 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 )
 
-// startExampleCluster returns a client of an in-process cluster that has the bucket "photos".
-func startExampleCluster() (store *client.Client, stop func()) {
-	cluster, err := clustertest.Start(clustertest.Config{CoordinatorCount: 1, VolumeCount: 3})
+// getExampleCluster returns the in-process cluster of all examples, because each start takes 2 s.
+var getExampleCluster = sync.OnceValues(func() (*clustertest.Cluster, error) {
+	return clustertest.Start(clustertest.Config{CoordinatorCount: 1, VolumeCount: 3})
+})
+
+// connectToExampleCluster returns a client of a cluster that has the empty bucket "photos".
+func connectToExampleCluster() (store *client.Client, stop func()) {
+	cluster, err := getExampleCluster()
 	checkError(err)
 	store, err = client.New(client.Config{
 		Coordinators: cluster.CoordinatorAddresses, Dialer: cluster.NewNetwork("client"),
 	})
 	checkError(err)
 	checkError(store.CreateBucket(context.Background(), "photos"))
-	return store, func() { checkError(errors.Join(store.Close(), cluster.Close())) }
+	return store, func() {
+		ctx := context.Background()
+		_, err := store.DeleteAllVersions(ctx, "photos", "", &client.DeleteAllVersionsOptions{Recursive: true})
+		checkError(errors.Join(err, store.DeleteBucket(ctx, "photos"), store.Close()))
+	}
 }
 
 func checkError(err error) {
@@ -32,7 +42,7 @@ func checkError(err error) {
 }
 
 func Example() {
-	store, stop := startExampleCluster()
+	store, stop := connectToExampleCluster()
 	defer stop()
 	ctx := context.Background()
 
@@ -61,7 +71,7 @@ func ExampleReadConfig() {
 }
 
 func ExampleClient_Get_range() {
-	store, stop := startExampleCluster()
+	store, stop := connectToExampleCluster()
 	defer stop()
 	ctx := context.Background()
 	_, err := store.Put(ctx, "photos", "digits", strings.NewReader("0123456789"), nil)
@@ -76,7 +86,7 @@ func ExampleClient_Get_range() {
 }
 
 func ExampleClient_Put_compareAndSwap() {
-	store, stop := startExampleCluster()
+	store, stop := connectToExampleCluster()
 	defer stop()
 	ctx := context.Background()
 	first, err := store.Put(ctx, "photos", "album.json", strings.NewReader("[]"), nil)
@@ -93,7 +103,7 @@ func ExampleClient_Put_compareAndSwap() {
 }
 
 func ExampleClient_ListAll() {
-	store, stop := startExampleCluster()
+	store, stop := connectToExampleCluster()
 	defer stop()
 	ctx := context.Background()
 	for _, key := range []string{"bob/car.jpg", "alice/dog.jpg", "alice/cat.jpg"} {
@@ -111,7 +121,7 @@ func ExampleClient_ListAll() {
 }
 
 func ExampleClient_CompleteUpload() {
-	store, stop := startExampleCluster()
+	store, stop := connectToExampleCluster()
 	defer stop()
 	ctx := context.Background()
 

@@ -17,6 +17,7 @@ import (
 
 // TestArbitraryInputIsAnswered sends messages whose fields are absent, extreme or names of existing state.
 func TestArbitraryInputIsAnswered(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(rapidT *rapid.T) {
 		g := messageGenerator{rand.New(rand.NewPCG(rapid.Uint64().Draw(rapidT, "seed"), 0))}
 		f := newFixtureWithEveryTable(t, protocol.ClusterVersion(g.IntN(int(protocol.SupportedClusterVersion)+1)))

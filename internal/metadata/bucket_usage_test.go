@@ -12,6 +12,7 @@ import (
 
 // Writes fall between the reading and the applying of steps, and steps are repeated, as after an election.
 func TestByteCountAfterTheRaiseIsExact(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		f, sizes := newFixtureAtVersion(t, testLimits, protocol.ClusterVersion0), map[string]uint32{}
 		writeObjects := func(maxCount int) {

@@ -125,6 +125,7 @@ func TestCorruptCheckpointLeavesOldStateInUse(t *testing.T) {
 }
 
 func TestCorruptTableIsNeverNotFound(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, state.Limits{OutcomesPerGeneration: 1000, RowsPerCommand: 1})
 	var replicas []*protocol.OwnedReplica
 	for _, key := range makeKeys("photo-", 600) {

@@ -22,6 +22,7 @@ const historyGrace = 10 * time.Minute
 // each committed replica was freed exactly once.
 func TestRandomHistories(t *testing.T) {
 	longtest.SkipIfShort(t)
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		h := newHistory(t)
 		t.Repeat(h.listActions())
@@ -43,6 +44,7 @@ func TestRandomHistories(t *testing.T) {
 // TestReplayGivesEqualState applies a history's log again, in other batches and with power losses and checkpoints.
 func TestReplayGivesEqualState(t *testing.T) {
 	longtest.SkipIfShort(t)
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		h := newHistory(t)
 		actions := h.listActions()

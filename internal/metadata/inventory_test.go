@@ -47,6 +47,7 @@ func (f *fixture) listItemsAsClient(prefix string) (items []inventoryItem) {
 }
 
 func TestInventoryMatchesListingsAndResumesAfterAnyEntry(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		h := newHistory(t)
 		actions := h.listActions()

@@ -93,6 +93,7 @@ func TestLifecyclePagesAreBounded(t *testing.T) {
 }
 
 func TestVersionsExpireBehindManyDeleteMarkers(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, testLimits, protocol.ClusterVersion1)
 	s.mustSucceed(s.mutate(newSetVersioning(protocol.Versioning_VERSIONING_ENABLED)))
 	s.runStep("advance 1s")

@@ -84,6 +84,7 @@ func (f *fixture) readAllPages(
 }
 
 func TestPagesEqualSortedModel(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t, testLimits)
 		// Buckets with adjacent names must not show through.
@@ -170,6 +171,7 @@ func TestListSeeksOverCommonPrefixes(t *testing.T) {
 }
 
 func TestListRemovesTombstonesThatItWalks(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixtureAtVersion(t, state.DefaultLimits, protocol.ClusterVersion0)
 		f.cacheBytes = DefaultCacheBytes // A large memtable keeps the tombstones.
@@ -187,6 +189,7 @@ func TestListRemovesTombstonesThatItWalks(t *testing.T) {
 }
 
 func TestPageOverDeletedKeysEndsEarly(t *testing.T) {
+	t.Parallel()
 	f := newFixtureAtVersion(t, state.DefaultLimits, protocol.ClusterVersion1)
 	f.cacheBytes = DefaultCacheBytes // A large memtable keeps the tombstones.
 	f.restart()

@@ -11,6 +11,7 @@ import (
 
 // The generations are large enough for an index of two pages, and for request IDs with equal tags in one run of slots.
 func TestEveryRetryFindsItsOwnOutcome(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, state.Limits{OutcomesPerGeneration: 8000, RowsPerCommand: 4})
 	commands := make([]*protocol.Command, 15_000)
 	for index := range commands {

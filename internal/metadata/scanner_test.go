@@ -53,6 +53,7 @@ func requireEachKeyOnce(t *testing.T, keys, visited []string) {
 }
 
 func TestJobJoinsAtTheCursorAndSeesEachChunkOnce(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, keys := newScannedFixture(t)
 		scanner := f.NewScanner()
@@ -89,6 +90,7 @@ func TestCancelledJobDoesNotRestartTheScan(t *testing.T) {
 }
 
 func TestJobResumesFromACheckpointOnAnotherScanner(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, keys := newScannedFixture(t)
 		previous := f.NewScanner()

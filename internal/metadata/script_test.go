@@ -25,10 +25,12 @@ import (
 // cluster versions of its directory. A file in versionN replaces those of the same name from version N on.
 func TestScripts(t *testing.T) {
 	longtest.SkipIfShort(t)
+	t.Parallel()
 	versionsByDirectory := map[string][]protocol.ClusterVersion{
 		"scripts": {0, 1, 2, 3}, "version0": {0}, "version1": {1, 2, 3}, "version2": {2, 3}, "version3": {3},
 	}
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		t.Parallel()
 		versions := versionsByDirectory[filepath.Base(filepath.Dir(path))]
 		require.NotEmpty(t, versions)
 		for index, version := range versions {

@@ -48,6 +48,7 @@ func (f *fixture) visitDamagedImages(t *testing.T, visit func(image *disktest.FS
 
 // The last record of the manifest is either a flush or, after a restart, one that only has the last sequence number.
 func TestDamagedStoreIsRefusedOrIntact(t *testing.T) {
+	t.Parallel()
 	for _, endsWithFlush := range []bool{false, true} {
 		f := newFixture(t, testLimits)
 		f.putObject("a")

@@ -97,6 +97,7 @@ func computeVersionPages(versionIDs map[string][]string, query *protocol.ListObj
 }
 
 func TestVersionPagesEqualSortedModel(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t, testLimits)
 		versionIDs := writeRandomVersions(t, f)

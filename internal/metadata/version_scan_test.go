@@ -118,6 +118,7 @@ func TestInventoryListsEachVersionOnceWhileRowsMove(t *testing.T) {
 }
 
 func TestPagesEndAmongTheVersionsOfOneKey(t *testing.T) {
+	t.Parallel()
 	const versionCount = scanPageRows * 5 / 2
 	f := newFixture(t, state.DefaultLimits)
 	f.mustSucceed(f.mutate(newSetVersioning(protocol.Versioning_VERSIONING_ENABLED)))
