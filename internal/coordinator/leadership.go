@@ -50,7 +50,8 @@ type leadership struct {
 	mutationDuration prometheus.Observer
 	cancel           context.CancelFunc
 
-	liveRounds liveRounds
+	liveRounds  liveRounds
+	voteSigners voteSigners
 	// fullDisksError is nil unless commits need a voter whose disk is full.
 	fullDisksError atomic.Pointer[error]
 }

@@ -19,3 +19,13 @@ func TestVoteSignatureDependsOnEveryInput(t *testing.T) {
 		signatures = append(signatures, signature)
 	}
 }
+
+func TestReusedVoteSignerComputesTheSameSignaturesWithoutAllocating(t *testing.T) {
+	diskID, vote := []byte("disk"), &Vote{VolumeId: 3, Epoch: 4, LogPosition: 5, Checksum: 6, SupportedVersion: 2}
+	signer := NewVoteSigner(diskID)
+	for id := range TransactionID(4) {
+		require.Equal(t, vote.ComputeSignature(diskID, 1, id), signer.ComputeSignature(vote, 1, id))
+	}
+	require.EqualValues(t, uint64(0xb4bfb461452c8a00), signer.ComputeSignature(vote, 1, 2), "signature of version 2")
+	require.Zero(t, testing.AllocsPerRun(10, func() { signer.ComputeSignature(vote, 1, 2) }))
+}
