@@ -4,11 +4,9 @@ package proposer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/consensus"
-	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -61,31 +59,29 @@ func (c Callback) OnApplied(result any, err error) {
 // callback is called once, and never within Start. It refuses a command with anything that is unknown, above the
 // cluster's version (R18) or too large, and one that would store an uncertain date (R27).
 func (p *Proposer) Start(command *protocol.Command, callback Callback) error {
-	return p.StartWithin(0, command, callback)
+	return p.StartEncoded(0, p.Encode(command), callback)
 }
 
-// StartWithin is Start for a command that may wait up to maxDelay to share a log entry with a later one.
-func (p *Proposer) StartWithin(maxDelay time.Duration, command *protocol.Command, callback Callback) error {
-	encoded, err := command.MarshalVT()
-	if err != nil {
-		return fmt.Errorf("encode command: %w", err)
-	}
-	status := p.node.GetStatus()
-	if status.IsDateUncertain && storesDate(command, status.LogTime) {
+// StartEncoded is Start for the result of Encode. The command may wait up to maxDelay to share a log entry with a later
+// one.
+func (p *Proposer) StartEncoded(maxDelay time.Duration, command EncodedCommand, callback Callback) error {
+	if p.IsUndatable(command.message) {
 		return ErrDateUncertain
 	}
-	if err = state.CheckVersion(encoded, status.ClusterVersion); err == nil {
-		err = state.CheckFieldSizes(encoded)
+	if command.err != nil {
+		return command.err
 	}
-	if err != nil {
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "%v", err)
-	}
-	return ConvertError(p.node.Propose(p.term, encoded, maxDelay, callback))
+	return ConvertError(p.node.Propose(p.term, command.data, maxDelay, callback))
 }
 
 // Submit is Start that reports a refusal through callback.
 func (p *Proposer) Submit(command *protocol.Command, callback Callback) {
-	if err := p.Start(command, callback); err != nil {
+	p.SubmitEncoded(p.Encode(command), callback)
+}
+
+// SubmitEncoded is Submit for the result of Encode.
+func (p *Proposer) SubmitEncoded(command EncodedCommand, callback Callback) {
+	if err := p.StartEncoded(0, command, callback); err != nil {
 		callback(nil, err)
 	}
 }

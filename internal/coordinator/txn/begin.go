@@ -25,12 +25,15 @@ const (
 type placedWrite struct {
 	txn     *transaction
 	avoided avoidance
+	// command and response name the volumes of txn, and lack its ID.
+	command  proposer.EncodedPrepare
+	response *protocol.BeginResponse
 }
 
 // Begin places a client's write and proposes its Prepare. It does not wait for the log, so the client stages while the
 // Prepare replicates (R6). It does wait until the positions of the write's key have been used or made void.
 func (m *Manager) Begin(request *protocol.BeginRequest, callback func(*protocol.BeginResponse, error)) {
-	// The ranking is the most expensive step, so the common case computes it without the mutex.
+	// The common case ranks the volumes and encodes the command without the mutex.
 	placed, err := m.placeWrite(request)
 	if err != nil {
 		callback(nil, err)
@@ -45,12 +48,19 @@ func (m *Manager) Begin(request *protocol.BeginRequest, callback func(*protocol.
 	})
 }
 
-func (m *Manager) newBeginResponse(prepare *protocol.Prepare, volumes *liveness.Snapshot) *protocol.BeginResponse {
-	routes := make([]*protocol.VolumeRoute, len(prepare.VolumeIds))
-	for index, volumeID := range prepare.VolumeIds {
-		routes[index] = volumes.GetVolume(volumeID).Route
+// newPlacedWrite requires that the volumes of txn have been selected.
+func (m *Manager) newPlacedWrite(txn *transaction, avoided avoidance) placedWrite {
+	ids := txn.prepare.VolumeIds
+	routes := make([]*protocol.VolumeRoute, len(ids))
+	for index, volumeID := range ids {
+		routes[index] = avoided.volumes.GetVolume(volumeID).Route
 	}
-	return &protocol.BeginResponse{ClusterId: m.config.ClusterID, TransactionId: prepare.TransactionId, Volumes: routes}
+	return placedWrite{
+		txn: txn, avoided: avoided, command: m.config.Proposer.EncodePrepare(txn.prepare),
+		response: &protocol.BeginResponse{
+			ClusterId: m.config.ClusterID, Volumes: routes, IrreplaceableVolumeIds: avoided.listIrreplaceable(ids),
+		},
+	}
 }
 
 func (m *Manager) placeWrite(request *protocol.BeginRequest) (placedWrite, error) {
@@ -65,17 +75,19 @@ func (m *Manager) placeWrite(request *protocol.BeginRequest) (placedWrite, error
 		return placedWrite{}, cmp.Or(volumes.CheckWritable(write.Size),
 			newTooFewVolumesError(len(ids), "writable", shardCount))
 	}
-	return placedWrite{avoided: avoided, txn: &transaction{
+	return m.newPlacedWrite(&transaction{
 		prepare:      &protocol.Prepare{Write: write, VolumeIds: ids},
 		beginTime:    time.Now(),
 		stallTimeout: computeStallTimeout(request.RetryCount),
-	}}, nil
+	}, avoided), nil
 }
 
 // prepareWrite proposes the Prepare of placed. It requires the mutex, and a key without positions.
 func (m *Manager) prepareWrite(placed placedWrite) (*protocol.BeginResponse, error) {
-	prepare, volumes := placed.txn.prepare, placed.avoided.volumes
-	m.replaceSaturatedVolumes(prepare, volumes, placed.avoided)
+	prepare := placed.txn.prepare
+	if m.replaceSaturatedVolumes(prepare, placed.avoided) {
+		placed = m.newPlacedWrite(placed.txn, placed.avoided)
+	}
 	// A maintenance may have begun since the placement.
 	if err := m.config.GetVolumes().CheckMaintenance(prepare.VolumeIds, prepare.Write.Size); err != nil {
 		return nil, err
@@ -83,12 +95,11 @@ func (m *Manager) prepareWrite(placed placedWrite) (*protocol.BeginResponse, err
 	if err := m.admitWrite(prepare); err != nil {
 		return nil, err
 	}
-	if err := m.proposePrepare(placed.txn, maxPrepareDelay, ignoreOutcome); err != nil {
+	if err := m.proposePrepare(placed.txn, placed.command, maxPrepareDelay, ignoreOutcome); err != nil {
 		return nil, err
 	}
-	response := m.newBeginResponse(prepare, volumes)
-	response.IrreplaceableVolumeIds = placed.avoided.listIrreplaceable(prepare.VolumeIds)
-	return response, nil
+	placed.response.TransactionId = prepare.TransactionId
+	return placed.response, nil
 }
 
 // WaitForPrepares returns once each write that has passed the check of an earlier snapshot has proposed its Prepare.
@@ -98,18 +109,19 @@ func (m *Manager) WaitForPrepares() {
 }
 
 // replaceSaturatedVolumes moves prepare off the volumes that cannot admit it, unless it would then span fewer failure
-// domains: load may delay a write, but not weaken it.
-func (m *Manager) replaceSaturatedVolumes(prepare *protocol.Prepare, volumes *liveness.Snapshot, avoided avoidance) {
+// domains: load may delay a write, but not weaken it. It reports whether it has selected volumes again.
+func (m *Manager) replaceSaturatedVolumes(prepare *protocol.Prepare, avoided avoidance) bool {
 	isSaturated := func(id protocol.VolumeID) bool { return m.isSaturated(id, prepare) }
 	if !slices.ContainsFunc(prepare.VolumeIds, isSaturated) {
-		return
+		return false
 	}
-	prepare.VolumeIds = volumes.SelectForPut(prepare.Write, func(id protocol.VolumeID) liveness.Tier {
+	prepare.VolumeIds = avoided.volumes.SelectForPut(prepare.Write, func(id protocol.VolumeID) liveness.Tier {
 		if isSaturated(id) {
 			return max(liveness.TierSaturated, avoided.getTier(id))
 		}
 		return avoided.getTier(id)
 	})
+	return true
 }
 
 func (m *Manager) isSaturated(id protocol.VolumeID, prepare *protocol.Prepare) bool {
@@ -131,14 +143,14 @@ func (m *Manager) admitWrite(prepare *protocol.Prepare) error {
 }
 
 // proposePrepare assigns the ID of txn and proposes it. The ID may be handed out once it returns nil (R6).
-func (m *Manager) proposePrepare(txn *transaction, maxDelay time.Duration, onPrepared proposer.Callback) error {
-	prepare := txn.prepare
+func (m *Manager) proposePrepare(
+	txn *transaction, encoded proposer.EncodedPrepare, maxDelay time.Duration, onPrepared proposer.Callback,
+) error {
 	if m.lastSequence == protocol.MaxSequence {
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "term %d has no transaction ID left", m.config.Proposer.GetTerm())
 	}
-	prepare.TransactionId = protocol.NewTransactionID(m.config.Proposer.GetTerm(), m.lastSequence+1)
-	command := &protocol.Command{Operation: &protocol.Command_Prepare{Prepare: prepare}}
-	if err := m.config.Proposer.StartWithin(maxDelay, command, m.timers.suspendTimer(txn, onPrepared)); err != nil {
+	command := encoded.AssignID(protocol.NewTransactionID(m.config.Proposer.GetTerm(), m.lastSequence+1))
+	if err := m.config.Proposer.StartEncoded(maxDelay, command, m.timers.suspendTimer(txn, onPrepared)); err != nil {
 		return err
 	}
 	m.lastSequence++

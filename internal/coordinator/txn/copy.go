@@ -58,18 +58,20 @@ func (m *Manager) RunCopies(ctx context.Context, destination *protocol.VolumeRou
 	}()
 
 	errs = m.proposeAll(ctx, errs, func(index int, onPrepared proposer.Callback) {
+		command := m.config.Proposer.EncodePrepare(transactions[index].prepare)
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		if err := m.proposePrepare(&transactions[index], 0, onPrepared); err != nil {
+		if err := m.proposePrepare(&transactions[index], command, 0, onPrepared); err != nil {
 			onPrepared(nil, err)
 		}
 	})
 	votes, errs := m.stageCopies(ctx, destination, copies, transactions, errs)
 	return m.proposeAll(ctx, errs, func(index int, onApplied proposer.Callback) {
 		id := transactions[index].prepare.TransactionId
+		command := m.encodeCommit(&protocol.Commit{TransactionId: id, Votes: votes[index : index+1]})
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		m.commitInOrder(m.transactions[id], &protocol.Commit{TransactionId: id, Votes: votes[index : index+1]}, onApplied)
+		m.commitInOrder(m.transactions[id], command, onApplied)
 	})
 }
 

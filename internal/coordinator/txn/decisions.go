@@ -40,25 +40,38 @@ func (m *Manager) consumeDecisions(ctx context.Context) {
 			isLastRound = true
 		}
 		for _, decisions := range m.applied.takeBatches() {
-			m.endTransactions(decisions)
+			for _, beginTime := range m.endTransactions(decisions) {
+				m.config.PutDuration.Observe(time.Since(beginTime).Seconds())
+			}
+			m.recordOutcomes(decisions)
 		}
 	}
 }
 
-func (m *Manager) endTransactions(decisions []state.Decision) {
-	now, volumes := time.Now(), m.config.GetVolumes()
+// endTransactions returns the begin times of the puts that have committed.
+func (m *Manager) endTransactions(decisions []state.Decision) []time.Time {
+	beginTimes := make([]time.Time, 0, len(decisions))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	for _, decision := range decisions {
+		if txn := m.transactions[decision.Prepare.TransactionId]; txn != nil {
+			m.removeTransaction(txn)
+			if decision.IsCommitted && !txn.beginTime.IsZero() {
+				beginTimes = append(beginTimes, txn.beginTime)
+			}
+		}
+	}
+	return beginTimes
+}
+
+func (m *Manager) recordOutcomes(decisions []state.Decision) {
+	volumes := m.config.GetVolumes()
+	m.outcomesMutex.Lock()
+	defer m.outcomesMutex.Unlock()
 	for _, decision := range decisions {
 		m.unsent.addDecision(decision)
 		if decision.IsCommitted {
 			m.recentCommits.addCommit(decision.Prepare, volumes)
-		}
-		if txn := m.transactions[decision.Prepare.TransactionId]; txn != nil {
-			m.removeTransaction(txn)
-			if decision.IsCommitted && !txn.beginTime.IsZero() {
-				m.config.PutDuration.Observe(now.Sub(txn.beginTime).Seconds())
-			}
 		}
 	}
 }

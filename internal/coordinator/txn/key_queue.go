@@ -21,12 +21,12 @@ func computeStallTimeout(retryCount uint32) time.Duration {
 
 // waitingCommand is a command that would overtake an earlier write of its key if it were proposed now.
 type waitingCommand struct {
-	command     *protocol.Command
+	command     proposer.EncodedCommand
 	callback    proposer.Callback
 	arrivalTime time.Time
 }
 
-func newWaitingCommand(command *protocol.Command, callback proposer.Callback) waitingCommand {
+func newWaitingCommand(command proposer.EncodedCommand, callback proposer.Callback) waitingCommand {
 	return waitingCommand{command: command, callback: callback, arrivalTime: time.Now()}
 }
 
@@ -163,7 +163,7 @@ func (m *Manager) dequeueTransaction(txn *transaction) {
 		queue.transactions = queue.transactions[1:]
 	}
 	for _, commit := range txn.waitingCommits {
-		m.config.Proposer.Submit(commit.command, commit.callback)
+		m.config.Proposer.SubmitEncoded(commit.command, commit.callback)
 	}
 	txn.queue, txn.waitingCommits = nil, nil
 }

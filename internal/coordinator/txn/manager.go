@@ -66,6 +66,11 @@ type Manager struct {
 	// copyWindow has maxUnappliedCopyCommands slots.
 	copyWindow *semaphore.Weighted
 
+	// outcomesMutex guards unsent and recentCommits, which Begin and Commit do not need.
+	outcomesMutex sync.Mutex
+	unsent        outcomeBatches
+	recentCommits recentCommits
+
 	// combiner runs the parts of Begin and Commit that need mutex, for which every gateway's connection contends.
 	combiner *async.Combiner
 
@@ -81,8 +86,6 @@ type Manager struct {
 	scheduledQueues map[uint64][]*keyQueue
 	tickCount       uint64
 	bytesInFlight   map[protocol.VolumeID]int64
-	unsent          outcomeBatches
-	recentCommits   recentCommits
 	// unusedPositions holds, by sequence number, the positions whose mutations have not arrived.
 	unusedPositions      map[uint64]*position
 	lastPositionSequence uint64
@@ -131,17 +134,21 @@ func (m *Manager) Run(ctx context.Context) {
 // Commit proposes commit once the transaction's predecessors on its key are decided or have stalled (R4). A
 // transaction that is not in doubt is proposed too, because only the state machine knows its request's outcome.
 func (m *Manager) Commit(commit *protocol.Commit, callback proposer.Callback) {
+	command := m.encodeCommit(commit)
 	m.combiner.Run(func() {
 		if txn := m.transactions[commit.TransactionId]; txn.isDecidedByLeader() {
 			callback(nil, errCopyOfLeader)
 		} else {
-			m.commitInOrder(txn, commit, callback)
+			m.commitInOrder(txn, command, callback)
 		}
 	})
 }
 
-func (m *Manager) commitInOrder(txn *transaction, commit *protocol.Commit, callback proposer.Callback) {
-	command := &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}}
+func (m *Manager) encodeCommit(commit *protocol.Commit) proposer.EncodedCommand {
+	return m.config.Proposer.Encode(&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+}
+
+func (m *Manager) commitInOrder(txn *transaction, command proposer.EncodedCommand, callback proposer.Callback) {
 	if txn != nil && txn.hasPredecessor() {
 		txn.waitingCommits = append(txn.waitingCommits, newWaitingCommand(command, m.timers.suspendTimer(txn, callback)))
 		m.watchQueue(txn.queue)
@@ -163,7 +170,7 @@ func (m *Manager) Abort(abort *protocol.Abort, callback proposer.Callback) {
 
 func (m *Manager) proposeAbort(abort *protocol.Abort, callback proposer.Callback) {
 	command := &protocol.Command{Operation: &protocol.Command_Abort{Abort: abort}}
-	m.proposeDecision(m.transactions[abort.TransactionId], command, callback)
+	m.proposeDecision(m.transactions[abort.TransactionId], m.config.Proposer.Encode(command), callback)
 }
 
 func (m *Manager) addTransaction(txn *transaction) {
@@ -185,12 +192,12 @@ func (m *Manager) addBytesInFlight(prepare *protocol.Prepare, sign int64) {
 }
 
 // proposeDecision proposes command and lets the successors of txn, which may be nil, follow it into the log.
-func (m *Manager) proposeDecision(txn *transaction, command *protocol.Command, callback proposer.Callback) {
+func (m *Manager) proposeDecision(txn *transaction, command proposer.EncodedCommand, callback proposer.Callback) {
 	if txn == nil {
-		m.config.Proposer.Submit(command, callback)
+		m.config.Proposer.SubmitEncoded(command, callback)
 		return
 	}
-	m.config.Proposer.Submit(command, m.timers.suspendTimer(txn, callback))
+	m.config.Proposer.SubmitEncoded(command, m.timers.suspendTimer(txn, callback))
 	m.releaseKey(txn)
 }
 

@@ -44,9 +44,9 @@ func (b *outcomeBatches) addDecision(decision state.Decision) {
 // sendOutcomes sends the oldest batches to live volumes, once. No client waits for one (R9), and a volume that misses
 // it resolves its staged replicas by itself (R6).
 func (m *Manager) sendOutcomes(maxBatchCount int) {
-	m.mutex.Lock()
+	m.outcomesMutex.Lock()
 	batches := m.unsent.takeOldest(maxBatchCount)
-	m.mutex.Unlock()
+	m.outcomesMutex.Unlock()
 
 	if len(batches) == 0 {
 		return

@@ -43,11 +43,11 @@ func (m *Manager) decideByVotes(txn *transaction, votes []*protocol.Vote) (isCom
 	isUndatable := m.config.Proposer.IsUndatable(&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
 	switch needsDecision, hasExpired := m.timers.getPollState(txn); {
 	case needsDecision && !isUndatable && len(votes) == len(txn.prepare.VolumeIds):
-		m.commitInOrder(txn, commit, ignoreOutcome)
+		m.commitInOrder(txn, m.encodeCommit(commit), ignoreOutcome)
 		return true, true
 	case needsDecision && (hasExpired || isUndatable):
 		abort := &protocol.Command_Abort{Abort: &protocol.Abort{TransactionId: id}}
-		m.proposeDecision(txn, &protocol.Command{Operation: abort}, ignoreOutcome)
+		m.proposeDecision(txn, m.config.Proposer.Encode(&protocol.Command{Operation: abort}), ignoreOutcome)
 		return false, true
 	default:
 		return false, false

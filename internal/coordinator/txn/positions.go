@@ -29,7 +29,7 @@ type position struct {
 }
 
 func (p *position) hasMutation() bool {
-	return p.mutation.command != nil
+	return !p.mutation.command.IsZero()
 }
 
 // TakePosition appends a position to the queue that request names, after the puts that already wait to begin.
@@ -53,6 +53,7 @@ func (m *Manager) TakePosition(request *protocol.PositionRequest, callback func(
 // position is void or has been used.
 func (m *Manager) MutateAtPosition(request *protocol.PositionedMutation, callback proposer.Callback) {
 	name, refusal := m.checkMutation(request.Mutation)
+	command := m.encodeMutation(request.Mutation)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	leadershipID, sequence := request.Position.GetLeadershipId(), request.Position.GetSequence()
@@ -71,7 +72,7 @@ func (m *Manager) MutateAtPosition(request *protocol.PositionedMutation, callbac
 		return
 	}
 	delete(m.unusedPositions, sequence)
-	entry.mutation = newWaitingMutation(request.Mutation, callback)
+	entry.mutation = newWaitingCommand(command, callback)
 	m.advanceQueue(entry.queue)
 }
 
@@ -82,9 +83,9 @@ func (m *Manager) Mutate(mutation *protocol.Mutation, callback proposer.Callback
 		callback(nil, refusal)
 		return
 	}
-	waiting := newWaitingMutation(mutation, callback)
+	waiting := newWaitingCommand(m.encodeMutation(mutation), callback)
 	if name == (queueName{}) {
-		m.config.Proposer.Submit(waiting.command, callback)
+		m.config.Proposer.SubmitEncoded(waiting.command, callback)
 		return
 	}
 	m.enqueueCommand(name, waiting)
@@ -95,7 +96,8 @@ func (m *Manager) Expire(expiry *protocol.ExpireByRule, callback proposer.Callba
 	command := &protocol.Command{Operation: &protocol.Command_ExpireByRule{ExpireByRule: expiry}}
 	if expiry.Action == protocol.LifecycleAction_EXPIRE_CURRENT {
 		expiry.AbortsWrites = true
-		m.enqueueCommand(queueName{bucket: expiry.Bucket, key: expiry.Key}, newWaitingCommand(command, callback))
+		waiting := newWaitingCommand(m.config.Proposer.Encode(command), callback)
+		m.enqueueCommand(queueName{bucket: expiry.Bucket, key: expiry.Key}, waiting)
 	} else {
 		m.config.Proposer.Submit(command, callback)
 	}
@@ -129,8 +131,8 @@ func (m *Manager) checkMutation(mutation *protocol.Mutation) (queueName, error) 
 	return queueName{bucket: name.Bucket, key: name.Key}, nil
 }
 
-func newWaitingMutation(mutation *protocol.Mutation, callback proposer.Callback) waitingCommand {
-	return newWaitingCommand(&protocol.Command{Operation: &protocol.Command_Mutation{Mutation: mutation}}, callback)
+func (m *Manager) encodeMutation(mutation *protocol.Mutation) proposer.EncodedCommand {
+	return m.config.Proposer.Encode(&protocol.Command{Operation: &protocol.Command_Mutation{Mutation: mutation}})
 }
 
 func (m *Manager) enqueuePosition(entry *position) {
@@ -166,6 +168,6 @@ func (m *Manager) proposeLeadingMutations(queue *keyQueue) {
 		mutation := queue.positions[0].mutation
 		queue.positions[0] = nil
 		queue.positions = queue.positions[1:]
-		m.config.Proposer.Submit(mutation.command, mutation.callback)
+		m.config.Proposer.SubmitEncoded(mutation.command, mutation.callback)
 	}
 }

@@ -31,10 +31,10 @@ func (m *Manager) runRechecks(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for {
-		m.mutex.Lock()
+		m.outcomesMutex.Lock()
 		due := m.recentCommits
 		m.recentCommits = recentCommits{}
-		m.mutex.Unlock()
+		m.outcomesMutex.Unlock()
 		if !async.Sleep(ctx, protocol.HeartbeatTimeout) {
 			return
 		}
