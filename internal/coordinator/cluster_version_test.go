@@ -81,6 +81,26 @@ func TestRaiseNeedsEveryCoordinator(t *testing.T) {
 	})
 }
 
+func TestRaisePreviewNamesCoordinatorThatTheLeaderHasNotHeardFrom(t *testing.T) {
+	runBeforeRaise(t, func(t *testing.T, c *testCluster) {
+		isolated := c.Coordinators[2]
+		for _, node := range c.Coordinators {
+			node.Kill()
+		}
+		for _, node := range c.Coordinators[:2] {
+			c.Fabric.Block(isolated.Name, node.Name)
+		}
+		for _, node := range c.Coordinators {
+			node.Start()
+		}
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []string{"coordinator " + isolated.Address + " has not joined the leader yet"},
+			c.getVersionReport().ListObstacles())
+		require.ErrorContains(t, c.admin.RaiseClusterVersion(t.Context(), protocol.SupportedClusterVersion),
+			isolated.Address)
+	})
+}
+
 func TestOldVolumeBlocksTheRaiseWhileLiveAndIsRefusedAfterIt(t *testing.T) {
 	runBeforeRaise(t, func(t *testing.T, c *testCluster) {
 		registration := &protocol.RegisterVolume{

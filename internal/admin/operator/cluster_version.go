@@ -30,6 +30,8 @@ type VersionReport struct {
 type CoordinatorVersion struct {
 	Address string `json:"address"`
 	IsDown  bool   `json:"down"`
+	// IsJoining means that the leader has yet to hear from the coordinator.
+	IsJoining bool `json:"joining"`
 	// SupportedVersion is 0 if the coordinator is down.
 	SupportedVersion protocol.ClusterVersion `json:"supported_version"`
 }
@@ -62,7 +64,7 @@ func (c *Client) GetVersionReport(ctx context.Context) (*VersionReport, error) {
 	for index, answer := range c.collectVersionReports(ctx, status.Coordinators) {
 		report.Coordinators = append(report.Coordinators, CoordinatorVersion{
 			Address: status.Coordinators[index].Address, IsDown: answer == nil,
-			SupportedVersion: answer.GetSupportedVersion(),
+			IsJoining: status.Coordinators[index].IsLagUnknown, SupportedVersion: answer.GetSupportedVersion(),
 		})
 		for _, caller := range answer.GetOldCallers() {
 			isGatewayByHost[caller.Host] = isGatewayByHost[caller.Host] || caller.IsGateway
@@ -103,6 +105,8 @@ func (r *VersionReport) ListObstacles() (obstacles []string) {
 			obstacles = append(obstacles,
 				fmt.Sprintf("coordinator %s supports only version %d",
 					coordinator.Address, coordinator.SupportedVersion))
+		} else if coordinator.IsJoining && r.ClusterVersion < r.SupportedVersion {
+			obstacles = append(obstacles, fmt.Sprintf("coordinator %s has not joined the leader yet", coordinator.Address))
 		}
 	}
 	for _, volume := range r.OldVolumes {
