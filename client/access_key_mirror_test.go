@@ -79,12 +79,13 @@ func TestAccessKeyMirrorContinuesAfterTimeout(t *testing.T) {
 			}
 			return nil
 		})
-		_, err := mirror.List(t.Context())
+		keys, err := mirror.List(t.Context())
 		require.Error(t, err)
-		for attemptCount := 0; err != nil; attemptCount++ {
-			require.Less(t, attemptCount, 10)
+		for err != nil {
+			previousCount := len(keys)
 			queryCount = 0
-			_, err = mirror.List(t.Context())
+			keys, err = mirror.List(t.Context())
+			require.Greater(t, len(keys), previousCount, "each attempt must keep the page that it has downloaded")
 		}
 		queryCount = 0
 		requireMirrorIsCurrent(t, store, mirror)
@@ -137,5 +138,21 @@ func TestAccessKeyMirrorReturnsTheOtherCurrentKeysIfADownloadFails(t *testing.T)
 		require.Equal(t, kept.ID, keys[0].ID)
 		downloadError = nil
 		requireMirrorIsCurrent(t, store, mirror)
+	})
+}
+
+func TestRepeatedCreationFindsItsAccessKeyAmongManyPages(t *testing.T) {
+	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
+		createLargeKeys(t, store)
+		ctx := client.WithIdempotencyToken(t.Context(), "token")
+		first, err := store.CreateAccessKey(ctx, "key", nil)
+		require.NoError(t, err)
+		repeated, err := store.CreateAccessKey(ctx, "key", nil)
+		require.NoError(t, err)
+		require.Equal(t, first, repeated)
+
+		require.NoError(t, store.RevokeAccessKey(t.Context(), first.ID))
+		_, err = store.CreateAccessKey(ctx, "key", nil)
+		require.ErrorIs(t, err, client.ErrAccessKeyNotFound)
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"encoding/base32"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -66,23 +65,33 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 
 // readCreatedKey reports a failed read as ErrOutcomeUnknown, because ErrUnavailable would deny that the key exists.
 func (c *Client) readCreatedKey(ctx context.Context, id string) (AccessKey, error) {
-	keys, err := c.ListAccessKeys(ctx)
-	if err != nil {
-		return AccessKey{}, classifyError(ErrOutcomeUnknown, cmp.Or(ctx.Err(), errors.New(err.Error())))
+	// The page after a prefix of id normally begins with id.
+	for startAfter := id[:len(id)-1]; startAfter < id; {
+		page, err := c.query(ctx, c.cells.GetHomeCell(), newAccessKeyQuery(startAfter))
+		if err != nil {
+			return AccessKey{}, classifyError(ErrOutcomeUnknown, cmp.Or(ctx.Err(), errors.New(exportError(err).Error())))
+		}
+		for _, key := range page.AccessKeys {
+			if key.Id == id {
+				return decodeAccessKey(key), nil
+			}
+		}
+		if !page.IsTruncated {
+			break
+		}
+		startAfter = getLast(page.AccessKeys).GetId()
 	}
-	index := slices.IndexFunc(keys, func(key AccessKey) bool { return key.ID == id })
-	if index < 0 {
-		return AccessKey{}, newErrorf(ErrAccessKeyNotFound, "access key %q has been revoked", id)
-	}
-	return keys[index], nil
+	return AccessKey{}, newErrorf(ErrAccessKeyNotFound, "access key %q has been revoked", id)
+}
+
+func newAccessKeyQuery(startAfter string) *protocol.Query {
+	request := &protocol.ListAccessKeys{Page: &protocol.Page{StartAfter: startAfter}}
+	return &protocol.Query{Operation: &protocol.Query_ListAccessKeys{ListAccessKeys: request}}
 }
 
 // ListAccessKeys returns all access keys, with their secrets.
 func (c *Client) ListAccessKeys(ctx context.Context) ([]AccessKey, error) {
-	newQuery := func(last *protocol.AccessKey) *protocol.Query {
-		request := &protocol.ListAccessKeys{Page: &protocol.Page{StartAfter: last.GetId()}}
-		return &protocol.Query{Operation: &protocol.Query_ListAccessKeys{ListAccessKeys: request}}
-	}
+	newQuery := func(last *protocol.AccessKey) *protocol.Query { return newAccessKeyQuery(last.GetId()) }
 	keys, err := queryAllPages(ctx, c, c.cells.GetHomeCell(), newQuery, (*protocol.QueryResult).GetAccessKeys)
 	return convertSlice(keys, decodeAccessKey), exportError(err)
 }

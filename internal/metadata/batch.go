@@ -20,10 +20,10 @@ type batch struct {
 	database    *database
 	// ended is closed by commit, even if it fails.
 	ended chan struct{}
-	// accessKeyIndex is invalidated by commit if writesAccessKeys is set.
-	accessKeyIndex   *accessKeyIndexCache
-	writesAccessKeys bool
-	writesBuckets    bool
+	// accessKeyIndex is told of changedAccessKeyIDs by commit.
+	accessKeyIndex      *accessKeyIndexCache
+	changedAccessKeyIDs []string
+	writesBuckets       bool
 }
 
 // newBatch returns a batch whose first read waits for the commit of previous, which may be nil.
@@ -51,7 +51,9 @@ func (s delayedSource) NewIter(options *pebble.IterOptions) (*pebble.Iterator, e
 
 // finishWrite makes the next read reset the iterator, which otherwise does not see later writes.
 func (b *batch) finishWrite(key []byte, err error) {
-	b.writesAccessKeys = b.writesAccessKeys || key[0] == schema.TableAccessKey
+	if key[0] == schema.TableAccessKey {
+		b.changedAccessKeyIDs = append(b.changedAccessKeyIDs, string(key[1:]))
+	}
 	b.writesBuckets = b.writesBuckets || key[0] == schema.TableBucket
 	b.isUnbounded, b.overwritten.isUnbounded = false, false
 	b.RecordError(err)
@@ -87,8 +89,8 @@ func (b *batch) Delete(key []byte) {
 
 // DeletePrefix is for rare events: every range tombstone slows all iterators until its memtable is flushed.
 func (b *batch) DeletePrefix(prefix []byte) {
-	if schema.IsCached(prefix[0]) {
-		panic("metadata: flushedObjects would ignore a range tombstone over object rows")
+	if schema.IsCached(prefix[0]) || prefix[0] == schema.TableAccessKey {
+		panic("metadata: a cache would ignore a range tombstone over object rows or access keys")
 	}
 	b.finishWrite(prefix, b.writes.DeleteRange(prefix, schema.MakePrefixEnd(prefix), nil))
 }
@@ -102,8 +104,8 @@ func (b *batch) commit(storeError error) (byteCount int, err error) {
 	if err := cmp.Or(storeError, classifyDamage(b.close())); err != nil {
 		return 0, err
 	}
-	if b.writesAccessKeys {
-		defer b.accessKeyIndex.invalidate()
+	if len(b.changedAccessKeyIDs) > 0 {
+		defer b.accessKeyIndex.invalidate(b.changedAccessKeyIDs)
 	}
 	byteCount = b.writes.Len()
 	return byteCount, b.writes.Commit(pebble.NoSync)

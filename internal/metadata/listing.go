@@ -12,8 +12,13 @@ import (
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
-// maxTablePageBytes leaves room in a message for the framing of its entries.
-const maxTablePageBytes = rpc.MaxMessageBytes / 2
+const (
+	// maxTablePageBytes leaves room in a message for the framing of its entries.
+	maxTablePageBytes = rpc.MaxMessageBytes / 2
+	// maxAccessKeyPageBytes exceeds the largest access key. Every gateway downloads one page for each new key, and must
+	// receive it within protocol.AccessKeyRefreshTimeout.
+	maxAccessKeyPageBytes = 128 << 10
+)
 
 // listing adapts a table that is sorted by object key, here called name, to listPage.
 type listing struct {
@@ -95,16 +100,16 @@ func findCommonPrefix(name string, query *protocol.ListObjects) string {
 }
 
 // scanTablePage yields the rows that page selects from a table keyed by name, or all rows if page is nil. It sets
-// IsTruncated in result.
+// IsTruncated in result. maxPageBytes must be at least the size of the largest row.
 func (r *reader) scanTablePage(
-	table byte, page *protocol.Page, result *protocol.QueryResult,
+	table byte, page *protocol.Page, maxPageBytes int, result *protocol.QueryResult,
 ) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		pageBytes := 0
 		startKey := schema.NewKey(table).AddString(page.GetStartAfter()).AddByte(0)
 		for key, value := range r.ScanRange(startKey, schema.MakePrefixEnd(schema.NewKey(table))) {
 			pageBytes += len(value)
-			result.IsTruncated = page != nil && pageBytes > maxTablePageBytes
+			result.IsTruncated = page != nil && pageBytes > maxPageBytes
 			if result.IsTruncated || !yield(key, value) {
 				return
 			}

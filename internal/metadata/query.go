@@ -83,7 +83,7 @@ func (r *reader) queryBucket(query *protocol.GetBucket) (*protocol.QueryResult, 
 
 func (r *reader) queryBuckets(query *protocol.ListBuckets) *protocol.QueryResult {
 	result := &protocol.QueryResult{}
-	rows := r.scanTablePage(schema.TableBucket, query.GetPage(), result)
+	rows := r.scanTablePage(schema.TableBucket, query.GetPage(), maxTablePageBytes, result)
 	for b := range schema.DecodeRecords[metadatapb.Bucket](r, rows) {
 		if query.GetOmitCors() {
 			b.Description.CorsConfiguration, b.Description.Policy = nil, nil
@@ -101,7 +101,7 @@ func (r *reader) queryBuckets(query *protocol.ListBuckets) *protocol.QueryResult
 func (r *reader) queryAccessKeys(query *protocol.ListAccessKeys) *protocol.QueryResult {
 	result := &protocol.QueryResult{}
 	result.AccessKeys = slices.Collect(schema.DecodeRecords[protocol.AccessKey](r,
-		r.scanTablePage(schema.TableAccessKey, query.GetPage(), result)))
+		r.scanTablePage(schema.TableAccessKey, query.GetPage(), maxAccessKeyPageBytes, result)))
 	return result
 }
 
