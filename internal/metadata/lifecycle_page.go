@@ -18,12 +18,14 @@ const maxPageExpiryCount = 1024
 type LifecyclePage struct {
 	// Expiries must be logged in this order, in which a delete marker follows the versions that it hides.
 	Expiries []*protocol.ExpireByRule
+	// RowCount is the number of rows that were read.
 	RowCount int
 	// NextCursor is nil at the end of a cycle.
 	NextCursor []byte
 }
 
 // ReadLifecyclePage finds what is due at confirmedUnixMillis among the rows that follow the cursor of scan.
+// It updates scan, so that the next page does not read the earlier versions of its first key again.
 func (s *Store) ReadLifecyclePage(scan *LifecycleScan, confirmedUnixMillis int64) (LifecyclePage, error) {
 	return readStore(s, func(d *database, r *reader) (LifecyclePage, error) {
 		b := lifecyclePageBuilder{database: d, reader: r, scan: scan, clock: lifecycle.Clock{
@@ -34,7 +36,7 @@ func (s *Store) ReadLifecyclePage(scan *LifecycleScan, confirmedUnixMillis int64
 			b.readUploads()
 		} else {
 			b.visitRows(b.visitVersion)
-			b.finishKey()
+			b.finishPage()
 		}
 		return b.page, nil
 	})
@@ -48,9 +50,14 @@ type lifecyclePageBuilder struct {
 	page     LifecyclePage
 	// namesKeptVersions allows protocol.ExpireByRule.KeptVersionIds.
 	namesKeptVersions bool
+	keyProgress
+}
 
+// keyProgress describes the versions of one object key that a scan has passed. They may have changed since, which is
+// safe because Apply evaluates each rule again.
+type keyProgress struct {
 	// key is the object key of the last row. newerIDs holds its first protocol.MaxKeptNoncurrentCount noncurrent
-	// versions, and markerCount counts its delete markers.
+	// versions that are not due, and markerCount counts its delete markers.
 	key         string
 	newerIDs    []schema.VersionID
 	markerCount int
@@ -97,11 +104,16 @@ func (b *lifecyclePageBuilder) resumeKey(cursor []byte) {
 	if cursor[0] != schema.TableVersion {
 		return
 	}
+	if bytes.Equal(cursor, b.scan.unfinishedCursor) {
+		b.keyProgress, b.scan.unfinishedKey, b.scan.unfinishedCursor = b.scan.unfinishedKey, keyProgress{}, nil
+		return
+	}
 	bucket, key, id := schema.ParseVersionKey(cursor)
 	versions := schema.ReadKeyVersions(b.reader, bucket, key)
 	b.key = key
 	rowKey, value := schema.FindFirstRow(b.reader, cursor, schema.MakePrefixEnd(schema.MakeKeyVersionsPrefix(bucket, key)))
 	for version := schema.DecodeObject(b.reader, rowKey, value); version.Newer.IsSet && !b.hasAllNewerIDs(); {
+		b.page.RowCount++
 		if version = versions.FollowLink(version.Newer); !version.IsLatest() {
 			b.countVersion(&version)
 		}
@@ -127,8 +139,10 @@ func (b *lifecyclePageBuilder) visitVersion(rowKey, value []byte) (hasRoom bool)
 	version := schema.DecodeObject(b.reader, rowKey, value)
 	subject := lifecycle.DescribeVersion(key, &version)
 	subject.NewerCount = uint32(len(b.newerIDs))
-	b.countVersion(&version)
 	expiry := b.findExpiry(&subject)
+	if expiry == nil || version.IsDeleteMarker {
+		b.countVersion(&version)
+	}
 	if expiry == nil {
 		b.markerExpiry = nil
 		return true
@@ -153,6 +167,17 @@ func (b *lifecyclePageBuilder) countVersion(version *schema.ObjectRow) {
 		b.markerCount++
 	} else if !b.hasAllNewerIDs() {
 		b.newerIDs = append(b.newerIDs, version.GetVersionID())
+	}
+}
+
+// finishPage leaves the last key to the next page if its versions continue there.
+func (b *lifecyclePageBuilder) finishPage() {
+	b.scan.unfinishedKey, b.scan.unfinishedCursor = keyProgress{}, nil
+	cursor := b.page.NextCursor
+	if b.reader.err == nil && bytes.HasPrefix(cursor, schema.MakeKeyVersionsPrefix(b.scan.Bucket, b.key)) {
+		b.scan.unfinishedKey, b.scan.unfinishedCursor = b.keyProgress, cursor
+	} else {
+		b.finishKey()
 	}
 }
 
@@ -191,9 +216,10 @@ func (b *lifecyclePageBuilder) findExpiry(subject *lifecycle.Subject) *protocol.
 		Bucket: b.scan.Bucket, Revision: b.scan.Lifecycle.Revision, RuleIndex: ruleIndex, Action: subject.Action,
 		Key: subject.Key, ConfirmedUnixMs: b.clock.ConfirmedUnixMillis,
 	}
-	if b.namesKeptVersions && subject.Action == protocol.LifecycleAction_EXPIRE_NONCURRENT &&
-		b.markerCount >= lifecycle.MaxSkippedMarkers {
-		for _, id := range b.newerIDs[:b.scan.Lifecycle.Rules[ruleIndex].KeptNoncurrentCount] {
+	// Without the names, Apply reads every delete marker between the version and the kept ones.
+	keptCount := int(b.scan.Lifecycle.Rules[ruleIndex].KeptNoncurrentCount)
+	if b.namesKeptVersions && subject.Action == protocol.LifecycleAction_EXPIRE_NONCURRENT && b.markerCount > keptCount {
+		for _, id := range b.newerIDs[:keptCount] {
 			expiry.KeptVersionIds = append(expiry.KeptVersionIds, id.String())
 		}
 	}

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -52,8 +53,12 @@ func (f *fixture) scanLifecycles(pageKeyCount int) (expiries []*protocol.ExpireB
 	d := f.current.Load()
 	defer func(previous int) { d.maxPageKeyCount = previous }(d.maxPageKeyCount)
 	d.maxPageKeyCount = pageKeyCount
-	scans, err := f.ListLifecycleScans()
-	require.NoError(f.t, err)
+	var scans []*LifecycleScan
+	for _, name := range slices.Sorted(maps.Keys(f.ListLifecycleRevisions())) {
+		bucketScans, err := f.ListLifecycleScans(name)
+		require.NoError(f.t, err)
+		scans = append(scans, bucketScans...)
+	}
 	for _, scan := range scans {
 		for scan.Progress.Cursor = []byte{}; scan.Progress.Cursor != nil; pageCount++ {
 			page, err := f.ReadLifecyclePage(scan, f.logTime)

@@ -55,26 +55,22 @@ type LifecycleScan struct {
 	rules *lifecycle.RuleSet
 	// rowPrefix is that of the keys in the store.
 	rowPrefix schema.Key
+	// unfinishedKey describes the object key within which the last page ended, at unfinishedCursor.
+	unfinishedKey    keyProgress
+	unfinishedCursor []byte
 }
 
-// ListLifecycleScans returns the scans of all lifecycles that are not suspended.
-func (s *Store) ListLifecycleScans() ([]*LifecycleScan, error) {
-	return readStore(s, func(_ *database, r *reader) (scans []*LifecycleScan, _ error) {
-		var bucketNames []string
-		for key := range schema.ScanPrefix(r, schema.NewKey(schema.TableLifecycle)) {
-			bucketNames = append(bucketNames, string(key[1:]))
-		}
-		for _, name := range bucketNames {
-			scans = r.appendLifecycleScans(scans, name)
-		}
-		return scans, nil
+// ListLifecycleScans returns the scans of the bucket's lifecycle, or none if that is absent or suspended.
+func (s *Store) ListLifecycleScans(bucketName string) ([]*LifecycleScan, error) {
+	return readStore(s, func(_ *database, r *reader) ([]*LifecycleScan, error) {
+		return r.listLifecycleScans(bucketName), nil
 	})
 }
 
-func (r *reader) appendLifecycleScans(scans []*LifecycleScan, bucketName string) []*LifecycleScan {
+func (r *reader) listLifecycleScans(bucketName string) (scans []*LifecycleScan) {
 	stored := schema.GetLifecycle(r, bucketName)
 	if stored.IsSuspended {
-		return scans
+		return nil
 	}
 	rules := lifecycle.NewRuleSet(stored.Rules)
 	for _, id := range lifecycle.ListScans(stored.Rules) {

@@ -34,9 +34,9 @@ type summary struct {
 	// loadedWatermark is the watermark of the files that were opened. It never changes.
 	loadedWatermark protocol.TransactionID
 	// These fields are read by every request, without the mutex.
-	versionedBuckets atomic.Pointer[state.BucketSet]
-	aheadCount       atomic.Uint64
-	appliedMark      atomic.Pointer[consensuspb.AppliedMark]
+	bucketSettings bucketSettingsMap
+	aheadCount     atomic.Uint64
+	appliedMark    atomic.Pointer[consensuspb.AppliedMark]
 }
 
 func newSummary(loaded *state.Change) *summary {
@@ -54,9 +54,7 @@ func (s *summary) update(change *state.Change) {
 	defer s.mutex.Unlock()
 	s.state, s.endedTerms, s.version0Terms = change.State, change.EndedTerms, change.Version0Terms
 	s.appliedMark.Store(newAppliedMark(change))
-	if s.versionedBuckets.Load() != change.VersionedBuckets {
-		s.versionedBuckets.Store(change.VersionedBuckets)
-	}
+	s.bucketSettings.update(change.BucketSettings)
 	s.samples = append(s.samples, change.Samples...)
 	s.samples = s.samples[max(len(s.samples)-maxSampleCount, 0):]
 	if change.Effects.VolumesChanged {
@@ -108,11 +106,6 @@ func (s *Store) getStateRow() *metadatapb.State {
 // GetClusterVersion returns a version that is at least that of every row that the caller has read (R18).
 func (s *Store) GetClusterVersion() protocol.ClusterVersion {
 	return protocol.ClusterVersion(s.current.Load().clusterVersion.Load())
-}
-
-// HasVersioning reports whether versioning of the bucket is enabled or suspended.
-func (s *Store) HasVersioning(bucketName string) bool {
-	return s.current.Load().summary.versionedBuckets.Load().Contains(bucketName)
 }
 
 // GetAppliedState returns the state of the last Apply or RestoreCheckpoint, or the zero value for a new store.

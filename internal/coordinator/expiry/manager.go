@@ -42,11 +42,9 @@ type Config struct {
 
 type manager struct {
 	Config
-	// scans belongs to revision, a result of Store.GetLifecycleRevision.
-	scans    []*scan
+	// schedule belongs to revision, a result of Store.GetLifecycleRevision.
+	schedule schedule
 	revision uint64
-	// queue holds the scans that are within a cycle. They take turns, one page each.
-	queue []*scan
 	// maxBatchCount follows the rate at which the request log's reader accepts records.
 	maxBatchCount int
 }
@@ -55,7 +53,7 @@ type manager struct {
 func Run(ctx context.Context, config Config) {
 	// After a rollback, the volumes' marks must reach the log first, and suspend the rules (R20).
 	async.Sleep(ctx, protocol.HeartbeatTimeout)
-	m := manager{Config: config, maxBatchCount: maxBatchCost}
+	m := manager{Config: config, schedule: newSchedule(), maxBatchCount: maxBatchCost}
 	async.RunPeriodically(ctx, pollInterval, func() {
 		if err := m.runInterval(ctx); err != nil && ctx.Err() == nil {
 			m.Logger.Debug("lifecycle scan was interrupted", "error", err)
@@ -69,52 +67,33 @@ func (m *manager) runInterval(ctx context.Context) error {
 		return err
 	}
 	now := m.GetConfirmedUnixMillis()
-	if len(m.scans) == 0 || now <= 0 || !m.AcceptsDeletes() {
+	if len(m.schedule.buckets) == 0 || now <= 0 || !m.AcceptsDeletes() {
 		return nil
 	}
-	for _, s := range m.scans {
-		if !s.isRunning && s.beginCycleIfDue(now) {
-			m.queue = append(m.queue, s)
+	m.schedule.beginDueCycles(now)
+	for startTime := time.Now(); time.Since(startTime) < pollInterval && ctx.Err() == nil; {
+		s := m.schedule.selectScan()
+		if s == nil {
+			break
 		}
-	}
-	for startTime := time.Now(); len(m.queue) > 0 && time.Since(startTime) < pollInterval && ctx.Err() == nil; {
-		s := m.queue[0]
-		err := m.advanceScan(ctx, s, now)
-		if m.queue = m.queue[1:]; s.isRunning {
-			m.queue = append(m.queue, s)
-		}
-		if err != nil {
+		if err := m.advanceScan(ctx, s, now); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// loadScans follows a change of any bucket's rules. A scan that is still needed keeps its unlogged progress.
+// loadScans reads the rules of the buckets whose revision has changed.
 func (m *manager) loadScans(ctx context.Context) error {
 	revision := m.Store.GetLifecycleRevision()
 	if revision == m.revision {
 		return nil
 	}
 	defer m.pauseAfterRead(ctx, time.Now())
-	loaded, err := m.Store.ListLifecycleScans()
-	if err != nil {
+	if err := m.schedule.updateBuckets(m.Store.ListLifecycleRevisions(), m.Store.ListLifecycleScans); err != nil {
 		return err
 	}
-	running := map[[2]string]*scan{}
-	for _, s := range m.queue {
-		running[[2]string{s.Bucket, string(s.ID)}] = s
-	}
-	m.revision, m.scans, m.queue = revision, nil, nil
-	for _, definition := range loaded {
-		s := running[[2]string{definition.Bucket, string(definition.ID)}]
-		if s == nil {
-			s = &scan{}
-		} else {
-			definition.Progress, m.queue = s.Progress, append(m.queue, s)
-		}
-		s.LifecycleScan, m.scans = definition, append(m.scans, s)
-	}
+	m.revision = revision
 	return nil
 }
 

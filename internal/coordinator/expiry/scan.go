@@ -9,9 +9,17 @@ import (
 // scan is the leader's state of a metadata.LifecycleScan.
 type scan struct {
 	*metadata.LifecycleScan
-	isRunning bool
+	// isRunning is true within a cycle, and isQueued while schedule.queue holds the scan.
+	isRunning, isQueued bool
+	// isObsolete is set once the bucket's rules have another revision.
+	isObsolete bool
 	// progressTime is when the progress was last logged, or the cycle began.
 	progressTime time.Time
+}
+
+// needsFirstCycle reports whether no cycle has begun since the rules were changed.
+func (s *scan) needsFirstCycle() bool {
+	return s.Progress.Revision != s.Lifecycle.Revision
 }
 
 // beginCycleIfDue continues a previous leader's cycle, or begins one if the rules have changed or a period has ended.

@@ -8,12 +8,8 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-const (
-	// maxCountedRows bounds the work of CountNewerVersions among many delete markers.
-	maxCountedRows = 10 * protocol.MaxKeptNoncurrentCount
-	// MaxSkippedMarkers is a number of newer delete markers up to which CountNewerVersions is exact.
-	MaxSkippedMarkers = maxCountedRows - protocol.MaxKeptNoncurrentCount
-)
+// maxCountedRows bounds the work of CountNewerVersions among many delete markers.
+const maxCountedRows = 10 * protocol.MaxKeptNoncurrentCount
 
 // Subject is a version or an unfinished upload.
 type Subject struct {

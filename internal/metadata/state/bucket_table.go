@@ -26,8 +26,10 @@ type bucketTable struct {
 	byName map[string]*bucket
 	// changed holds the buckets whose usage or feed is not written yet.
 	changed map[string]*bucket
-	// versioned holds the buckets that have versioning. It is replaced, never modified.
-	versioned *BucketSet
+	// changedSettings becomes Change.BucketSettings. It is nil in most batches.
+	changedSettings map[string]BucketSettings
+	// totalFeedLimit is the sum of the MaxBytes of all feeds.
+	totalFeedLimit uint64
 }
 
 func loadBucketTable(r schema.Reader, batch *rowBatch) bucketTable {
@@ -39,7 +41,11 @@ func loadBucketTable(r schema.Reader, batch *rowBatch) bucketTable {
 	}
 	loadFeeds(r, t.byName)
 	loadLifecycles(r, t.byName)
-	t.collectVersioned()
+	for _, b := range t.byName {
+		if b.feed != nil {
+			t.totalFeedLimit += b.feed.MaxBytes
+		}
+	}
 	return t
 }
 
@@ -52,11 +58,9 @@ func (t *bucketTable) add(stored *metadatapb.Bucket, byteCount *metadatapb.ByteC
 }
 
 func (t *bucketTable) remove(name string) {
-	if t.byName[name].hasVersioning() {
-		defer t.collectVersioned()
-	}
 	delete(t.byName, name)
 	delete(t.changed, name)
+	t.recordSettings(name)
 	t.batch.Delete(schema.MakeObjectCountKey(name))
 	t.batch.Delete(schema.MakeBucketKey(name))
 }

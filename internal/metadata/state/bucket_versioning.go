@@ -7,28 +7,9 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
-// BucketSet is an immutable set of bucket names.
-type BucketSet struct {
-	names map[string]bool
-}
-
-// Contains reports whether name is in the set.
-func (s *BucketSet) Contains(name string) bool {
-	return s.names[name]
-}
-
-// hasVersioning is true while versioning is enabled or suspended.
+// hasVersioning is true while versioning is enabled or suspended. b may be nil.
 func (b *bucket) hasVersioning() bool {
-	return b.Description.Versioning != protocol.Versioning_VERSIONING_UNSET
-}
-
-func (t *bucketTable) collectVersioned() {
-	t.versioned = &BucketSet{names: map[string]bool{}}
-	for name, b := range t.byName {
-		if b.hasVersioning() {
-			t.versioned.names[name] = true
-		}
-	}
+	return b != nil && b.Description.Versioning != protocol.Versioning_VERSIONING_UNSET
 }
 
 // setBucketVersioning leaves in-doubt writes alone, because a write takes the state in which it commits.
@@ -39,7 +20,7 @@ func (m *Machine) setBucketVersioning(change *protocol.SetBucketVersioning) *pro
 	}
 	b.Description.Versioning = change.Versioning
 	m.batch.setRecord(schema.MakeBucketKey(change.Bucket), b.Bucket)
-	m.buckets.collectVersioned()
+	m.buckets.recordSettings(change.Bucket)
 	return &protocol.Outcome{}
 }
 

@@ -20,11 +20,11 @@ type Change struct {
 	// Version0Terms holds the latest terms that have ended at cluster version 0 since Load. They have no IDs, so the
 	// keys are their numbers.
 	Version0Terms EndedTerms
-	// VersionedBuckets is complete.
-	VersionedBuckets *BucketSet
-	cachedRows       [2]map[ObjectName]ChangedRow
-	SumChanges       []SumChange
-	Samples          []*protocol.StateSample
+	// BucketSettings holds, by bucket name, the settings that the batch may have changed.
+	BucketSettings map[string]BucketSettings
+	cachedRows     [2]map[ObjectName]ChangedRow
+	SumChanges     []SumChange
+	Samples        []*protocol.StateSample
 }
 
 // VisitCachedRows yields the changes of the tables for which schema.IsCached holds.
@@ -46,15 +46,14 @@ type ChangedCounters struct {
 
 func (m *Machine) describeChange(effects *Effects, changedVolumes []*volume) *Change {
 	change := &Change{
-		State:            m.state.CloneVT(),
-		Effects:          effects,
-		EndedTerms:       m.endedTerms,
-		Version0Terms:    m.version0Terms,
-		Counters:         make([]ChangedCounters, len(changedVolumes)),
-		VersionedBuckets: m.buckets.versioned,
-		cachedRows:       [...]map[ObjectName]ChangedRow{m.objects.changed, m.versionIndexes.changed},
-		SumChanges:       m.batch.sumChanges,
-		Samples:          m.samples,
+		State:         m.state.CloneVT(),
+		Effects:       effects,
+		EndedTerms:    m.endedTerms,
+		Version0Terms: m.version0Terms,
+		Counters:      make([]ChangedCounters, len(changedVolumes)),
+		cachedRows:    [...]map[ObjectName]ChangedRow{m.objects.changed, m.versionIndexes.changed},
+		SumChanges:    m.batch.sumChanges,
+		Samples:       m.samples,
 	}
 	if effects.VolumesChanged {
 		change.Volumes = make([]*protocol.Volume, len(m.volumes.all))

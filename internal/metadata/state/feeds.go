@@ -36,16 +36,6 @@ func (t *bucketTable) writeFeed(b *bucket) {
 	b.feed.writtenValue = value
 }
 
-// sumOtherFeedLimits adds up the size limits of the feeds of all buckets but excluded.
-func (t *bucketTable) sumOtherFeedLimits(excluded *bucket) (totalBytes uint64) {
-	for _, b := range t.byName {
-		if b.feed != nil && b != excluded {
-			totalBytes += b.feed.MaxBytes
-		}
-	}
-	return totalBytes
-}
-
 func (m *Machine) enableFeed(change *protocol.EnableFeed) *protocol.Outcome {
 	b := m.buckets.byName[change.Bucket]
 	if b == nil {
@@ -54,15 +44,18 @@ func (m *Machine) enableFeed(change *protocol.EnableFeed) *protocol.Outcome {
 	previous := &protocol.Feed{
 		RetentionSeconds: uint32(protocol.DefaultFeedRetention.Seconds()), MaxBytes: protocol.DefaultFeedBytes,
 	}
+	totalBytes := m.buckets.totalFeedLimit
 	if b.feed != nil {
 		previous = b.feed.Feed
+		totalBytes -= previous.MaxBytes
 	}
 	maxBytes := cmp.Or(change.MaxBytes, previous.MaxBytes)
-	if totalBytes := m.buckets.sumOtherFeedLimits(b) + maxBytes; totalBytes > protocol.MaxTotalFeedBytes {
+	if totalBytes += maxBytes; totalBytes > protocol.MaxTotalFeedBytes {
 		return newRefusal(protocol.Code_INVALID_ARGUMENT,
 			"size limits of all feeds would add up to %d bytes, expected at most %d GiB",
 			totalBytes, protocol.MaxTotalFeedBytes>>30)
 	}
+	m.buckets.totalFeedLimit = totalBytes
 	if b.feed == nil {
 		start := &protocol.FeedPosition{Digest: uint32(m.unixMillis)}
 		b.feed = &feed{Feed: &protocol.Feed{Id: m.allocateID(), Start: start, End: start.CloneVT()}}
@@ -90,6 +83,7 @@ func (m *Machine) removeFeed(b *bucket) {
 	if f == nil {
 		return
 	}
+	m.buckets.totalFeedLimit -= f.MaxBytes
 	if b.feed = nil; f.writtenValue != nil {
 		m.batch.deleteKnown(schema.MakeFeedKey(b.Description.Name), f.writtenValue)
 	}

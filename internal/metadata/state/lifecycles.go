@@ -50,6 +50,7 @@ func (m *Machine) removeLifecycle(b *bucket) {
 
 // replaceLifecycle takes a new revision, which invalidates every command that was derived from the previous one.
 func (m *Machine) replaceLifecycle(b *bucket, rules []*protocol.LifecycleRule, isSuspended bool) {
+	defer m.buckets.recordSettings(b.Description.Name)
 	m.state.LifecycleRevision++
 	if b.lifecycle.GetIsSuspended() {
 		m.state.SuspendedLifecycleCount--

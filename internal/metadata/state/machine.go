@@ -153,13 +153,16 @@ func (m *Machine) EndBatch(index, term uint64, group []byte) *Change {
 	m.versionIndexes.writeRows()
 	change := m.describeChange(m.effects, m.volumes.changed)
 	m.volumes.changed = m.volumes.changed[:0]
+	change.BucketSettings, m.buckets.changedSettings = m.buckets.changedSettings, nil
 	return change
 }
 
 // DescribeState returns the change that leads from an empty store to the loaded state.
 func (m *Machine) DescribeState() *Change {
 	prepares := slices.Collect(maps.Values(m.transactions.inDoubt))
-	return m.describeChange(&Effects{Prepared: prepares, VolumesChanged: true}, m.volumes.all)
+	change := m.describeChange(&Effects{Prepared: prepares, VolumesChanged: true}, m.volumes.all)
+	change.BucketSettings = m.buckets.listSettings()
+	return change
 }
 
 // SkipIDs leaves the next count IDs of buckets, uploads, parts and versions unused. Outside a command, it is only for a

@@ -10,7 +10,7 @@ import (
 // getVersions returns the versions of name, which are valid until the next change of one of them.
 func (m *Machine) getVersions(name ObjectName) schema.KeyVersions {
 	var index schema.VersionIndexRow
-	if m.buckets.versioned.Contains(name.Bucket) {
+	if m.buckets.byName[name.Bucket].hasVersioning() {
 		index = m.versionIndexes.get(name)
 	}
 	return schema.KeyVersions{
