@@ -9,12 +9,15 @@ import (
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
 	"github.com/zalvora/zalstore/internal/testutil/disktest"
+	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
 // requireNewDiskDoesNotRuleOutRollback reverts the coordinators to snapshotDelay after a restore, which precedes the
-// volumes' move, and then starts only a volume with an empty disk.
-func requireNewDiskDoesNotRuleOutRollback(t *testing.T, snapshotDelay time.Duration, emptyCoordinatorCount int) {
+// volumes' move, and then runs only a volume with an empty disk for outageDuration.
+func requireNewDiskDoesNotRuleOutRollback(
+	t *testing.T, snapshotDelay, outageDuration time.Duration, emptyCoordinatorCount int,
+) {
 	harness.RunWithRestorableCluster(t, clustertest.Config{}, func(t *testing.T, f *harness.RestoreFixture) {
 		path, _ := f.CreateBackup()
 		f.RestoreCoordinators(path)
@@ -33,7 +36,7 @@ func requireNewDiskDoesNotRuleOutRollback(t *testing.T, snapshotDelay time.Durat
 		revertNodes(r)
 		f.Cluster.Volumes[0].FS = disktest.New()
 		f.Cluster.Volumes[0].Start()
-		time.Sleep(10 * time.Second)
+		time.Sleep(outageDuration)
 
 		// After the restart, the coordinators' stores list the new disk from the beginning.
 		for range 2 {
@@ -49,13 +52,21 @@ func requireNewDiskDoesNotRuleOutRollback(t *testing.T, snapshotDelay time.Durat
 }
 
 func TestNewDiskDoesNotRuleOutRollbackToBeforeTheMove(t *testing.T) {
-	requireNewDiskDoesNotRuleOutRollback(t, 10*time.Second, 0)
+	requireNewDiskDoesNotRuleOutRollback(t, 10*time.Second, 10*time.Second, 0)
 }
 
 func TestEmptyCoordinatorDoesNotRuleOutRollbackToBeforeTheMove(t *testing.T) {
-	requireNewDiskDoesNotRuleOutRollback(t, 10*time.Second, 1)
+	requireNewDiskDoesNotRuleOutRollback(t, 10*time.Second, 10*time.Second, 1)
 }
 
 func TestNewDiskDoesNotRuleOutRollbackToEmptyFollowers(t *testing.T) {
-	requireNewDiskDoesNotRuleOutRollback(t, 0, 0)
+	requireNewDiskDoesNotRuleOutRollback(t, 0, 10*time.Second, 0)
+}
+
+// The outage exceeds the default lost timeout of 5 minutes.
+func TestLostVolumesDoNotRuleOutRollbackToBeforeTheMove(t *testing.T) {
+	knownbug.ExpectFailure(t, knownbug.Bug{
+		Title: "Some rollbacks of all coordinators go unnoticed", Failure: "the old metadata was served",
+	})
+	requireNewDiskDoesNotRuleOutRollback(t, 10*time.Second, 6*time.Minute, 0)
 }
