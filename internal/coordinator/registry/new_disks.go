@@ -3,11 +3,13 @@ package registry
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 	"github.com/zalvora/zalstore/internal/quorum"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -25,8 +27,8 @@ func (r *Registry) needsDiskRecord(request *protocol.RegisterVolume) bool {
 	return len(volumes) > 0 && !slices.ContainsFunc(volumes, isSameDisk) && len(r.config.Node.GetStatus().Witnesses) > 0
 }
 
-// recordNewDisk asks a few live volumes, and then all, to record the disk of request.
-func (r *Registry) recordNewDisk(request *protocol.RegisterVolume) error {
+// recordNewDisk asks a few live volumes, and then all of volumes, to record the disk of request.
+func (r *Registry) recordNewDisk(request *protocol.RegisterVolume, volumes []*liveness.Volume) error {
 	addition := &protocol.Membership{
 		ClusterId: r.config.ClusterID,
 		Volumes:   newVolumeRecords([]*protocol.Volume{{DiskId: request.DiskId, Address: request.Address}}),
@@ -49,14 +51,14 @@ func (r *Registry) recordNewDisk(request *protocol.RegisterVolume) error {
 		}
 		return false
 	}
-	volumes := r.config.Liveness.GetSnapshot().Volumes
 	live := slices.DeleteFunc(slices.Clone(volumes), func(volume *liveness.Volume) bool { return !volume.IsLive })
 	live = live[:min(len(live), protocol.VolumeQuorumSize)]
 	responses, _ := quorum.Gather(context.Background(), quorum.SyncTimeout, live, start, isRecorded)
-	if !isRecorded(responses) {
-		responses, _ = quorum.Gather(context.Background(), quorum.SyncTimeout, volumes, start, nil)
+	if isRecorded(responses) && r.hasUnfencedRecorder(responses) {
+		return nil
 	}
-	if len(responses) > 0 {
+	responses, _ = quorum.Gather(context.Background(), quorum.SyncTimeout, volumes, start, nil)
+	if r.hasUnfencedRecorder(responses) {
 		return nil
 	}
 	err := protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
@@ -64,4 +66,24 @@ func (r *Registry) recordNewDisk(request *protocol.RegisterVolume) error {
 		request.Name, request.Address)
 	r.refusals.add(request.Address, err, minReportedConflictDuration)
 	return err
+}
+
+// hasUnfencedRecorder reports whether the register of a volume in responses names no other cluster. A volume of the
+// previous release takes the record even if it is fenced, and the new disk would then grant the lease (R17).
+func (r *Registry) hasUnfencedRecorder(responses map[*liveness.Volume]*protocol.Empty) bool {
+	start := func(volume *liveness.Volume, callback func(*consensuspb.WitnessRegister, *buffer.Buffer, error)) rpc.Call {
+		peer := r.config.Client.GetPeer(volume.Address)
+		return consensuspb.MethodUpdateWitness.Start(peer, &consensuspb.WitnessRegister{}, nil, callback)
+	}
+	hasUnfenced := func(registers map[*liveness.Volume]*consensuspb.WitnessRegister) bool {
+		for _, register := range registers {
+			if register.ClusterId == 0 || register.ClusterId == r.config.ClusterID {
+				return true
+			}
+		}
+		return false
+	}
+	recorders := slices.Collect(maps.Keys(responses))
+	registers, _ := quorum.Gather(context.Background(), quorum.SyncTimeout, recorders, start, hasUnfenced)
+	return hasUnfenced(registers)
 }

@@ -80,7 +80,7 @@ func (r *Registry) registerVolume(request *protocol.RegisterVolume, callback Cal
 	needsRecord := r.needsDiskRecord(request)
 	finish := func(err error) {
 		if err == nil && needsRecord {
-			err = r.recordNewDisk(request)
+			err = r.recordNewDisk(request, r.config.Liveness.GetSnapshot().Volumes)
 		}
 		if err != nil {
 			callback(nil, err)
