@@ -149,6 +149,11 @@ func stageSuccessor(ctx context.Context, config Config, stagingDirectory string,
 	} else if err := successor.Fence(ctx, plan.IsFenced); err != nil {
 		return plan, err
 	}
+	if plan.IsFenced {
+		if err := successor.CheckFenceIsComplete(ctx); err != nil {
+			return plan, fmt.Errorf("the fence is incomplete, and no cluster was created: %w; repeat the command", err)
+		}
+	}
 	return plan, waitForLeaseExpiry(ctx, config.OnProgress)
 }
 

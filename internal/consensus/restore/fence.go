@@ -126,3 +126,17 @@ func (s *Successor) confirmFence(ctx context.Context, enrolled map[string]*conse
 	}
 	return nil
 }
+
+// CheckFenceIsComplete must follow a Fence of all volumes. It fails if a disk has joined the predecessor since
+// ProbePredecessor. None can join later, because that needs the record of an unfenced volume.
+func (s *Successor) CheckFenceIsComplete(ctx context.Context) error {
+	fencedAddresses := s.targets.ownAddresses
+	s.findFenceTargets(ctx)
+	joined := slices.DeleteFunc(slices.Clone(s.targets.ownAddresses), func(address string) bool {
+		return slices.Contains(fencedAddresses, address)
+	})
+	if len(joined) > 0 {
+		return fmt.Errorf("the volumes at %q have joined cluster %016x since the preview", joined, s.predecessorID)
+	}
+	return s.targets.searchError
+}
