@@ -195,4 +195,5 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Review of versions and expiry](review-of-versions-and-expiry.md)
 - [Review of encryption, credentials, the table index and one-round-trip lookups](review-of-encryption-and-credentials.md)
 - [Review of the request path and of changed tests](review-of-requests-and-tests.md)
+- [Review of repeated writes, saturated links and mirrors](review-of-repeated-writes-and-mirrors.md)
 - [Review of the tests that changed after dc80f07](review-of-changed-tests.md)

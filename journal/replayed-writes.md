@@ -47,11 +47,13 @@ can arrive together: they did in the reproduction.
 - For 15 minutes, the same URL with the same bytes is refused once its key has changed. A signer whose clock is 2 s wrong gets that
   refusal for equal requests of one second too, and so does a Version 2 URL, which has no date.
 - A repetition adds no version. The exception is a Version 2 upload, whose first repetition still copies its object onto itself.
-- A first use costs no further call, but its outcome is kept for 15 minutes, like that of an AWS SDK. A refused write is sent twice.
+- A first use costs no further call, but its outcome is kept for 15 minutes, like that of an AWS SDK. A write that is refused for another cause than its
+  condition is sent twice.
   In 4 alternating runs of 5 s, S3 puts of 4 KB reached 11,318 to 12,421 per second before, and 11,972 to 12,459 after. That is too short to show the
   cost of keeping the outcomes.
 - A repetition of a bucket's setting is refused without a comparison.
 - The creation of an upload, its completion and its abort use no signature. The first only adds an upload, and the others apply once by its ID.
 - Outcomes are not renewed during a slow body, which would make a body of up to 8 MiB fail after 30 minutes.
+- Testing found that [an MD5 was taken for the content](bugs/repetition-confirmed-by-md5.md), and [three further gaps](bugs/signed-write-applied-again.md).
 - Not covered: attempts that are over 15 minutes apart or under 2 s after the signature, clients that sign each attempt again, and a
   delayed attempt of a write that never succeeded.

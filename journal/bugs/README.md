@@ -95,7 +95,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [mirror-gives-up](mirror-gives-up.md), [mirror-keeps-deleted-key](mirror-keeps-deleted-key.md),
 [mirror-pending-keys-after-rollback](mirror-pending-keys-after-rollback.md), [mirror-retries-starve-listing](mirror-retries-starve-listing.md),
 [mirror-rewrites-state-file](mirror-rewrites-state-file.md), [mirror-stalls-on-slow-link](mirror-stalls-on-slow-link.md),
-[resync-destroys-unmirrored-writes](resync-destroys-unmirrored-writes.md), [watch-omits-events](watch-omits-events.md),
+[resync-destroys-unmirrored-writes](resync-destroys-unmirrored-writes.md), [stopped-resync-is-forgotten](stopped-resync-is-forgotten.md),
+[watch-omits-events](watch-omits-events.md),
 [watch-omits-line-in-progress](watch-omits-line-in-progress.md), [watch-repeats-event-of-another-feed](watch-repeats-event-of-another-feed.md),
 [watch-saves-oldest](watch-saves-oldest.md)
 
@@ -204,6 +205,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [presigned-write-applied-twice](presigned-write-applied-twice.md), [put-deadline-in-the-window](put-deadline-in-the-window.md),
 [repeated-version-2-put-reverts-tags](repeated-version-2-put-reverts-tags.md), [repeated-version-2-put-undone](repeated-version-2-put-undone.md),
 [repeated-writes-at-cluster-version-0](repeated-writes-at-cluster-version-0.md), [retried-copy-names-another-source](retried-copy-names-another-source.md),
+[repetition-confirmed-by-md5](repetition-confirmed-by-md5.md), [signed-write-applied-again](signed-write-applied-again.md),
 [retry-misses-first-result](retry-misses-first-result.md), [stale-version-after-raise](stale-version-after-raise.md),
 [version-2-retry-is-refused](version-2-retry-is-refused.md), [version-2-urls-drop-conditions](version-2-urls-drop-conditions.md),
 [encrypting-copy-refused](encrypting-copy-refused.md), [missing-round-trip-sample](missing-round-trip-sample.md)
