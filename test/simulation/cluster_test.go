@@ -97,7 +97,7 @@ func (c *cluster) addCoordinator(peers []string) *node {
 	added.runRole = func(ctx context.Context, p *process) error {
 		return coordinator.Run(ctx, coordinator.Config{
 			FS: p.fs, DataDirectory: dataDirectory, Network: p.host, ListenAddress: added.address, Peers: peers,
-			CacheBytes: metadataCacheBytes, LogRetentionBytes: c.LogRetentionBytes,
+			Versions: c.getVersionLimits(), CacheBytes: metadataCacheBytes, LogRetentionBytes: c.LogRetentionBytes,
 			DeletionGrace: c.DeletionGrace, VolumeLostTimeout: c.VolumeLostTimeout, Logger: p.logger,
 			GetWallTime: added.wallClock.getTime, GetMonotonicTime: added.monotonicClock.getTime,
 			SetReadiness: func(cause error) { p.isReady.Store(cause == nil) },

@@ -24,6 +24,8 @@ type settings struct {
 	HasGateways bool
 	// HasFaultyFormation starts the faults before the cluster has formed.
 	HasFaultyFormation bool
+	// IsAtPreviousVersion forms the cluster at the version before protocol.SupportedClusterVersion.
+	IsAtPreviousVersion bool
 	bucketFeatures
 }
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/client"
@@ -82,12 +83,37 @@ func TestBackupsOfEarlierReleasesRestoreAfterTheRaise(t *testing.T) {
 	})
 }
 
+const videoKey = "video"
+
+// uploadAcrossBackup uploads videoKey with the previous release, which writes a backup to backupPath after the first
+// part. The part numbers have gaps, and one part replaces an earlier attempt.
+func (c *mixedCluster) uploadAcrossBackup(backupPath string) (content []byte, etag string) {
+	const partBytes = client.MinPartBytes
+	store := c.newS3Client(c.Gateways[0], c.Manifest.S3)
+	content = testcluster.GenerateContent(2*partBytes + 100)
+	uploadID := c.uploadParts(store, workloadBucket, videoKey, content[:partBytes])
+	c.newCommand(c.previous).MustRun(c.t, "backup", backupPath)
+	uploadPart := func(number int32, part []byte) {
+		_, err := store.UploadPart(c.t.Context(), &s3.UploadPartInput{
+			Bucket: new(workloadBucket), Key: new(videoKey), UploadId: uploadID, PartNumber: &number,
+			Body: bytes.NewReader(part),
+		})
+		require.NoError(c.t, err)
+	}
+	uploadPart(4, []byte("an earlier attempt"))
+	uploadPart(4, content[partBytes:2*partBytes])
+	uploadPart(9, content[2*partBytes:])
+	c.completeUpload(store, workloadBucket, videoKey, uploadID)
+	return content, strings.Trim(*c.listObjects(store, workloadBucket)[0].ETag, `"`)
+}
+
 // The first release wrote no completion records.
 func TestUploadsOfTheFirstReleaseAreRecoveredOnlyWithTheirETags(t *testing.T) {
 	t.Parallel()
 	c, backupPath := formCluster(t, protocol.ClusterVersion0), filepath.Join(t.TempDir(), "metadata.zbak")
-	c.newCommand(c.previous).MustRun(t, "backup", backupPath)
+	videoContent, videoETag := c.uploadAcrossBackup(backupPath)
 	b, command := c.createBucketContents("later", c.Gateways[0], c.previous), c.newCommand(c.current)
+	b.objects[videoKey] = videoContent
 	testcluster.KillNodes(c.Coordinators...)
 	c.installOnNodes(slices.Concat(c.Volumes, c.Gateways)...)
 	c.restoreBackup(backupPath, "--force")
@@ -103,8 +129,8 @@ func TestUploadsOfTheFirstReleaseAreRecoveredOnlyWithTheirETags(t *testing.T) {
 		}
 		return entries
 	}
-	largeKeys, entries := []string{"two-chunks", "two-parts"}, recoverWrites()
-	etags := map[string]string{}
+	largeKeys, entries := []string{"two-chunks", "two-parts", videoKey}, recoverWrites()
+	etags := map[string]string{videoKey: videoETag}
 	for _, object := range b.listing {
 		etags[*object.Key] = strings.Trim(*object.ETag, `"`)
 	}
@@ -112,7 +138,9 @@ func TestUploadsOfTheFirstReleaseAreRecoveredOnlyWithTheirETags(t *testing.T) {
 	var lines bytes.Buffer
 	for _, key := range append(largeKeys, openUploadKey) {
 		require.Equal(t, retained.StateUnproven, entries[key].State, key)
-		require.NoError(t, json.NewEncoder(&lines).Encode(retained.Entry{Bucket: b.name, Key: key, ETag: etags[key]}))
+		require.Empty(t, entries[key].RecoveredKey, key)
+		entry := retained.Entry{Bucket: entries[key].Bucket, Key: key, ETag: etags[key]}
+		require.NoError(t, json.NewEncoder(&lines).Encode(entry))
 	}
 	etagsPath := filepath.Join(t.TempDir(), "etags.json")
 	require.NoError(t, os.WriteFile(etagsPath, lines.Bytes(), 0o600))
@@ -187,10 +215,15 @@ func (c *mixedCluster) restoreBackup(path string, flags ...string) {
 	for _, n := range c.Coordinators {
 		n.WipeData()
 	}
-	var plan recovery.Plan
-	require.NoError(c.t, json.Unmarshal([]byte(command.MustRun(c.t, append([]string{
+	arguments := []string{
 		"restore", path, "--data-dir", first.DataDirectory, "--advertise", first.Address, "--yes", "--json",
-	}, flags...)...)), &plan))
+	}
+	if slices.Contains(flags, "--force") {
+		require.Contains(c.t, command.Run(c.t, arguments...).Stderr, "an earlier release")
+	}
+	var plan recovery.Plan
+	require.NoError(c.t, json.Unmarshal([]byte(command.MustRun(c.t, append(arguments, flags...)...)), &plan))
+	require.Equal(c.t, len(flags) == 0, plan.IsFenced)
 	for _, n := range c.Volumes {
 		n.Environment = append(n.Environment, "ZALSTORE_MOVE_TO_CLUSTER="+plan.ClusterID)
 	}
