@@ -79,3 +79,55 @@ The verdicts come from reading every changed line of the existing tests and mode
 | `TestFencedVolumeVotesOnlyAfterItsClusterEnrollsItAgain` | Its enrollment has a nonce. | One without it is now refused. | As strict. `TestEnrollmentByLeaderOfEarlierReleaseKeepsFence` requires that refusal. |
 | `TestCoordinatorsStartAfterFailedFenceOfHalfOfWitnesses`, `TestUnreadableRecordOfOpenUploadIsReported`, the tests of rollbacks with a new disk or a power loss, and those of the mirror's checks | Share their setup with new cases, or follow a signature. | | As strict. |
 | The model `recover` | A successor can be unknown to the witnesses. Two more counterexamples. | It follows its fix. | Stricter. |
+
+## Tests that changed after 33daf671
+
+The verdicts come from reading every changed line of the existing tests, their harnesses and `spec/checks.toml`, and the list of test
+names before and after. The changes inside the models were not read. No script in `testdata` changed, and the simulation and
+`test/faults` kept their limits and seeds.
+
+Most changes follow from one decision: clients are served only from cluster version 2, and new clusters form at version 3. Its largest
+loss is in no diff. Every test without a version of its own moved from 2 to 3, although each rolling upgrade serves at 2.
+
+### Weakened, and restored
+
+| test | what was lost | now |
+|---|---|---|
+| The simulation | Every run at version 2. | `TestRandomFaultsAtThePreviousVersion` runs 13 seeds there, and 5 of them raise during the faults. Seeds 1 to 126 passed, with 42 raises. |
+| `TestRefusedPutsDoNotBlockExpiry` | The delay of 400 ms at version 2, where an expiry must abort stalled puts. | Restored. |
+| `TestChunksLeaveMaintenanceAfterAFailover`, `TestAbandonedPutDoesNotUndoRemovalOfAnAbsentKey` | Version 2. | They run at 2 and 3. |
+| `TestPutWithUnsignedVotesSucceedsAcrossTheRaise`, deleted | Unsigned votes are gone, but no other test held a put between its votes and its commit during a raise. | `TestPutThatIsStagedBeforeTheRaiseCommitsAfterIt` |
+| `TestUploadWithoutRecordIsRecoveredOnlyWithItsETag`, replaced by a test of the real first release | An upload with parts on both sides of the backup, gaps in its numbers and a replaced part. That nothing is recovered without an ETag. | The replacement has both. |
+| `TestBackupOfPreviousReleaseRestoresAtVersion0` and `...SecondReleaseRestoresAtVersion1`, replaced | The refusal without `--force`, and the plan's `IsFenced`. | The replacements require both. |
+| `TestUpgradeRollbackAndRaiseWithVersionsRulesAndFeed`, moved to 33daf671 | The cursor file, the mirror's state and the unread events of dc80f07. | `TestFeedConsumersOfTheSecondReleaseResumeAfterTheRaise` |
+
+All of these passed at once, so no bug was hidden. The other regression tests, `test/faults` and `test/s3` still run only at version 3.
+
+### Weaker on purpose
+
+| test | change | why |
+|---|---|---|
+| `TestTwoOfFiveCoordinatorsAndWitnessesDestroyed`, the recovery searches of the model `restart` | With 5 witnesses it needs a waiver. With 6 it passes as before. | A start needs more witnesses, so that two old disks lose no write. [The fault bounds](../docs/guarantees.md#fault-bounds) state the cost. |
+| `TestRecoveryAppliesNoDeleteThatWasDiscardedWhileAllVolumesWereDown` | Checks its precondition after 20 s without volumes instead of 65 s. The last assertion and its time are the same. | Lookups end with the volume lease. |
+| `TestLifecycleRulesAreNeverShownAsWhatTheyAreNot` | S3 shows an age of 1 h as 1 day, where it answered 409. | S3 has only whole days. |
+| Four tests of `watch` | Require exactly the repeated last line, where they required none. | A pipe's reader may have failed on it. |
+| `TestRetentionThatFirstReleaseEndedStaysEnded`, an expected failure | Deleted without a fix. | It needs a rollback to the first release, which is no longer possible. A directory with that history can still retain again, which erases nothing. |
+
+### As strict
+
+| test | change | verdict |
+|---|---|---|
+| `TestOversizedConditionIsRefusedBeforeItIsLogged` | Version 3 instead of 0. | A first guess was that `Apply` now masks the leader's check. It does not: the test fails under mutation of that check. |
+| `TestFsckFindsAndRepairsCorruptReplica` | Tries another key if the scrubber was first. | An exit code of 0 needs a replaced replica, and `fsck` must find one of 10. It also requires the replacement, which is stricter. |
+| The tests of `undelete` | Pass `Until` instead of `LastVersionID` or nothing. | The same outcomes are required, and two more refusals. |
+| The tests of the mirror's listings | Pass `--discard-conflicts`. | Most first require the refusal without it. |
+| The tests that sent `discard_transaction_ids` | The field is gone. | They still require that the resolver frees the replica, and that no single caller erases one. |
+| `TestUnreadableGetFailsInTimeBesideOtherGets`, `TestSurvivorRestartsRightAfterResumption`, the rollbacks with a new disk, `checkFenceOfPendingMoves`, `verifyArchive` | More cases, volumes or restarts. | Stricter. |
+| `TestAccessKeyMirrorContinuesAfterTimeout` | Requires progress in each attempt, instead of at most 10 attempts. | Pages are smaller. It still fails if an attempt drops what it has downloaded. |
+| The tests of bulk deletes | Follow the higher concurrency. | The former limit of 64 is required for one key, and beside other access keys. |
+| The models `fence` and `pendingmove` | Each lost one counterexample. | `lease` replaces the first one's rule. The second was an open bug, whose restarts are now part of the main search. |
+
+The other deleted tests had no subject left: the shared secret in a handshake, the clocks and positions of the first two releases'
+coordinators, and this release's client at version 0 or 1. The late repetition of a put and the copy onto itself have tests at the
+current version. Plaintext objects, old rows and open uploads are read after the raise in `test/compatibility`, and with the real
+releases in `test/upgrade`.
