@@ -1,13 +1,17 @@
 package metadata
 
 import (
-	"fmt"
+	"bytes"
 	"math"
+	"strconv"
 
 	"github.com/zalvora/zalstore/internal/base/chunkcipher"
 	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
+
+// maxMarkMessageBytes holds the word "mark" and four decimal fields, each after a space.
+const maxMarkMessageBytes = 88
 
 // CheckMark reports whether the state contains mark, which may be nil (R20). If it does and the current term has an ID,
 // latest is the mark of the applied state, without a cluster ID.
@@ -29,12 +33,19 @@ func (s *Store) GetTermID() uint64 {
 
 // SignMark returns the signature of a volume's mark, or 0 without a root key. A rollback leaves that key as it is.
 func (s *Store) SignMark(id protocol.VolumeID, mark *protocol.Mark) uint64 {
-	root, err := chunkcipher.NewRootKey(s.getStateRow().RootKey)
-	if err != nil {
-		return 0
+	material, root := s.getStateRow().RootKey, s.signingKey.Load()
+	if root == nil || !bytes.Equal(root.GetMaterial(), material) {
+		var err error
+		if root, err = chunkcipher.NewRootKey(material); err != nil {
+			return 0
+		}
+		s.signingKey.Store(root)
 	}
-	return root.SignMessage(
-		fmt.Appendf(nil, "mark %d %d %d %d", id, mark.GetClusterId(), mark.GetTermId(), mark.GetIndex()))
+	message := append(make([]byte, 0, maxMarkMessageBytes), "mark"...)
+	for _, field := range [...]uint64{uint64(id), uint64(mark.GetClusterId()), mark.GetTermId(), mark.GetIndex()} {
+		message = strconv.AppendUint(append(message, ' '), field, 10)
+	}
+	return root.SignMessage(message)
 }
 
 // CountAheadVolumes returns the number of volumes that are logged as ahead.

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zalvora/zalstore/internal/base/chunkcipher"
 	"github.com/zalvora/zalstore/internal/base/pacer"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/metadata/pebbleguard"
@@ -72,6 +73,8 @@ type Store struct {
 	feedReaders       feedReaders
 	// directoryNumber identifies the subdirectory that holds current.
 	directoryNumber uint64
+	// signingKey caches the root key for SignMark.
+	signingKey atomic.Pointer[chunkcipher.RootKey]
 
 	// mutex orders new users of current with its replacement and with Close.
 	mutex    sync.RWMutex

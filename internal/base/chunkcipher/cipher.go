@@ -29,9 +29,9 @@ type blockCipher struct {
 }
 
 func (k *DataKey) newBlockCipher(header Header, chunkBytes int) *blockCipher {
-	deriver := k.derivers.Get().(*chunkKeyDeriver)
+	deriver := k.derivers.Get().(*keyDeriver)
 	defer k.derivers.Put(deriver)
-	block := mustSucceed(aes.NewCipher(deriver.deriveKey(header)))
+	block := mustSucceed(aes.NewCipher(deriver.deriveKey(chunkKeyLabel, header)))
 	result := &blockCipher{aead: mustSucceed(cipher.NewGCM(block))}
 	binary.BigEndian.PutUint64(result.nonce[:], uint64(chunkBytes))
 	return result

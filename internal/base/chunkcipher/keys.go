@@ -74,6 +74,8 @@ func mustSucceed[Result any](result Result, err error) Result {
 // RootKey is a cluster's one secret from which all data keys are derived. Only operators and coordinators have it.
 type RootKey struct {
 	secret secret
+	// derivers pools *keyDeriver.
+	derivers *sync.Pool
 }
 
 // GenerateRootKey returns a random root key.
@@ -89,7 +91,7 @@ func NewRootKey(material []byte) (*RootKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &RootKey{secret: secret}, nil
+	return &RootKey{secret: secret, derivers: secret.newDeriverPool()}, nil
 }
 
 // GetMaterial returns the secret bytes, which the caller must not modify.
@@ -104,7 +106,9 @@ func (k *RootKey) ComputeHash() RootKeyHash {
 
 // SignMessage returns an authentication code of message, which is never 0.
 func (k *RootKey) SignMessage(message []byte) uint64 {
-	return max(binary.BigEndian.Uint64(k.secret.deriveKey(signatureLabel, message)), 1)
+	deriver := k.derivers.Get().(*keyDeriver)
+	defer k.derivers.Put(deriver)
+	return max(binary.BigEndian.Uint64(deriver.deriveKey(signatureLabel, message)), 1)
 }
 
 // DeriveDataKey returns the data key of generation.
@@ -118,7 +122,7 @@ func (k *RootKey) DeriveDataKey(generation uint32) *DataKey {
 type DataKey struct {
 	id     KeyID
 	secret secret
-	// derivers pools *chunkKeyDeriver.
+	// derivers pools *keyDeriver.
 	derivers *sync.Pool
 }
 
@@ -128,22 +132,25 @@ func NewDataKey(id KeyID, material []byte) (*DataKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	derivers := &sync.Pool{New: func() any { return &chunkKeyDeriver{mac: hmac.New(sha256.New, secret())} }}
-	return &DataKey{id: id, secret: secret, derivers: derivers}, nil
+	return &DataKey{id: id, secret: secret, derivers: secret.newDeriverPool()}, nil
 }
 
-// chunkKeyDeriver computes secret.deriveKey(chunkKeyLabel, header) with an HMAC that is keyed only once. That halves
-// the hashing, and allocates nothing.
-type chunkKeyDeriver struct {
+func (s secret) newDeriverPool() *sync.Pool {
+	return &sync.Pool{New: func() any { return &keyDeriver{mac: hmac.New(sha256.New, s())} }}
+}
+
+// keyDeriver computes secret.deriveKey with an HMAC that is keyed only once. That halves the hashing, and allocates
+// nothing.
+type keyDeriver struct {
 	mac   hash.Hash
 	input []byte
 	key   [KeyBytes]byte
 }
 
 // deriveKey returns the first block of HKDF-Expand (RFC 5869, 2.3), which is valid until the next call.
-func (d *chunkKeyDeriver) deriveKey(header Header) []byte {
+func (d *keyDeriver) deriveKey(label string, context []byte) []byte {
 	const blockNumber = 1
-	d.input = append(append(append(d.input[:0], chunkKeyLabel...), header...), blockNumber)
+	d.input = append(append(append(d.input[:0], label...), context...), blockNumber)
 	d.mac.Reset()
 	d.mac.Write(d.input)
 	return d.mac.Sum(d.key[:0])

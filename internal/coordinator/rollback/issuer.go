@@ -35,7 +35,7 @@ type Issuer struct {
 	config      IssuerConfig
 	termID      uint64
 	issuedMarks *issuedMarks
-	markSyncs   markSyncs
+	markQueues  markQueues
 }
 
 // NewIssuer returns the Issuer of a term, which starts from the limits in the store.
