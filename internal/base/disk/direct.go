@@ -21,10 +21,14 @@ func (f dualFile) WritePages(offset int64, buffers ...[]byte) error {
 		totalBytes += len(buffer)
 		alignmentBits |= uintptr(len(buffer)) | uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))
 	}
-	if totalBytes >= minDirectWriteBytes && alignmentBits%PageBytes == 0 {
-		return f.direct.WritePages(offset, buffers...)
+	if totalBytes < minDirectWriteBytes || alignmentBits%PageBytes != 0 {
+		return f.osFile.WritePages(offset, buffers...)
 	}
-	return f.osFile.WritePages(offset, buffers...)
+	asyncBytes, err := f.direct.tryWriteAsync(offset, buffers)
+	if err != nil || asyncBytes == totalBytes {
+		return err
+	}
+	return f.direct.WritePages(offset+int64(asyncBytes), skipBytes(buffers, asyncBytes)...)
 }
 
 func (f dualFile) ReadUncached(offset int64, buffers ...[]byte) (int, error) {

@@ -32,4 +32,8 @@ func (osFile) tryReadAsync(int64, [][]byte) int {
 	return 0
 }
 
+func (osFile) tryWriteAsync(int64, [][]byte) (writtenBytes int, err error) {
+	return 0, nil
+}
+
 func (osFS) RetainsHoles(string) bool { return false }

@@ -20,10 +20,6 @@ func openDirect(buffered *os.File) (*os.File, error) {
 	return direct, err
 }
 
-func (f osFile) Sync() error {
-	return f.invokeSystemCall("fdatasync", unix.Fdatasync)
-}
-
 func (f osFile) Allocate(offset, length int64) error {
 	return f.invokeSystemCall("fallocate", func(descriptor int) error {
 		return unix.Fallocate(descriptor, 0, offset, length)
