@@ -16,11 +16,16 @@ type StoreFixture struct {
 }
 
 func RunWithStores(t *testing.T, test func(*testing.T, StoreFixture)) {
+	RunWithStoresAndConfig(t, clustertest.Config{}, test)
+}
+
+// RunWithStoresAndConfig replaces config.ConfigureCoordinator.
+func RunWithStoresAndConfig(t *testing.T, config clustertest.Config, test func(*testing.T, StoreFixture)) {
 	stores := new(sync.Map)
-	config := clustertest.Config{ConfigureCoordinator: func(config *coordinator.Config) {
+	config.ConfigureCoordinator = func(config *coordinator.Config) {
 		address := config.ListenAddress
 		config.InspectStore = func(store *metadata.Store) { stores.Store(address, store) }
-	}}
+	}
 	RunWithCluster(t, config, func(t *testing.T, f *Fixture) { test(t, StoreFixture{f, stores}) })
 }
 
