@@ -101,7 +101,7 @@ func (p *readPool) admit(read func(error)) bool {
 	switch {
 	case count > p.limits.maxActiveCount:
 		p.finish(read, protocol.Errorf(protocol.Code_OVERLOADED, "%d reads are in progress", count-1))
-	case p.isStopping.Load():
+	case !p.isAccepting():
 		p.finish(read, protocol.Errorf(protocol.Code_UNAVAILABLE, "coordinator is stopping"))
 	default:
 		return true
@@ -210,6 +210,10 @@ func (p *readPool) runBatch(batch []queuedRead) {
 
 func (p *readPool) stopAccepting() {
 	p.isStopping.Store(true)
+}
+
+func (p *readPool) isAccepting() bool {
+	return !p.isStopping.Load()
 }
 
 func (p *readPool) isIdle() bool {

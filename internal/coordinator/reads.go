@@ -10,6 +10,7 @@ import (
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -45,7 +46,6 @@ func startConfirmedRead[Request, Response rpc.Message](
 // handleLookups is handleRead that omits the round if the caller runs its own, and no entry that waits for Apply can
 // write the key (R8).
 func (c *coordinator) handleLookups(duration prometheus.Observer) {
-	lookUp := c.store.Lookup
 	protocol.MethodLookup.HandleInline(c.server, func(
 		ctx context.Context, request *protocol.LookupRequest, payload *buffer.Buffer,
 		reply rpc.Reply[*protocol.LookupResponse],
@@ -54,30 +54,57 @@ func (c *coordinator) handleLookups(duration prometheus.Observer) {
 		c.oldCallers.recordRequest(ctx, request)
 		position, arrivalTime := c.node.GetValidPosition(metadata.GetReadScope(request)), time.Now()
 		if !request.AcceptsUnconfirmed || position.GetIndex() == 0 {
-			startConfirmedRead(c, request, reply, duration, lookUp)
+			startConfirmedRead(c, request, reply, duration, c.store.Lookup)
 			return
 		}
-		c.lookups.startUnconfirmed(func(err error) {
-			if err != nil {
-				reply.Fail(err)
+		lookup := unconfirmedLookup{c, request, reply, position, arrivalTime, duration}
+		if c.lookups.isAccepting() {
+			// Waking a worker would cost more than a lookup in memory (journal/inline-reads.md).
+			if response := c.store.TryLookup(request); response != nil {
+				lookup.sendAnswer(response, nil)
 				return
 			}
-			response, err := lookUp(request)
-			if request.AcceptsUnconfirmedNotFound && protocol.GetCode(err) == protocol.Code_KEY_NOT_FOUND {
-				response, err = &protocol.LookupResponse{KeyNotFoundMessage: err.Error()}, nil
-			}
-			if err != nil || c.checkAnswer(request, arrivalTime) != nil {
-				// An error carries no position that the caller could check.
-				startConfirmedRead(c, request, reply, duration, lookUp)
-				return
-			}
-			response.ValidIndex, response.ValidTerm = position.Index, position.Term
-			if mark := c.store.GetAppliedMark(); mark.GetTerm() == position.Term {
-				response.ValidTermId = mark.GetTermId()
-			}
-			response.ClusterId = c.node.GetClusterID()
-			reply.Send(response, nil)
-			duration.Observe(time.Since(arrivalTime).Seconds())
-		})
+		}
+		c.lookups.startUnconfirmed(lookup.run)
 	})
+}
+
+// unconfirmedLookup is a lookup whose row is valid through position.
+type unconfirmedLookup struct {
+	coordinator *coordinator
+	request     *protocol.LookupRequest
+	reply       rpc.Reply[*protocol.LookupResponse]
+	position    *consensuspb.LogPosition
+	arrivalTime time.Time
+	duration    prometheus.Observer
+}
+
+// run is the callback for readPool.startUnconfirmed.
+func (l unconfirmedLookup) run(err error) {
+	if err != nil {
+		l.reply.Fail(err)
+		return
+	}
+	response, err := l.coordinator.store.Lookup(l.request)
+	if l.request.AcceptsUnconfirmedNotFound && protocol.GetCode(err) == protocol.Code_KEY_NOT_FOUND {
+		response, err = &protocol.LookupResponse{KeyNotFoundMessage: err.Error()}, nil
+	}
+	l.sendAnswer(response, err)
+}
+
+// sendAnswer does not block.
+func (l unconfirmedLookup) sendAnswer(response *protocol.LookupResponse, err error) {
+	c := l.coordinator
+	if err != nil || c.checkAnswer(l.request, l.arrivalTime) != nil {
+		// An error carries no position that the caller could check.
+		startConfirmedRead(c, l.request, l.reply, l.duration, c.store.Lookup)
+		return
+	}
+	response.ValidIndex, response.ValidTerm = l.position.Index, l.position.Term
+	if mark := c.store.GetAppliedMark(); mark.GetTerm() == l.position.Term {
+		response.ValidTermId = mark.GetTermId()
+	}
+	response.ClusterId = c.node.GetClusterID()
+	l.reply.Send(response, nil)
+	l.duration.Observe(time.Since(l.arrivalTime).Seconds())
 }

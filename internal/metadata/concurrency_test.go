@@ -31,7 +31,7 @@ func TestSlowReaderDoesNotCacheReplacedRow(t *testing.T) {
 	require.NoError(t, r.close())
 	require.Equal(t, uint64(version), f.lookUpObjectRow(&protocol.LookupRequest{
 		Bucket: testBucket, Key: "a",
-	}).Object.Version)
+	}, anySource).Object.Version)
 }
 
 func TestLookupsSeeEveryFinishedApply(t *testing.T) {

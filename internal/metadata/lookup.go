@@ -14,12 +14,21 @@ import (
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
+// lookupSource selects what a lookup may read.
+type lookupSource bool
+
+const (
+	anySource lookupSource = false
+	// cacheOnly makes a lookup return no response, and possibly no error, where it would have to read the database.
+	cacheOnly lookupSource = true
+)
+
 // lookUpObjectRow returns nil unless the object row alone gives a successful answer.
-func (s *Store) lookUpObjectRow(request *protocol.LookupRequest) *protocol.LookupResponse {
+func (s *Store) lookUpObjectRow(request *protocol.LookupRequest, source lookupSource) *protocol.LookupResponse {
 	key := schema.AppendObjectKey(make(schema.Key, 0, schema.StackBufferBytes), request.Bucket, request.Key)
 	probed, buffer := s.current.Load(), make([]byte, 0, schema.StackBufferBytes)
 	probe, value := probed.rowCache.probe(key, buffer)
-	if !probe.isHit {
+	if !probe.isHit && source == anySource {
 		// After a failure, Lookup repeats the read and reports its error.
 		_ = s.useDatabase(func(d *database) (err error) {
 			if d == probed {
@@ -31,7 +40,7 @@ func (s *Store) lookUpObjectRow(request *protocol.LookupRequest) *protocol.Looku
 	response := answerFromRow(value, request)
 	if probe.isHit && response != nil {
 		s.metrics.cachedLookups.Inc()
-	} else {
+	} else if source == anySource {
 		s.metrics.uncachedLookups.Inc()
 	}
 	return response
@@ -52,7 +61,17 @@ func answerFromRow(value []byte, request *protocol.LookupRequest) *protocol.Look
 
 // Lookup returns a version of a key and the chunks of the requested range.
 func (s *Store) Lookup(request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-	response, err := s.lookUpVersion(request)
+	return s.lookUpFrom(request, anySource)
+}
+
+// TryLookup is Lookup that never waits for the disk. It returns nil unless a cached row gives a successful answer.
+func (s *Store) TryLookup(request *protocol.LookupRequest) *protocol.LookupResponse {
+	response, _ := s.lookUpFrom(request, cacheOnly) // Lookup reports the error.
+	return response
+}
+
+func (s *Store) lookUpFrom(request *protocol.LookupRequest, source lookupSource) (*protocol.LookupResponse, error) {
+	response, err := s.lookUpVersion(request, source)
 	// A current row that precedes its bucket's versioning does not tell that it has become the null version.
 	if object := response.GetObject(); object != nil && object.VersionId == "" {
 		if request.VersionId != "" || s.HasVersioning(request.Bucket) {
@@ -62,9 +81,9 @@ func (s *Store) Lookup(request *protocol.LookupRequest) (*protocol.LookupRespons
 	return response, err
 }
 
-func (s *Store) lookUpVersion(request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+func (s *Store) lookUpVersion(request *protocol.LookupRequest, source lookupSource) (*protocol.LookupResponse, error) {
 	if request.IsPublicOnly {
-		return s.lookUpPublicObject(request)
+		return s.lookUpPublicObject(request, source)
 	}
 	if !schema.IsKeyComponent(request.Bucket) {
 		return nil, toError(state.NewBucketNotFound(request.Bucket))
@@ -72,7 +91,7 @@ func (s *Store) lookUpVersion(request *protocol.LookupRequest) (*protocol.Lookup
 	if err := protocol.ValidateOptionalVersionID(request.VersionId); err != nil {
 		return nil, err
 	}
-	if response := s.lookUpObjectRow(request); response != nil {
+	if response := s.lookUpObjectRow(request, source); response != nil || source == cacheOnly {
 		return response, nil
 	}
 	return readStore(s, func(_ *database, r *reader) (*protocol.LookupResponse, error) { return r.lookUpObject(request) })

@@ -48,7 +48,9 @@ func (s prefixSet) matchesKey(key string) bool {
 
 // lookUpPublicObject evaluates the policy and reads the object at one applied index, so it never returns a version that
 // was not public at some moment.
-func (s *Store) lookUpPublicObject(request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+func (s *Store) lookUpPublicObject(
+	request *protocol.LookupRequest, source lookupSource,
+) (*protocol.LookupResponse, error) {
 	if !schema.IsKeyComponent(request.Bucket) || request.VersionId != "" {
 		return nil, errNotPublic
 	}
@@ -60,11 +62,14 @@ func (s *Store) lookUpPublicObject(request *protocol.LookupRequest) (*protocol.L
 		if !prefixes.(prefixSet).matchesKey(request.Key) {
 			return nil, errNotPublic
 		}
-		response := s.lookUpObjectRow(request)
+		response := s.lookUpObjectRow(request, source)
 		if response != nil && s.current.Load() == probed && probed.publicPrefixes.byBucket.Load() == cached {
 			response.IsPublic = true
 			return response, nil
 		}
+	}
+	if source == cacheOnly {
+		return nil, nil
 	}
 	return readStore(s, func(d *database, r *reader) (*protocol.LookupResponse, error) {
 		b := schema.GetBucket(r, request.Bucket)
