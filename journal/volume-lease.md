@@ -23,7 +23,7 @@ To a coordinator that reaches no volume, a fence looks like an outage of all vol
 **The grant is its own method.** A register read misses volumes that were never witnesses, or else accepts an empty register, which was
 the bug. A vote poll fails on a volume that is ahead or being audited, and a dismissal needs the lease in just that state. Reading the disk's
 hash and the register in two calls could mix two disks. The poll remains as the fallback for volumes of the previous release, because its
-success implies the grant.
+success implies the grant. If such a volume refuses it, [its register decides](bugs/dismissal-lacks-lease.md).
 
 **The check compares with the request's arrival time.** A flag that a timer clears would be cheaper, but after a pause of the process a
 request can run before the timer (`WITHOUT_CLOCK_AT_REQUEST` in `spec/lease`). Reads take their arrival time anyway, so they pay one atomic
