@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -21,7 +22,7 @@ func describeLostWitnesses(r *Report) string {
 			lostNames = append(lostNames, volume.Name)
 		}
 	}
-	if len(lostNames) <= witnessCount/2 {
+	if len(lostNames) == 0 || witnessCount-len(lostNames) >= witness.GetWriteQuorum(witnessCount) {
 		return describeLocationWithoutWitness(r)
 	}
 	for _, coordinator := range r.Coordinators {
@@ -29,15 +30,23 @@ func describeLostWitnesses(r *Report) string {
 			missingVoters = append(missingVoters, coordinator.Address)
 		}
 	}
-	if len(missingVoters) == 0 {
-		return "most witnesses are gone (" + strings.Join(lostNames, ", ") + "), so every coordinator must keep running"
+	share := "most"
+	if 2*len(lostNames) == witnessCount {
+		share = "half of the"
 	}
-	return "nothing commits: " + FormatLostWitnesses(strings.Join(lostNames, ", "), missingVoters)
+	subject := share + " witnesses are gone (" + strings.Join(lostNames, ", ") + ")"
+	if len(missingVoters) == 0 {
+		return subject + ", so every coordinator must keep running"
+	}
+	return "nothing commits: " + appendResumeAdvice(subject, missingVoters)
 }
 
 // FormatLostWitnesses explains why a cluster without those witnesses and voters has stopped, and names the remedy.
 func FormatLostWitnesses(witnessNames string, missingVoters []string) string {
-	subject := "most witnesses are gone (" + witnessNames + ")"
+	return appendResumeAdvice("most witnesses are gone ("+witnessNames+")", missingVoters)
+}
+
+func appendResumeAdvice(subject string, missingVoters []string) string {
 	if len(missingVoters) > 0 {
 		subject += ", and so is coordinator " + strings.Join(missingVoters, " and ")
 	}

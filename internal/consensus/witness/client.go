@@ -99,7 +99,7 @@ func (c *Client) IsMajorityLost() bool {
 func (c *Client) Write(
 	ctx context.Context, active []*consensuspb.Configuration, term uint64, position *consensuspb.LogPosition,
 ) Outcome {
-	return c.update(ctx, active, term, position, quorum.SyncTimeout, getWriteQuorum)
+	return c.update(ctx, active, term, position, quorum.SyncTimeout, GetWriteQuorum)
 }
 
 // Read reads the witnesses. It waits briefly for all of them, because any witness that has a record makes up for
@@ -157,7 +157,7 @@ func (c *Client) update(
 		outcome.Missing = listMissing(witnesses, received)
 	}
 	if ctx.Err() == nil {
-		c.isMajorityLost.Store(!summarizeReplies(active, received, getWriteQuorum).HasMajority)
+		c.isMajorityLost.Store(!summarizeReplies(active, received, GetWriteQuorum).HasMajority)
 	}
 	return outcome
 }

@@ -33,7 +33,7 @@ func (q Quorum) holdsFor(active []*consensuspb.Configuration, predicate func(*co
 // every write quorum, so a record is found even if one of those has an old disk: 3 of 3, 4 of 4, 4 of 5, 5 of 7, 6 of
 // 9, and a majority of an even set of 6 or more.
 func GetStartQuorum(setSize int) int {
-	return min(setSize-getWriteQuorum(setSize)+2, setSize)
+	return min(setSize-GetWriteQuorum(setSize)+2, setSize)
 }
 
 // GetReadQuorum returns how many of setSize witnesses include one of every write quorum.
@@ -41,8 +41,8 @@ func GetReadQuorum(setSize int) int {
 	return setSize/2 + 1
 }
 
-// getWriteQuorum returns how many of setSize witnesses must record a term or a position.
-func getWriteQuorum(setSize int) int {
+// GetWriteQuorum returns how many of setSize witnesses must record a term or a position.
+func GetWriteQuorum(setSize int) int {
 	readQuorum := GetReadQuorum(setSize)
 	return max(min(readQuorum, setSize-toleratedLossCount), setSize-readQuorum+1)
 }
