@@ -63,7 +63,7 @@ func checkNodeSecret(secret rpc.Secret, role manifest.Role, logger *slog.Logger)
 	fileName := deploy.GetSecretFileName(expected)
 	switch {
 	case !actual.CanActAs(expected):
-		return newUsageError("the secret file is that of a %s, but a %s needs %s", actual, role, fileName)
+		return newUsageError("the secret file has the role %q, but a %s needs %s in --secret-file", actual, role, fileName)
 	case actual == rpc.RoleOperator:
 		logger.Warn("this node has the operator's secret, which permits everything; pass its own to --secret-file",
 			"file", fileName)
