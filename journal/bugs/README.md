@@ -68,6 +68,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [relayed-change-hides-caller](relayed-change-hides-caller.md), [slow-log-reader-stops-expiry](slow-log-reader-stops-expiry.md),
 [status-counts-unreachable-replicas](status-counts-unreachable-replicas.md), [status-healthy-with-two-voters](status-healthy-with-two-voters.md),
 [status-hides-maintenance-refusal](status-hides-maintenance-refusal.md), [status-misses-slow-restart-loop](status-misses-slow-restart-loop.md),
+[status-omits-half-of-witnesses](status-omits-half-of-witnesses.md),
 [status-names-absent-restore](status-names-absent-restore.md), [status-shows-guesses](status-shows-guesses.md), [target-has-host-name](target-has-host-name.md),
 [unprobed-coordinator-links](unprobed-coordinator-links.md)
 
@@ -104,6 +105,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 [chunk-lists-outside-budget](chunk-lists-outside-budget.md), [close-wait-bypasses-admission](close-wait-bypasses-admission.md),
 [idle-clients-exhaust-descriptors](idle-clients-exhaust-descriptors.md), [late-refusals](late-refusals.md),
+[access-key-download-livelock](access-key-download-livelock.md), [superlinear-work](superlinear-work.md),
 [list-buckets-loads-policies](list-buckets-loads-policies.md), [overload-reported-as-outage](overload-reported-as-outage.md),
 [reply-queue-overflow](reply-queue-overflow.md), [restaging-on-a-saturated-link](restaging-on-a-saturated-link.md),
 [stalled-https-downloads](stalled-https-downloads.md), [stalled-payload-blocks-volume](stalled-payload-blocks-volume.md),
