@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// Lookups share the next round, which starts when the last one ends or has run for roundInterval.
+	// Lookups share the next round, which starts when the last one ends or has run for roundInterval, unless the
+	// roundWindow holds it back.
 	roundInterval = time.Millisecond
 	// After lateLeaderDelay, a round may end without the leader. Either end is linearizable, but the leader's commit index
 	// lets more rows pass.
@@ -39,6 +40,7 @@ type Round struct {
 	// roundQueue.mutex guards the remaining fields.
 	states       []*consensuspb.MemberState
 	pendingCount int
+	lookupCount  int
 	hasEnded     bool
 	timeout      *time.Timer
 	calls        []rpc.Call
@@ -55,7 +57,10 @@ type roundQueue struct {
 	next, last    *Round
 	lastStartTime time.Time
 	isFailing     bool
+	// timer starts next at timerInterval after lastStartTime.
 	timer         *time.Timer
+	timerInterval time.Duration
+	window        roundWindow
 	// pending holds the rounds that have started and not ended, oldest first.
 	pending []*Round
 	// knownLeader is the latest result that a leader has given, and isLeaderLate says that a round has since done without.
@@ -84,14 +89,19 @@ func (r *Router) JoinRound() *Round {
 		q.mutex.Unlock()
 		return nil
 	}
-	isDue := q.last == nil || q.last.hasEnded || age >= roundInterval
 	if q.next == nil {
-		next := &Round{started: make(chan struct{}), done: make(chan struct{})}
-		if q.next = next; !isDue {
-			q.timer = time.AfterFunc(roundInterval-age, func() { r.startRound(next) })
-		}
+		q.next = &Round{started: make(chan struct{}), done: make(chan struct{})}
 	}
 	round := q.next
+	round.lookupCount++
+	interval := q.getInterval()
+	isDue := age >= interval
+	if !isDue && (q.timer == nil || interval < q.timerInterval) {
+		if q.timer != nil {
+			q.timer.Stop()
+		}
+		q.timer, q.timerInterval = time.AfterFunc(interval-age, func() { r.startRound(round) }), interval
+	}
 	q.mutex.Unlock()
 	if isDue {
 		r.startRound(round)
@@ -100,6 +110,23 @@ func (r *Router) JoinRound() *Round {
 		return nil
 	}
 	return round
+}
+
+// isHeldBack reports whether q.next waits for more lookups. It requires q.mutex.
+func (q *roundQueue) isHeldBack() bool {
+	return !q.isFailing && q.next.lookupCount < q.window.getTarget()
+}
+
+// getInterval returns the time from the start of q.last at which q.next is due. It requires q.mutex.
+func (q *roundQueue) getInterval() time.Duration {
+	switch {
+	case q.isHeldBack():
+		return maxRoundWindow
+	case q.last == nil || q.last.hasEnded:
+		return 0
+	default:
+		return roundInterval
+	}
 }
 
 // startRound sends the requests of round, unless another goroutine has.
@@ -113,7 +140,9 @@ func (r *Router) startRound(round *Round) {
 	if q.timer != nil {
 		q.timer.Stop()
 	}
-	q.next, q.last, q.lastStartTime, q.timer = nil, round, time.Now(), nil
+	now := time.Now()
+	q.window.recordRound(round.lookupCount, now, now.Sub(q.lastStartTime))
+	q.next, q.last, q.lastStartTime, q.timer = nil, round, now, nil
 	round.clusterID, round.startTime, round.pendingCount = members.clusterID, q.lastStartTime, members.votingCount
 	if q.knownLeader.canBeContinuedBy(round) {
 		round.knownLeader, round.isLeaderLate = q.knownLeader, q.isLeaderLate
@@ -220,7 +249,7 @@ func (r *Router) endRound(round *Round, result *roundResult) {
 		}
 		q.isFailing = result == nil
 		q.releaseLookups(round, result)
-		if q.last == round {
+		if q.last == round && q.next != nil && !q.isHeldBack() {
 			next = q.next
 		}
 	}
@@ -245,7 +274,7 @@ func (q *roundQueue) releaseLookups(round *Round, result *roundResult) {
 	q.pending = slices.Delete(q.pending, startIndex, endIndex)
 }
 
-// WaitForStart returns within roundInterval, when the round has sent its requests. A lookup that is sent earlier often
+// WaitForStart returns within maxRoundWindow, when the round has sent its requests. A lookup that is sent earlier often
 // returns a row that precedes the round's commit index, and has to be repeated. round may be nil.
 func (round *Round) WaitForStart() {
 	if round != nil {
