@@ -28,6 +28,7 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 [hung-member-blocks-starts](hung-member-blocks-starts.md), [new-leader-skips-volume-checks](new-leader-skips-volume-checks.md),
 [old-sole-voter-leads](old-sole-voter-leads.md), [old-witness-and-old-coordinator](old-witness-and-old-coordinator.md),
 [rack-and-witness-stop-small-cluster](rack-and-witness-stop-small-cluster.md), [replaced-disk-is-no-witness](replaced-disk-is-no-witness.md),
+[replacement-needs-start-quorum](replacement-needs-start-quorum.md),
 [restart-after-resumption](restart-after-resumption.md), [returned-rack-has-no-witness](returned-rack-has-no-witness.md),
 [slow-failover-at-peak-load](slow-failover-at-peak-load.md), [slow-link-blocks-join](slow-link-blocks-join.md),
 [small-cluster-needs-operator](small-cluster-needs-operator.md), [swapped-witnesses-block-commits](swapped-witnesses-block-commits.md),
@@ -140,6 +141,8 @@ Each file describes one bug: the problem, the evidence, the options and the cost
 
 ## Restores and fences
 
+[backup-waits-for-raise](backup-waits-for-raise.md), [commands-ignore-pin](commands-ignore-pin.md),
+[dismissal-lacks-lease](dismissal-lacks-lease.md), [new-disk-escapes-fence](new-disk-escapes-fence.md),
 [earlier-leader-undoes-fence](earlier-leader-undoes-fence.md), [failed-restore-blocks-witnesses](failed-restore-blocks-witnesses.md),
 [fence-skips-moved-disk](fence-skips-moved-disk.md), [fenced-leader-accepts-settings](fenced-leader-accepts-settings.md),
 [fenced-leader-trusts-new-disk](fenced-leader-trusts-new-disk.md), [forced-recover-needs-every-volume](forced-recover-needs-every-volume.md),
