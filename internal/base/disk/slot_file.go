@@ -65,14 +65,16 @@ func (f *SlotFile) Write(content []byte) error {
 	return nil
 }
 
+// overwriteSlot checks the link first, because a system call after the sync would wake the runtime's monitor thread a
+// second time (journal/asynchronous-syncs.md).
 func (f *SlotFile) overwriteSlot(page []byte) error {
+	if err := f.link.Check(); err != nil {
+		return err
+	}
 	if err := f.file.WritePages(int64(f.sequence%slotCount)*PageBytes, page); err != nil {
 		return err
 	}
-	if err := f.file.Sync(); err != nil {
-		return err
-	}
-	return f.link.Check()
+	return f.file.Sync()
 }
 
 func (f *SlotFile) replaceFile(page []byte) (err error) {
