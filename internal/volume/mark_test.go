@@ -60,8 +60,9 @@ func TestMarkFormatFollowsClusterVersionAndSurvivesEachPowerLoss(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 			for range 4 {
-				fs, durableIndex, random := v.fs, index, rand.New(rand.NewPCG(index, 0))
+				fs, durableIndex := v.fs, index
 				fs.SetInjector(func(disktest.Operation) error {
+					random := rand.New(rand.NewPCG(durableIndex, 0)) // Several goroutines call the injector.
 					for range 20 {
 						assert.GreaterOrEqual(t, readMarkIndex(t, fs.Crash(random)), durableIndex)
 					}
