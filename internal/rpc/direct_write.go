@@ -60,7 +60,7 @@ func (w *frameWriter) flushReplies() {
 // unlockAndWriteDirectly requires w.mutex, pending frames and no owner.
 func (w *frameWriter) unlockAndWriteDirectly() {
 	session, hasTLS := w.connection.(*tlsConnection)
-	if !hasTLS || w.load.computeWritePause(w.pending.countBytes()) > 0 {
+	if !hasTLS || w.getRemainingPause() > 0 {
 		w.wakeWriterLocked()
 		w.mutex.Unlock()
 		return
@@ -77,8 +77,8 @@ func (w *frameWriter) unlockAndWriteDirectly() {
 		return
 	}
 	w.mutex.Lock()
-	w.queuedBytes -= w.writtenBytes
-	if w.writtenBytes, w.hasOwner = 0, false; w.isClosed || w.pending.countBytes() > 0 {
+	w.recordWriteLocked()
+	if w.hasOwner = false; w.isClosed || w.pending.countBytes() > 0 {
 		w.wakeWriterLocked()
 	}
 	w.unlockAndAdmitReplies()

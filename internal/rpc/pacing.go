@@ -34,6 +34,22 @@ func (c *callCounter) computeWritePause(writtenBytes int) time.Duration {
 	return min(time.Duration(callCount)*pausePerCall, maxWritePause)
 }
 
+// recordWriteLocked accounts for the bytes that the owner has just written, if any, and starts their pause.
+func (w *frameWriter) recordWriteLocked() {
+	if w.writtenBytes > 0 {
+		w.lastWriteTime, w.pause = time.Now(), w.load.computeWritePause(w.writtenBytes)
+		w.queuedBytes, w.writtenBytes = w.queuedBytes-w.writtenBytes, 0
+	}
+}
+
+// getRemainingPause requires w.mutex. Only a frame that is queued during a pause needs a timer.
+func (w *frameWriter) getRemainingPause() time.Duration {
+	if w.pause == 0 {
+		return 0
+	}
+	return w.pause - time.Since(w.lastWriteTime)
+}
+
 // yieldIfBusy lets the runnable goroutines queue their frames before a write. The scheduler otherwise runs a writer
 // directly after the goroutine that woke it, so calls that start together get one system call each
 // (journal/cost-of-a-request.md).

@@ -90,6 +90,9 @@ type frameWriter struct {
 	pending     frameBatch
 	queuedBytes int
 	isClosed    bool
+	// lastWriteTime is the end of the last write, and pause the least time from then to the next one.
+	lastWriteTime time.Time
+	pause         time.Duration
 	// expected is what the peer was last told to require of itself.
 	expected expectation
 	receipts receipts
@@ -190,8 +193,13 @@ func (w *frameWriter) run(connection net.Conn) error {
 	w.connection = connection
 	for {
 		w.mutex.Lock()
-		w.queuedBytes -= w.writtenBytes
-		w.batch, w.pending, w.writtenBytes = w.pending, w.batch, 0
+		w.recordWriteLocked()
+		if pause := w.getRemainingPause(); pause > 0 && len(w.pending.encoded) > 0 {
+			w.mutex.Unlock()
+			time.Sleep(pause)
+			w.mutex.Lock()
+		}
+		w.batch, w.pending = w.pending, w.batch
 		isClosed, hasFrames := w.isClosed, len(w.batch.encoded) > 0
 		w.hasOwner = isClosed || hasFrames
 		w.unlockAndAdmitReplies()
@@ -209,7 +217,6 @@ func (w *frameWriter) run(connection net.Conn) error {
 		if err := w.writeAndResetBatch(); err != nil {
 			return err
 		}
-		time.Sleep(w.load.computeWritePause(w.writtenBytes))
 	}
 }
 
