@@ -116,6 +116,7 @@ func (l *leadership) serveBegin(request *protocol.BeginRequest, reply rpc.Reply[
 	l.transactions.Begin(request, func(response *protocol.BeginResponse, err error) {
 		if err == nil {
 			response.NeedsSignatures = true
+			response.WriteWindowMicros = uint32(l.transactions.GetWriteWindow().Microseconds())
 		}
 		sendReply(reply, response, err)
 	})
@@ -128,7 +129,10 @@ func (l *leadership) serveCommit(commit *protocol.Commit, reply rpc.Reply[*proto
 		volumeIDs = append(volumeIDs, vote.VolumeId)
 	}
 	l.transactions.Commit(commit, func(outcome *protocol.Outcome, err error) {
-		l.markIssuer.SyncCommit(volumeIDs, outcome, err, func() { sendReply(reply, outcome, err) })
+		l.markIssuer.SyncCommit(volumeIDs, outcome, err, func() {
+			// With a longer window than the client's, the reply shares the write of the next replies to Begin.
+			sendReply(reply.WithWriteWindow(l.transactions.GetWriteWindow()*3/2), outcome, err)
+		})
 	})
 }
 

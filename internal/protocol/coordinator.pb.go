@@ -614,8 +614,10 @@ type BeginResponse struct {
 	IrreplaceableVolumeIds []VolumeID `protobuf:"varint,10,rep,packed,name=irreplaceable_volume_ids,json=irreplaceableVolumeIds,proto3" json:"irreplaceable_volume_ids,omitempty"`
 	// Set from cluster version 2 on. A leader of an earlier release would refuse a signed vote.
 	NeedsSignatures bool `protobuf:"varint,11,opt,name=needs_signatures,json=needsSignatures,proto3" json:"needs_signatures,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How long the caller's next calls of Begin and Commit may wait to share a write. It is 0 unless the leader is busy.
+	WriteWindowMicros uint32 `protobuf:"varint,12,opt,name=write_window_micros,json=writeWindowMicros,proto3" json:"write_window_micros,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BeginResponse) Reset() {
@@ -681,6 +683,13 @@ func (x *BeginResponse) GetNeedsSignatures() bool {
 		return x.NeedsSignatures
 	}
 	return false
+}
+
+func (x *BeginResponse) GetWriteWindowMicros() uint32 {
+	if x != nil {
+		return x.WriteWindowMicros
+	}
+	return 0
 }
 
 type PositionRequest struct {
@@ -1626,7 +1635,7 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	" \x03(\rR\rslowVolumeIds\x12\x1f\n" +
 	"\vretry_count\x18\x03 \x01(\rR\n" +
 	"retryCount\x120\n" +
-	"\x14requires_current_key\x18\x0f \x01(\bR\x12requiresCurrentKey\"\xee\x01\n" +
+	"\x14requires_current_key\x18\x0f \x01(\bR\x12requiresCurrentKey\"\x9e\x02\n" +
 	"\rBeginResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +
@@ -1634,7 +1643,8 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\avolumes\x18\x03 \x03(\v2\x18.zalstore.v1.VolumeRouteR\avolumes\x128\n" +
 	"\x18irreplaceable_volume_ids\x18\n" +
 	" \x03(\rR\x16irreplaceableVolumeIds\x12)\n" +
-	"\x10needs_signatures\x18\v \x01(\bR\x0fneedsSignatures\"\\\n" +
+	"\x10needs_signatures\x18\v \x01(\bR\x0fneedsSignatures\x12.\n" +
+	"\x13write_window_micros\x18\f \x01(\rR\x11writeWindowMicros\"\\\n" +
 	"\x0fPositionRequest\x12(\n" +
 	"\x05owner\x18\x01 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12\x1f\n" +
 	"\vretry_count\x18\x02 \x01(\rR\n" +

@@ -203,6 +203,7 @@ func (m *BeginResponse) CloneVT() *BeginResponse {
 	r.ClusterId = m.ClusterId
 	r.TransactionId = m.TransactionId
 	r.NeedsSignatures = m.NeedsSignatures
+	r.WriteWindowMicros = m.WriteWindowMicros
 	if rhs := m.Volumes; rhs != nil {
 		tmpContainer := make([]*VolumeRoute, len(rhs))
 		for k, v := range rhs {
@@ -792,6 +793,9 @@ func (this *BeginResponse) EqualVT(that *BeginResponse) bool {
 		}
 	}
 	if this.NeedsSignatures != that.NeedsSignatures {
+		return false
+	}
+	if this.WriteWindowMicros != that.WriteWindowMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1769,6 +1773,11 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriteWindowMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteWindowMicros))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.NeedsSignatures {
 		i--
@@ -2942,6 +2951,9 @@ func (m *BeginResponse) SizeVT() (n int) {
 	}
 	if m.NeedsSignatures {
 		n += 2
+	}
+	if m.WriteWindowMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteWindowMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4744,6 +4756,25 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsSignatures = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteWindowMicros", wireType)
+			}
+			m.WriteWindowMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteWindowMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

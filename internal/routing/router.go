@@ -57,6 +57,9 @@ type Router struct {
 	// electionTime is when the router last saw one term succeed another, or nil.
 	electionTime atomic.Pointer[time.Time]
 
+	// writeWindow is the time.Duration in the latest reply to Begin.
+	writeWindow atomic.Int64
+
 	delayedCallCount atomic.Int64
 	pollRequests     async.Signal
 	closed           <-chan struct{}

@@ -89,6 +89,7 @@ type Peer struct {
 	clusterID    uint64
 	acceptsAlias bool
 	sendMode     sendMode
+	writeWindow  time.Duration
 	// connection, if not nil, replaces the one that the method's class selects.
 	connection *clientConnection
 }

@@ -84,6 +84,7 @@ func (c *clientConnection) removeCall(callID uint64) (pendingCall, bool) {
 // countCall adds call to the load if sign is 1, and subtracts it if sign is -1.
 func (c *clientConnection) countCall(call pendingCall, sign int) {
 	c.writer.load.Add(int64(sign))
+	c.writer.writeWindow.callCount.Add(int64(sign))
 	c.addOutstandingBytes(sign * call.transferBytes)
 }
 

@@ -25,6 +25,8 @@ const (
 	sendByCaller
 	// sendBeforeRead leaves the frame to flushReplies, so that the replies to one batch of requests share a write.
 	sendBeforeRead
+	// sendInWindow lets the frame wait for the end of the writeWindow.
+	sendInWindow
 )
 
 // unlockAndSend releases w.mutex, and has the pending frames written.
@@ -35,6 +37,7 @@ func (w *frameWriter) unlockAndSend(mode sendMode) {
 	case pendingBytes > maxDirectWriteBytes:
 		w.wakeWriterLocked()
 	case mode == sendBeforeRead:
+	case mode == sendInWindow && pendingBytes <= maxPacedWriteBytes && w.scheduleWriteLocked():
 	case mode == sendByCaller && (pendingBytes > maxPacedWriteBytes || !w.load.isBusy()):
 		w.unlockAndWriteDirectly()
 		return
@@ -50,6 +53,11 @@ func (w *frameWriter) flushReplies() {
 		return
 	}
 	w.mutex.Lock()
+	w.unlockAndFlush()
+}
+
+// unlockAndFlush releases w.mutex, and writes the pending frames unless the connection has an owner.
+func (w *frameWriter) unlockAndFlush() {
 	if w.hasOwner || w.pending.countBytes() == 0 {
 		w.mutex.Unlock()
 		return

@@ -25,6 +25,7 @@ func (c serverCall) getRequestBytes() int64 {
 
 func (c serverCall) finish(response Message, payload *buffer.Buffer, err error) {
 	c.server.activeCallCount.Add(-1)
+	c.writer.writeWindow.callCount.Add(-1)
 	c.server.activeRequestBytes.Add(-c.getRequestBytes())
 	if c.reservedBytes > 0 {
 		defer c.writer.releaseReplySpace(c.reservedBytes)

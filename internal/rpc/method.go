@@ -94,7 +94,8 @@ func (m *untypedMethod) enqueueRequest(
 		call.connection, err = peer.endpoint.getConnection(m, pending.transferBytes)
 	}
 	if err == nil {
-		call.id, err = call.connection.startCall(peer.getExpectation(), request, payload, pending, peer.sendMode)
+		mode := call.connection.writer.writeWindow.selectMode(peer.writeWindow, peer.sendMode)
+		call.id, err = call.connection.startCall(peer.getExpectation(), request, payload, pending, mode)
 	}
 	if err != nil {
 		return Call{}, m.wrapError(peer.endpoint.address, err)

@@ -125,6 +125,7 @@ func (s *Server) dispatchFrame(
 	if header.callID != 0 {
 		writer.dispatchedCallID.Store(header.callID)
 	}
+	writer.writeWindow.callCount.Add(1)
 	callCount := s.activeCallCount.Add(1)
 	requestBytes := s.activeRequestBytes.Add(call.getRequestBytes())
 	// Small requests are exempt from the byte limit, so that payload cannot crowd out control calls.

@@ -74,6 +74,7 @@ type frameWriter struct {
 	writtenSliceCount atomic.Uint64
 	// dispatchedCallID is the last call that the reading goroutine has dispatched, or 0 if it has flushed since.
 	dispatchedCallID atomic.Uint64
+	writeWindow      writeWindow
 
 	// These fields belong to the owner.
 	connection net.Conn

@@ -166,7 +166,7 @@ func (l *metadataLoad) commitNextPhoto() (err error) {
 
 func (g *group) runTransaction(write *protocol.ChunkWrite) (isCommitted bool, err error) {
 	ctx, router := context.Background(), g.putRouters[rand.IntN(len(g.putRouters))]
-	begun, err := routing.CallLeader(ctx, router, protocol.MethodBegin, &protocol.BeginRequest{Write: write})
+	begun, err := router.CallBegin(ctx, protocol.MethodBegin, &protocol.BeginRequest{Write: write})
 	if err != nil {
 		return false, err
 	}
@@ -177,7 +177,7 @@ func (g *group) runTransaction(write *protocol.ChunkWrite) (isCommitted bool, er
 		vote.Signature = vote.ComputeSignature(volume.registration.DiskId, begun.ClusterId, begun.TransactionId)
 		commit.Votes = append(commit.Votes, vote)
 	}
-	outcome, err := routing.CallLeader(ctx, router, protocol.MethodCommit, commit)
+	outcome, err := router.CallCommit(ctx, commit)
 	if err != nil || outcome.Code == protocol.Code_ABORTED {
 		return false, err
 	} else if outcome.Code != protocol.Code_OK {

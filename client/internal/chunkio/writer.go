@@ -171,8 +171,7 @@ func (w *chunkWrite) begin(ctx context.Context) (*protocol.BeginResponse, error)
 			Write: w.description, AvoidedVolumeIds: avoidedVolumeIDs, RetryCount: w.retryCount,
 			SlowVolumeIds: w.writer.avoided.selectSlow(avoidedVolumeIDs), RequiresCurrentKey: true,
 		}
-		placement, err := routing.CallLeaderWithTimeout(
-			ctx, w.writer.router, method, request, protocol.BaseRequestTimeout)
+		placement, err := w.writer.router.CallBegin(ctx, method, request)
 		if protocol.GetCode(err) == protocol.Code_STALE_DATA_KEY && !w.hasExpired() {
 			key, err := w.writer.keys.FetchWriteKey(ctx)
 			if err == nil {
@@ -241,8 +240,7 @@ func (w *chunkWrite) checkSender(ctx context.Context) error {
 
 func (w *chunkWrite) commit(ctx context.Context, request *protocol.Commit) (*protocol.Outcome, error) {
 	for {
-		outcome, err := routing.CallLeaderWithTimeout(
-			ctx, w.writer.router, protocol.MethodCommit, request, protocol.BaseRequestTimeout)
+		outcome, err := w.writer.router.CallCommit(ctx, request)
 		if outcome.GetCode() == protocol.Code_ABORTED || protocol.GetCode(err) == protocol.Code_ABORTED {
 			return nil, fmt.Errorf("%w: the leader aborted %s",
 				errTransactionFailed, protocol.FormatTransactionID(request.TransactionId))

@@ -153,5 +153,6 @@ func (m *Manager) setInDoubt(txn *transaction, isInDoubt bool) {
 	} else {
 		delete(m.transactions, txn.prepare.TransactionId)
 	}
+	m.transactionCount.Store(int64(len(m.transactions)))
 	m.timers.updateTimer(txn, func(timer *keepaliveTimer) { timer.isInDoubt = isInDoubt })
 }

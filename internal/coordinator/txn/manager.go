@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,6 +66,9 @@ type Manager struct {
 	leadershipID uint64
 	// copyWindow has maxUnappliedCopyCommands slots.
 	copyWindow *semaphore.Weighted
+
+	// transactionCount is the length of transactions.
+	transactionCount atomic.Int64
 
 	// outcomesMutex guards unsent and recentCommits, which Begin and Commit do not need.
 	outcomesMutex sync.Mutex
