@@ -50,8 +50,8 @@ type leadership struct {
 	mutationDuration prometheus.Observer
 	cancel           context.CancelFunc
 
-	liveRounds  liveRounds
-	voteSigners voteSigners
+	liveRounds liveRounds
+	voteSigner protocol.VoteSigner
 	// fullDisksError is nil unless commits need a voter whose disk is full.
 	fullDisksError atomic.Pointer[error]
 }

@@ -22,10 +22,12 @@ func TestVoteSignatureDependsOnEveryInput(t *testing.T) {
 
 func TestReusedVoteSignerComputesTheSameSignaturesWithoutAllocating(t *testing.T) {
 	diskID, vote := []byte("disk"), &Vote{VolumeId: 3, Epoch: 4, LogPosition: 5, Checksum: 6, SupportedVersion: 2}
-	signer := NewVoteSigner(diskID)
+	var signer VoteSigner
 	for id := range TransactionID(4) {
-		require.Equal(t, vote.ComputeSignature(diskID, 1, id), signer.ComputeSignature(vote, 1, id))
+		for _, key := range [][]byte{diskID, []byte("other disk")} {
+			require.Equal(t, vote.ComputeSignature(key, 1, id), signer.ComputeSignature(vote, key, 1, id))
+		}
 	}
-	require.EqualValues(t, uint64(0xb4bfb461452c8a00), signer.ComputeSignature(vote, 1, 2), "signature of version 2")
-	require.Zero(t, testing.AllocsPerRun(10, func() { signer.ComputeSignature(vote, 1, 2) }))
+	require.EqualValues(t, uint64(0xb4bfb461452c8a00), signer.ComputeSignature(vote, diskID, 1, 2), "released value")
+	require.Zero(t, testing.AllocsPerRun(10, func() { signer.ComputeSignature(vote, diskID, 1, 2) }))
 }

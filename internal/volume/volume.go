@@ -47,6 +47,8 @@ type volume struct {
 	// stagedAge is updated by runResolver.
 	stagedAge stagedAgeMonitor
 
+	voteSigner protocol.VoteSigner
+
 	readJobs  chan func()
 	copyBytes *semaphore.Weighted
 	// copyTimeouts maps the transaction ID of each copy that is reading its sources to the *time.Timer that ends it.

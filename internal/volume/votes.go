@@ -25,7 +25,8 @@ func (v *volume) handleStage(
 			return
 		}
 		if request.NeedsSignature {
-			vote.Signature = vote.ComputeSignature(v.member.GetStatus().DiskID[:], request.ClusterId, request.TransactionId)
+			diskID := v.member.GetStatus().DiskID[:]
+			vote.Signature = v.voteSigner.ComputeSignature(vote, diskID, request.ClusterId, request.TransactionId)
 		}
 		reply.Send(vote, nil)
 	})
