@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,7 +26,7 @@ type heldCalls struct {
 	mutex      sync.Mutex
 	names      []string
 	replies    []rpc.Reply[*protocol.Empty]
-	replyCount int
+	replyCount atomic.Int64
 }
 
 func runWithHeldCalls(t *testing.T, test func(*testing.T, *heldCalls)) {
@@ -44,11 +45,7 @@ func runWithHeldCalls(t *testing.T, test func(*testing.T, *heldCalls)) {
 // startCall returns the names of all requests that arrive without time passing.
 func (h *heldCalls) startCall(name string, window time.Duration) []string {
 	methodControl.Start(h.peer.WithWriteWindow(window), &protocol.Header{Name: name}, nil,
-		func(*protocol.Empty, *buffer.Buffer, error) {
-			h.mutex.Lock()
-			defer h.mutex.Unlock()
-			h.replyCount++
-		})
+		func(*protocol.Empty, *buffer.Buffer, error) { h.replyCount.Add(1) })
 	return h.listArrivals(0)
 }
 
@@ -66,7 +63,7 @@ func (h *heldCalls) sendReply(window time.Duration) int {
 	h.replies[0].WithWriteWindow(window).Send(&protocol.Empty{}, nil)
 	h.replies = h.replies[1:]
 	synctest.Wait()
-	return h.replyCount
+	return int(h.replyCount.Load())
 }
 
 func TestRequestsWaitForTheWindowOnlyOnABusyConnection(t *testing.T) {
@@ -111,7 +108,7 @@ func TestRepliesWaitForTheWindowOnlyOnABusyConnection(t *testing.T) {
 		require.Equal(t, 3, held.sendReply(0))
 		require.Equal(t, 3, held.sendReply(windowDuration))
 		held.listArrivals(windowDuration)
-		require.Equal(t, 4, held.replyCount)
+		require.EqualValues(t, 4, held.replyCount.Load())
 		require.Equal(t, 5, held.sendReply(windowDuration), "3 calls are in progress")
 	})
 }
