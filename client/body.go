@@ -6,15 +6,25 @@ import (
 	"context"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/zalvora/zalstore/client/internal/chunkio"
+	"github.com/zalvora/zalstore/client/internal/memory"
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/replay"
 	"github.com/zalvora/zalstore/internal/base/requesttrace"
 	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+const (
+	// A put of up to maxUnqueuedPutBytes does not wait behind parts and larger puts.
+	maxUnqueuedPutBytes = 4 << 20
+	// Beyond maxWaitingUtilization of the upload budget, a body of unknown size does not wait with its first chunk.
+	maxWaitingUtilization = 0.5
 )
 
 // bodyRequest identifies the write of a body under an idempotency token.
@@ -43,8 +53,10 @@ type putBody struct {
 	chunkCount  int
 	expectedMD5 []byte
 	verify      func() (Checksum, error)
-	// declaredBytes is 0 if the size is unknown.
-	declaredBytes int64
+	// destination is the object, or the upload of a part.
+	destination *protocol.Owner
+	// transfer is nil unless the body has passed the queue of a gateway's uploads.
+	transfer *chunkio.Transfer
 	// size and digests are set once readChunk has returned the last chunk.
 	size    int64
 	digests *protocol.Digests
@@ -52,9 +64,9 @@ type putBody struct {
 	contentHash *xxh3.Hasher
 }
 
-// openBody admits a write of owner, which is nil for a part. The caller closes the result.
+// openBody admits a write of destination, which is an object or the upload of a part. The caller closes the result.
 func (c *Client) openBody(
-	ctx context.Context, request bodyRequest, owner *protocol.Owner, reader io.Reader, options PutOptions,
+	ctx context.Context, request bodyRequest, destination *protocol.Owner, reader io.Reader, options PutOptions,
 ) (*putBody, error) {
 	if options.Size == -1 {
 		options.Size = 0 // Other libraries write an unknown size that way.
@@ -65,7 +77,17 @@ func (c *Client) openBody(
 		return nil, newErrorf(ErrTooLarge, "size %d exceeds the limit of %d bytes for one put or part",
 			options.Size, int64(MaxPartBytes))
 	}
-	if err := c.checkWriteAdmission(ctx, owner); err != nil {
+	body := &putBody{
+		expectedMD5: options.ExpectedMD5, verify: options.Verify, request: request, client: c, destination: destination,
+	}
+	if destination.UploadId == 0 {
+		body.owner = destination
+	}
+	if err := body.admitTransfer(ctx, options.Size, options.Size); err != nil {
+		return nil, err
+	}
+	if err := c.checkWriteAdmission(ctx, body.owner); err != nil {
+		body.transfer.Close()
 		return nil, err
 	}
 	if reader == nil {
@@ -74,20 +96,42 @@ func (c *Client) openBody(
 	if request.renewer != nil {
 		request.renewer.needsHold.Store(!request.isCopy && options.Size <= protocol.MaxChunkBytes)
 	}
-	var contentHash *xxh3.Hasher
 	if replay.GetSignature(ctx) != nil {
-		contentHash = xxh3.New()
-		options.Tee = io.MultiWriter(cmp.Or(options.Tee, io.Discard), contentHash)
+		body.contentHash = xxh3.New()
+		options.Tee = io.MultiWriter(cmp.Or(options.Tee, io.Discard), body.contentHash)
 	}
-	return &putBody{
-		splitter: c.allocator.NewSplitter(reader, options.Size, options.Tee), expectedMD5: options.ExpectedMD5,
-		verify: options.Verify, request: request, client: c, owner: owner, declaredBytes: options.Size,
-		contentHash: contentHash,
-	}, nil
+	body.splitter = c.allocator.NewSplitter(reader, options.Size, options.Tee)
+	return body, nil
+}
+
+// admitTransfer waits for the link once, if a body of minBytes is large enough. totalBytes is 0 if the size is unknown.
+func (b *putBody) admitTransfer(ctx context.Context, minBytes, totalBytes int64) (err error) {
+	if b.transfer != nil || minBytes <= memory.ExemptBytes || b.owner != nil && minBytes <= maxUnqueuedPutBytes {
+		return nil
+	}
+	cell := b.client.cells.GetCellForKey(b.destination.Bucket, b.destination.Key)
+	b.transfer, err = cell.writer.AdmitTransfer(ctx, chunkio.TransferRequest{
+		Name: strings.Join(b.request.fields, "/"), UploadID: b.destination.UploadId, BodyBytes: totalBytes,
+		MustNotWait: b.splitter != nil && !b.client.uploadBudget.HasRoom(0, maxWaitingUtilization),
+	})
+	return err
+}
+
+// admitUndeclaredTransfer makes a body of unknown size wait with its first chunk.
+func (b *putBody) admitUndeclaredTransfer(ctx context.Context, chunk *splitter.Chunk) error {
+	switch receivedBytes := b.splitter.CountSplitBytes(); {
+	case b.chunkCount > 0:
+		return nil
+	case chunk.IsLast:
+		return b.admitTransfer(ctx, receivedBytes, receivedBytes)
+	default:
+		return b.admitTransfer(ctx, receivedBytes, 0)
+	}
 }
 
 func (b *putBody) close() {
 	b.splitter.Close()
+	b.transfer.Close()
 }
 
 // readChunk returns the next chunk, which the caller releases. It returns the last one only if every check passes.
@@ -99,6 +143,10 @@ func (b *putBody) readChunk(ctx context.Context) (*splitter.Chunk, error) {
 	}
 	if b.request.renewer != nil && b.splitter.CountSplitBytes() > protocol.MaxChunkBytes {
 		b.request.renewer.needsHold.Store(false)
+	}
+	if err = b.admitUndeclaredTransfer(ctx, chunk); err != nil {
+		chunk.Release()
+		return nil, err
 	}
 	if b.chunkCount++; !chunk.IsLast {
 		return chunk, nil

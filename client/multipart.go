@@ -70,13 +70,7 @@ func (c *Client) putPart(
 		return Part{}, newErrorf(ErrInvalidArgument, "part %d has %d headers, %d tags and the condition %+v, expected none",
 			number, len(options.Headers), len(options.Tags), options.Condition)
 	}
-	if options.Size > 0 {
-		cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
-		if err := cell.writer.CheckBacklog(ctx, reference.UploadId, options.Size); err != nil {
-			return Part{}, err
-		}
-	}
-	body, err := c.openBody(ctx, request, nil, reader, options)
+	body, err := c.openBody(ctx, request, getUploadOwner(reference), reader, options)
 	if err != nil {
 		return Part{}, err
 	}

@@ -73,16 +73,12 @@ func (w *partWriter) write(ctx context.Context, first *splitter.Chunk) error {
 func (w *partWriter) writeChunks(ctx context.Context, first *splitter.Chunk, fail func(error)) {
 	var writes sync.WaitGroup
 	defer writes.Wait()
-	slots, bodyBytes := make(chan struct{}, maxPipelinedChunks), w.body.declaredBytes
-	if first.IsLast {
-		bodyBytes = w.body.size
-	}
+	slots := make(chan struct{}, maxPipelinedChunks)
 	for index, next := uint32(0), first; ; index++ {
 		chunk, dequeued := next, make(chan struct{})
 		onDequeue := sync.OnceFunc(func() { close(dequeued) })
-		chunkContext := chunkio.WithBodyChunk(ctx, chunkio.BodyChunk{
-			UploadID: w.upload.UploadId, IsFirst: index == 0, BodyBytes: bodyBytes, OnStart: onDequeue,
-		})
+		chunkContext := chunkio.WithBodyChunk(w.body.transfer.Attach(ctx),
+			chunkio.BodyChunk{IsFirst: index == 0, OnStart: onDequeue})
 		slots <- struct{}{}
 		writes.Go(func() {
 			if err := w.writeChunk(chunkContext, index, chunk); err != nil {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/zalvora/zalstore/client/internal/chunkio"
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -43,12 +42,6 @@ func (c *Client) put(
 	headers, err := encodeTaggedHeaders(options.Headers, options.Tags)
 	if err = cmp.Or(validateObjectName(bucket, key), err); err != nil {
 		return ObjectInfo{}, err
-	}
-	if options.Size > protocol.MaxChunkBytes {
-		cell := c.cells.GetCellForKey(bucket, key)
-		if err := cell.writer.CheckBacklog(ctx, chunkio.NewUploadID, options.Size); err != nil {
-			return ObjectInfo{}, err
-		}
 	}
 	body, err := c.openBody(ctx, request, &protocol.Owner{Bucket: bucket, Key: key}, reader, options)
 	if err != nil {
@@ -117,7 +110,7 @@ func (p *objectPut) getOwner() *protocol.Owner {
 }
 
 func (p *objectPut) writeSingleChunk(ctx context.Context, payload *buffer.Buffer) (*protocol.Outcome, error) {
-	outcome, chunk, err := p.client.writeChunk(ctx, p.body.getIdentity(), &protocol.ChunkWrite{
+	outcome, chunk, err := p.client.writeChunk(p.body.transfer.Attach(ctx), p.body.getIdentity(), &protocol.ChunkWrite{
 		Owner: p.getOwner(), Headers: p.headers, Condition: p.condition,
 		Digests:         p.body.digests,
 		DescribesObject: p.body.request.isCopy,

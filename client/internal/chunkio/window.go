@@ -42,18 +42,14 @@ type window struct {
 	storedBytes             int64
 	// queue is ordered by deadline.
 	queue []*windowEntry
-	rate  saturatedRate
 }
 
 type windowEntry struct {
-	size  int
-	share backlogShare
-	// deadline orders the queue. If canExpire is set, the write is refused at that time.
-	deadline  time.Time
-	canExpire bool
-	dequeued  chan struct{}
-	// The other fields are set before dequeued is closed. err is set if the write is refused.
-	err                error
+	size int
+	// deadline orders the queue. The write is refused at expiryTime, unless that is zero.
+	deadline, expiryTime time.Time
+	started              chan struct{}
+	// The other fields are set before started is closed.
 	reservedBytes      int
 	initialStoredBytes int64
 	startTime          time.Time
@@ -65,16 +61,16 @@ func newWindow() *window {
 
 // newWindowEntry lets a write with a deadline expire once less than two thirds of its time are left.
 func newWindowEntry(ctx context.Context, size int, hasDeadline bool) *windowEntry {
-	entry := &windowEntry{size: size, canExpire: hasDeadline, dequeued: make(chan struct{})}
-	timeout := ComputeRequestTimeout(size) / 3
-	if chunk := getBodyChunk(ctx); chunk.UploadID != 0 {
-		entry.share = chunk.getBacklogShare(ctx)
-		entry.canExpire, timeout = entry.share.isRefusable, uploadQueueTimeout
-	} else {
-		entry.share.bytes = int64(size)
-		entry.share.isRefusable = hasDeadline && timeout > maxBacklogTime && disconnect.HasDetector(ctx)
+	entry := &windowEntry{size: size, started: make(chan struct{})}
+	transfer := getTransfer(ctx)
+	advance := transfer.recordChunkQueued()
+	if chunk, isBodyChunk := getBodyChunk(ctx); isBodyChunk {
+		if entry.deadline = time.Now().Add(uploadChunkTimeout - advance); chunk.IsFirst && transfer != nil {
+			entry.expiryTime = entry.deadline.Add(-transfer.admissionWaitTime)
+		}
+	} else if entry.deadline = time.Now().Add(ComputeRequestTimeout(size) / 3); hasDeadline {
+		entry.expiryTime = entry.deadline
 	}
-	entry.deadline = time.Now().Add(timeout)
 	return entry
 }
 
@@ -85,20 +81,17 @@ func (w *window) acquire(ctx context.Context, entry *windowEntry) (err error) {
 	w.queue = slices.Insert(w.queue, index, entry)
 	w.startQueuedWrites()
 	hasStarted := entry.reservedBytes > 0
-	if !hasStarted && entry.share.isRefusable {
-		w.refuseExcessWrites()
-	}
 	w.mutex.Unlock()
 	if hasStarted {
 		return nil
 	}
 	var expired <-chan time.Time
-	if entry.canExpire {
-		expired = time.After(time.Until(entry.deadline))
+	if !entry.expiryTime.IsZero() {
+		expired = time.After(time.Until(entry.expiryTime))
 	}
 	select {
-	case <-entry.dequeued:
-		return entry.err
+	case <-entry.started:
+		return nil
 	case <-ctx.Done():
 		err = protocol.WithCode(protocol.Code_UNAVAILABLE, async.GetContextError(ctx))
 	case <-expired:
@@ -121,9 +114,8 @@ func (w *window) startQueuedWrites() {
 		}
 		w.activeBytes += reservedBytes
 		entry.reservedBytes, entry.initialStoredBytes, entry.startTime = reservedBytes, w.storedBytes, time.Now()
-		close(entry.dequeued)
+		close(entry.started)
 	}
-	w.rate = saturatedRate{}
 }
 
 // release shrinks the window to the measured rate after a slow write, and extends a full one after a fast write.
@@ -140,9 +132,7 @@ func (w *window) release(entry *windowEntry, isStored bool) {
 	} else if isStored && duration < maxTransferTime/2 && len(w.queue) > 0 {
 		w.limitBytes = min(w.limitBytes+entry.size, windowBytes)
 	}
-	if w.startQueuedWrites(); len(w.queue) > 0 && isStored && w.rate.recordWrite(w.storedBytes) {
-		w.refuseExcessWrites()
-	}
+	w.startQueuedWrites()
 }
 
 // runWrite calls write once the window has room for size bytes. If a write has timed out meanwhile, it fails instead,
@@ -152,20 +142,23 @@ func (w *window) runWrite(ctx context.Context, size int, hasDeadline bool, write
 		return write()
 	}
 	earlierOutage, entry, queueTime := w.outage.Load(), newWindowEntry(ctx, size, hasDeadline), time.Now()
+	transfer := getTransfer(ctx)
+	defer func() { transfer.recordChunkEnded(size, err == nil) }()
 	if err := w.acquire(ctx, entry); err != nil {
 		return err
 	}
 	defer func() { w.release(entry, err == nil) }()
-	if outage := w.outage.Load(); outage != nil && outage != earlierOutage {
-		return protocol.WithoutEffect(*outage)
+	if err := w.getNewOutage(earlierOutage); err != nil {
+		return protocol.WithoutEffect(err)
 	}
-	if entry.startTime.Sub(queueTime) >= senderCheckWait {
+	waitTime := entry.startTime.Sub(queueTime)
+	if transfer.recordChunkStarted(waitTime); waitTime >= senderCheckWait || transfer.hasWaited() {
 		if err := disconnect.Check(ctx); err != nil {
 			return protocol.WithoutEffect(err)
 		}
 	}
-	if onStart := getBodyChunk(ctx).OnStart; onStart != nil {
-		onStart()
+	if chunk, isBodyChunk := getBodyChunk(ctx); isBodyChunk {
+		chunk.OnStart()
 	}
 	err = write()
 	if ctx.Err() == nil && isOutage(err) {
@@ -174,6 +167,14 @@ func (w *window) runWrite(ctx context.Context, size int, hasDeadline bool, write
 		w.outage.Store(nil)
 	}
 	return err
+}
+
+// getNewOutage returns nil unless a write has found the cluster unavailable since w.outage was earlierOutage.
+func (w *window) getNewOutage(earlierOutage *error) error {
+	if outage := w.outage.Load(); outage != nil && outage != earlierOutage {
+		return *outage
+	}
+	return nil
 }
 
 func isOutage(err error) bool {

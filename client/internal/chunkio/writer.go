@@ -38,6 +38,7 @@ type Writer struct {
 	volumes      *volumeSet
 	avoided      *avoidanceList
 	window       *window
+	uploads      uploadQueue
 	keepalives   keepaliveSet
 	voteReporter voteReporter
 	waiters      retry.WaiterPool
