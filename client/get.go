@@ -80,23 +80,38 @@ func newLookupRequest(bucket, key string, options GetOptions) (*protocol.LookupR
 // lookUpObject makes a lookup, which is linearizable (R8) unless request.AcceptsUnconfirmed is set. The response omits
 // the chunks that do not fit in one message.
 func (c *Client) lookUpObject(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	response, err := c.prepareLookup(request).LookUp(ctx, request)
+	requesttrace.End(ctx, requesttrace.Lookup)
+	return response, protocol.WithoutEffect(err)
+}
+
+// lookUpInRound is lookUpObject beside a round, which is nil if the coordinator confirms the row.
+func (c *Client) lookUpInRound(
+	ctx context.Context, request *protocol.LookupRequest,
+) (*protocol.LookupResponse, *routing.Round, error) {
+	response, round, err := c.prepareLookup(request).LookUpInRound(ctx, request)
+	requesttrace.End(ctx, requesttrace.Lookup)
+	return response, round, protocol.WithoutEffect(err)
+}
+
+// prepareLookup sets the limits of request, and returns the router for its key.
+func (c *Client) prepareLookup(request *protocol.LookupRequest) *routing.Router {
 	request.MaxResponseBytes, request.SupportedVersion = c.maxLookupBytes, protocol.SupportedClusterVersion
 	if !c.chunkListBudget.HasRoom(0, wholeLookupUtilization) {
 		request.MaxResponseBytes = min(request.MaxResponseBytes, memory.ExemptBytes)
 	}
-	response, err := c.cells.GetCellForKey(request.Bucket, request.Key).router.LookUp(ctx, request)
-	requesttrace.End(ctx, requesttrace.Lookup)
-	return response, protocol.WithoutEffect(err)
+	return c.cells.GetCellForKey(request.Bucket, request.Key).router
 }
 
 // openObject runs the lookup and the first read beside the round that confirms them (R8). A row that the round shows to
 // be too old is looked up once more, and then left to a coordinator's own round.
 func (c *Client) openObject(ctx context.Context, request *protocol.LookupRequest, options GetOptions) (*Object, error) {
-	round := c.cells.GetCellForKey(request.Bucket, request.Key).router.JoinRound()
-	round.WaitForStart()
+	response, round, err := c.lookUpInRound(ctx, request)
 	for attemptCount := 0; ; attemptCount++ {
-		request.AcceptsUnconfirmed = round != nil && (attemptCount == 0 || attemptCount == 1 && round.HasSucceeded())
-		response, err := c.lookUpObject(ctx, request)
+		if attemptCount > 0 {
+			request.AcceptsUnconfirmed = round != nil && attemptCount == 1 && round.HasSucceeded()
+			response, err = c.lookUpObject(ctx, request)
+		}
 		if err != nil {
 			return nil, err
 		}

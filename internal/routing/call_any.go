@@ -27,7 +27,7 @@ var errLaggingMember = errors.New("the coordinator's log ends before a known rea
 func CallAny[Request, Response rpc.Message](
 	ctx context.Context, router *Router, method rpc.Method[Request, Response], request Request,
 ) (Response, error) {
-	return callReader(ctx, router, method, request, rand.Uint64(), false)
+	return callReader(ctx, router, method, request, rand.Uint64(), false, nil)
 }
 
 var methodPooledLookup = protocol.MethodLookup.WithResponsePool(protocol.LookupResponseFromVTPool)
@@ -35,23 +35,33 @@ var methodPooledLookup = protocol.MethodLookup.WithResponsePool(protocol.LookupR
 // LookUp is CallAny for a lookup, which non-voting coordinators serve too. It prefers the same coordinator for the same
 // key, which partitions the rows that the coordinators cache. The caller may return the response to its pool.
 func (r *Router) LookUp(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	return r.lookUp(ctx, request, nil)
+}
+
+func (r *Router) lookUp(
+	ctx context.Context, request *protocol.LookupRequest, round *Round,
+) (*protocol.LookupResponse, error) {
 	now, last := time.Now().UnixNano(), r.lastRefreshTime.Load()
 	if time.Duration(now-last).Abs() >= viewRefreshInterval && r.lastRefreshTime.CompareAndSwap(last, now) {
 		r.RequestViews()
 	}
-	return callReader(ctx, r, methodPooledLookup, request, xxh3.HashString(request.Key), true)
+	return callReader(ctx, r, methodPooledLookup, request, xxh3.HashString(request.Key), true, round)
 }
 
+// callReader calls round.finishQueuing once, before it first waits. round may be nil.
 func callReader[Request, Response rpc.Message](
 	ctx context.Context, router *Router, method rpc.Method[Request, Response], request Request, affinity uint64,
-	isLookup bool,
+	isLookup bool, round *Round,
 ) (Response, error) {
+	defer func() { round.finishQueuing() }()
 	var backoff retry.Backoff
 	var zero Response
 	startTime := time.Now()
 	for spentTime := time.Duration(0); ctx.Err() == nil; spentTime = time.Since(startTime) {
 		members, isOverloaded := router.members.Load(), false
 		if members.votingCount == 0 {
+			round.finishQueuing()
+			round = nil
 			// Only a view shows which coordinators belong to the caller's cluster.
 			discovery := leaderCall{router: router, stopwatch: async.StartStopwatch(), timeout: noTimeout}
 			if _, err := discovery.waitForLeader(ctx); err != nil {
@@ -70,7 +80,13 @@ func callReader[Request, Response rpc.Message](
 			Targets: members.healths[:memberCount], Affinity: uint64(firstIndex),
 			Timeout: protocol.UnavailableTimeout, SpentTime: spentTime, PausedTime: &pausedTime,
 			Start: func(index int, callback func(Response, *buffer.Buffer, error)) rpc.Call {
-				return method.Start(members.peers[index], request, nil, callback)
+				if round == nil {
+					return method.Start(members.peers[index].WithDirectWrite(), request, nil, callback)
+				}
+				call := method.Start(members.peers[index].WithDeferredWrite(), request, nil, callback)
+				round.adoptCall(call)
+				round = nil
+				return call
 			},
 			Verify: func(reply retry.Reply[Response]) error {
 				if row, _ := any(reply.Response).(*protocol.LookupResponse); lastResult.isAheadOf(row) {

@@ -36,6 +36,9 @@ type Round struct {
 	startTime     time.Time
 	// result is nil if the round has failed.
 	result *roundResult
+	// calls has its final value when started is closed. unqueuedCount is the number of finishQueuing calls to come.
+	calls         []rpc.Call
+	unqueuedCount atomic.Int32
 
 	// roundQueue.mutex guards the remaining fields.
 	states       []*consensuspb.MemberState
@@ -43,7 +46,6 @@ type Round struct {
 	lookupCount  int
 	hasEnded     bool
 	timeout      *time.Timer
-	calls        []rpc.Call
 	// knownLeader is the result whose term the round may continue without the leader, or nil.
 	knownLeader *roundResult
 	// isLeaderLate means that the round no longer waits for the leader's reply.
@@ -79,6 +81,11 @@ func (r *Router) CountLeaderlessRounds() uint64 {
 // JoinRound returns a round whose requests are all sent after the call has begun. It returns nil if the coordinators
 // have to confirm the lookup: before its first view, and while rounds fail, as when the leader is out of reach.
 func (r *Router) JoinRound() *Round {
+	return r.joinRound(false)
+}
+
+// joinRound is JoinRound. If sharesWrites, the caller must call finishQueuing once after the start of a non-nil result.
+func (r *Router) joinRound(sharesWrites bool) *Round {
 	if r.clock.Load() == nil {
 		return nil
 	}
@@ -91,9 +98,12 @@ func (r *Router) JoinRound() *Round {
 	}
 	if q.next == nil {
 		q.next = &Round{started: make(chan struct{}), done: make(chan struct{})}
+		q.next.unqueuedCount.Store(1) // This is for startRound.
 	}
 	round := q.next
-	round.lookupCount++
+	if round.lookupCount++; sharesWrites && !isFailing {
+		round.unqueuedCount.Add(1)
+	}
 	interval := q.getInterval()
 	isDue := age >= interval
 	if !isDue && (q.timer == nil || interval < q.timerInterval) {
@@ -152,14 +162,13 @@ func (r *Router) startRound(round *Round) {
 	q.mutex.Unlock()
 
 	callback := func(state *consensuspb.MemberState, _ *buffer.Buffer, err error) { r.addRoundReply(round, state, err) }
-	calls := make([]rpc.Call, members.votingCount)
-	for index := range calls {
-		calls[index] = consensuspb.MethodGetMemberState.Start(members.peers[index], &consensuspb.Empty{}, nil, callback)
+	round.calls = make([]rpc.Call, members.votingCount)
+	for index := range round.calls {
+		peer := members.peers[index].WithDeferredWrite()
+		round.calls[index] = consensuspb.MethodGetMemberState.Start(peer, &consensuspb.Empty{}, nil, callback)
 	}
 	close(round.started)
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	round.calls = calls
+	round.finishQueuing()
 }
 
 func (r *Router) addRoundReply(round *Round, state *consensuspb.MemberState, err error) {
@@ -225,10 +234,8 @@ func (r *Router) stopWaitingForLeader(round *Round) {
 
 func (r *Router) abandonRound(round *Round) {
 	r.endRound(round, nil)
-	r.rounds.mutex.Lock()
-	calls := round.calls
-	r.rounds.mutex.Unlock()
-	for _, call := range calls {
+	<-round.started
+	for _, call := range round.calls {
 		call.Cancel()
 	}
 }

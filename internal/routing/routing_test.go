@@ -211,11 +211,11 @@ func TestAffinityYieldsToAPausedCoordinator(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *fakeGroup) {
 		for affinity, address := range addresses {
 			_, err := callReader(t.Context(), group.router, protocol.MethodLookup, &protocol.LookupRequest{},
-				uint64(affinity), true)
+				uint64(affinity), true, nil)
 			require.ErrorContains(t, err, "answered by "+address)
 		}
 		group.fabric.Isolate("c:1")
-		_, err := callReader(t.Context(), group.router, protocol.MethodLookup, &protocol.LookupRequest{}, 2, true)
+		_, err := callReader(t.Context(), group.router, protocol.MethodLookup, &protocol.LookupRequest{}, 2, true, nil)
 		require.ErrorContains(t, err, "answered by a:1")
 	})
 }
@@ -224,7 +224,7 @@ func TestLookupIsHedgedEarlyWithoutSuspectingItsCoordinator(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *fakeGroup) {
 		time.Sleep(time.Second)
 		group.fabric.SetDelay("c:1", "client", 8*time.Millisecond)
-		_, err := callReader(t.Context(), group.router, protocol.MethodLookup, &protocol.LookupRequest{}, 2, true)
+		_, err := callReader(t.Context(), group.router, protocol.MethodLookup, &protocol.LookupRequest{}, 2, true, nil)
 		require.ErrorContains(t, err, "answered by a:1")
 		require.False(t, group.router.members.Load().healths[2].IsSuspected())
 	})

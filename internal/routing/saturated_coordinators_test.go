@@ -29,7 +29,8 @@ func TestLookupsAreNotHedgedWhileAllCoordinatorsHaveABacklog(t *testing.T) {
 			var lookups sync.WaitGroup
 			for affinity := range uint64(lookupCount) {
 				lookups.Go(func() {
-					_, err := callReader(t.Context(), group.router, protocol.MethodLookup, &protocol.LookupRequest{}, affinity, true)
+					_, err := callReader(t.Context(), group.router, protocol.MethodLookup, &protocol.LookupRequest{},
+						affinity, true, nil)
 					assert.ErrorContains(t, err, "answered by")
 				})
 				time.Sleep(time.Millisecond)

@@ -23,8 +23,8 @@ const (
 	sendByWriter sendMode = iota
 	// sendByCaller suits a caller that holds no mutex and has nothing else to do.
 	sendByCaller
-	// sendBeforeRead leaves the frame to flushReplies, so that the replies to one batch of requests share a write.
-	sendBeforeRead
+	// sendOnFlush leaves the frame to flushReplies or Call.Flush, so that a batch of frames shares a write.
+	sendOnFlush
 	// sendInWindow lets the frame wait for the end of the writeWindow.
 	sendInWindow
 )
@@ -36,7 +36,7 @@ func (w *frameWriter) unlockAndSend(mode sendMode) {
 	case w.hasOwner || pendingBytes == 0:
 	case pendingBytes > maxDirectWriteBytes:
 		w.wakeWriterLocked()
-	case mode == sendBeforeRead:
+	case mode == sendOnFlush:
 	case mode == sendInWindow && pendingBytes <= maxPacedWriteBytes && w.scheduleWriteLocked():
 	case mode == sendByCaller && (pendingBytes > maxPacedWriteBytes || !w.load.isBusy()):
 		w.unlockAndWriteDirectly()
@@ -47,7 +47,7 @@ func (w *frameWriter) unlockAndSend(mode sendMode) {
 	w.mutex.Unlock()
 }
 
-// flushReplies writes the frames of sendBeforeRead. The reading goroutine calls it before each read that may wait.
+// flushReplies writes the frames of sendOnFlush. The reading goroutine calls it before each read that may wait.
 func (w *frameWriter) flushReplies() {
 	if w.dispatchedCallID.Swap(0) == 0 {
 		return

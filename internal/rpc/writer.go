@@ -120,7 +120,7 @@ func (w *frameWriter) enqueue(header frameHeader, message Message, payload *buff
 func (w *frameWriter) enqueueReply(header frameHeader, message Message, payload *buffer.Buffer, mode sendMode) error {
 	w.mutex.Lock()
 	if w.dispatchedCallID.Load() == header.callID {
-		mode = sendBeforeRead
+		mode = sendOnFlush
 	}
 	defer w.unlockAndSend(mode)
 	return w.enqueueLocked(header, message, payload)

@@ -170,7 +170,7 @@ func selectReplica(chunkChecksum uint32, offset, replicaCount int) int {
 func (r *Reader) startRead(
 	blocks BlockRange, replica *protocol.Replica, omitsMAC bool, progress *readProgress,
 	callback func(*protocol.ReadResponse, *buffer.Buffer, error),
-) rpc.Call {
+) (call rpc.Call) {
 	peer, clusterID, err := r.volumes.findPeer(replica.VolumeId)
 	if err != nil {
 		callback(nil, nil, err)
@@ -178,7 +178,12 @@ func (r *Reader) startRead(
 	}
 	progress.addPeer(peer)
 	size, isEncrypted := blocks.End-blocks.Start, len(blocks.Chunk.Encryption) > 0
-	return protocol.MethodRead.Start(peer.WithReplySize(size), &protocol.ReadRequest{
+	if peer = peer.WithReplySize(size).WithDirectWrite(); rpc.IsLargeTransfer(size) {
+		// Large reads spread over several connections, so even those of a busy client rarely share a write.
+		peer = peer.WithDeferredWrite()
+		defer func() { call.Flush() }()
+	}
+	return protocol.MethodRead.Start(peer, &protocol.ReadRequest{
 		ClusterId: clusterID, VolumeId: replica.VolumeId, TransactionId: replica.TransactionId,
 		FirstBlock: uint32(blocks.Start / protocol.BlockBytes), BlockCount: uint32(protocol.CountBlocks(size)),
 		IsCiphertext: isEncrypted, VerifiesTags: omitsMAC,
