@@ -59,13 +59,13 @@ type markQueue struct {
 type markQueues struct {
 	mutex  sync.Mutex
 	queues map[protocol.VolumeID]*markQueue
-	// dueVolumeIDs need their first call. hasStarter means that a goroutine will call takeDueVolumes again.
+	// dueVolumeIDs need a call. hasStarter means that a goroutine will call takeDueVolumes again.
 	dueVolumeIDs []protocol.VolumeID
 	hasStarter   bool
 }
 
 // addWaiter has done called once requiredCount of volumeIDs have a mark at or after index, or all of their calls have
-// ended. If needsStarter, the caller must start calls for the results of takeDueVolumes until there are none.
+// ended. If needsStarter, the caller must have runRounds called.
 func (q *markQueues) addWaiter(
 	volumeIDs []protocol.VolumeID, requiredCount int, index uint64, done func(),
 ) (needsStarter bool) {
@@ -84,13 +84,18 @@ func (q *markQueues) addWaiter(
 		}
 	}
 	isDone := waiter.pendingCount == 0
-	if needsStarter = len(q.dueVolumeIDs) > 0 && !q.hasStarter; needsStarter {
-		q.hasStarter = true
-	}
+	needsStarter = q.claimStarter()
 	q.mutex.Unlock()
 	if isDone {
 		done()
 	}
+	return needsStarter
+}
+
+// claimStarter reports whether the caller has to take the due volumes. It requires the mutex.
+func (q *markQueues) claimStarter() bool {
+	needsStarter := len(q.dueVolumeIDs) > 0 && !q.hasStarter
+	q.hasStarter = q.hasStarter || needsStarter
 	return needsStarter
 }
 
@@ -129,8 +134,8 @@ func (q *markQueues) setSentIndex(id protocol.VolumeID, index uint64) {
 	q.queues[id].sentIndex = index
 }
 
-// finishCall passes result to the waiters. If needsCall, the caller must begin another call for the remaining ones.
-func (q *markQueues) finishCall(id protocol.VolumeID, result markCallResult) (needsCall bool) {
+// finishCall passes result to the waiters. The volume is due again if some remain. needsStarter is as in addWaiter.
+func (q *markQueues) finishCall(id protocol.VolumeID, result markCallResult) (needsStarter bool) {
 	var storage [16]*markWaiter
 	ended := storage[:0]
 	q.mutex.Lock()
@@ -150,11 +155,13 @@ func (q *markQueues) finishCall(id protocol.VolumeID, result markCallResult) (ne
 		}
 	}
 	clear(queue.waiters[len(remaining):])
-	needsCall = len(remaining) > 0
-	queue.waiters, queue.isActive = remaining, needsCall
+	if queue.waiters, queue.isActive = remaining, len(remaining) > 0; queue.isActive {
+		q.dueVolumeIDs = append(q.dueVolumeIDs, id)
+	}
+	needsStarter = q.claimStarter()
 	q.mutex.Unlock()
 	for _, waiter := range ended {
 		waiter.done()
 	}
-	return needsCall
+	return needsStarter
 }

@@ -17,7 +17,8 @@ func addCountingWaiter(q *markQueues, requiredCount int, index uint64, volumeIDs
 
 func runCall(q *markQueues, id protocol.VolumeID, result markCallResult) (needsCall bool) {
 	q.beginCall(id)
-	return q.finishCall(id, result)
+	q.finishCall(id, result)
+	return q.queues[id].isActive
 }
 
 func TestLateWriteSharesACallOnlyIfItsMarkCoversTheWrite(t *testing.T) {
@@ -28,8 +29,10 @@ func TestLateWriteSharesACallOnlyIfItsMarkCoversTheWrite(t *testing.T) {
 	q.setSentIndex(1, 11)
 	covered, uncovered := addCountingWaiter(q, 1, 11, 1), addCountingWaiter(q, 1, 12, 1)
 	require.Equal(t, []protocol.VolumeID{1}, q.takeDueVolumes())
+	require.Empty(t, q.takeDueVolumes())
 
 	require.True(t, q.finishCall(1, markCallSucceeded))
+	require.Equal(t, []protocol.VolumeID{1}, q.takeDueVolumes())
 	require.Equal(t, []int{1, 0, 1, 0}, []int{*first, *uncoveredBeforeSend, *covered, *uncovered})
 	require.False(t, runCall(q, 1, markCallSucceeded))
 	require.Equal(t, []int{1, 1, 1, 1}, []int{*first, *uncoveredBeforeSend, *covered, *uncovered})
@@ -63,7 +66,8 @@ func TestFailedCallEndsTheWaitOfLaterWrites(t *testing.T) {
 	addCountingWaiter(q, 1, 1, 1)
 	q.beginCall(1)
 	later := addCountingWaiter(q, 1, 2, 1)
-	require.False(t, q.finishCall(1, markCallFailed))
+	q.finishCall(1, markCallFailed)
+	require.False(t, q.queues[1].isActive)
 	require.Equal(t, 1, *later)
 }
 

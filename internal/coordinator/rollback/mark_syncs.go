@@ -70,22 +70,16 @@ func (i *Issuer) syncMarks(volumeIDs []protocol.VolumeID, requiredCount int, don
 }
 
 func (i *Issuer) startDueMarkCalls() {
-	for due := i.markQueues.takeDueVolumes(); len(due) > 0; due = i.markQueues.takeDueVolumes() {
-		for _, id := range due {
-			i.config.Goroutines.Add(1)
-			i.startMarkCall(id)
-		}
-	}
+	i.markQueues.runRounds(i.startMarkCall)
 }
 
-// startMarkCall makes the calls for the volume's waiters, each from the callback of the previous one. The last ends
-// one count of Goroutines.
+// startMarkCall makes one call for the volume's waiters.
 func (i *Issuer) startMarkCall(id protocol.VolumeID) {
+	i.config.Goroutines.Add(1)
 	finish := func(result markCallResult) {
+		defer i.config.Goroutines.Done()
 		if i.markQueues.finishCall(id, result) {
-			i.startMarkCall(id)
-		} else {
-			i.config.Goroutines.Done()
+			i.config.Goroutines.Go(i.startDueMarkCalls)
 		}
 	}
 	i.markQueues.beginCall(id)
