@@ -14,5 +14,6 @@ and the misses. They describe the code at the time of each run.
 | [overload](overload.md) | excess load, floods and slow clients |
 | [videos-and-mirror](videos-and-mirror.md) | large transfers, listings and the mirror's lag |
 | [features](features.md) | versions, the feed, the mirror, public reads, tags and expiry, and their cost for other buckets |
+| [hand-offs](hand-offs.md) | the CPU time of a get after direct writes, inline reads and the round window |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | gets and puts against the second release |
 | [capacity](capacity.md) | the basis of each estimate in [docs/capacity.md](../../docs/capacity.md), and the model of free space |
