@@ -102,7 +102,8 @@ func (i *Issuer) startMarkCall(id protocol.VolumeID) {
 		}
 		finish(markCallFailed)
 	})
-	call.Store(new(protocol.MethodSyncMark.Start(i.config.Client.GetPeer(volume.Address), request, nil,
+	peer := i.config.Client.GetPeer(volume.Address).WithDeferredWrite()
+	call.Store(new(protocol.MethodSyncMark.Start(peer, request, nil,
 		func(_ *protocol.Empty, payload *buffer.Buffer, err error) {
 			payload.Release()
 			switch {
@@ -113,4 +114,5 @@ func (i *Issuer) startMarkCall(id protocol.VolumeID) {
 				finish(markCallSucceeded)
 			}
 		})))
+	call.Load().Flush() // Waking the connection's writer would cost as much as its write.
 }
