@@ -11,6 +11,7 @@ import (
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/goheap"
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/setting"
 	"github.com/zalvora/zalstore/internal/admin/bench"
+	"github.com/zalvora/zalstore/internal/base/tcp"
 )
 
 const (
@@ -58,6 +59,7 @@ Set GOMAXPROCS to change that.`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		defer runtime.KeepAlive(make([]byte, benchGCHeadroom))
 		goheap.RequestHugePages(2 * benchGCHeadroom)
+		tcp.GrowDescriptorTable()
 		if err := options.resolveDefaults(); err != nil {
 			return err
 		}

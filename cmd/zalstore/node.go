@@ -20,6 +20,7 @@ import (
 	"github.com/zalvora/zalstore/cmd/zalstore/internal/setting"
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/base/monitor"
+	"github.com/zalvora/zalstore/internal/base/tcp"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
@@ -149,6 +150,7 @@ func (f *nodeFlags) runNode(ctx context.Context, runRole func(context.Context, n
 	if err != nil {
 		return err
 	}
+	tcp.GrowDescriptorTable()
 	runtime.GOMAXPROCS(int(f.maxCoreCount)) // 0 changes nothing.
 	defer runtime.KeepAlive(goheap.Configure(heapSettings[f.role], f.gcHeadroomBytes))
 

@@ -1,0 +1,22 @@
+package tcp
+
+import (
+	"os"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestDescriptorTableGrowsToTheLimit(t *testing.T) {
+	GrowDescriptorTable()
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	status, err := os.ReadFile("/proc/self/status")
+	require.NoError(t, err)
+	tableSize, err := strconv.ParseUint(string(regexp.MustCompile(`FDSize:\s+(\d+)`).FindSubmatch(status)[1]), 10, 64)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, tableSize, min(limit.Cur, maxReservedDescriptorCount))
+}
