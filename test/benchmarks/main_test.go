@@ -16,6 +16,8 @@ var (
 	meanBytes       = flag.Int("size", 4000, "mean object size in bytes")
 	connectionCount = flag.Int("connections", 12_000, "limit on the open loop's requests in flight")
 	gatewayCount    = flag.Int("gateways", 1, "number of gateways that receive the load")
+	maxCoreCount    = flag.Int("max-cores", 0, "--max-cores of each node")
+	executable      = flag.String("executable", "", "`path` of another zalstore binary to measure")
 	reportDirectory = flag.String("report-directory", "",
 		"`directory` for each load's JSON report, which has a per-second timeline")
 )

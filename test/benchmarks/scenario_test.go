@@ -3,6 +3,7 @@ package benchmarks_test
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -62,9 +63,10 @@ func startScenario(b *testing.B, options scenarioOptions) *scenario {
 	b.ReportMetric(0, "ns/op") // 0 omits the metric.
 	clusterOptions := testcluster.Options{
 		CoordinatorCount: options.coordinatorCount, GatewayCount: *gatewayCount + options.idleGatewayCount,
+		Executable: *executable, Environment: []string{fmt.Sprint("ZALSTORE_MAX_CORES=", *maxCoreCount)},
 	}
 	if options.disablesCache {
-		clusterOptions.Environment = []string{"ZALSTORE_CACHE_SIZE=0"}
+		clusterOptions.Environment = append(clusterOptions.Environment, "ZALSTORE_CACHE_SIZE=0")
 	}
 	cluster := testcluster.Start(b, clusterOptions)
 	s := &scenario{

@@ -44,6 +44,8 @@ type Load struct {
 	Processes []Process
 	// GatewayMetricsURLs are the /metrics of the Zalstore gateways whose cache hits are reported.
 	GatewayMetricsURLs []string
+	// OnSuccess, if not nil, gets each correct operation, one at a time. scheduled counts from the end of the warmup.
+	OnSuccess func(operation Operation, scheduled, latency time.Duration)
 }
 
 // Measure applies load and returns after the last operation has ended.
@@ -54,6 +56,7 @@ func (g *Generator) Measure(ctx context.Context, load Load) (*Report, error) {
 	run := &measurement{
 		generator: g, recorder: newRecorder(startTime), startTime: startTime, endTime: startTime.Add(load.Duration),
 	}
+	run.recorder.onSuccess = load.OnSuccess
 	run.maxLateness = cmp.Or(load.MaxLateness, DefaultMaxLateness)
 	run.remainingCount.Store(cmp.Or(load.OperationCount, math.MaxInt64))
 	if load.Rate == 0 {

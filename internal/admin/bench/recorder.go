@@ -20,6 +20,8 @@ type sample struct {
 type recorder struct {
 	mutex  sync.Mutex
 	report *Report
+	// onSuccess is Load.OnSuccess.
+	onSuccess func(operation Operation, scheduled, latency time.Duration)
 }
 
 func newRecorder(startTime time.Time) *recorder {
@@ -34,6 +36,8 @@ func (r *recorder) recordSamples(samples []sample) {
 			r.report.countErrorMessage(sample.err.Error(), 1)
 		} else if sample.scheduled < 0 {
 			continue
+		} else if r.onSuccess != nil {
+			r.onSuccess(sample.operation, sample.scheduled, sample.ended-sample.scheduled)
 		}
 		r.report.Total.getStatistics(sample.operation).addSample(sample)
 		r.report.getSecond(int(max(sample.ended, 0) / time.Second)).getStatistics(sample.operation).addSample(sample)
