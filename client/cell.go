@@ -51,6 +51,10 @@ func (c *Client) sumOverCells(getCount func(*cellClient) uint64) (sum uint64) {
 	return sum
 }
 
+func (c *Client) isLeaderSilent() bool {
+	return slices.ContainsFunc(c.cells.ListCells(), func(cell *cellClient) bool { return cell.router.IsLeaderSilent() })
+}
+
 func (c *Client) hasNewLeader() bool {
 	return slices.ContainsFunc(c.cells.ListCells(), func(cell *cellClient) bool { return cell.router.HasNewLeader() })
 }

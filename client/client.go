@@ -71,7 +71,7 @@ func New(config Config) (*Client, error) {
 	client.busyObjectTurns = admission.NewTurns(busyObjectTurnCount)
 	client.admission = admission.NewController(admission.Signals{
 		AreWriteBuffersFull: client.areWriteBuffersFull, GetSchedulingDelay: config.GetSchedulingDelay,
-		HasNewLeader: client.hasNewLeader,
+		HasNewLeader: client.hasNewLeader, IsLeaderSilent: client.isLeaderSilent,
 	})
 	if err := client.registerMetrics(config.Registerer); err != nil {
 		_ = client.Close()

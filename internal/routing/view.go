@@ -167,6 +167,16 @@ func (r *Router) HasNewLeader() bool {
 	return electionTime != nil && time.Since(*electionTime) < newLeaderDuration
 }
 
+// IsLeaderSilent reports whether calls are waiting for a leader that has failed, or that leaves a poll unanswered.
+func (r *Router) IsLeaderSilent() bool {
+	leader, last := r.leader.Load(), r.lastLeader.Load()
+	if r.delayedCallCount.Load() == 0 || last == nil || leader.relay != nil {
+		return false
+	}
+	silenceStart := last.silenceStart.Load()
+	return leader.address == "" || silenceStart != nil && time.Since(*silenceStart) > pollInterval
+}
+
 // setLeader requires r.mutex.
 func (r *Router) setLeader(leader *leaderState) {
 	leader.replaced = make(chan struct{})

@@ -20,6 +20,7 @@ const (
 // disks. It is safe for concurrent use.
 type Controller struct {
 	all, writes limiter
+	gate        writeGate
 	// defaultCaller stands for the contexts that name none.
 	defaultCaller Caller
 }
@@ -32,6 +33,8 @@ type Signals struct {
 	GetSchedulingDelay func() time.Duration
 	// HasNewLeader says that a backlog may be that of an election, which drains without refusals.
 	HasNewLeader func() bool
+	// IsLeaderSilent says that further writes would only wait for an election.
+	IsLeaderSilent func() bool
 }
 
 // NewController returns a controller whose limits follow the throughput and signals.
@@ -41,6 +44,7 @@ func NewController(signals Signals) *Controller {
 			scope: allRequests, getSchedulingDelay: signals.GetSchedulingDelay, hasNewLeader: signals.HasNewLeader,
 		},
 		writes: limiter{scope: onlyWrites, isFull: signals.AreWriteBuffersFull, hasNewLeader: signals.HasNewLeader},
+		gate:   writeGate{isLeaderSilent: signals.IsLeaderSilent, hasNewLeader: signals.HasNewLeader},
 	}
 	c.all.peer, c.writes.peer = &c.writes, &c.all
 	return c
@@ -71,18 +75,21 @@ type Activity struct {
 	kind       Kind
 }
 
-// StartActivity counts a request against the limits until the result's End. It never refuses admitted work.
+// StartActivity counts a request against the limits until the result's End. It never refuses admitted work, but
+// may hold a write for maxHoldTime during an election.
 func (c *Controller) StartActivity(ctx context.Context, kind Kind) Activity {
 	caller := c.getCaller(ctx)
 	if c.all.recordStart(caller, kind); kind == Write {
 		c.writes.recordStart(caller, kind)
+		c.gate.startWrite(ctx)
 	}
 	return Activity{controller: c, caller: caller, kind: kind}
 }
 
 // End must be called once. wasServed says that the activity counts towards the throughput.
 func (a Activity) End(wasServed bool) {
-	if a.controller.all.recordEnd(a.caller, a.kind, wasServed); a.kind == Write {
+	if readCount := a.controller.all.recordEnd(a.caller, a.kind, wasServed); a.kind == Write {
 		a.controller.writes.recordEnd(a.caller, a.kind, wasServed)
+		a.controller.gate.endWrite(readCount)
 	}
 }

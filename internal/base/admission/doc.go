@@ -27,6 +27,9 @@
 // a refusal by the cluster begins an overload. The same bound applies to a single access key whose backlog of up to
 // 2,048 requests does not grow.
 //
+// While the leader is silent, at most twice the usual number of writes run, plus 16. The others wait in order for up to
+// 0.6 s. Under the new leader, that limit grows while reads are not delayed, and ends when no write waits.
+//
 // An access key that sends less than an equal share of the throughput, or holds less than an equal share of the limit,
 // is admitted regardless. While other keys are active, a key gets one core for XML, and about 32 writes of one object
 // run at a time. docs/s3.md has the fixed bounds.

@@ -259,7 +259,8 @@ func (l *limiter) recordStart(caller *Caller, kind Kind) {
 	caller.loads[l.scope].activeCount++
 }
 
-func (l *limiter) recordEnd(caller *Caller, kind Kind, wasServed bool) {
+// recordEnd returns the number of reads that remain active.
+func (l *limiter) recordEnd(caller *Caller, kind Kind, wasServed bool) (readCount int) {
 	now := time.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -271,6 +272,7 @@ func (l *limiter) recordEnd(caller *Caller, kind Kind, wasServed bool) {
 	}
 	// One waiter replaces the request, and another follows a growing limit.
 	l.admitWaiters(2)
+	return l.activeCounts[Read]
 }
 
 func (l *limiter) recordOverload() {
