@@ -12,7 +12,8 @@
 //
 // A member reacts to these events:
 //
-//   - No message from the leader for 400 ms: a follower refuses reads and grants votes.
+//   - No message from the leader for 400 ms: a follower grants votes, and refuses the reads that their callers do not
+//     confirm. After 5 s it refuses all.
 //   - None for 500 ms: the first follower campaigns, and each further one 75 ms later.
 //   - The leader's connection ends, and its machine rejects a new one: a follower grants votes at once. The first
 //     campaigns within 25 ms, and each further one 50 ms later.
