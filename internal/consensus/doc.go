@@ -65,6 +65,7 @@
 //   - A starting coordinator that misses a voter adds the witnesses to its floor. If the leader did not answer, it then
 //     raises the term of the witnesses and of a majority of the voters, which deposes that leader.
 //     Both steps need 2 witnesses of every write quorum, which is more than a majority of an odd set or of 4.
+//     A learner beside a running majority needs that only for the second step.
 //   - One message raises the term of a member or a witness by at most 65,536. A witness fails a call that asks for
 //     more.
 //   - The log names each register by a random ID, so a witness with an empty disk does not count until it is logged
