@@ -63,7 +63,7 @@ No procedure lost data. These passages were false or incomplete:
 | "Start with `zalstore status`, which names each problem" | With a coordinator and 3 of 6 witnesses down, puts failed, and it named neither the witnesses nor the remedy. | [Fixed](bugs/status-omits-half-of-witnesses.md). |
 | "Give each node the file of its role", after the first release | Every coordinator exited with `the secret file is that of a shared`, because no step set `ZALSTORE_SECRET_FILE`. No step deleted the former secret. | Both steps were added, and the message names the flag. |
 | "Install the new binary" | The volume's unit has changed too. | The steps install the units. |
-| A rollback | The page described only the state in which volumes are ahead. Usually the witnesses keep the coordinators from starting, and `volume dismiss` then fails. | It names that message. |
+| A rollback | The page described only the state in which volumes are ahead. Here the witnesses kept the coordinators from starting, and `volume dismiss` failed. | It names that message. |
 
 The guarantees and the protocol were compared with those of 33daf671, sentence by sentence. The protocol had lost no condition. Three
 promises were wider than the code. Plaintext is left by every write before the cluster had a root key, not only by the first release.
