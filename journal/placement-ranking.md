@@ -14,6 +14,9 @@ the logarithm and the eligibility callback for most volumes. Further passes run 
 machine. An integer-only path for equal weights was not built: it would save at most 2 µs per put for a second
 implementation of the ranking.
 
+The pass now starts with a cutoff below which about 12 volumes score, and repeats without one if they span too few domains.
+The result is the same. In three alternated runs, 300 volumes took 1.2 to 1.3 µs instead of 1.9 to 2.0, and 6 volumes 0.4 µs as before.
+
 Distinct domains take priority over weights. With exactly three domains, each holds a third of the replicas whatever its
 total weight.
 

@@ -24,6 +24,7 @@ type Candidate struct {
 type Table struct {
 	volumes        []volume
 	domainByVolume map[protocol.VolumeID]int32
+	totalWeight    float64
 }
 
 type volume struct {
@@ -47,6 +48,7 @@ func NewTable(candidates []Candidate) *Table {
 		}
 		table.domainByVolume[candidate.VolumeID] = domain
 		if candidate.Weight > 0 {
+			table.totalWeight += candidate.Weight
 			table.volumes = append(table.volumes, volume{
 				id:            candidate.VolumeID,
 				domain:        domain,
@@ -122,7 +124,17 @@ func (t *Table) rankDomains(
 	count int,
 	accepts func(*volume) bool,
 ) []rankedVolume {
-	cutoff := math.Inf(1)
+	// About 4 volumes per domain that is needed score below this cutoff, which spares most calls of accepts.
+	if best := t.rankBelowCutoff(ranking, keyHash, count, 4*float64(count)/t.totalWeight, accepts); len(best) == count {
+		return best
+	}
+	return t.rankBelowCutoff(ranking, keyHash, count, math.Inf(1), accepts)
+}
+
+// rankBelowCutoff is rankDomains for the volumes whose score is below cutoff.
+func (t *Table) rankBelowCutoff(
+	ranking []rankedVolume, keyHash uint64, count int, cutoff float64, accepts func(*volume) bool,
+) []rankedVolume {
 	for index := range t.volumes {
 		candidate := &t.volumes[index]
 		uniform := float64(int64(mixBits(keyHash^candidate.idHash)>>11)) * 0x1p-53
