@@ -42,6 +42,9 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 
 - [What a lookup waits for](read-index.md)
 - [One round trip for a lookup](client-rounds.md)
+- [A window for read rounds](round-window.md)
+- [Reads from memory on the connection's goroutine](inline-reads.md)
+- [Writes without waking the connection's writer](direct-writes.md)
 - [Lookups on the leader or on every coordinator](lookup-routing.md)
 - [Reading and storing object rows](metadata-read-path.md)
 - [Reads that reach the disk](metadata-on-disk.md)
