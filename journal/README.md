@@ -69,6 +69,9 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [How a client leaves a failed or paused node](client-failover.md)
 - [Dates from a majority of clocks](dates.md)
 - [Prototypes for a faster failover](failover-prototypes.md)
+- [Noticing that the leader has exited](leader-exit.md)
+- [Gets without a leader](leaderless-gets.md)
+- [Resuming writes after an election](resuming-writes.md)
 
 ## Metadata store
 

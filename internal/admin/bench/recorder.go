@@ -36,7 +36,8 @@ func (r *recorder) recordSamples(samples []sample) {
 			r.report.countErrorMessage(sample.err.Error(), 1)
 		} else if sample.scheduled < 0 {
 			continue
-		} else if r.onSuccess != nil {
+		}
+		if sample.err == nil && r.onSuccess != nil {
 			r.onSuccess(sample.operation, sample.scheduled, sample.ended-sample.scheduled)
 		}
 		r.report.Total.getStatistics(sample.operation).addSample(sample)

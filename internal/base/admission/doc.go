@@ -36,6 +36,6 @@
 //
 // Writes are also at their limit while they fill 75% of the upload buffers, and they leave a quarter of the common
 // limit to gets. During an overload of the common limiter, their own allows 1.2 to 2 s, so both kinds are refused
-// alike. A client stages 128 MiB at a time, and further large puts wait in order. A gateway refuses those that
-// its link cannot carry within 30 s.
+// alike. A client stages 128 MiB at a time, and further large puts wait in order. In a gateway, they first wait
+// unread for up to 40 s.
 package admission
