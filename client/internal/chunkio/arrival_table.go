@@ -29,8 +29,8 @@ type arrivalTable struct {
 	rotationTime      time.Time
 }
 
-// recordArrival returns the time of the first attempt of key, and keeps it for at least arrivalRetention.
-func (t *arrivalTable) recordArrival(key arrivalKey) time.Time {
+// recordArrival returns the arrivalTime of the first attempt of key, and keeps it for at least arrivalRetention.
+func (t *arrivalTable) recordArrival(key arrivalKey, arrivalTime time.Time) time.Time {
 	if age := time.Since(t.rotationTime); age >= arrivalRetention {
 		t.previous, t.current, t.rotationTime = t.current, map[arrivalKey]time.Time{}, time.Now()
 		if age >= 2*arrivalRetention {
@@ -40,7 +40,7 @@ func (t *arrivalTable) recordArrival(key arrivalKey) time.Time {
 	firstTime, isKnown := t.current[key]
 	if !isKnown {
 		if firstTime, isKnown = t.previous[key]; !isKnown {
-			firstTime = time.Now()
+			firstTime = arrivalTime
 		}
 	}
 	if len(t.current) < maxArrivalCount {

@@ -134,15 +134,17 @@ func (t *Transfer) updateShare() {
 	})
 }
 
-// recordChunkQueued returns the time by which the chunk advances in the window's queue.
-func (t *Transfer) recordChunkQueued() (advance time.Duration) {
+// recordChunkQueued returns two times by which the chunk advances in the window's queue: what a short body has already
+// waited there, and the excess of the other callers.
+func (t *Transfer) recordChunkQueued() (waitTime, excessTime time.Duration) {
 	t.update(func() {
 		t.stopReceiveTimer()
 		if t.pendingChunkCount++; t.isShort() {
-			advance = t.windowWaitTime
+			waitTime = t.windowWaitTime
 		}
+		excessTime = t.queue.getExcessTime(t.caller)
 	})
-	return advance
+	return waitTime, excessTime
 }
 
 func (t *Transfer) recordChunkStarted(waitTime time.Duration) {

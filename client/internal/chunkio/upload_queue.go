@@ -24,7 +24,9 @@ const (
 	// initialBacklogBytes is the least limit of a link that is not congested.
 	initialBacklogBytes = 64 << 20
 	// The link is congested for congestionDuration after a chunk has waited senderCheckWait in the window.
-	congestionDuration = time.Minute
+	congestionDuration = 30 * time.Second
+	// Parts of one upload that arrive within burstDuration share a position.
+	burstDuration = 20 * time.Second
 	// maxWaiterCount is per caller.
 	maxWaiterCount = 2048
 )
@@ -36,7 +38,7 @@ var errUploadQueueFull = protocol.Errorf(protocol.Code_OVERLOADED,
 // carry them within maxBacklogTime. See journal/bugs/uploads-collapse-on-a-saturated-link.md. The zero value is empty.
 type uploadQueue struct {
 	mutex sync.Mutex
-	// waiters is ordered by compareArrivals.
+	// waiters is ordered by firstArrivalTime.
 	waiters  []*Transfer
 	arrivals arrivalTable
 	// callers has only those with a waiter or a share of the backlog.
@@ -56,14 +58,6 @@ func (l queueLoad) add(other queueLoad) queueLoad {
 	return queueLoad{
 		l.waiterCount + other.waiterCount, l.admittedCount + other.admittedCount, l.backlogBytes + other.backlogBytes,
 	}
-}
-
-// compareArrivals orders the requests of a burst by upload, so that an overload fails few uploads instead of some parts
-// of each.
-func compareArrivals(a, b *Transfer) int {
-	const burstDuration = 5 * time.Second
-	return cmp.Or(a.firstArrivalTime.Truncate(burstDuration).Compare(b.firstArrivalTime.Truncate(burstDuration)),
-		cmp.Compare(a.request.UploadID, b.request.UploadID), a.firstArrivalTime.Compare(b.firstArrivalTime))
 }
 
 // AdmitTransfer waits until the link has room for request, or returns an error without effect. The caller closes the
@@ -112,9 +106,9 @@ func (q *uploadQueue) tryEnqueue(transfer *Transfer) bool {
 		transfer.request.MustNotWait && (len(q.waiters) > 0 || !q.hasRoom(transfer.caller)) {
 		return false
 	}
-	transfer.firstArrivalTime = q.arrivals.recordArrival(transfer.getArrivalKey())
+	transfer.firstArrivalTime = q.arrivals.recordArrival(transfer.getArrivalKey(), q.getBurstTime(transfer))
 	index, _ := slices.BinarySearchFunc(q.waiters, transfer, func(waiter, added *Transfer) int {
-		return cmp.Or(compareArrivals(waiter, added), -1)
+		return cmp.Or(waiter.firstArrivalTime.Compare(added.firstArrivalTime), -1)
 	})
 	q.waiters = slices.Insert(q.waiters, index, transfer)
 	q.addLoad(transfer.caller, queueLoad{waiterCount: 1})
@@ -123,6 +117,19 @@ func (q *uploadQueue) tryEnqueue(transfer *Transfer) bool {
 }
 
 // The remaining methods require q.mutex.
+
+// getBurstTime returns the position of a new request. It keeps an upload's parts together, so that an overload fails
+// some uploads instead of some parts of each.
+func (q *uploadQueue) getBurstTime(transfer *Transfer) time.Time {
+	for _, waiter := range slices.Backward(q.waiters) {
+		if transfer.request.UploadID == 0 || transfer.arrivalTime.Sub(waiter.firstArrivalTime) > burstDuration {
+			break
+		} else if waiter.request.UploadID == transfer.request.UploadID {
+			return waiter.firstArrivalTime
+		}
+	}
+	return transfer.arrivalTime
+}
 
 func (q *uploadQueue) addLoad(caller *admission.Caller, change queueLoad) {
 	if q.callers == nil {
@@ -159,17 +166,39 @@ func (q *uploadQueue) admitWaiters() {
 	}
 }
 
-// hasRoom limits the backlog to what was stored in the last maxBacklogTime, so each stored chunk raises a limit that is
-// too low. A caller with less than an equal share may exceed it by half.
+// getLimitBytes returns what was stored in the last maxBacklogTime, so each stored chunk raises too low a limit.
+func (q *uploadQueue) getLimitBytes() int64 {
+	if q.isCongested() {
+		return q.stored.getSum()
+	}
+	return max(q.stored.getSum(), initialBacklogBytes)
+}
+
+// getExcessBytes returns how far the backlogs of the other callers each exceed the limit. They do so when slow senders
+// deliver their chunks together, which must not delay caller.
+func (q *uploadQueue) getExcessBytes(caller *admission.Caller) (excessBytes int64) {
+	limitBytes := q.getLimitBytes()
+	for other, load := range q.callers {
+		if other != caller {
+			excessBytes += max(0, load.backlogBytes-limitBytes)
+		}
+	}
+	return excessBytes
+}
+
+// getExcessTime returns how long the link needs for getExcessBytes, up to admissionTimeout.
+func (q *uploadQueue) getExcessTime(caller *admission.Caller) time.Duration {
+	ratio := float64(q.getExcessBytes(caller)) / float64(max(1, q.stored.getSum()))
+	return time.Duration(min(ratio*float64(maxBacklogTime), float64(admissionTimeout)))
+}
+
+// hasRoom lets a caller with less than an equal share exceed the limit by half.
 func (q *uploadQueue) hasRoom(caller *admission.Caller) bool {
-	limitBytes, minCount := q.stored.getSum(), minAdmittedCount
-	if !q.isCongested() {
-		limitBytes = max(limitBytes, initialBacklogBytes)
-	}
 	if q.callers[caller].backlogBytes*int64(len(q.callers)) < q.total.backlogBytes {
-		limitBytes, minCount = limitBytes*3/2, minCount*3/2
+		return q.total.backlogBytes-q.getExcessBytes(caller) < q.getLimitBytes()*3/2 ||
+			q.total.admittedCount <= minAdmittedCount
 	}
-	return q.total.backlogBytes < limitBytes || q.total.admittedCount < minCount
+	return q.total.backlogBytes < q.getLimitBytes() || q.total.admittedCount < minAdmittedCount
 }
 
 // recentBytes sums the bytes of the last maxBacklogTime, and of up to a second before it.

@@ -142,6 +142,33 @@ func TestRetriesKeepTheirPositionUnderASustainedBacklog(t *testing.T) {
 	})
 }
 
+func TestOverloadRefusesWholeUploadsOfABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const uploadCount, partCount = 10, 10
+		link := newSerialLink(time.Second)
+		var hasRefusedPart [uploadCount]atomic.Bool
+		var senders sync.WaitGroup
+		for number := range partCount {
+			for index := range uploadCount {
+				senders.Go(func() {
+					if link.sendPart(withSender(t.Context(), time.Minute), 1+index, number) != nil {
+						hasRefusedPart[index].Store(true)
+					}
+				})
+				time.Sleep(50 * time.Millisecond)
+			}
+		}
+		senders.Wait()
+		completeCount := 0
+		for index := range uploadCount {
+			if !hasRefusedPart[index].Load() {
+				completeCount++
+			}
+		}
+		require.GreaterOrEqual(t, completeCount, 4, "the link carried %d parts", link.transferCount)
+	})
+}
+
 func TestAnotherCallerAndSmallWritesPassTheWaitingUploads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link, ctx := newSerialLink(time.Second), withSender(t.Context(), time.Minute)
@@ -153,6 +180,21 @@ func TestAnotherCallerAndSmallWritesPassTheWaitingUploads(t *testing.T) {
 			isDone.Store(true)
 		})
 		link.sendParts(ctx, t, 100, 10)
+		require.True(t, isDone.Load())
+	})
+}
+
+func TestAnotherCallerPassesChunksThatSlowSendersDeliverTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, ctx := newSerialLink(time.Second), withSender(t.Context(), time.Minute)
+		link.receiveTime = time.Second
+		var isDone atomic.Bool
+		time.AfterFunc(5*time.Second, func() {
+			assert.NoError(t, link.sendPart(admission.NewTicket(ctx, new(admission.Caller)), 1000, 1))
+			assert.Greater(t, link.getLoad().admittedCount, 20)
+			isDone.Store(true)
+		})
+		require.Empty(t, link.sendParts(ctx, t, 45, 10))
 		require.True(t, isDone.Load())
 	})
 }

@@ -63,14 +63,17 @@ func newWindow() *window {
 func newWindowEntry(ctx context.Context, size int, hasDeadline bool) *windowEntry {
 	entry := &windowEntry{size: size, started: make(chan struct{})}
 	transfer := getTransfer(ctx)
-	advance := transfer.recordChunkQueued()
+	now, timeout := time.Now(), ComputeRequestTimeout(size)/3
 	if chunk, isBodyChunk := getBodyChunk(ctx); isBodyChunk {
-		if entry.deadline = time.Now().Add(uploadChunkTimeout - advance); chunk.IsFirst && transfer != nil {
-			entry.expiryTime = entry.deadline.Add(-transfer.admissionWaitTime)
+		if timeout = uploadChunkTimeout; chunk.IsFirst && transfer != nil {
+			entry.expiryTime = now.Add(timeout - transfer.admissionWaitTime)
 		}
-	} else if entry.deadline = time.Now().Add(ComputeRequestTimeout(size) / 3); hasDeadline {
-		entry.expiryTime = entry.deadline
+	} else if hasDeadline {
+		entry.expiryTime = now.Add(timeout)
 	}
+	waitTime, excessTime := transfer.recordChunkQueued()
+	// The lower bound keeps photos ahead.
+	entry.deadline = now.Add(max(timeout-excessTime, min(timeout, maxBacklogTime)) - waitTime)
 	return entry
 }
 
