@@ -35,12 +35,12 @@ Each boto3 client uploads one file with 10 parallel parts of 8 MiB and 5 attempt
 | The same, with 15 attempts | 60 s | | 6 | | |
 | 14 files of 80 MiB, with 15 attempts | 140 s | | 12 | | 14 |
 
-**The [bound on the backlog](bugs/uploads-collapse-on-a-saturated-link.md) fails uploads that used to finish.** Prompt refusals use up a part's attempts in
+**The [bound on the backlog](bugs/uploads-collapse-on-a-saturated-link.md) failed uploads that used to finish.** Prompt refusals use up a part's attempts in
 about 20 s, and one part fails its upload. Every finished upload had the right content.
 
 The last two columns are trial builds, with queue timeouts of 54 and 55 s. Neither removed the regression. With 60 clients that put 20 MB through 100 Mbit/s, the limit of
-42 s kept the goodput (94% against 93%), but its slowest put took 60.8 s instead of 56.6 s, and it failed `TestExcessUploadsAreRefusedOnceTheRateIsKnown`. The limit
-therefore stays, and this is a [known issue](../docs/known-issues.md). A wait in arrival order before the body is read might cover the whole range, and was not built.
+42 s kept the goodput (94% against 93%), but its slowest put took 60.8 s instead of 56.6 s, and it failed `TestExcessUploadsAreRefusedOnceTheRateIsKnown`. A wait in
+arrival order before the body is read has since [replaced the limit](bugs/uploads-collapse-on-a-saturated-link.md).
 
 A get of 3 MB through 2 Mbit/s, beside gets of 1, 60 and 100 KB, returned the right bytes after 98 s, and none of the 137 others failed.
 
