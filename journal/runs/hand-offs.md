@@ -53,3 +53,16 @@ All content was in the volumes' memory. Each column adds one change to the one b
 | 4 KB, 12 in flight: 1,000 gets/s | 8.0; 6.0; 9.5 | 8.3; 10.0; 9.9 | 7.6; 8.7; 8.3 | 8.1; 6.4; 5.7 |
 
 The last build of the first table had a p99 of 114; 8; 35 ms for photos at 4,500/s, and 7,500; 8,100; 9,500 gets/s with 12 in flight.
+
+## What was kept
+
+The kept code lies between the last two builds: it always writes large reads directly, and small ones only below 4 calls. That combination did not run on
+the idle machine. It ran against 33daf671 on 4 cores of a busy one (load average 140), together with other changes that made puts cheaper:
+
+| saturated, µs | 33daf671 | b9f36146 |
+|---|---|---|
+| photos | 667; 709; 667 | 687; 697; 630 |
+| mix of 4 KB | 413; 404; 389 | 327; 269; 333 |
+
+Saturated photos gained nothing there. Starved cores already batch wake-ups, and the payload's own cost is unchanged. The goals of 1.3 times for saturated
+gets of photos and 1.8 times for the mix are not met by these changes.
