@@ -61,5 +61,25 @@ stopped or reverted, and to between `Prepare` and `Commit` with one stopped. All
 
 ## Measurements
 
-On a busy machine with 6 volumes and 500 puts of 4 KB per second, the volumes took 2,088 and 1,972 µs per put with marks in place, and 1,261 and 1,493 µs with all
-changes, in alternated runs.
+Five builds alternated three times on an otherwise idle machine with 32 cores and one disk. Each adds one change to the row above. A run was `zalstore dev`
+and 3.5 s of `zalstore bench --put-percent 100 --size 4KB`, without an error. CPU times are µs per put. *Machine* is all busy time in `/proc/stat`, with the
+generator and the kernel's workers. The kernel samples it at ticks, which misses short bursts: at the low rate it can be below the sum of the processes.
+
+| 30 volumes, 256 in flight | puts/s | p50, ms | coordinators | volumes | machine |
+|---|---|---|---|---|---|
+| mark by rename | 4,650; 5,377; 4,731 | 54; 47; 54 | 475; 394; 431 | 1,893; 2,063; 2,126 | 2,594; 2,787; 2,731 |
+| mark in place | 8,580; 8,912; 7,846 | 29; 29; 32 | 343; 328; 345 | 1,197; 1,163; 1,234 | 1,881; 1,773; 1,821 |
+| the leader's calls | 8,977; 9,178; 8,238 | 28; 28; 31 | 310; 305; 326 | 1,122; 1,123; 1,194 | 1,724; 1,752; 1,728 |
+| syncs in the poller | 10,208; 10,193; 9,838 | 25; 25; 26 | 283; 286; 298 | 682; 684; 739 | 1,616; 1,617; 1,694 |
+| no second sync, as a bound | 14,056; 14,032; 13,887 | 18; 18; 18 | 187; 190; 195 | 439; 429; 439 | 1,213; 1,203; 1,210 |
+
+| 6 volumes, 500 puts/s | p50, ms | coordinators | volumes | machine |
+|---|---|---|---|---|
+| mark by rename | 10.2; 9.7; 11.3 | 3,447; 3,506; 3,485 | 5,540; 4,705; 5,924 | 10,296; 9,318; 10,207 |
+| mark in place | 5.6; 6.1; 6.3 | 3,287; 3,507; 3,574 | 2,526; 2,768; 2,777 | 6,098; 6,781; 7,109 |
+| the leader's calls | 5.6; 6.1; 6.0 | 3,183; 3,445; 3,400 | 2,530; 2,760; 2,708 | 5,767; 6,682; 6,501 |
+| syncs in the poller | 6.2; 6.8; 6.1 | 3,331; 3,647; 3,368 | 1,973; 2,141; 1,998 | 6,736; 7,791; 7,801 |
+| no second sync, as a bound | 5.1; 5.4; 4.6 | 3,130; 3,304; 2,854 | 1,243; 1,320; 1,162 | 5,827; 6,469; 5,364 |
+
+The changes together give 2.2 times the saturated rate, and 1.7 times less of the machine's CPU time per put. Writing in place is most of that. The second
+sync still costs 27% of the rate.
