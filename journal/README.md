@@ -87,6 +87,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [The volume's log: format, position and reclamation](volume-log.md)
 - [The volume index: in memory, not in Pebble](volume-index.md)
 - [Buffered or direct I/O for segments](direct-io.md)
+- [Waiting for a volume's syncs in the poller](asynchronous-syncs.md)
 - [Allocation on an aged file system](aged-volumes.md)
 - [Starting a volume with a damaged file](volume-file-damage.md)
 - [A volume that checks its surroundings](volume-surroundings.md)
@@ -121,6 +122,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Telling an earlier cluster from a later one](predecessors.md)
 - [Recovering the writes that a restored backup lacks](recovering-retained-writes.md)
 - [Detecting a rollback of all coordinators](rollback-mark.md)
+- [Why a put keeps its second sync](second-sync.md)
 - [One function compares histories](comparing-histories.md)
 
 ## Overload and memory
