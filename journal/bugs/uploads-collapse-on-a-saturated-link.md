@@ -8,56 +8,88 @@ none succeeded, although the link was busy. Most puts of photos were refused mea
 **Cause.** The chunks of parts and large puts had no deadline in the client's window, and each request queued 4 of them. The queue outgrew the
 clients' timeout. The gateway then sent chunks whose senders had disconnected, and the retries waited behind those.
 
-**Fix,** in `client/internal/chunkio/backlog.go`:
+**Fix,** in `upload_queue.go`, `transfer.go` and `arrival_table.go` of `client/internal/chunkio`:
 
-- A request reads its next chunk only when the previous one has left the queue, so uploads take turns.
-- While writes are queued, the window measures the link. A gateway refuses a request that has stored nothing if the waiting ones need over 30 s, each
-  counted with at most 16 MiB. If the size is declared, that happens before the body is read.
-- The parts of the first two uploads are exempt. No first chunk waits for over 45 s.
-- A chunk that has waited for 1 s is dropped if its sender has disconnected.
+- A part, or a put of over 4 MiB, waits before its body is read. It is admitted while the admitted requests have fewer bytes left than were stored
+  in the last 10 s. Each stored chunk thus raises a limit that is too low, and no rate is measured.
+- A request is refused after 40 s. Its whole body may lie in socket buffers, so its sender's 60 s must cover both the wait and the transfer.
+- A retry keeps the position of its first attempt, and the parts of one upload that arrive within 20 s share a position.
+- The access key with the smallest backlog goes next, and may exceed the limit by half.
+- A request queues one chunk at a time. A body of over 32 MiB counts with one chunk, so long puts share the link in rounds.
+- A request counts only while it waits for the link, not for its sender. If slow senders deliver their chunks together, the backlog exceeds the
+  limit. Other keys pass that excess, and a first chunk is refused after 50 s of waiting in total.
+- A request that has waited for 1 s is dropped if its sender has disconnected. The checks of R23 follow the body, as before.
 
-A Go client has no remote sender, so the command line and the mirror still wait.
+A Go client has no remote sender, so the command line and the mirror wait without a limit.
 
 ## Options
 
-Only the last row was tried; the others were rejected by calculation.
+Loads are default boto3 uploads at 100 Mbit/s, by the method below. "Sustained" means files of 20 or 30 parts, of which 10 are sent at a time.
 
-| Option | Why not |
+| Option | Result |
 |---|---|
-| Only a timeout for the first chunk | Every refusal takes the whole timeout, and the queue's head is always at its deadline, so photos no longer pass it. |
-| Earlier requests first | One upload of 5 GB locks out all others for 20 minutes. |
-| A backlog of 5 to 10 s | It refuses loads that succeed without a limit, such as 6 clients here. |
-| No exemption | The AWS CLI sends 10 parts of 8 MiB at once, which take 40 s at 50 Mbit/s. Prompt refusals would use up a part's retries in seconds. |
-| The rate of the last write | An election on a fast link would refuse a whole burst. The rate is the higher of two samples of 3 s, of which a stall lowers one. |
-| Checking the sender after any wait | `TestLargePutChecksItsSenderOnlyAfterItsBody` failed: a truncated body was reported as a disconnect. |
+| Refuse at once beyond 30 s of backlog (c93f9607) | It ended the collapse, with a goodput of 97% for the symptom's load. But refusals used up boto3's 5 attempts in about 20 s: [2 of 6 uploads](../review-of-repeated-writes-and-mirrors.md#saturated-and-slow-links) finished in a load that 33daf671 carried. At 120 s, 0 of 6 finished. |
+| The same with 42 or 45 s | 3 of 4 and 4 of 6 in loads that 33daf671 carried. |
+| Wait unread, in the order of each attempt's arrival | Acknowledged parts filled 95% of the link, but each attempt is an independent trial, and one part fails its upload: 1 of 6 finished at a sustained 120 s, and 0 of 15 at 300 s. |
+| Retries keep their position; uploads are ordered within fixed periods of 5 s (e525d370) | 6 of 6 at a sustained 120 s. At 300 s, 7 of 15 in one run and 2 of 15 in another, probably because the burst crossed a period's end. |
+| **Retries keep their position, and a part joins the waiting parts of its upload** | Chosen. 6 of 6, and 10 of 15 in both runs, which is what the link carries in 5 attempts. |
+| Never refuse, and let the clients' timeouts end the wait | Not built. The head of the queue is always about to time out, and a close can be stuck behind the unread body. |
+| A timeout for the first chunk only | Not built. Every waiter holds 4 MiB, and photos no longer pass a head that is at its deadline. |
+| The oldest upload first | Not built. One upload of 5 GB locks out all others for 20 minutes. |
+| Count a request until it ends | Not built. Slow senders, or a few very long puts, would hold the whole limit. |
+
+What failed on the way:
+
+- Counting the first chunk's 50 s from the request's arrival refused every sender that needs longer for 4 MiB. `TestSlowSendersDoNotOccupyTheBacklog` found it.
+- The guess that an idle gateway admits only 64 MiB of a burst was wrong: 20 puts of 8 MiB all passed, evidently because their bodies took over the 250 ms for which
+  a receiving request counts. Another key's put then took 35.8 s. Since it passes that excess, it takes 6.9 s, with 14 of the 20 still open.
+- Checking the sender after any wait failed `TestLargePutChecksItsSenderOnlyAfterItsBody`: a truncated body was reported as a disconnect.
 
 ## Measurements
 
-Real processes in a network namespace, with `tc htb` on the traffic to 6 volumes. Clients have a socket timeout of 60 s, wait 1 to 5 s after a
-failure, and start requests for 180 s. One more puts a photo of 100 KB every second. Goodput is 3 times the acknowledged bytes, as a share of the
-link until the last response. Each cell is one run, of 33daf671 and then of the fix. Every stored object was read back and compared; parts were not.
+Real processes in a network namespace, with `tc htb` on the traffic to 4 volumes. Each boto3 client has its default settings and uploads one file. One more puts
+a photo of 100 KB every second, with one attempt. The backlog is the link's time for the requests that are open at once. Goodput is 3 times the bytes of the finished
+files, as a share of the link until the last response. Every finished file was read back and compared. Each cell is one run, of 33daf671 and then of the fix.
 
-| Load | Stored | Timeouts | Goodput | Median and slowest refusal with the fix | Refused photos |
-|---|---|---|---|---|---|
-| 60 puts of 20 MB, 100 Mbit/s | 0, 42 | 99, 0 | 0%, 97% | 0.03 s, 9.6 s | 123 of 132, 2 of 82 |
-| 60 parts of 8 MiB, 100 Mbit/s | 28, 105 | 140, 0 | 24%, 98% | 0.01 s, 13.3 s | 74 of 99, 0 of 103 |
-| 12 puts of 20 MB, 100 Mbit/s | 16, 44 | 24, 0 | 39%, 98% | 0.02 s, 8.8 s | 16 of 52, 0 of 74 |
-| 6 puts of 20 MB, 100 Mbit/s | 39, 39 | 0, 0 | 94%, 94% | none | 1 of 63, 0 of 69 |
-| 10 parts of one upload, 50 Mbit/s | 49, 49 | 0, 0 | 92%, 92% | none | 0, 0 |
+| Load, at 100 Mbit/s unless noted | Backlog | Finished | Time, s | Goodput | Gateway's peak memory, MiB | Refused photos |
+|---|---|---|---|---|---|---|
+| 1 file of 60 MiB | 15 s | 1, 1 | 18, 21 | 85%, 71% | 111, 124 | 0, 0 |
+| 2 of 60 MiB | 30 s | 2, 2 | 32, 38 | 94%, 80% | 177, 191 | 0, 0 |
+| 3 of 80 MiB | 60 s | 3, 3 | 64, 70 | 95%, 86% | 306, 241 | 2, 0 |
+| 6 of 80 MiB, 200 Mbit/s | 60 s | 6, 6 | 63, 69 | 96%, 87% | 535, 234 | 1, 0 |
+| 3 of 240 MiB | 60 s, sustained | **0**, 3 | 390, 195 | 0%, 93% | 333, 206 | 50, 0 |
+| 4 of 80 MiB | 80 s | 4, 4 | 110, 91 | 73%, 88% | 399, 223 | 5, 0 |
+| 1 of 80 MiB, 25 Mbit/s | 80 s | 1, 1 | 122, 90 | 66%, 89% | 149, 160 | 6, 0 |
+| 6 of 80 MiB | 120 s | **0**, 6 | 318, 130 | 0%, 93% | 591, 237 | 41, 0 |
+| 15 of 80 MiB | 300 s | **0**, 10 | 66, 229 | 0%, 88% | 681, 235 | 19, 0 |
+| 12 single puts of 20 MiB | 60 s | 12, 12 | 85, 69 | 71%, 88% | 308, 141 | 6, 2 |
+| 10 single puts of 100 MiB | 250 s | 2 after 7 minutes, 10 | stopped, 264 | -, 95% | -, 165 | 53, 1 |
 
-The last two rows are from a round in which 10 clusters and compilers shared 4 cores. In that round, the fix reached only 57% with 3 timeouts
-in the first load, and 77% in the second. An earlier round with 8 clusters, which ignored the requests still open at 180 s, measured 76% and 93%.
+With the fix, no boto3 attempt timed out. Its 14 clusters shared 4 cores with a build and the race detector. Repeated among 7 clusters without those,
+the first four rows took 16, 32, 62 and 62 s, with a goodput of 95 to 98%.
 
-Without a limit on the link, on 32 cores and tmpfs, in 4 alternating runs of 2 s each (MB/s):
+The symptom's load, for 150 s with clients that wait 1 to 5 s after a failure, had a goodput of 92% in the busy round, with 2 timeouts and a slowest success of 80 s.
+The repetition had 96%, no timeout, and 62 s. With puts of 8 MiB, the busy round had 93%, no timeout and no refused photo.
 
-| Puts | Before | After |
+18 puts of 4 to 12 MiB were abandoned while they waited, with their whole bodies in enlarged socket buffers, and each was followed by another put of its key. All 18 keys kept the later content.
+The link carried 9 and 17 MiB more than the payload of the other puts in two runs, protocol overhead included, against 126 MiB abandoned.
+
+Without a limit on the link, on a new cluster with 4 cores, in 3 alternating runs (MB/s). They show only that a burst does not wait for the limit to grow.
+
+| Puts | With prompt refusals | With the queue |
 |---|---|---|
-| 400 KB, 256 at once | 434, 1,889, 2,120, 2,083 | 1,078, 2,118, 2,091, 2,042 |
-| 64 MB, one at a time | 382, 400, 384, 380 | 404, 407, 402, 378 |
-| 64 MB, 32 at once | 98, 928, 1,268, 1,324 | 499, 1,524, 1,320, 1,240 |
+| 32 of 8 MiB at once | 162, 214, 147 | 286, 308, 341 |
+| 8 of 40 MiB at once | 286, 364, 259 | 313, 429, 314 |
 
-**Tests.** `TestPartsOnASaturatedLinkAreStoredOrRefusedBeforeTheSenderTimesOut`, which failed before, the other test in its file, and
-`chunkio/backlog_test.go`.
+**Tests.** `client/saturated_uploads_test.go`, whose first test failed before c93f9607, and `chunkio/upload_queue_test.go`. In that file,
+`TestBacklogWithinTheSendersTimeoutIsAdmitted` failed with prompt refusals, and `TestRetriesKeepTheirPositionUnderASustainedBacklog` fails without the arrival table.
 
-**Cost.** Three or more uploads that need 30 to 60 s together now get `SlowDown`, where they used to succeed slowly. The first refusals come only after
-the two samples. An admitted put still takes as long as its size and its share of the link require, so a client's limit on the total time can end it.
+**Cost.**
+
+- A client covers 40 s of backlog per attempt, plus 10 s: about 130 s with 3 attempts, and 210 s with 5. A client without a timeout or retries, such as plain curl, gets
+  `SlowDown` beyond 50 s, where 33daf671 let it wait for as long as the upload buffers had room.
+- A client with a timeout below 50 s, such as the Java SDK's 30 s, times out instead of getting `SlowDown`. Only boto3 was measured.
+- Only the gateway that refused an attempt knows its position.
+- A waiting request holds its connection, and whatever of its body the kernel has buffered.
+- A close that is stuck behind an unread body arrives only as that is read, so the first chunks of such a body may still be sent. They never become visible.
+- For 30 s after a chunk has waited for 1 s, the limit has no minimum of 64 MiB, so a burst of slow senders on an otherwise idle gateway is admitted at about one per second.
