@@ -32,3 +32,17 @@ During the same load, leadership moved to a coordinator with only this change an
 | idle time of the leader, and of the volume machines | 35%; 23 to 42% | 18%; 7 to 21% |
 
 `Apply` is then busy for 77% of the time. The tunnel carried 71 MB/s.
+
+## Later: a shorter step
+
+With the combiner, the step's own length was the limit: 8 to 10 µs per put. Commands are now encoded and checked before the mutex. The ID
+of a `Prepare` has a fixed width, so the step only overwrites 8 bytes. The reply's routes and the batches of outcomes left the mutex too.
+
+| closed loop, 30 clients, 300 stub volumes, from profiles of three alternated runs | third release | after |
+|---|---|---|
+| µs per put in the combiner's steps | 12.6; 9.3; 7.9 | 6.1; 7.3; 5.3 |
+| thousand puts/s | 21; 18; 61 | 23; 15; 76 |
+
+The host withheld about a third of the cores' time in the first two pairs. The later binary also reuses the hashes of votes. In the last pair,
+the leader's 8 cores were the limit. The first stage of `Apply` took 7 to 8 µs in both, and was left as it is: its profile is flat, with no
+function above a sixth of it, and it allows about 130,000 puts/s (computed).
