@@ -35,6 +35,8 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [The CPU time of a commit](cost-of-a-commit.md)
 - [The apply goroutine limits commits](apply-throughput.md)
 - [Pacing writes to reduce the packets at the leader](write-pacing.md)
+- [Batching the leader's calls](batched-commits.md)
+- [The rate of DeleteObjects](bulk-deletes.md)
 - [MD5 in the put path](md5.md)
 - [Prototypes for cheaper puts](put-prototypes.md)
 
