@@ -203,6 +203,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Review of the coordinators' new rules](review-of-the-coordinators.md)
 - [Review of the volumes, repair and the recovery tools](review-of-volumes-and-repair.md)
 - [Review of fences and upgrades](review-of-fences-and-upgrades.md)
+- [Review of leaderless reads and batching](review-of-leaderless-reads-and-batching.md)
 - [Review of versions and expiry](review-of-versions-and-expiry.md)
 - [Review of encryption, credentials, the table index and one-round-trip lookups](review-of-encryption-and-credentials.md)
 - [Review of the request path and of changed tests](review-of-requests-and-tests.md)
