@@ -187,6 +187,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Checking the promises from outside](fault-suite.md)
 - [Damaging every kind of file, and the gateway in the simulation](damage-to-every-file.md)
 - [Ports for multi-process tests](test-ports.md)
+- [The duration of the product's tests](test-durations.md)
 - [The promise check on one machine](promise-check-on-one-machine.md)
 - [Checking the promises across an upgrade and with damaged files](promise-check-with-damaged-files.md)
 - [Checking the promises with encryption, role secrets and one-round-trip gets](promise-check-with-encryption.md)
@@ -208,4 +209,4 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Review of encryption, credentials, the table index and one-round-trip lookups](review-of-encryption-and-credentials.md)
 - [Review of the request path and of changed tests](review-of-requests-and-tests.md)
 - [Review of repeated writes, saturated links and mirrors](review-of-repeated-writes-and-mirrors.md)
-- [Review of the tests that changed after dc80f07](review-of-changed-tests.md)
+- [Review of the tests that changed after dc80f07 and 33daf671](review-of-changed-tests.md)

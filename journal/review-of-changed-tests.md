@@ -1,4 +1,4 @@
-# Review of the tests that changed after dc80f07
+# Review of the tests that changed after dc80f07 and 33daf671
 
 A test that is itself wrong must be replaced with one as strict, and someone other than its author must check that. This review covers
 every removed line in the tests, scripts and checks of dc80f07, and the later tests that were renamed or removed. "Mutation" means that
@@ -83,7 +83,7 @@ The verdicts come from reading every changed line of the existing tests and mode
 ## Tests that changed after 33daf671
 
 The verdicts come from reading every changed line of the existing tests, their harnesses and `spec/checks.toml`, and the list of test
-names before and after. The changes inside the models were not read. No script in `testdata` changed, and the simulation and
+names before and after. Of the models, the changes to `restart`, `fence`, `mirror` and `undelete` were read, and the rewritten `pendingmove` was not. No script in `testdata` changed, and the simulation and
 `test/faults` kept their limits and seeds.
 
 Most changes follow from one decision: clients are served only from cluster version 2, and new clusters form at version 3. Its largest
@@ -101,7 +101,9 @@ loss is in no diff. Every test without a version of its own moved from 2 to 3, a
 | `TestBackupOfPreviousReleaseRestoresAtVersion0` and `...SecondReleaseRestoresAtVersion1`, replaced | The refusal without `--force`, and the plan's `IsFenced`. | The replacements require both. |
 | `TestUpgradeRollbackAndRaiseWithVersionsRulesAndFeed`, moved to 33daf671 | The cursor file, the mirror's state and the unread events of dc80f07. | `TestFeedConsumersOfTheSecondReleaseResumeAfterTheRaise` |
 
-All of these passed at once, so no bug was hidden. The other regression tests, `test/faults` and `test/s3` still run only at version 3.
+All of these passed at once, so no bug was hidden. The other regression tests, `test/faults` and `test/s3` still run only at version 3. In one
+experiment, `clustertest` formed every cluster at version 2: the tests of `client`, `coordinator` and `admin` and all regression tests
+but `flushrace`, which was not run, passed.
 
 ### Weaker on purpose
 
@@ -110,6 +112,7 @@ All of these passed at once, so no bug was hidden. The other regression tests, `
 | `TestTwoOfFiveCoordinatorsAndWitnessesDestroyed`, the recovery searches of the model `restart` | With 5 witnesses it needs a waiver. With 6 it passes as before. | A start needs more witnesses, so that two old disks lose no write. [The fault bounds](../docs/guarantees.md#fault-bounds) state the cost. |
 | `TestRecoveryAppliesNoDeleteThatWasDiscardedWhileAllVolumesWereDown` | Checks its precondition after 20 s without volumes instead of 65 s. The last assertion and its time are the same. | Lookups end with the volume lease. |
 | `TestLifecycleRulesAreNeverShownAsWhatTheyAreNot` | S3 shows an age of 1 h as 1 day, where it answered 409. | S3 has only whole days. |
+| `TestExcessUploadsAreRefusedOnceTheRateIsKnown`, newer than 33daf671 | Its successor requires the refusal at exactly 40 s instead of at once, and that the link is never idle. | Prompt refusals used up the attempts of S3 clients. |
 | Four tests of `watch` | Require exactly the repeated last line, where they required none. | A pipe's reader may have failed on it. |
 | `TestRetentionThatFirstReleaseEndedStaysEnded`, an expected failure | Deleted without a fix. | It needs a rollback to the first release, which is no longer possible. A directory with that history can still retain again, which erases nothing. |
 
@@ -125,6 +128,7 @@ All of these passed at once, so no bug was hidden. The other regression tests, `
 | `TestUnreadableGetFailsInTimeBesideOtherGets`, `TestSurvivorRestartsRightAfterResumption`, the rollbacks with a new disk, `checkFenceOfPendingMoves`, `verifyArchive` | More cases, volumes or restarts. | Stricter. |
 | `TestAccessKeyMirrorContinuesAfterTimeout` | Requires progress in each attempt, instead of at most 10 attempts. | Pages are smaller. It still fails if an attempt drops what it has downloaded. |
 | The tests of bulk deletes | Follow the higher concurrency. | The former limit of 64 is required for one key, and beside other access keys. |
+| The tests of `markQueues` | `finishCall` makes a volume due instead of returning that. | They require the same through `takeDueVolumes` and `isActive`. |
 | The models `fence` and `pendingmove` | Each lost one counterexample. | `lease` replaces the first one's rule. The second was an open bug, whose restarts are now part of the main search. |
 
 The other deleted tests had no subject left: the shared secret in a handshake, the clocks and positions of the first two releases'

@@ -1,7 +1,7 @@
 # The duration of the product's tests
 
 The aim is that each package of the product module takes under 30 s on 32 idle cores, and checks no less. `client` and `metadata`
-took about 100 s on a busy machine. All figures below are single runs on 4 cores that other work shared, so they are upper bounds.
+had taken about 100 s. All figures below are single runs on 4 cores that other work shared, so they are upper bounds.
 
 | package | cause | change | before | after | longest test |
 |---|---|---|---|---|---|
