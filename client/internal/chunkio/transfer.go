@@ -49,6 +49,8 @@ type Transfer struct {
 	receiveTimer            *time.Timer
 	pendingChunkCount       int
 	storedBytes, shareBytes int64
+	// receivingBytes is shareBytes during the receive allowance, and else 0.
+	receivingBytes int64
 	// windowWaitTime is the sum of the chunks' waits in the window.
 	windowWaitTime time.Duration
 }
@@ -91,13 +93,20 @@ func (t *Transfer) hasWaited() bool {
 // admit requires queue.mutex.
 func (t *Transfer) admit() {
 	allowance := receiveAllowance
-	if t.queue.isCongested() {
+	if t.queue.isCongested() && t.queue.total.backlogBytes > t.queue.receivingBytes {
 		allowance = congestedReceiveAllowance
 	}
-	t.receiveTimer = time.AfterFunc(allowance, func() { t.update(t.stopReceiveTimer) })
+	t.receiveTimer = time.AfterFunc(allowance, func() { t.update(t.endReceiveAllowance) })
 	t.admissionWaitTime = time.Since(t.arrivalTime)
 	t.updateShare()
 	close(t.admitted)
+}
+
+func (t *Transfer) endReceiveAllowance() {
+	if t.receiveTimer != nil {
+		t.receiveTimer = nil
+		t.queue.recordSlowSender(t.shareBytes)
+	}
 }
 
 func (t *Transfer) stopReceiveTimer() {
@@ -129,6 +138,11 @@ func (t *Transfer) updateShare() {
 	default:
 		t.shareBytes = longBodyShareBytes
 	}
+	t.queue.receivingBytes -= t.receivingBytes
+	if t.receivingBytes = 0; t.receiveTimer != nil {
+		t.receivingBytes = t.shareBytes
+	}
+	t.queue.receivingBytes += t.receivingBytes
 	t.queue.addLoad(t.caller, queueLoad{
 		admittedCount: int(min(t.shareBytes, 1) - min(earlierBytes, 1)), backlogBytes: t.shareBytes - earlierBytes,
 	})

@@ -46,6 +46,8 @@ type uploadQueue struct {
 	total          queueLoad
 	stored         recentBytes
 	congestionTime time.Time
+	// receivingBytes is the backlog whose first chunks have not arrived. Up to exemptBytes of it do not count.
+	receivingBytes, exemptBytes int64
 }
 
 // queueLoad counts the waiters, and the admitted requests that have a share of the backlog.
@@ -154,6 +156,9 @@ func (q *uploadQueue) isCongested() bool {
 
 // admitWaiters takes the first waiter of the caller with the smallest backlog, for as long as there is room.
 func (q *uploadQueue) admitWaiters() {
+	if q.exemptBytes > 0 && (len(q.waiters) == 0 || q.total.backlogBytes-q.receivingBytes >= q.getLimitBytes()) {
+		q.exemptBytes = 0
+	}
 	for len(q.waiters) > 0 {
 		next := slices.MinFunc(q.waiters, func(a, b *Transfer) int {
 			return cmp.Compare(q.callers[a.caller].backlogBytes, q.callers[b.caller].backlogBytes)
@@ -169,7 +174,7 @@ func (q *uploadQueue) admitWaiters() {
 // getLimitBytes returns what was stored in the last maxBacklogTime, so each stored chunk raises too low a limit.
 func (q *uploadQueue) getLimitBytes() int64 {
 	if q.isCongested() {
-		return q.stored.getSum()
+		return max(q.stored.getSum(), 1)
 	}
 	return max(q.stored.getSum(), initialBacklogBytes)
 }
@@ -192,13 +197,20 @@ func (q *uploadQueue) getExcessTime(caller *admission.Caller) time.Duration {
 	return time.Duration(min(ratio*float64(maxBacklogTime), float64(admissionTimeout)))
 }
 
+// recordSlowSender follows a request whose first chunk has missed its receive allowance. While the link has spare
+// capacity, the admissions thus grow by a third per allowance, and any number of slow senders passes within seconds.
+func (q *uploadQueue) recordSlowSender(shareBytes int64) {
+	q.exemptBytes += shareBytes / 3
+}
+
 // hasRoom lets a caller with less than an equal share exceed the limit by half.
 func (q *uploadQueue) hasRoom(caller *admission.Caller) bool {
+	backlogBytes := q.total.backlogBytes - min(q.receivingBytes, q.exemptBytes)
 	if q.callers[caller].backlogBytes*int64(len(q.callers)) < q.total.backlogBytes {
-		return q.total.backlogBytes-q.getExcessBytes(caller) < q.getLimitBytes()*3/2 ||
+		return backlogBytes-q.getExcessBytes(caller) < q.getLimitBytes()*3/2 ||
 			q.total.admittedCount <= minAdmittedCount
 	}
-	return q.total.backlogBytes < q.getLimitBytes() || q.total.admittedCount < minAdmittedCount
+	return backlogBytes < q.getLimitBytes() || q.total.admittedCount < minAdmittedCount
 }
 
 // recentBytes sums the bytes of the last maxBacklogTime, and of up to a second before it.

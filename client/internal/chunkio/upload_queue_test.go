@@ -230,6 +230,30 @@ func TestSlowSendersDoNotOccupyTheBacklog(t *testing.T) {
 	})
 }
 
+func TestStalledSendersAreAllAdmitted(t *testing.T) {
+	for _, isCongested := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			link, ctx := newSerialLink(time.Millisecond), withSender(t.Context(), time.Hour)
+			if isCongested {
+				link.uploads.congestionTime = time.Now()
+			}
+			var senders sync.WaitGroup
+			for range maxWaiterCount {
+				senders.Go(func() {
+					transfer, err := link.AdmitTransfer(ctx, TransferRequest{BodyBytes: maxShortBodyBytes})
+					assert.NoError(t, err)
+					time.Sleep(time.Minute)
+					transfer.Close()
+				})
+			}
+			time.Sleep(maxBacklogTime)
+			assert.Zero(t, link.getLoad())
+			senders.Wait()
+			require.Zero(t, link.uploads.receivingBytes)
+		})
+	}
+}
+
 func TestChunksThatSlowSendersDeliverTogetherExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := newSerialLink(time.Second)
