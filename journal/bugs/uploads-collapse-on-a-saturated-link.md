@@ -43,6 +43,8 @@ What failed on the way:
 - Counting the first chunk's 50 s from the request's arrival refused every sender that needs longer for 4 MiB. `TestSlowSendersDoNotOccupyTheBacklog` found it.
 - The guess that an idle gateway admits only 64 MiB of a burst was wrong: 20 puts of 8 MiB all passed, evidently because their bodies took over the 250 ms for which
   a receiving request counts. Another key's put then took 35.8 s. Since it passes that excess, it takes 6.9 s, with 14 of the 20 still open.
+- Those 250 ms also limited the admission of stalled senders to about 12 per second, so 2,000 of them starved a fast put on an idle link
+  (`TestStalledTransfersDoNotStarveOthers`). While the link has room, that rate now grows by a third every 250 ms, and they all pass within 10 s.
 - Checking the sender after any wait failed `TestLargePutChecksItsSenderOnlyAfterItsBody`: a truncated body was reported as a disconnect.
 
 ## Measurements
@@ -71,6 +73,9 @@ the first four rows took 16, 32, 62 and 62 s, with a goodput of 95 to 98%.
 The symptom's load, for 150 s with clients that wait 1 to 5 s after a failure, had a goodput of 92% in the busy round, with 2 timeouts and a slowest success of 80 s.
 The repetition had 96%, no timeout, and 62 s. With puts of 8 MiB, the busy round had 93%, no timeout and no refused photo.
 
+These figures precede the growing admission of slow senders. With it, the loads of 60 s (both), 120 s and 300 s finished the same uploads, with a goodput of 90 to 97% and at most 253 MiB,
+and so did 6 files of 160 MiB. The symptom's load had 94%, again with 2 timeouts and a slowest success of 79 s. Their cause was not examined.
+
 18 puts of 4 to 12 MiB were abandoned while they waited, with their whole bodies in enlarged socket buffers, and each was followed by another put of its key. All 18 keys kept the later content.
 The link carried 9 and 17 MiB more than the payload of the other puts in two runs, protocol overhead included, against 126 MiB abandoned.
 
@@ -92,4 +97,4 @@ Without a limit on the link, on a new cluster with 4 cores, in 3 alternating run
 - Only the gateway that refused an attempt knows its position.
 - A waiting request holds its connection, and whatever of its body the kernel has buffered.
 - A close that is stuck behind an unread body arrives only as that is read, so the first chunks of such a body may still be sent. They never become visible.
-- For 30 s after a chunk has waited for 1 s, the limit has no minimum of 64 MiB, so a burst of slow senders on an otherwise idle gateway is admitted at about one per second.
+- A burst of thousands of slow senders delays other large uploads of its access key for some seconds.
