@@ -78,8 +78,8 @@ A coordinator of 33daf671 reports no end of its log, so the mixed cluster almost
 | A deposed leader counts an acknowledgment that a learner has forgotten. | Unless the leader of the highest term reports, the learner still fences the terms, with the start quorum. |
 | The index of access keys outlives a checkpoint's installation. | It belongs to the database that is replaced. |
 
-One change of behaviour has no test here. A mark's call to a volume that is not live now counts as failed, whereas it used to reset the count. After 10 such calls, writes do
-not wait for that volume's mark until one call succeeds, so the first writes after its return can be acknowledged without it.
+A mark's call to a volume that was not live had come to count as failed, whereas it used to reset the count. After 10 such calls, the first writes after the volume's
+return could be acknowledged without its mark. That was found by reading. The count is reset again, and `TestWritesWaitForAVolumeThatReturnsAfterItWasDown` checks it.
 
 ## Not covered
 

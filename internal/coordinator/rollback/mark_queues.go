@@ -17,6 +17,9 @@ const (
 	markCallFailed
 	// markCallSkipped means that the leader has no mark for the volume, which is not the volume's failure.
 	markCallSkipped
+	// markCallVolumeDown means that the volume is not live. Its failures are forgotten, so that writes wait for its mark
+	// from its return on.
+	markCallVolumeDown
 )
 
 // markWaiter is a write that waits for the marks of some volumes.
@@ -140,7 +143,7 @@ func (q *markQueues) finishCall(id protocol.VolumeID, result markCallResult) (ne
 	ended := storage[:0]
 	q.mutex.Lock()
 	queue, isDurable := q.queues[id], result == markCallSucceeded
-	if isDurable {
+	if isDurable || result == markCallVolumeDown {
 		queue.failureCount = 0
 	} else if result == markCallFailed {
 		queue.failureCount++

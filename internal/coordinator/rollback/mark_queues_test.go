@@ -86,6 +86,18 @@ func TestWritesWaitAgainAfterAFailingVolumeAnswers(t *testing.T) {
 	require.Zero(t, *addCountingWaiter(q, 1, 1, 1))
 }
 
+func TestWritesWaitForAVolumeThatReturnsAfterItWasDown(t *testing.T) {
+	q := &markQueues{}
+	for _, result := range []markCallResult{markCallFailed, markCallVolumeDown} {
+		for range maxMarkSyncFailures {
+			doneCount := addCountingWaiter(q, 1, 1, 1)
+			runCall(q, 1, result)
+			require.Equal(t, 1, *doneCount)
+		}
+	}
+	require.Zero(t, *addCountingWaiter(q, 1, 1, 1))
+}
+
 func TestOneGoroutineStartsAllDueCalls(t *testing.T) {
 	q, done := &markQueues{}, func() {}
 	require.True(t, q.addWaiter([]protocol.VolumeID{1, 2}, 2, 1, done))

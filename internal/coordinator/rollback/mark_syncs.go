@@ -85,7 +85,7 @@ func (i *Issuer) startMarkCall(id protocol.VolumeID) {
 	i.markQueues.beginCall(id)
 	volume := i.config.Liveness.GetSnapshot().GetVolume(id)
 	if !volume.IsLive {
-		finish(markCallFailed)
+		finish(markCallVolumeDown)
 		return
 	}
 	request := &protocol.DecisionsRequest{ClusterId: i.config.ClusterID, VolumeId: id}
