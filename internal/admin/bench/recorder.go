@@ -32,12 +32,12 @@ func (r *recorder) recordSamples(samples []sample) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, sample := range samples {
-		if sample.err != nil {
+		switch {
+		case sample.err != nil:
 			r.report.countErrorMessage(sample.err.Error(), 1)
-		} else if sample.scheduled < 0 {
+		case sample.scheduled < 0:
 			continue
-		}
-		if sample.err == nil && r.onSuccess != nil {
+		case r.onSuccess != nil:
 			r.onSuccess(sample.operation, sample.scheduled, sample.ended-sample.scheduled)
 		}
 		r.report.Total.getStatistics(sample.operation).addSample(sample)

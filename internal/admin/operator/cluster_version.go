@@ -99,13 +99,14 @@ func (c *Client) collectVersionReports(
 // ListObstacles returns the reasons for which the leader would refuse a raise.
 func (r *VersionReport) ListObstacles() (obstacles []string) {
 	for _, coordinator := range r.Coordinators {
-		if coordinator.IsDown {
+		switch {
+		case coordinator.IsDown:
 			obstacles = append(obstacles, fmt.Sprintf("coordinator %s is down", coordinator.Address))
-		} else if coordinator.SupportedVersion < r.SupportedVersion {
+		case coordinator.SupportedVersion < r.SupportedVersion:
 			obstacles = append(obstacles,
 				fmt.Sprintf("coordinator %s supports only version %d",
 					coordinator.Address, coordinator.SupportedVersion))
-		} else if coordinator.IsJoining && r.ClusterVersion < r.SupportedVersion {
+		case coordinator.IsJoining && r.ClusterVersion < r.SupportedVersion:
 			obstacles = append(obstacles, fmt.Sprintf("coordinator %s has not joined the leader yet", coordinator.Address))
 		}
 	}
