@@ -117,3 +117,28 @@ bound to one gateway here. A load balancer that counts open requests would move 
 3. **The leader is next,** at 113 µs per put at the peak. It still idled for a quarter of the upload, which reached 38,000 puts per second.
 4. **Gets take twice their least latency** at the median. Their tail follows the hosts, and their cost is the gateway's Go code: 200 µs per request.
 5. **An election stops gets,** and the cluster recovers slowly at the peak.
+
+## After the first speed work
+
+92c0abb6 has [cheaper marks](second-sync.md), [batched commits](batched-commits.md) and [fewer hand-offs](runs/hand-offs.md); each of those
+pages has its own gain. It alternated three times with 33daf671 on an idle machine, with 6 volumes and the generator of 92c0abb6. The runs on
+45 machines were not repeated.
+
+    DURATION=5s tools/measure-workloads zalstore memory small mix-small puts-small mix puts
+
+| workload | 33daf671, operations/s | 92c0abb6 | 33daf671, µs | 92c0abb6 | gain in µs | floor, µs |
+|---|---|---|---|---|---|---|
+| gets of photos | 24,980; 23,325; 25,489 | 25,232; 24,648; 25,184 | 799; 825; 790 | 715; 732; 716 | 1.12 | 370 |
+| gets of 4 KB | 105,651; 107,911; 110,953 | 68,350; 124,077; 118,334 | 202; 194; 195 | 198; 152; 159 | 1.23 | 55 |
+| mix of 4 KB | 53,912; 56,447; 57,557 | 59,004; 69,463; 68,654 | 373; 349; 349 | 299; 272; 281 | 1.24 | 80 |
+| puts of 4 KB | 12,273; 13,196; 12,595 | 14,094; 15,540; 15,538 | 945; 881; 906 | 733; 645; 653 | 1.39 | 270 |
+| mix of photos | 1,830; 2,422; 2,273 | 2,173; 5,901; 5,330 | 2,713; 2,039; 2,051 | 1,962; 1,456; 1,511 | 1.36 | 540 |
+| puts of photos | 1,038; 681; 1,269 | **353; 389; 390** | 7,461; 5,929; 6,364 | 6,134; 5,350; 5,511 | 1.15 | 1,760 |
+
+- The host withheld cores during the first pair: in the old build's mix of photos, and in the new build's gets and mix of 4 KB.
+- The new build's syncs run in kernel workers, which these CPU times omit. For the whole machine, with the generator, the gain is 1.14 for the mix
+  of 4 KB and 1.28 for its puts.
+- **The puts of photos were slower.** 390 per second are 470 MB/s, the disk's sustained rate. They ran last, and the new build had written more
+  just before, so it had probably used up the disk's burst allowance. The rates of both rows for photos say little about the builds.
+- No goal is met yet, and the costs are 1.9 to 3.5 times their floors. What stands in the way is the second sync, the cipher and the socket copies for photos, and
+  the gateway's own Go code for small gets.
