@@ -79,6 +79,9 @@ func (s *scenario) measureFailover(fault outageFault, findTarget func() *node) {
 	} {
 		// The requests in flight at the fault are affected too.
 		requests, start := timelines[operation], faultOffset-windowDuration
+		if testing.Verbose() {
+			s.b.Logf("%s p99 in ms, from %v before the fault: %v", operation, windowDuration, requests.listP99Millis(start))
+		}
 		for name, value := range map[string]time.Duration{
 			"p99-before": requests.getQuantile(0, start, 0.99),
 			"max":        requests.getQuantile(start, load.Duration, 1),
@@ -121,4 +124,12 @@ func (t timeline) findRecovery(faultOffset, limit time.Duration) (recovery time.
 		}
 	}
 	return recovery
+}
+
+// listP99Millis returns the p99 of each window in the 2 * affectedDuration from start.
+func (t timeline) listP99Millis(start time.Duration) (values []int64) {
+	for offset := start; offset < start+2*affectedDuration; offset += windowDuration {
+		values = append(values, t.getQuantile(offset, offset+windowDuration, 0.99).Milliseconds())
+	}
+	return values
 }
