@@ -34,14 +34,41 @@ const (
 
 // Manifest describes a cluster. Only a local cluster has S3 and Nodes.
 type Manifest struct {
-	// Coordinators holds the RPC addresses of the coordinators.
+	// Coordinators holds the RPC addresses of the coordinators. With several cells, it and ClusterID describe the first.
 	Coordinators []string `json:"coordinators,omitempty"`
 	// ClusterID, unless empty, restricts clients to that cluster and to those that restores derive from it.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// Cells is empty for a cluster of one cell. Clients discover further cells, but start while the first one is down
+	// only if it names others.
+	Cells []Cell `json:"cells,omitempty"`
 	// SecretFile holds the cluster secret. In the file, a relative path starts at the manifest's directory.
 	SecretFile string `json:"secret_file,omitempty"`
 	S3         S3     `json:"s3,omitzero"`
 	Nodes      []Node `json:"nodes,omitempty"`
+}
+
+// Cell tells how to reach one cell. Its other fields have the meaning of those of Manifest.
+type Cell struct {
+	Number       int      `json:"cell"`
+	Coordinators []string `json:"coordinators"`
+	ClusterID    string   `json:"cluster_id,omitempty"`
+}
+
+// ListCells returns m.Cells, or else the only cell, as cell 0.
+func (m *Manifest) ListCells() []Cell {
+	if len(m.Cells) > 0 {
+		return m.Cells
+	}
+	return []Cell{{Coordinators: m.Coordinators, ClusterID: m.ClusterID}}
+}
+
+// FormatNodeName returns the generated name of a node whose number counts from 1 within its cell and role. Names are
+// unique across cells.
+func FormatNodeName(cell int, role Role, number int) string {
+	if cell == 0 {
+		return fmt.Sprintf("%s-%d", role, number)
+	}
+	return fmt.Sprintf("cell-%d-%s-%d", cell, role, number)
 }
 
 // S3 holds the gateways' URLs and an access key for all buckets. Only Write encodes its secret.
@@ -56,6 +83,8 @@ type S3 struct {
 type Node struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
+	// Cell is nil for a gateway, which serves all cells.
+	Cell *int `json:"cell,omitempty"`
 	// PID is the process that the launcher started. It is not updated when the node is restarted through Argv.
 	PID  int      `json:"pid"`
 	Argv []string `json:"argv"`
@@ -71,6 +100,12 @@ type Node struct {
 // GetMetricsAddress returns the host:port of MetricsURL.
 func (n Node) GetMetricsAddress() string {
 	return strings.TrimSuffix(strings.TrimPrefix(n.MetricsURL, "http://"), "/metrics")
+}
+
+// IsInCell reports whether the node is a coordinator or a volume of cell. The manifest of an earlier release names no
+// cell.
+func (n Node) IsInCell(cell int) bool {
+	return n.Role != RoleGateway && (n.Cell == nil && cell == 0 || n.Cell != nil && *n.Cell == cell)
 }
 
 // GetNodes returns the nodes that have role, in the manifest's order.

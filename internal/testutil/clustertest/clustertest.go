@@ -23,7 +23,9 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/operator"
 	"github.com/zalvora/zalstore/internal/base/buffer"
+	"github.com/zalvora/zalstore/internal/base/chunkcipher"
 	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/coordinator"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -33,7 +35,10 @@ import (
 	"github.com/zalvora/zalstore/internal/volume"
 )
 
-const startTimeout = time.Minute
+const (
+	startTimeout    = time.Minute
+	defaultBasePort = 7000
+)
 
 // Config configures Start. The zero value selects 3 coordinators and 6 volumes, in memory and without logs.
 type Config struct {
@@ -62,11 +67,15 @@ type Cluster struct {
 	Coordinators, Volumes []*Node
 
 	config Config
+	// cell is the index in Cells.Cells.
+	cell int
+	// rootKey, if not nil, is the one that all cells share.
+	rootKey *chunkcipher.RootKey
 }
 
 // Node is a coordinator or a volume.
 type Node struct {
-	// Name is "coordinator-N" or "volume-N", counted from 1.
+	// Name is "coordinator-N" or "volume-N", counted from 1. In cell C above 0, it has the prefix "cell-C-".
 	Name    string
 	Address string
 	// FS is a *disktest.FS unless Config.FS is set. It may be replaced while the node is stopped.
@@ -92,10 +101,16 @@ func Start(config Config) (*Cluster, error) {
 
 // StartNodes is Start without the wait.
 func StartNodes(config Config) *Cluster {
+	c := &Cluster{Fabric: rpctest.NewFabric()}
+	c.startNodes(config)
+	return c
+}
+
+func (c *Cluster) startNodes(config Config) {
 	buffer.EnablePoisoning()
-	config.BasePort = cmp.Or(config.BasePort, 7000)
+	config.BasePort = cmp.Or(config.BasePort, defaultBasePort)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	c := &Cluster{Fabric: rpctest.NewFabric(), config: config}
+	c.config = config
 	c.Coordinators = c.newNodes("coordinator", cmp.Or(config.CoordinatorCount, 3), config.BasePort, c.runCoordinator)
 	c.Volumes = c.newNodes("volume", cmp.Or(config.VolumeCount, 6), config.BasePort+len(c.Coordinators), c.runVolume)
 	for _, node := range c.Coordinators {
@@ -104,7 +119,6 @@ func StartNodes(config Config) *Cluster {
 	for _, node := range slices.Concat(c.Coordinators, c.Volumes) {
 		node.Start()
 	}
-	return c
 }
 
 // StartForTest is Start for a cluster that closes when the test ends.
@@ -168,7 +182,7 @@ func (c *Cluster) FindLeader(ctx context.Context) (*Node, error) {
 func (c *Cluster) newNodes(role string, count, firstPort int, run func(context.Context, *Node) error) []*Node {
 	nodes := make([]*Node, count)
 	for index := range nodes {
-		name := fmt.Sprintf("%s-%d", role, index+1)
+		name := manifest.FormatNodeName(c.cell, manifest.Role(role), index+1)
 		nodes[index] = &Node{
 			Name: name, Address: fmt.Sprintf("127.0.0.1:%d", firstPort+index), FS: cmp.Or[disk.FS](c.config.FS, disktest.New()),
 			DataDirectory: filepath.Join(cmp.Or(c.config.Directory, "/"), name), cluster: c, run: run,
@@ -181,6 +195,7 @@ func (c *Cluster) runCoordinator(ctx context.Context, node *Node) error {
 	config := coordinator.Config{
 		FS: node.FS, DataDirectory: node.DataDirectory, Network: node.network, ListenAddress: node.Address,
 		Peers: c.CoordinatorAddresses, CacheBytes: 8 << 20, Logger: c.config.Logger.With("node", node.Name),
+		RootKey: c.rootKey,
 	}
 	if version := c.config.InitialVersion; version != nil {
 		config.Versions.Initial, config.ServesBeforeRaise = version, *version < protocol.MinServingClusterVersion
