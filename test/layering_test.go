@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"routing"},
 	{"quorum"},
 	{"protocol", "s3"},
-	{"rpc"},
+	{"rpc", "slot"},
 	{"base"},
 }
 

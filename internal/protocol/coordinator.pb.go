@@ -199,7 +199,9 @@ type View struct {
 	// Every volume's mark has been checked since the coordinators last all started (R20).
 	HasCheckedMarks bool `protobuf:"varint,50,opt,name=has_checked_marks,json=hasCheckedMarks,proto3" json:"has_checked_marks,omitempty"`
 	// The ID of the term of the sender's applied state, or 0.
-	TermId        uint64 `protobuf:"fixed64,51,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	TermId uint64 `protobuf:"fixed64,51,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	// The table of the sender's applied state. Only GetView sets it.
+	SlotTable     *SlotTable `protobuf:"bytes,100,opt,name=slot_table,json=slotTable,proto3" json:"slot_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *View) GetTermId() uint64 {
 		return x.TermId
 	}
 	return 0
+}
+
+func (x *View) GetSlotTable() *SlotTable {
+	if x != nil {
+		return x.SlotTable
+	}
+	return nil
 }
 
 // CoordinatorLatency holds a coordinator's mean durations in the last second, unfinished operations included (R22).
@@ -1587,11 +1596,11 @@ var File_internal_protocol_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/coordinator.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\a\n" +
+	"#internal/protocol/coordinator.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/slots.proto\x1a\x1dinternal/protocol/types.proto\"\a\n" +
 	"\x05Empty\"]\n" +
 	"\vViewRequest\x12'\n" +
 	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\x12%\n" +
-	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xb8\x06\n" +
+	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xef\x06\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1614,7 +1623,9 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"is_relayed\x18+ \x01(\bR\tisRelayed\x12*\n" +
 	"\x11has_checked_marks\x182 \x01(\bR\x0fhasCheckedMarks\x12\x17\n" +
-	"\aterm_id\x183 \x01(\x06R\x06termId\"\xe4\x01\n" +
+	"\aterm_id\x183 \x01(\x06R\x06termId\x125\n" +
+	"\n" +
+	"slot_table\x18d \x01(\v2\x16.zalstore.v1.SlotTableR\tslotTable\"\xe4\x01\n" +
 	"\x12CoordinatorLatency\x12(\n" +
 	"\x10log_write_micros\x18\x01 \x01(\x03R\x0elogWriteMicros\x12!\n" +
 	"\fapply_micros\x18\x02 \x01(\x03R\vapplyMicros\x12*\n" +
@@ -1770,36 +1781,38 @@ var file_internal_protocol_coordinator_proto_goTypes = []any{
 	(*HeartbeatResponse)(nil),  // 15: zalstore.v1.HeartbeatResponse
 	(*ResolveRequest)(nil),     // 16: zalstore.v1.ResolveRequest
 	(*ResolveResponse)(nil),    // 17: zalstore.v1.ResolveResponse
-	(*ChunkWrite)(nil),         // 18: zalstore.v1.ChunkWrite
-	(*Owner)(nil),              // 19: zalstore.v1.Owner
-	(*Mutation)(nil),           // 20: zalstore.v1.Mutation
-	(*Volume)(nil),             // 21: zalstore.v1.Volume
-	(*Mark)(nil),               // 22: zalstore.v1.Mark
-	(*FileSystemUsage)(nil),    // 23: zalstore.v1.FileSystemUsage
-	(*OwnedReplica)(nil),       // 24: zalstore.v1.OwnedReplica
+	(*SlotTable)(nil),          // 18: zalstore.v1.SlotTable
+	(*ChunkWrite)(nil),         // 19: zalstore.v1.ChunkWrite
+	(*Owner)(nil),              // 20: zalstore.v1.Owner
+	(*Mutation)(nil),           // 21: zalstore.v1.Mutation
+	(*Volume)(nil),             // 22: zalstore.v1.Volume
+	(*Mark)(nil),               // 23: zalstore.v1.Mark
+	(*FileSystemUsage)(nil),    // 24: zalstore.v1.FileSystemUsage
+	(*OwnedReplica)(nil),       // 25: zalstore.v1.OwnedReplica
 }
 var file_internal_protocol_coordinator_proto_depIdxs = []int32{
 	5,  // 0: zalstore.v1.View.volumes:type_name -> zalstore.v1.VolumeRoute
 	4,  // 1: zalstore.v1.View.latency:type_name -> zalstore.v1.CoordinatorLatency
-	18, // 2: zalstore.v1.BeginRequest.write:type_name -> zalstore.v1.ChunkWrite
-	5,  // 3: zalstore.v1.BeginResponse.volumes:type_name -> zalstore.v1.VolumeRoute
-	19, // 4: zalstore.v1.PositionRequest.owner:type_name -> zalstore.v1.Owner
-	9,  // 5: zalstore.v1.PositionedMutation.position:type_name -> zalstore.v1.QueueTicket
-	20, // 6: zalstore.v1.PositionedMutation.mutation:type_name -> zalstore.v1.Mutation
-	12, // 7: zalstore.v1.KeepaliveRequest.vote_latencies:type_name -> zalstore.v1.VoteLatencies
-	21, // 8: zalstore.v1.RegisterResponse.volume:type_name -> zalstore.v1.Volume
-	22, // 9: zalstore.v1.Heartbeat.mark:type_name -> zalstore.v1.Mark
-	23, // 10: zalstore.v1.Heartbeat.file_system:type_name -> zalstore.v1.FileSystemUsage
-	3,  // 11: zalstore.v1.HeartbeatResponse.view:type_name -> zalstore.v1.View
-	21, // 12: zalstore.v1.HeartbeatResponse.volume:type_name -> zalstore.v1.Volume
-	22, // 13: zalstore.v1.HeartbeatResponse.mark:type_name -> zalstore.v1.Mark
-	24, // 14: zalstore.v1.ResolveRequest.replicas:type_name -> zalstore.v1.OwnedReplica
-	0,  // 15: zalstore.v1.ResolveResponse.resolutions:type_name -> zalstore.v1.Resolution
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 2: zalstore.v1.View.slot_table:type_name -> zalstore.v1.SlotTable
+	19, // 3: zalstore.v1.BeginRequest.write:type_name -> zalstore.v1.ChunkWrite
+	5,  // 4: zalstore.v1.BeginResponse.volumes:type_name -> zalstore.v1.VolumeRoute
+	20, // 5: zalstore.v1.PositionRequest.owner:type_name -> zalstore.v1.Owner
+	9,  // 6: zalstore.v1.PositionedMutation.position:type_name -> zalstore.v1.QueueTicket
+	21, // 7: zalstore.v1.PositionedMutation.mutation:type_name -> zalstore.v1.Mutation
+	12, // 8: zalstore.v1.KeepaliveRequest.vote_latencies:type_name -> zalstore.v1.VoteLatencies
+	22, // 9: zalstore.v1.RegisterResponse.volume:type_name -> zalstore.v1.Volume
+	23, // 10: zalstore.v1.Heartbeat.mark:type_name -> zalstore.v1.Mark
+	24, // 11: zalstore.v1.Heartbeat.file_system:type_name -> zalstore.v1.FileSystemUsage
+	3,  // 12: zalstore.v1.HeartbeatResponse.view:type_name -> zalstore.v1.View
+	22, // 13: zalstore.v1.HeartbeatResponse.volume:type_name -> zalstore.v1.Volume
+	23, // 14: zalstore.v1.HeartbeatResponse.mark:type_name -> zalstore.v1.Mark
+	25, // 15: zalstore.v1.ResolveRequest.replicas:type_name -> zalstore.v1.OwnedReplica
+	0,  // 16: zalstore.v1.ResolveResponse.resolutions:type_name -> zalstore.v1.Resolution
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_coordinator_proto_init() }
@@ -1809,6 +1822,7 @@ func file_internal_protocol_coordinator_proto_init() {
 	}
 	file_internal_protocol_commands_proto_init()
 	file_internal_protocol_mutations_proto_init()
+	file_internal_protocol_slots_proto_init()
 	file_internal_protocol_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

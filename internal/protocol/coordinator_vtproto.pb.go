@@ -72,6 +72,7 @@ func (m *View) CloneVT() *View {
 	r.IsRelayed = m.IsRelayed
 	r.HasCheckedMarks = m.HasCheckedMarks
 	r.TermId = m.TermId
+	r.SlotTable = m.SlotTable.CloneVT()
 	if rhs := m.CoordinatorAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -632,6 +633,9 @@ func (this *View) EqualVT(that *View) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.SlotTable.EqualVT(that.SlotTable) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1320,6 +1324,18 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SlotTable != nil {
+		size, err := m.SlotTable.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.PredecessorClusterIds) > 0 {
 		for iNdEx := len(m.PredecessorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2832,6 +2848,10 @@ func (m *View) SizeVT() (n int) {
 	if len(m.PredecessorClusterIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PredecessorClusterIds)*8)) + len(m.PredecessorClusterIds)*8
 	}
+	if m.SlotTable != nil {
+		l = m.SlotTable.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3965,6 +3985,42 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorClusterIds", wireType)
 			}
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotTable", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SlotTable == nil {
+				m.SlotTable = &SlotTable{}
+			}
+			if err := m.SlotTable.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1673,9 +1673,12 @@ func (x *RevokeAccessKey) GetId() string {
 
 // RefuseRequest makes a refusal the outcome of a request that has none yet, so that no other attempt of it can apply.
 type RefuseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=zalstore.v1.Code" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=zalstore.v1.Code" json:"code,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// The request's key, whose slot stores the outcome. Both need cluster version 3, at which several cells require them.
+	Bucket        string `protobuf:"bytes,3,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1720,6 +1723,20 @@ func (x *RefuseRequest) GetCode() Code {
 func (x *RefuseRequest) GetMessage() string {
 	if x != nil {
 		return x.Message
+	}
+	return ""
+}
+
+func (x *RefuseRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *RefuseRequest) GetKey() string {
+	if x != nil {
+		return x.Key
 	}
 	return ""
 }
@@ -1848,10 +1865,12 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\n" +
 	"access_key\x18\x01 \x01(\v2\x16.zalstore.v1.AccessKeyR\taccessKey\"!\n" +
 	"\x0fRevokeAccessKey\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"P\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"z\n" +
 	"\rRefuseRequest\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.zalstore.v1.CodeR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessageB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
+	"\x06bucket\x18\x03 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03keyB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_mutations_proto_rawDescOnce sync.Once

@@ -532,8 +532,11 @@ type QueryResult struct {
 	LastVersionId string `protobuf:"bytes,12,opt,name=last_version_id,json=lastVersionId,proto3" json:"last_version_id,omitempty"`
 	// The lowest ID that an undecided put below GetBucket.pending_prefix would give its version, or empty.
 	FirstPendingVersionId string `protobuf:"bytes,20,opt,name=first_pending_version_id,json=firstPendingVersionId,proto3" json:"first_pending_version_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// For a listing of objects, versions or uploads, the encoded slot.Set whose keys it omits because this cell does not
+	// own them. See DecodeReadableSlots.
+	UnreadableSlots []byte `protobuf:"bytes,100,opt,name=unreadable_slots,json=unreadableSlots,proto3" json:"unreadable_slots,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -655,6 +658,13 @@ func (x *QueryResult) GetFirstPendingVersionId() string {
 		return x.FirstPendingVersionId
 	}
 	return ""
+}
+
+func (x *QueryResult) GetUnreadableSlots() []byte {
+	if x != nil {
+		return x.UnreadableSlots
+	}
+	return nil
 }
 
 type GetBucket struct {
@@ -1431,9 +1441,11 @@ type Inventory struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*InventoryEntry      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// More entries may follow.
-	IsTruncated   bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsTruncated bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// As in QueryResult, for a ListInventoryRequest.
+	UnreadableSlots []byte `protobuf:"bytes,100,opt,name=unreadable_slots,json=unreadableSlots,proto3" json:"unreadable_slots,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Inventory) Reset() {
@@ -1478,6 +1490,13 @@ func (x *Inventory) GetIsTruncated() bool {
 		return x.IsTruncated
 	}
 	return false
+}
+
+func (x *Inventory) GetUnreadableSlots() []byte {
+	if x != nil {
+		return x.UnreadableSlots
+	}
+	return nil
 }
 
 // InventoryEntry is a version or a part with its chunks. With neither object nor chunks, it stores nothing.
@@ -1613,7 +1632,7 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x10list_access_keys\x18\x06 \x01(\v2\x1b.zalstore.v1.ListAccessKeysH\x00R\x0elistAccessKeys\x12@\n" +
 	"\rlist_versions\x18\a \x01(\v2\x19.zalstore.v1.ListVersionsH\x00R\flistVersions\x12+\n" +
 	"\x11supported_version\x18\x0f \x01(\rR\x10supportedVersionB\v\n" +
-	"\toperation\"\x94\x05\n" +
+	"\toperation\"\xbf\x05\n" +
 	"\vQueryResult\x12-\n" +
 	"\abuckets\x18\x01 \x03(\v2\x13.zalstore.v1.BucketR\abuckets\x12-\n" +
 	"\aobjects\x18\x02 \x03(\v2\x13.zalstore.v1.ObjectR\aobjects\x12'\n" +
@@ -1629,7 +1648,8 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	" \x01(\x04R\x16nextStartAfterUploadId\x12<\n" +
 	"\x1bnext_start_after_version_id\x18\v \x01(\tR\x17nextStartAfterVersionId\x12&\n" +
 	"\x0flast_version_id\x18\f \x01(\tR\rlastVersionId\x127\n" +
-	"\x18first_pending_version_id\x18\x14 \x01(\tR\x15firstPendingVersionId\"\xcf\x01\n" +
+	"\x18first_pending_version_id\x18\x14 \x01(\tR\x15firstPendingVersionId\x12)\n" +
+	"\x10unreadable_slots\x18d \x01(\fR\x0funreadableSlots\"\xcf\x01\n" +
 	"\tGetBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12#\n" +
 	"\rinclude_usage\x18\x02 \x01(\bR\fincludeUsage\x125\n" +
@@ -1685,10 +1705,11 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x06owners\x18\x01 \x03(\v2\x12.zalstore.v1.OwnerR\x06owners\x12&\n" +
 	"\x0fmax_entry_bytes\x18\x02 \x01(\rR\rmaxEntryBytes\x12\x1d\n" +
 	"\n" +
-	"upload_ids\x18\x03 \x03(\x04R\tuploadIds\"e\n" +
+	"upload_ids\x18\x03 \x03(\x04R\tuploadIds\"\x90\x01\n" +
 	"\tInventory\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.zalstore.v1.InventoryEntryR\aentries\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\xf5\x01\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12)\n" +
+	"\x10unreadable_slots\x18d \x01(\fR\x0funreadableSlots\"\xf5\x01\n" +
 	"\x0eInventoryEntry\x12(\n" +
 	"\x05owner\x18\x01 \x01(\v2\x12.zalstore.v1.OwnerR\x05owner\x12+\n" +
 	"\x06object\x18\x02 \x01(\v2\x13.zalstore.v1.ObjectR\x06object\x12\x1f\n" +

@@ -228,6 +228,11 @@ func (m *QueryResult) CloneVT() *QueryResult {
 		}
 		r.AccessKeys = tmpContainer
 	}
+	if rhs := m.UnreadableSlots; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UnreadableSlots = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -509,6 +514,11 @@ func (m *Inventory) CloneVT() *Inventory {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Entries = tmpContainer
+	}
+	if rhs := m.UnreadableSlots; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UnreadableSlots = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1017,6 +1027,9 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 	if this.FirstPendingVersionId != that.FirstPendingVersionId {
 		return false
 	}
+	if string(this.UnreadableSlots) != string(that.UnreadableSlots) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1391,6 +1404,9 @@ func (this *Inventory) EqualVT(that *Inventory) bool {
 		}
 	}
 	if this.IsTruncated != that.IsTruncated {
+		return false
+	}
+	if string(this.UnreadableSlots) != string(that.UnreadableSlots) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1951,6 +1967,15 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnreadableSlots) > 0 {
+		i -= len(m.UnreadableSlots)
+		copy(dAtA[i:], m.UnreadableSlots)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreadableSlots)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.FirstPendingVersionId) > 0 {
 		i -= len(m.FirstPendingVersionId)
@@ -2827,6 +2852,15 @@ func (m *Inventory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnreadableSlots) > 0 {
+		i -= len(m.UnreadableSlots)
+		copy(dAtA[i:], m.UnreadableSlots)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreadableSlots)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.IsTruncated {
 		i--
 		if m.IsTruncated {
@@ -3271,6 +3305,10 @@ func (m *QueryResult) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.UnreadableSlots)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3553,6 +3591,10 @@ func (m *Inventory) SizeVT() (n int) {
 	}
 	if m.IsTruncated {
 		n += 2
+	}
+	l = len(m.UnreadableSlots)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5149,6 +5191,40 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FirstPendingVersionId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableSlots", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreadableSlots = append(m.UnreadableSlots[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnreadableSlots == nil {
+				m.UnreadableSlots = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6975,6 +7051,40 @@ func (m *Inventory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTruncated = bool(v != 0)
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableSlots", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreadableSlots = append(m.UnreadableSlots[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnreadableSlots == nil {
+				m.UnreadableSlots = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

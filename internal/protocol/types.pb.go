@@ -88,54 +88,60 @@ const (
 	Code_UNIMPLEMENTED Code = 64
 	// The cluster's version is too low to serve clients, or it has no root key for a put. The call had no effect.
 	Code_RAISE_REQUIRED Code = 65
+	// Another cell owns the key's slot, and FindPeerCell may name it. The call had no effect.
+	Code_WRONG_CELL Code = 100
+	// The key's slot is being handed over. Retry in the same cell. The call had no effect.
+	Code_SLOT_MOVING Code = 101
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0:  "OK",
-		1:  "INTERNAL",
-		2:  "INVALID_ARGUMENT",
-		3:  "NOT_LEADER",
-		4:  "UNAVAILABLE",
-		5:  "OVERLOADED",
-		6:  "OUTCOME_UNKNOWN",
-		7:  "DEADLINE_EXCEEDED",
-		8:  "ABORTED",
-		9:  "WRONG_CLUSTER",
-		10: "WRONG_VOLUME",
-		11: "STALE_EPOCH",
-		12: "VOLUME_FULL",
-		13: "REPLICA_NOT_FOUND",
-		14: "REPLICA_CORRUPT",
-		15: "TOO_FEW_VOLUMES",
-		16: "UNSUPPORTED_VERSION",
-		19: "CLUSTER_FULL",
-		20: "BUCKET_NOT_FOUND",
-		21: "BUCKET_EXISTS",
-		22: "BUCKET_NOT_EMPTY",
-		23: "KEY_NOT_FOUND",
-		24: "PRECONDITION_FAILED",
-		25: "UPLOAD_NOT_FOUND",
-		26: "INVALID_PART",
-		27: "INVALID_PART_ORDER",
-		28: "PART_TOO_SMALL",
-		29: "OBJECT_TOO_LARGE",
-		30: "ACCESS_KEY_NOT_FOUND",
-		31: "VOLUME_NOT_FOUND",
-		32: "LEASE_EXPIRED",
-		33: "VERSION_CHANGED",
-		34: "NOT_PUBLIC",
-		35: "VERSION_NOT_FOUND",
-		36: "VERSION_IS_DELETE_MARKER",
-		37: "BUCKET_VERSIONED",
-		50: "STALE_DATA_KEY",
-		51: "ROOT_KEY_MISSING",
-		60: "FEED_NOT_FOUND",
-		61: "CURSOR_EXPIRED",
-		62: "FEED_REPLACED",
-		64: "UNIMPLEMENTED",
-		65: "RAISE_REQUIRED",
+		0:   "OK",
+		1:   "INTERNAL",
+		2:   "INVALID_ARGUMENT",
+		3:   "NOT_LEADER",
+		4:   "UNAVAILABLE",
+		5:   "OVERLOADED",
+		6:   "OUTCOME_UNKNOWN",
+		7:   "DEADLINE_EXCEEDED",
+		8:   "ABORTED",
+		9:   "WRONG_CLUSTER",
+		10:  "WRONG_VOLUME",
+		11:  "STALE_EPOCH",
+		12:  "VOLUME_FULL",
+		13:  "REPLICA_NOT_FOUND",
+		14:  "REPLICA_CORRUPT",
+		15:  "TOO_FEW_VOLUMES",
+		16:  "UNSUPPORTED_VERSION",
+		19:  "CLUSTER_FULL",
+		20:  "BUCKET_NOT_FOUND",
+		21:  "BUCKET_EXISTS",
+		22:  "BUCKET_NOT_EMPTY",
+		23:  "KEY_NOT_FOUND",
+		24:  "PRECONDITION_FAILED",
+		25:  "UPLOAD_NOT_FOUND",
+		26:  "INVALID_PART",
+		27:  "INVALID_PART_ORDER",
+		28:  "PART_TOO_SMALL",
+		29:  "OBJECT_TOO_LARGE",
+		30:  "ACCESS_KEY_NOT_FOUND",
+		31:  "VOLUME_NOT_FOUND",
+		32:  "LEASE_EXPIRED",
+		33:  "VERSION_CHANGED",
+		34:  "NOT_PUBLIC",
+		35:  "VERSION_NOT_FOUND",
+		36:  "VERSION_IS_DELETE_MARKER",
+		37:  "BUCKET_VERSIONED",
+		50:  "STALE_DATA_KEY",
+		51:  "ROOT_KEY_MISSING",
+		60:  "FEED_NOT_FOUND",
+		61:  "CURSOR_EXPIRED",
+		62:  "FEED_REPLACED",
+		64:  "UNIMPLEMENTED",
+		65:  "RAISE_REQUIRED",
+		100: "WRONG_CELL",
+		101: "SLOT_MOVING",
 	}
 	Code_value = map[string]int32{
 		"OK":                       0,
@@ -181,6 +187,8 @@ var (
 		"FEED_REPLACED":            62,
 		"UNIMPLEMENTED":            64,
 		"RAISE_REQUIRED":           65,
+		"WRONG_CELL":               100,
+		"SLOT_MOVING":              101,
 	}
 )
 
@@ -2452,7 +2460,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x12\x1f\n" +
 	"\vinode_count\x18\x03 \x01(\x04R\n" +
 	"inodeCount\x12(\n" +
-	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\xe9\x06\n" +
+	"\x10free_inode_count\x18\x04 \x01(\x04R\x0efreeInodeCount*\x8a\a\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\x14\n" +
@@ -2500,7 +2508,10 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x0eCURSOR_EXPIRED\x10=\x12\x11\n" +
 	"\rFEED_REPLACED\x10>\x12\x11\n" +
 	"\rUNIMPLEMENTED\x10@\x12\x12\n" +
-	"\x0eRAISE_REQUIRED\x10A\"\x04\b?\x10?*T\n" +
+	"\x0eRAISE_REQUIRED\x10A\x12\x0e\n" +
+	"\n" +
+	"WRONG_CELL\x10d\x12\x0f\n" +
+	"\vSLOT_MOVING\x10e\"\x04\b?\x10?*T\n" +
 	"\n" +
 	"Versioning\x12\x14\n" +
 	"\x10VERSIONING_UNSET\x10\x00\x12\x16\n" +
