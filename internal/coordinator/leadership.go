@@ -13,6 +13,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/lease"
 	"github.com/zalvora/zalstore/internal/coordinator/links"
 	"github.com/zalvora/zalstore/internal/coordinator/liveness"
+	"github.com/zalvora/zalstore/internal/coordinator/peercells"
 	"github.com/zalvora/zalstore/internal/coordinator/proposer"
 	"github.com/zalvora/zalstore/internal/coordinator/registry"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
@@ -47,6 +48,7 @@ type leadership struct {
 	links            *links.Supervisor
 	registry         *registry.Registry
 	admin            *admin.Service
+	peers            *peercells.Peers
 	mutationDuration prometheus.Observer
 	cancel           context.CancelFunc
 
@@ -70,6 +72,7 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 		leader.transactions.Run, leader.repair.Run, leader.registry.MaintainWitnesses,
 		leader.markIssuer.LogTermID, leader.markIssuer.LimitSilentVolumes, leader.markIssuer.EnrollFencedVolumes,
 		leader.links.Run, leader.runExpiry, leader.runLifecycleRules, leader.watchFullVoters, leader.runByteCounts,
+		leader.peers.Run,
 	} {
 		c.goroutines.Go(func() { runTask(ctx) })
 	}
@@ -103,6 +106,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 
 		clusterID:        c.node.GetStatus().ClusterID,
 		proposer:         proposer.New(c.node, term),
+		peers:            peercells.New(c.client, c.store.GetCellState),
 		mutationDuration: c.durations.WithLabelValues(operationMutation),
 		cancel:           cancel,
 	}

@@ -100,6 +100,8 @@ func (c *coordinator) getView(_ context.Context, request *protocol.ViewRequest) 
 		view.Volumes, view.InitialCoordinatorAddresses = volumes.Routes, c.node.GetStatus().InitialMembers
 	}
 	view.PredecessorClusterIds = c.node.GetPredecessorIDs()
+	cells := c.store.GetCellState()
+	view.CellList, view.ResumeRevision = cells.List, cells.ResumeRevision
 	c.linkMonitor.AddSlowNodes(view)
 	return view, nil
 }
@@ -111,7 +113,7 @@ func (c *coordinator) getGroupView() *protocol.View {
 		ClusterId: status.ClusterID, Term: status.Term, LeaderAddress: status.LeaderAddress, LogTime: status.LogTime,
 		ClusterVersion: status.ClusterVersion, IsDiskFull: c.config.diskSpace.isFull.Load(),
 		HasCheckedMarks: c.marks.HasCheckedAll(), TermId: c.store.GetTermID(),
-		SupportedVersion: protocol.SupportedClusterVersion,
+		SupportedVersion: protocol.SupportedClusterVersion, Cell: c.store.GetCellState().Cell,
 	}
 	// Clients take the log time from a view that names its sender, and a leader's clock starts only with its tasks.
 	if !status.IsLeader && status.LeaderAddress == c.config.AdvertiseAddress {

@@ -2,6 +2,8 @@ package metadata
 
 import (
 	"github.com/zalvora/zalstore/internal/consensus"
+	"github.com/zalvora/zalstore/internal/metadata/metadatapb"
+	"github.com/zalvora/zalstore/internal/metadata/schema"
 	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
@@ -11,12 +13,12 @@ import (
 var _ consensus.MarkingStateMachine = (*Store)(nil)
 
 // newAppliedMark names the applied entry or, while its term has no ID, the end of the last term that had one.
-func newAppliedMark(change *state.Change) (mark *consensuspb.AppliedMark) {
-	if row := change.State; row.TermId != 0 {
+func newAppliedMark(row *metadatapb.State, endedTerms state.EndedTerms) (mark *consensuspb.AppliedMark) {
+	if row.TermId != 0 {
 		term, _ := protocol.SplitTransactionID(row.Watermark)
 		return &consensuspb.AppliedMark{TermId: row.TermId, Index: row.AppliedIndex, Term: term}
 	}
-	for termID, lastIndex := range change.EndedTerms {
+	for termID, lastIndex := range endedTerms {
 		if lastIndex > mark.GetIndex() {
 			mark = &consensuspb.AppliedMark{TermId: termID, Index: lastIndex}
 		}
@@ -35,4 +37,13 @@ func (s *Store) ContradictsMark(mark *consensuspb.AppliedMark) bool {
 		last := loghistory.Entry{Index: s.state.AppliedIndex, Term: s.appliedMark.Load().GetTerm(), TermID: s.state.TermId}
 		return loghistory.Compare(s.endedTerms.NewHistory(last), mark.ToEntry()) == loghistory.Diverged
 	})
+}
+
+// readAppliedMark is newAppliedMark for the state that r reads.
+func readAppliedMark(r schema.Reader) *protocol.Mark {
+	mark := newAppliedMark(schema.GetState(r), state.LoadEndedTerms(r))
+	if mark == nil {
+		return nil
+	}
+	return &protocol.Mark{TermId: mark.TermId, Index: mark.Index}
 }

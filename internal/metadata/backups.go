@@ -3,6 +3,7 @@ package metadata
 import (
 	"time"
 
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -14,4 +15,9 @@ func (s *Store) GetBackupAge(nowLogTime int64) (age time.Duration, hasBackup boo
 		return 0, false
 	}
 	return time.Duration(max(0, nowLogTime-row.LastBackupLogTime)) * time.Millisecond, row.LastBackupIndex > 0
+}
+
+// IsBackedUp reports whether a recorded backup contains the log entry at index, which has cluster version 3 or later.
+func (s *Store) IsBackedUp(index uint64) bool {
+	return state.IsBackedUp(s.getStateRow(), index)
 }

@@ -35,6 +35,7 @@ type summary struct {
 	loadedWatermark protocol.TransactionID
 	// These fields are read by every request, without the mutex.
 	bucketSettings bucketSettingsMap
+	cells          atomic.Pointer[protocol.CellState]
 	aheadCount     atomic.Uint64
 	appliedMark    atomic.Pointer[consensuspb.AppliedMark]
 }
@@ -53,7 +54,8 @@ func (s *summary) update(change *state.Change) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state, s.endedTerms, s.version0Terms = change.State, change.EndedTerms, change.Version0Terms
-	s.appliedMark.Store(newAppliedMark(change))
+	s.appliedMark.Store(newAppliedMark(change.State, change.EndedTerms))
+	s.cells.Store(change.Cells)
 	s.bucketSettings.update(change.BucketSettings)
 	s.samples = append(s.samples, change.Samples...)
 	s.samples = s.samples[max(len(s.samples)-maxSampleCount, 0):]

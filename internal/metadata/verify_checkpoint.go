@@ -17,6 +17,10 @@ type CheckpointSummary struct {
 	NoncurrentCount uint64
 	// IsSumVerified means that the rows add up to what the coordinators' rows did (R19).
 	IsSumVerified bool
+	// Mark names the last entry whose term has an ID, without a cluster ID. It is nil if no term has one.
+	Mark *protocol.Mark
+	// Cells is never nil.
+	Cells *protocol.CellState
 }
 
 // VerifyCheckpoint decodes and adds up every row of the checkpoint in directory. It compares the total with expected,
@@ -28,6 +32,7 @@ func VerifyCheckpoint(fs vfs.FS, directory string, expected *protocol.Recount) (
 			r.RecordError(errors.New("it has no applied state: the applied index is 0"))
 			return
 		}
+		result.Mark, result.Cells = readAppliedMark(r), schema.GetCellState(r)
 		difference := -state.RowSum
 		for key, value := range r.ScanRange(nil, nil) {
 			if schema.IsSummed(key[0]) {

@@ -99,6 +99,7 @@ type Command struct {
 	//	*Command_ExpireByRule
 	//	*Command_SetLifecycleProgress
 	//	*Command_SuspendLifecycles
+	//	*Command_UpdateCellRecord
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -366,6 +367,15 @@ func (x *Command) GetSuspendLifecycles() *SuspendLifecycles {
 	return nil
 }
 
+func (x *Command) GetUpdateCellRecord() *UpdateCellRecord {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_UpdateCellRecord); ok {
+			return x.UpdateCellRecord
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -470,6 +480,10 @@ type Command_SuspendLifecycles struct {
 	SuspendLifecycles *SuspendLifecycles `protobuf:"bytes,92,opt,name=suspend_lifecycles,json=suspendLifecycles,proto3,oneof"`
 }
 
+type Command_UpdateCellRecord struct {
+	UpdateCellRecord *UpdateCellRecord `protobuf:"bytes,140,opt,name=update_cell_record,json=updateCellRecord,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Operation() {}
 
 func (*Command_Commit) isCommand_Operation() {}
@@ -519,6 +533,8 @@ func (*Command_ExpireByRule) isCommand_Operation() {}
 func (*Command_SetLifecycleProgress) isCommand_Operation() {}
 
 func (*Command_SuspendLifecycles) isCommand_Operation() {}
+
+func (*Command_UpdateCellRecord) isCommand_Operation() {}
 
 // ChunkWrite describes a client's write of one chunk.
 type ChunkWrite struct {
@@ -1575,9 +1591,11 @@ func (*Expire) Descriptor() ([]byte, []int) {
 
 // RecordBackup notes that a verified backup holds the state at applied_index.
 type RecordBackup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	AppliedIndex  uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId    ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The last entry of the backup whose term has an ID. From cluster version 3 it is required, and replaces applied_index.
+	Mark          *Mark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1624,6 +1642,13 @@ func (x *RecordBackup) GetAppliedIndex() uint64 {
 		return x.AppliedIndex
 	}
 	return 0
+}
+
+func (x *RecordBackup) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
 }
 
 // ScanProgress lets the next leader continue a scan of the chunks.
@@ -1893,7 +1918,7 @@ var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\x85\r\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xd5\r\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -1923,7 +1948,8 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x12advance_byte_count\x18P \x01(\v2\x1d.zalstore.v1.AdvanceByteCountH\x00R\x10advanceByteCount\x12A\n" +
 	"\x0eexpire_by_rule\x18Z \x01(\v2\x19.zalstore.v1.ExpireByRuleH\x00R\fexpireByRule\x12Y\n" +
 	"\x16set_lifecycle_progress\x18[ \x01(\v2!.zalstore.v1.SetLifecycleProgressH\x00R\x14setLifecycleProgress\x12O\n" +
-	"\x12suspend_lifecycles\x18\\ \x01(\v2\x1e.zalstore.v1.SuspendLifecyclesH\x00R\x11suspendLifecyclesB\v\n" +
+	"\x12suspend_lifecycles\x18\\ \x01(\v2\x1e.zalstore.v1.SuspendLifecyclesH\x00R\x11suspendLifecycles\x12N\n" +
+	"\x12update_cell_record\x18\x8c\x01 \x01(\v2\x1d.zalstore.v1.UpdateCellRecordH\x00R\x10updateCellRecordB\v\n" +
 	"\toperation\"\xa2\x03\n" +
 	"\n" +
 	"ChunkWrite\x12.\n" +
@@ -2007,11 +2033,12 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x1d\n" +
 	"\n" +
 	"is_restore\x18\x02 \x01(\bR\tisRestore\"\b\n" +
-	"\x06Expire\"R\n" +
+	"\x06Expire\"y\n" +
 	"\fRecordBackup\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12#\n" +
-	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\"\x9a\x01\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12%\n" +
+	"\x04mark\x18\x03 \x01(\v2\x11.zalstore.v1.MarkR\x04mark\"\x9a\x01\n" +
 	"\fScanProgress\x12%\n" +
 	"\x04scan\x18\x01 \x01(\x0e2\x11.zalstore.v1.ScanR\x04scan\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.zalstore.v1.ScanPositionR\x06cursor\x120\n" +
@@ -2081,17 +2108,18 @@ var file_internal_protocol_commands_proto_goTypes = []any{
 	(*ExpireByRule)(nil),         // 27: zalstore.v1.ExpireByRule
 	(*SetLifecycleProgress)(nil), // 28: zalstore.v1.SetLifecycleProgress
 	(*SuspendLifecycles)(nil),    // 29: zalstore.v1.SuspendLifecycles
-	(*Request)(nil),              // 30: zalstore.v1.Request
-	(*Owner)(nil),                // 31: zalstore.v1.Owner
-	(*Header)(nil),               // 32: zalstore.v1.Header
-	(*Condition)(nil),            // 33: zalstore.v1.Condition
-	(*Digests)(nil),              // 34: zalstore.v1.Digests
-	(*Replica)(nil),              // 35: zalstore.v1.Replica
-	(*Vote)(nil),                 // 36: zalstore.v1.Vote
-	(*DirectoryLocation)(nil),    // 37: zalstore.v1.DirectoryLocation
-	(VolumeState)(0),             // 38: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),         // 39: zalstore.v1.OwnedReplica
-	(*Mark)(nil),                 // 40: zalstore.v1.Mark
+	(*UpdateCellRecord)(nil),     // 30: zalstore.v1.UpdateCellRecord
+	(*Request)(nil),              // 31: zalstore.v1.Request
+	(*Owner)(nil),                // 32: zalstore.v1.Owner
+	(*Header)(nil),               // 33: zalstore.v1.Header
+	(*Condition)(nil),            // 34: zalstore.v1.Condition
+	(*Digests)(nil),              // 35: zalstore.v1.Digests
+	(*Replica)(nil),              // 36: zalstore.v1.Replica
+	(*Vote)(nil),                 // 37: zalstore.v1.Vote
+	(*DirectoryLocation)(nil),    // 38: zalstore.v1.DirectoryLocation
+	(VolumeState)(0),             // 39: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),         // 40: zalstore.v1.OwnedReplica
+	(*Mark)(nil),                 // 41: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
@@ -2119,28 +2147,30 @@ var file_internal_protocol_commands_proto_depIdxs = []int32{
 	27, // 22: zalstore.v1.Command.expire_by_rule:type_name -> zalstore.v1.ExpireByRule
 	28, // 23: zalstore.v1.Command.set_lifecycle_progress:type_name -> zalstore.v1.SetLifecycleProgress
 	29, // 24: zalstore.v1.Command.suspend_lifecycles:type_name -> zalstore.v1.SuspendLifecycles
-	30, // 25: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	31, // 26: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	32, // 27: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	33, // 28: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	34, // 29: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	2,  // 30: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	35, // 31: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	36, // 32: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	30, // 33: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	37, // 34: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
-	38, // 35: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	39, // 36: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	40, // 37: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
-	0,  // 38: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
-	20, // 39: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
-	21, // 40: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
-	20, // 41: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	30, // 25: zalstore.v1.Command.update_cell_record:type_name -> zalstore.v1.UpdateCellRecord
+	31, // 26: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	32, // 27: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	33, // 28: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	34, // 29: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	35, // 30: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	2,  // 31: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	36, // 32: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	37, // 33: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	31, // 34: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	38, // 35: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
+	39, // 36: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	40, // 37: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	41, // 38: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	41, // 39: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
+	0,  // 40: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
+	20, // 41: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
+	21, // 42: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
+	20, // 43: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -2148,6 +2178,7 @@ func file_internal_protocol_commands_proto_init() {
 	if File_internal_protocol_commands_proto != nil {
 		return
 	}
+	file_internal_protocol_cells_proto_init()
 	file_internal_protocol_encryption_proto_init()
 	file_internal_protocol_lifecycle_proto_init()
 	file_internal_protocol_mutations_proto_init()
@@ -2178,6 +2209,7 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_ExpireByRule)(nil),
 		(*Command_SetLifecycleProgress)(nil),
 		(*Command_SuspendLifecycles)(nil),
+		(*Command_UpdateCellRecord)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

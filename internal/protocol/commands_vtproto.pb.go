@@ -265,6 +265,15 @@ func (m *Command_SuspendLifecycles) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_UpdateCellRecord) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_UpdateCellRecord)(nil)
+	}
+	r := new(Command_UpdateCellRecord)
+	r.UpdateCellRecord = m.UpdateCellRecord.CloneVT()
+	return r
+}
+
 func (m *ChunkWrite) CloneVT() *ChunkWrite {
 	if m == nil {
 		return (*ChunkWrite)(nil)
@@ -621,6 +630,7 @@ func (m *RecordBackup) CloneVT() *RecordBackup {
 	r := new(RecordBackup)
 	r.ClusterId = m.ClusterId
 	r.AppliedIndex = m.AppliedIndex
+	r.Mark = m.Mark.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1389,6 +1399,31 @@ func (this *Command_SuspendLifecycles) EqualVT(thatIface isCommand_Operation) bo
 	return true
 }
 
+func (this *Command_UpdateCellRecord) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_UpdateCellRecord)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.UpdateCellRecord, that.UpdateCellRecord; p != q {
+		if p == nil {
+			p = &UpdateCellRecord{}
+		}
+		if q == nil {
+			q = &UpdateCellRecord{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ChunkWrite) EqualVT(that *ChunkWrite) bool {
 	if this == that {
 		return true
@@ -1874,6 +1909,9 @@ func (this *RecordBackup) EqualVT(that *RecordBackup) bool {
 		return false
 	}
 	if this.AppliedIndex != that.AppliedIndex {
+		return false
+	}
+	if !this.Mark.EqualVT(that.Mark) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2552,6 +2590,27 @@ func (m *Command_SuspendLifecycles) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_UpdateCellRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_UpdateCellRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UpdateCellRecord != nil {
+		size, err := m.UpdateCellRecord.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
 	}
@@ -3534,6 +3593,16 @@ func (m *RecordBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Mark != nil {
+		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.AppliedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
 		i--
@@ -4107,6 +4176,18 @@ func (m *Command_SuspendLifecycles) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_UpdateCellRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UpdateCellRecord != nil {
+		l = m.UpdateCellRecord.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ChunkWrite) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4476,6 +4557,10 @@ func (m *RecordBackup) SizeVT() (n int) {
 	}
 	if m.AppliedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	}
+	if m.Mark != nil {
+		l = m.Mark.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5630,6 +5715,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_SuspendLifecycles{SuspendLifecycles: v}
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateCellRecord", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_UpdateCellRecord); ok {
+				if err := oneof.UpdateCellRecord.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &UpdateCellRecord{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_UpdateCellRecord{UpdateCellRecord: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -7897,6 +8023,42 @@ func (m *RecordBackup) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Mark == nil {
+				m.Mark = &Mark{}
+			}
+			if err := m.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -201,9 +201,13 @@ type View struct {
 	// The ID of the term of the sender's applied state, or 0.
 	TermId uint64 `protobuf:"fixed64,51,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
 	// The table of the sender's applied state. Only GetView sets it.
-	SlotTable     *SlotTable `protobuf:"bytes,100,opt,name=slot_table,json=slotTable,proto3" json:"slot_table,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlotTable *SlotTable `protobuf:"bytes,100,opt,name=slot_table,json=slotTable,proto3" json:"slot_table,omitempty"`
+	// As in CellState. Only GetView sets the last two, and cell_list is absent until a second cell is added.
+	Cell           uint32    `protobuf:"varint,140,opt,name=cell,proto3" json:"cell,omitempty"`
+	CellList       *CellList `protobuf:"bytes,141,opt,name=cell_list,json=cellList,proto3" json:"cell_list,omitempty"`
+	ResumeRevision uint64    `protobuf:"varint,142,opt,name=resume_revision,json=resumeRevision,proto3" json:"resume_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -374,6 +378,27 @@ func (x *View) GetSlotTable() *SlotTable {
 		return x.SlotTable
 	}
 	return nil
+}
+
+func (x *View) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *View) GetCellList() *CellList {
+	if x != nil {
+		return x.CellList
+	}
+	return nil
+}
+
+func (x *View) GetResumeRevision() uint64 {
+	if x != nil {
+		return x.ResumeRevision
+	}
+	return 0
 }
 
 // CoordinatorLatency holds a coordinator's mean durations in the last second, unfinished operations included (R22).
@@ -1596,11 +1621,11 @@ var File_internal_protocol_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/coordinator.proto\x12\vzalstore.v1\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/slots.proto\x1a\x1dinternal/protocol/types.proto\"\a\n" +
+	"#internal/protocol/coordinator.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a internal/protocol/commands.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/slots.proto\x1a\x1dinternal/protocol/types.proto\"\a\n" +
 	"\x05Empty\"]\n" +
 	"\vViewRequest\x12'\n" +
 	"\x0fvolumes_version\x18\x01 \x01(\x06R\x0evolumesVersion\x12%\n" +
-	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xef\x06\n" +
+	"\x0erequests_relay\x18( \x01(\bR\rrequestsRelay\"\xe3\a\n" +
 	"\x04View\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1625,7 +1650,10 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\x11has_checked_marks\x182 \x01(\bR\x0fhasCheckedMarks\x12\x17\n" +
 	"\aterm_id\x183 \x01(\x06R\x06termId\x125\n" +
 	"\n" +
-	"slot_table\x18d \x01(\v2\x16.zalstore.v1.SlotTableR\tslotTable\"\xe4\x01\n" +
+	"slot_table\x18d \x01(\v2\x16.zalstore.v1.SlotTableR\tslotTable\x12\x13\n" +
+	"\x04cell\x18\x8c\x01 \x01(\rR\x04cell\x123\n" +
+	"\tcell_list\x18\x8d\x01 \x01(\v2\x15.zalstore.v1.CellListR\bcellList\x12(\n" +
+	"\x0fresume_revision\x18\x8e\x01 \x01(\x04R\x0eresumeRevision\"\xe4\x01\n" +
 	"\x12CoordinatorLatency\x12(\n" +
 	"\x10log_write_micros\x18\x01 \x01(\x03R\x0elogWriteMicros\x12!\n" +
 	"\fapply_micros\x18\x02 \x01(\x03R\vapplyMicros\x12*\n" +
@@ -1782,37 +1810,39 @@ var file_internal_protocol_coordinator_proto_goTypes = []any{
 	(*ResolveRequest)(nil),     // 16: zalstore.v1.ResolveRequest
 	(*ResolveResponse)(nil),    // 17: zalstore.v1.ResolveResponse
 	(*SlotTable)(nil),          // 18: zalstore.v1.SlotTable
-	(*ChunkWrite)(nil),         // 19: zalstore.v1.ChunkWrite
-	(*Owner)(nil),              // 20: zalstore.v1.Owner
-	(*Mutation)(nil),           // 21: zalstore.v1.Mutation
-	(*Volume)(nil),             // 22: zalstore.v1.Volume
-	(*Mark)(nil),               // 23: zalstore.v1.Mark
-	(*FileSystemUsage)(nil),    // 24: zalstore.v1.FileSystemUsage
-	(*OwnedReplica)(nil),       // 25: zalstore.v1.OwnedReplica
+	(*CellList)(nil),           // 19: zalstore.v1.CellList
+	(*ChunkWrite)(nil),         // 20: zalstore.v1.ChunkWrite
+	(*Owner)(nil),              // 21: zalstore.v1.Owner
+	(*Mutation)(nil),           // 22: zalstore.v1.Mutation
+	(*Volume)(nil),             // 23: zalstore.v1.Volume
+	(*Mark)(nil),               // 24: zalstore.v1.Mark
+	(*FileSystemUsage)(nil),    // 25: zalstore.v1.FileSystemUsage
+	(*OwnedReplica)(nil),       // 26: zalstore.v1.OwnedReplica
 }
 var file_internal_protocol_coordinator_proto_depIdxs = []int32{
 	5,  // 0: zalstore.v1.View.volumes:type_name -> zalstore.v1.VolumeRoute
 	4,  // 1: zalstore.v1.View.latency:type_name -> zalstore.v1.CoordinatorLatency
 	18, // 2: zalstore.v1.View.slot_table:type_name -> zalstore.v1.SlotTable
-	19, // 3: zalstore.v1.BeginRequest.write:type_name -> zalstore.v1.ChunkWrite
-	5,  // 4: zalstore.v1.BeginResponse.volumes:type_name -> zalstore.v1.VolumeRoute
-	20, // 5: zalstore.v1.PositionRequest.owner:type_name -> zalstore.v1.Owner
-	9,  // 6: zalstore.v1.PositionedMutation.position:type_name -> zalstore.v1.QueueTicket
-	21, // 7: zalstore.v1.PositionedMutation.mutation:type_name -> zalstore.v1.Mutation
-	12, // 8: zalstore.v1.KeepaliveRequest.vote_latencies:type_name -> zalstore.v1.VoteLatencies
-	22, // 9: zalstore.v1.RegisterResponse.volume:type_name -> zalstore.v1.Volume
-	23, // 10: zalstore.v1.Heartbeat.mark:type_name -> zalstore.v1.Mark
-	24, // 11: zalstore.v1.Heartbeat.file_system:type_name -> zalstore.v1.FileSystemUsage
-	3,  // 12: zalstore.v1.HeartbeatResponse.view:type_name -> zalstore.v1.View
-	22, // 13: zalstore.v1.HeartbeatResponse.volume:type_name -> zalstore.v1.Volume
-	23, // 14: zalstore.v1.HeartbeatResponse.mark:type_name -> zalstore.v1.Mark
-	25, // 15: zalstore.v1.ResolveRequest.replicas:type_name -> zalstore.v1.OwnedReplica
-	0,  // 16: zalstore.v1.ResolveResponse.resolutions:type_name -> zalstore.v1.Resolution
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 3: zalstore.v1.View.cell_list:type_name -> zalstore.v1.CellList
+	20, // 4: zalstore.v1.BeginRequest.write:type_name -> zalstore.v1.ChunkWrite
+	5,  // 5: zalstore.v1.BeginResponse.volumes:type_name -> zalstore.v1.VolumeRoute
+	21, // 6: zalstore.v1.PositionRequest.owner:type_name -> zalstore.v1.Owner
+	9,  // 7: zalstore.v1.PositionedMutation.position:type_name -> zalstore.v1.QueueTicket
+	22, // 8: zalstore.v1.PositionedMutation.mutation:type_name -> zalstore.v1.Mutation
+	12, // 9: zalstore.v1.KeepaliveRequest.vote_latencies:type_name -> zalstore.v1.VoteLatencies
+	23, // 10: zalstore.v1.RegisterResponse.volume:type_name -> zalstore.v1.Volume
+	24, // 11: zalstore.v1.Heartbeat.mark:type_name -> zalstore.v1.Mark
+	25, // 12: zalstore.v1.Heartbeat.file_system:type_name -> zalstore.v1.FileSystemUsage
+	3,  // 13: zalstore.v1.HeartbeatResponse.view:type_name -> zalstore.v1.View
+	23, // 14: zalstore.v1.HeartbeatResponse.volume:type_name -> zalstore.v1.Volume
+	24, // 15: zalstore.v1.HeartbeatResponse.mark:type_name -> zalstore.v1.Mark
+	26, // 16: zalstore.v1.ResolveRequest.replicas:type_name -> zalstore.v1.OwnedReplica
+	0,  // 17: zalstore.v1.ResolveResponse.resolutions:type_name -> zalstore.v1.Resolution
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_coordinator_proto_init() }
@@ -1820,6 +1850,7 @@ func file_internal_protocol_coordinator_proto_init() {
 	if File_internal_protocol_coordinator_proto != nil {
 		return
 	}
+	file_internal_protocol_cells_proto_init()
 	file_internal_protocol_commands_proto_init()
 	file_internal_protocol_mutations_proto_init()
 	file_internal_protocol_slots_proto_init()

@@ -73,6 +73,9 @@ func (m *View) CloneVT() *View {
 	r.HasCheckedMarks = m.HasCheckedMarks
 	r.TermId = m.TermId
 	r.SlotTable = m.SlotTable.CloneVT()
+	r.Cell = m.Cell
+	r.CellList = m.CellList.CloneVT()
+	r.ResumeRevision = m.ResumeRevision
 	if rhs := m.CoordinatorAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -635,6 +638,15 @@ func (this *View) EqualVT(that *View) bool {
 		}
 	}
 	if !this.SlotTable.EqualVT(that.SlotTable) {
+		return false
+	}
+	if this.Cell != that.Cell {
+		return false
+	}
+	if !this.CellList.EqualVT(that.CellList) {
+		return false
+	}
+	if this.ResumeRevision != that.ResumeRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1324,6 +1336,32 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumeRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeRevision))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.CellList != nil {
+		size, err := m.CellList.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.Cell != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.SlotTable != nil {
 		size, err := m.SlotTable.MarshalToSizedBufferVT(dAtA[:i])
@@ -2852,6 +2890,16 @@ func (m *View) SizeVT() (n int) {
 		l = m.SlotTable.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Cell != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cell))
+	}
+	if m.CellList != nil {
+		l = m.CellList.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ResumeRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4021,6 +4069,80 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cell", wireType)
+			}
+			m.Cell = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cell |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellList", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CellList == nil {
+				m.CellList = &CellList{}
+			}
+			if err := m.CellList.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeRevision", wireType)
+			}
+			m.ResumeRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

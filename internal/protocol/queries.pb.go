@@ -1198,7 +1198,10 @@ type AccessKeyIndex struct {
 	// Depends only on the entries.
 	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// In the order of their IDs.
-	Entries       []*AccessKeyDigest `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*AccessKeyDigest `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The sorted IDs of the keys that were revoked while the cluster had several cells. digest covers them, and they are
+	// omitted with the entries.
+	RevokedIds    []string `protobuf:"bytes,3,rep,name=revoked_ids,json=revokedIds,proto3" json:"revoked_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,6 +1246,13 @@ func (x *AccessKeyIndex) GetDigest() []byte {
 func (x *AccessKeyIndex) GetEntries() []*AccessKeyDigest {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *AccessKeyIndex) GetRevokedIds() []string {
+	if x != nil {
+		return x.RevokedIds
 	}
 	return nil
 }
@@ -1688,10 +1698,12 @@ const file_internal_protocol_queries_proto_rawDesc = "" +
 	"\x0eListAccessKeys\x12%\n" +
 	"\x04page\x18\x01 \x01(\v2\x11.zalstore.v1.PageR\x04page\x12#\n" +
 	"\rprefers_index\x18\x02 \x01(\bR\fprefersIndex\x12,\n" +
-	"\x12known_index_digest\x18\x03 \x01(\fR\x10knownIndexDigest\"`\n" +
+	"\x12known_index_digest\x18\x03 \x01(\fR\x10knownIndexDigest\"\x81\x01\n" +
 	"\x0eAccessKeyIndex\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
-	"\aentries\x18\x02 \x03(\v2\x1c.zalstore.v1.AccessKeyDigestR\aentries\"9\n" +
+	"\aentries\x18\x02 \x03(\v2\x1c.zalstore.v1.AccessKeyDigestR\aentries\x12\x1f\n" +
+	"\vrevoked_ids\x18\x03 \x03(\tR\n" +
+	"revokedIds\"9\n" +
 	"\x0fAccessKeyDigest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xa3\x01\n" +

@@ -142,7 +142,7 @@ func createFromFirstSource(
 	if err := disk.SyncDirectory(disk.OS, filepath.Dir(path)); err != nil {
 		return source.address, nil, err
 	}
-	if err := recordBackup(ctx, admin, &file.Header); err != nil {
+	if err := recordBackup(ctx, admin, &file.Header, summary.mark); err != nil {
 		return source.address, nil, fmt.Errorf("%s is verified, but the cluster has not recorded it: %w", path, err)
 	}
 	return source.address, summary, nil
@@ -184,12 +184,15 @@ func copyCheckpoint(
 }
 
 // recordBackup resets the age that the status and the metrics show.
-func recordBackup(ctx context.Context, admin *operator.Client, header *backupfile.Header) error {
+func recordBackup(ctx context.Context, admin *operator.Client, header *backupfile.Header, mark *protocol.Mark) error {
 	status, err := admin.GetLeaderStatus(ctx)
 	if err != nil || status.ClusterVersion < protocol.ClusterVersion1 {
 		return err
 	}
 	request := &protocol.RecordBackup{ClusterId: header.ClusterID, AppliedIndex: header.AppliedIndex}
+	if status.ClusterVersion >= protocol.ClusterVersion3 {
+		request.Mark = mark
+	}
 	_, err = routing.CallLeader(ctx, admin.Router, protocol.MethodRecordBackup, request)
 	return err
 }

@@ -27,6 +27,8 @@ type Summary struct {
 	ReusedBytes int64 `json:"reused_bytes,omitempty"`
 	// RejectedSources holds the error of each coordinator whose copy failed or was damaged.
 	RejectedSources map[string]string `json:"rejected_sources,omitempty"`
+
+	mark *protocol.Mark
 }
 
 // VerifyFile checks the checksum of the backup at path, decodes every row in it, and restores it in memory.
@@ -47,6 +49,6 @@ func verifyMetadata(ctx context.Context, file *backupfile.File, onProgress func(
 	return &Summary{
 		ClusterID: protocol.FormatClusterID(file.ClusterID), Created: file.Created, AppliedIndex: file.AppliedIndex,
 		ObjectCount: rows.ObjectCount, NoncurrentCount: rows.NoncurrentCount,
-		IsSumVerified: rows.IsSumVerified, Size: file.GetSize(),
+		IsSumVerified: rows.IsSumVerified, Size: file.GetSize(), mark: rows.Mark,
 	}, nil
 }

@@ -15,6 +15,8 @@ const (
 	TableState = 'A'
 	// (bucket name) -> UsageRow
 	TableObjectCount = 'B'
+	// () -> protocol.CellState
+	TableCells = 'C'
 	// (position) -> metadatapb.Delta
 	TableDelta = 'D'
 	// (bucket name) -> protocol.Feed

@@ -15,6 +15,8 @@ type Change struct {
 	// Volumes lists all volumes if Effects.VolumesChanged is set.
 	Volumes  []*protocol.Volume
 	Counters []ChangedCounters
+	// Cells is never nil, and must not be modified.
+	Cells *protocol.CellState
 	// EndedTerms is complete.
 	EndedTerms EndedTerms
 	// Version0Terms holds the latest terms that have ended at cluster version 0 since Load. They have no IDs, so the
@@ -48,6 +50,7 @@ func (m *Machine) describeChange(effects *Effects, changedVolumes []*volume) *Ch
 	change := &Change{
 		State:         m.state.CloneVT(),
 		Effects:       effects,
+		Cells:         m.cells,
 		EndedTerms:    m.endedTerms,
 		Version0Terms: m.version0Terms,
 		Counters:      make([]ChangedCounters, len(changedVolumes)),

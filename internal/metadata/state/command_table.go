@@ -110,6 +110,11 @@ var commandTable = []*operation{
 		scope: scopeCell,
 		apply: (*Machine).suspendLifecycles, minVersion: protocol.ClusterVersion1,
 	}),
+	defineCommand((*protocol.Command).GetUpdateCellRecord, rule[*protocol.UpdateCellRecord]{
+		scope: scopeCell,
+		apply: (*Machine).updateCellRecord, validate: validateCellRecordUpdate,
+		describeWrite: writeNoObject[*protocol.UpdateCellRecord], minVersion: protocol.ClusterVersion3,
+	}),
 
 	defineMutation((*protocol.Mutation).GetCreateBucket, rule[*protocol.CreateBucket]{
 		scope: scopeSetting,

@@ -54,6 +54,8 @@ type Machine struct {
 	deltaLog       deltaLog
 	endedTerms     EndedTerms
 	removedDates   removedDateTable
+	// cells is shared with readers, so only changeCells modifies it.
+	cells *protocol.CellState
 	// version0Terms is in memory only, and affects no row or outcome.
 	version0Terms EndedTerms
 	// effects and samples belong to the current batch.
@@ -80,7 +82,8 @@ func Load(r schema.Reader, limits Limits) *Machine {
 		versionIndexes: versionIndexTable{cachedTable{table: schema.TableVersionIndex, batch: batch}},
 		volumes:        loadVolumeTable(r, batch, replayed.Counters),
 		transactions:   newTransactionTable(replayed.ListInDoubt()),
-		endedTerms:     loadEndedTerms(r),
+		cells:          schema.GetCellState(r),
+		endedTerms:     LoadEndedTerms(r),
 		removedDates:   loadRemovedDates(r, batch),
 		outcomes:       outcomeTable{batch: batch, state: state, generationSize: limits.OutcomesPerGeneration},
 	}

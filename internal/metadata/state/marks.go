@@ -24,7 +24,8 @@ const (
 // it is replaced, never modified.
 type EndedTerms map[uint64]uint64
 
-func loadEndedTerms(r schema.Reader) EndedTerms {
+// LoadEndedTerms reads the table of the state that r reads.
+func LoadEndedTerms(r schema.Reader) EndedTerms {
 	terms := EndedTerms{}
 	for term := range schema.DecodeRecords[metadatapb.Term](r, schema.ScanPrefix(r, schema.NewKey(schema.TableTerm))) {
 		terms[term.Id] = term.LastIndex
@@ -47,7 +48,7 @@ func (t EndedTerms) NewHistory(last loghistory.Entry) loghistory.History {
 // HasAppliedMark is [EndedTerms.ContainsMark] for the state that r reads.
 func HasAppliedMark(r schema.Reader, mark *protocol.Mark) bool {
 	row := schema.GetState(r)
-	return loadEndedTerms(r).ContainsMark(mark, row.TermId, row.AppliedIndex)
+	return LoadEndedTerms(r).ContainsMark(mark, row.TermId, row.AppliedIndex)
 }
 
 // endPreviousTerm records the last index of the current term ID if entry begins another term. Waiting for that term's

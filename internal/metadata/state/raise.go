@@ -23,4 +23,5 @@ func (m *Machine) raiseClusterVersion(version protocol.ClusterVersion) {
 var raiseActions = [protocol.SupportedClusterVersion + 1][]func(*Machine){
 	protocol.ClusterVersion1: {(*Machine).beginRowSum, (*Machine).startRecount},
 	protocol.ClusterVersion2: {(*Machine).beginKeyRemovalDates},
+	protocol.ClusterVersion3: {(*Machine).limitBackupIndex},
 }
