@@ -98,6 +98,7 @@ var writePreparations = map[string]func(*fixture) func(context.Context) error{
 }
 
 func TestAbandonedWriteDoesNotOvertakeALaterOne(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range writePreparations {
 		for _, later := range []string{"put", "empty put", "put after an election"} {
 			t.Run(name+" before "+later, func(t *testing.T) {

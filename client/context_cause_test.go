@@ -16,6 +16,7 @@ import (
 
 // An errgroup cancels its context with the error of another request, which says nothing about this one.
 func TestCauseOfTheContextDoesNotClassifyARequest(t *testing.T) {
+	t.Parallel()
 	requests := map[string]func(*fixture) func(context.Context) error{
 		"get": func(f *fixture) func(context.Context) error {
 			return func(ctx context.Context) error {

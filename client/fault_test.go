@@ -37,6 +37,7 @@ func isolateNode(store *fixture, node *clustertest.Node) {
 }
 
 func runWithEachFault(t *testing.T, config clustertest.Config, test func(*testing.T, *fixture, nodeFault)) {
+	t.Parallel()
 	for name, fault := range map[string]nodeFault{"killed": killNode, "isolated": isolateNode} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, config, func(t *testing.T, store *fixture) { test(t, store, fault) })
@@ -212,6 +213,7 @@ func (f *fixture) requireRefusals(key string, expected ...error) {
 }
 
 func TestMutationsAreRefusedWithoutEnoughNodes(t *testing.T) {
+	t.Parallel()
 	for name, selectNodes := range map[string]func(*fixture) []*clustertest.Node{
 		"followers": (*fixture).findFollowers,
 		"leader and follower": func(store *fixture) []*clustertest.Node {

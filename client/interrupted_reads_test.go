@@ -123,6 +123,7 @@ func (f *fixture) connectWithoutReplicas(lost client.ObjectInfo) *fixture {
 }
 
 func TestUnreadableGetFailsInTimeBesideOtherGets(t *testing.T) {
+	t.Parallel()
 	for name, sizes := range map[string]struct{ lostBytes, otherBytes int }{
 		"small beside large": {1000, 100_000}, "small beside small": {1000, 30_000}, "large beside small": {100_000, 30_000},
 	} {

@@ -51,6 +51,7 @@ func (c narrowConn) Write(data []byte) (sentBytes int, _ error) {
 }
 
 func TestNarrowLinkKeepsItsGoodputAndRefusesTheRestPromptly(t *testing.T) {
+	t.Parallel()
 	const photoBytes, loadSeconds = 100_000, 15
 	for _, putsPerSecond := range []int{10, 50} {
 		t.Run(fmt.Sprint(putsPerSecond), func(t *testing.T) {

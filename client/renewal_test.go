@@ -22,6 +22,7 @@ func newSlowBody(content []byte, duration time.Duration) io.Reader {
 }
 
 func TestSlowRepetitionOfAWriteTakesNoEffect(t *testing.T) {
+	t.Parallel()
 	photo, video := generateContent(400_000), generateContent(videoBytes)
 	put := func(content []byte) func(context.Context, *fixture, time.Duration) error {
 		return func(ctx context.Context, f *fixture, duration time.Duration) error {

@@ -20,6 +20,7 @@ func (f *fixture) removeListedVersion(key string, index int) {
 }
 
 func TestUndeleteDeletesOnlyKeysThatWereProvablyAbsent(t *testing.T) {
+	t.Parallel()
 	for version, createdAction := range map[protocol.ClusterVersion]client.UndeleteAction{1: "skip-unknown", 2: "delete"} {
 		t.Run(string(createdAction), func(t *testing.T) {
 			runWithCluster(t, clustertest.Config{InitialVersion: &version}, func(t *testing.T, store *fixture) {
@@ -46,6 +47,7 @@ func TestUndeleteDeletesOnlyKeysThatWereProvablyAbsent(t *testing.T) {
 }
 
 func TestUndeleteYieldsToPromotionsAndChangesOfTags(t *testing.T) {
+	t.Parallel()
 	for _, phase := range []string{"until", "preview", "listing"} {
 		t.Run("after "+phase, func(t *testing.T) {
 			runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
