@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 )
 
@@ -12,18 +13,44 @@ const (
 	minArrivalRate = 0.3
 )
 
-// Caller is a source of requests that is entitled to an equal share, such as an access key. It belongs to one set of
-// limiters and one spool. The zero value is ready to use.
+// Caller is a source of requests that is entitled to an equal share, such as an access key. It belongs to one spool.
+// The zero value is ready to use.
 type Caller struct {
-	loads [scopeCount]callerLoad
+	// loads belongs to firstController. otherLoads maps each further *Controller to its *callerLoads.
+	firstController atomic.Pointer[Controller]
+	loads           callerLoads
+	otherLoads      sync.Map
 	// SpoolBytes is the caller's part of the spool's Quota.
 	SpoolBytes atomic.Int64
 }
 
 // HasRivals reports whether other callers have sent requests recently.
 func (c *Caller) HasRivals() bool {
-	return c.loads[allRequests].hasRivals.Load()
+	hasRivals := c.loads[allRequests].hasRivals.Load()
+	for _, loads := range c.otherLoads.Range {
+		hasRivals = hasRivals || loads.(*callerLoads)[allRequests].hasRivals.Load()
+	}
+	return hasRivals
 }
+
+// getLoad returns what l knows about the caller.
+func (c *Caller) getLoad(l *limiter) *callerLoad {
+	first := c.firstController.Load()
+	if first == nil {
+		c.firstController.CompareAndSwap(nil, l.controller)
+		first = c.firstController.Load()
+	}
+	if first == l.controller {
+		return &c.loads[l.scope]
+	}
+	loads, isKnown := c.otherLoads.Load(l.controller)
+	if !isKnown {
+		loads, _ = c.otherLoads.LoadOrStore(l.controller, new(callerLoads))
+	}
+	return &loads.(*callerLoads)[l.scope]
+}
+
+type callerLoads [scopeCount]callerLoad
 
 // callerLoad is what one limiter knows about a caller. It requires the limiter's mutex.
 type callerLoad struct {

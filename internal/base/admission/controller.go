@@ -47,6 +47,7 @@ func NewController(signals Signals) *Controller {
 		gate:   writeGate{isLeaderSilent: signals.IsLeaderSilent, hasNewLeader: signals.HasNewLeader},
 	}
 	c.all.peer, c.writes.peer = &c.writes, &c.all
+	c.all.controller, c.writes.controller = c, c
 	return c
 }
 

@@ -1,10 +1,10 @@
 // Package admission refuses excess requests before they reach the cluster, and keeps one caller from using up what
 // others need (R24).
 //
-// Each gateway or Go client has two limiters, one for all requests and one for writes alone (R24). They count the
-// requests that wait for the cluster, not those that wait for their sender, and decide before a body is read. A request
-// is admitted once, however many calls it makes, and waits for at most 0.8 s in total. Refreshes of the access keys and
-// completions of uploads are not refused.
+// Each gateway or Go client has two limiters per cell, one for all requests and one for writes alone (R24). They count
+// the requests that wait for the cluster, not those that wait for their sender, and decide before a body is read. A
+// request is admitted once, however many calls it makes, and waits for at most 0.8 s in total. Refreshes of the access
+// keys and completions of uploads are not refused.
 //
 // A limiter has four states. Its limit is at least 64.
 //

@@ -36,7 +36,8 @@ const (
 // queueing delay then stays below the timeouts whatever the cluster's capacity. Latency is not its signal, because
 // that cannot tell an election or a slow link from an overload.
 type limiter struct {
-	scope scope
+	controller *Controller
+	scope      scope
 	// isFull, if not nil, reports that the active requests have used up another resource.
 	isFull func() bool
 	// getSchedulingDelay, if not nil, is the signal of cpu.
@@ -141,7 +142,7 @@ func (l *limiter) countFreeSlots(limit int) int {
 }
 
 func (l *limiter) admit(ctx context.Context, ticket *Ticket) bool {
-	load, now := &ticket.caller.loads[l.scope], time.Now()
+	load, now := ticket.caller.getLoad(l), time.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.takeSamples(now)
@@ -256,7 +257,7 @@ func (l *limiter) recordStart(caller *Caller, kind Kind) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.activeCounts[kind]++
-	caller.loads[l.scope].activeCount++
+	caller.getLoad(l).activeCount++
 }
 
 // recordEnd returns the number of reads that remain active.
@@ -266,7 +267,7 @@ func (l *limiter) recordEnd(caller *Caller, kind Kind, wasServed bool) (readCoun
 	defer l.mutex.Unlock()
 	l.takeSamples(now)
 	l.activeCounts[kind]--
-	caller.loads[l.scope].activeCount--
+	caller.getLoad(l).activeCount--
 	if wasServed {
 		l.servedCount++
 	}
