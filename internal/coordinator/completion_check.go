@@ -41,6 +41,9 @@ func (l *leadership) checkCompletion(pending pendingMutation, proceed func()) {
 		case protocol.Code_INVALID_PART:
 			// The refusal is logged, because an earlier attempt of the request may still apply (R5).
 			refusal := &protocol.RefuseRequest{Code: protocol.Code_INVALID_PART, Message: err.Error()}
+			if l.store.GetSlotTable() != nil {
+				refusal.Bucket, refusal.Key = completion.Upload.GetBucket(), completion.Upload.GetKey()
+			}
 			l.transactions.Mutate(&protocol.Mutation{
 				Request: mutation.Request, Operation: &protocol.Mutation_RefuseRequest{RefuseRequest: refusal},
 			}, callback)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/zalvora/zalstore/internal/base/buffer"
@@ -109,7 +110,8 @@ func handleAdminWithoutLease[Request, Response rpc.Message](
 }
 
 func (l *leadership) serveBegin(request *protocol.BeginRequest, reply rpc.Reply[*protocol.BeginResponse]) {
-	if err := l.checkDataKey(request); err != nil {
+	owner := request.Write.GetOwner()
+	if err := cmp.Or(l.store.CheckWritable(owner.GetBucket(), owner.GetKey()), l.checkDataKey(request)); err != nil {
 		reply.Fail(err)
 		return
 	}

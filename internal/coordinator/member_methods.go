@@ -99,7 +99,7 @@ func (c *coordinator) getView(_ context.Context, request *protocol.ViewRequest) 
 	if view.VolumesVersion = volumes.RoutesVersion; view.VolumesVersion != request.VolumesVersion {
 		view.Volumes, view.InitialCoordinatorAddresses = volumes.Routes, c.node.GetStatus().InitialMembers
 	}
-	view.PredecessorClusterIds = c.node.GetPredecessorIDs()
+	view.PredecessorClusterIds, view.SlotTable = c.node.GetPredecessorIDs(), c.store.GetSlotTable()
 	cells := c.store.GetCellState()
 	view.CellList, view.ResumeRevision = cells.List, cells.ResumeRevision
 	c.linkMonitor.AddSlowNodes(view)

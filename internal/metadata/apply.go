@@ -93,6 +93,11 @@ func (d *database) commitBatch(executed executedBatch) error {
 		d.publicPrefixes.disable()
 		defer d.publicPrefixes.reset()
 	}
+	previousSlots, _ := d.slots.Load().getTables()
+	slots := executed.change.SlotTable
+	if slots != previousSlots {
+		d.publishSlotTables(previousSlots, slots)
+	}
 	d.pebble.BeginCommit(new(executed.batch.ended))
 	d.sumChanges.add(executed.change)
 	byteCount, err := executed.batch.commit(d.failure.Get())
@@ -101,6 +106,9 @@ func (d *database) commitBatch(executed executedBatch) error {
 	}
 	for row := range executed.change.VisitCachedRows {
 		d.rowCache.store(row.Key, row.Value, appliedIndex)
+	}
+	if slots != previousSlots {
+		d.publishSlotTables(slots, slots)
 	}
 	d.summary.update(executed.change)
 	return d.throttleWrites(byteCount, appliedIndex)

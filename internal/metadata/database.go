@@ -55,6 +55,7 @@ type database struct {
 	lastBatch *batch
 
 	clusterVersion atomic.Uint32
+	slots          atomic.Pointer[slotView]
 	flushedIndex   atomic.Uint64
 	// flushEnded wakes trackFlushes, and flushedIndexRose wakes throttleWrites.
 	flushEnded, flushedIndexRose async.Signal
@@ -161,7 +162,9 @@ func openDatabase(
 		return nil, errors.Join(fmt.Errorf("load metadata from %s: %w", directory, classifyDamage(err)),
 			d.pebble.Close())
 	}
-	d.summary = newSummary(d.machine.DescribeState())
+	loaded := d.machine.DescribeState()
+	d.summary = newSummary(loaded)
+	d.publishSlotTables(loaded.SlotTable, loaded.SlotTable)
 	d.clusterVersion.Store(uint32(d.summary.state.ClusterVersion))
 	d.flushedIndex.Store(d.summary.state.AppliedIndex)
 	d.matchedWrites.Store(record.MatchedWrites)

@@ -91,6 +91,8 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 		return dumpedRow{"bucket", nil, decode(&metadatapb.Bucket{})}
 	case schema.TableCells:
 		return dumpedRow{"cells", nil, decode(&protocol.CellState{})}
+	case schema.TableSlots:
+		return dumpedRow{"slots", nil, decode(&protocol.SlotTable{})}
 	case schema.TableChunk:
 		chunk, _ := schema.DecodeChunk(r, key, value)
 		return dumpedRow{"chunk", describeOwner(key), protocol.JSONMessage{Message: chunk.ToMessage()}}

@@ -34,6 +34,8 @@ func (p *inventoryPage) addEntry(entry *protocol.InventoryEntry) bool {
 func (s *Store) ListInventory(request *protocol.ListInventoryRequest) (*protocol.Inventory, error) {
 	return readStore(s, func(_ *database, r *reader) (*protocol.Inventory, error) {
 		page := new(inventoryPage)
+		r.slots = r.readSlotFilter()
+		page.UnreadableSlots = r.slots.encodeUnreadable()
 		b := schema.GetBucket(r, request.Bucket)
 		if b == nil {
 			return &page.Inventory, nil
@@ -52,7 +54,12 @@ func (s *Store) ListInventory(request *protocol.ListInventoryRequest) (*protocol
 func (s *Store) GetInventory(request *protocol.GetInventoryRequest) (*protocol.Inventory, error) {
 	return readStore(s, func(_ *database, r *reader) (*protocol.Inventory, error) {
 		page := new(inventoryPage)
+		slots := r.readSlotFilter()
 		for index, owner := range request.Owners {
+			// An owner without a key names a part by its IDs, and reveals nothing about a key.
+			if err := slots.checkReadable(owner.Bucket, owner.Key); err != nil && owner.Key != "" {
+				return nil, err
+			}
 			if index < len(request.UploadIds) {
 				completion := schema.GetUpload(r, request.UploadIds[index]).GetCompletion()
 				versionID := cmp.Or(completion.GetVersionId(), protocol.NullVersionID)
@@ -94,6 +101,9 @@ func (r *reader) listOpenParts(page *inventoryPage, request *protocol.ListInvent
 	start := schema.MakeUploadListingKey(bucketID, after.GetKey(), after.GetUploadId())
 	for key := range r.scanWithReads(schema.MakeUploadListingPrefix(bucketID, request.Prefix), start) {
 		name, uploadID := schema.ParseUploadListingKey(key), schema.ParseLastUint64(key)
+		if !r.slots.isReadable(request.Bucket, name) {
+			continue
+		}
 		// Part 0 has only completion records. Its entry also bounds the uploads that one page reads.
 		partIDs := []uint64{0}
 		for part := range schema.ScanParts(r, uploadID, 1, protocol.MaxPartCount) {
@@ -124,8 +134,9 @@ func (r *reader) listObjectEntries(page *inventoryPage, request *protocol.ListIn
 		}
 	}
 	for key, value := range r.scanVersions(bounds) {
-		object := schema.DecodeObject(r, key, value)
-		if !page.addEntry(r.newObjectEntry(schema.ParseOwnerKey(key), &object, request.MaxEntryBytes)) {
+		object, owner := schema.DecodeObject(r, key, value), schema.ParseOwnerKey(key)
+		if r.slots.isReadable(owner.Bucket, owner.Key) &&
+			!page.addEntry(r.newObjectEntry(owner, &object, request.MaxEntryBytes)) {
 			return
 		}
 	}

@@ -31,6 +31,7 @@ func (s *Store) ReadLifecyclePage(scan *LifecycleScan, confirmedUnixMillis int64
 		b := lifecyclePageBuilder{database: d, reader: r, scan: scan, clock: lifecycle.Clock{
 			ConfirmedUnixMillis: confirmedUnixMillis, EarliestUnixMillis: s.getStateRow().EarliestUnixMs,
 		}}
+		r.slots = r.readSlotFilter()
 		b.namesKeptVersions = s.GetClusterVersion() >= protocol.ClusterVersion2
 		if scan.ID.GetTable() == schema.TableUploadListing {
 			b.readUploads()
@@ -209,7 +210,7 @@ func (b *lifecyclePageBuilder) readUploads() {
 // findExpiry returns a command without its version, or nil if no rule is due.
 func (b *lifecyclePageBuilder) findExpiry(subject *lifecycle.Subject) *protocol.ExpireByRule {
 	ruleIndex, isDue := b.scan.rules.FindDueRule(subject, b.clock)
-	if !isDue {
+	if !isDue || !b.reader.slots.isReadable(b.scan.Bucket, subject.Key) {
 		return nil
 	}
 	expiry := &protocol.ExpireByRule{

@@ -75,6 +75,9 @@ func (l *listing) addEntries(
 ) pebble.IterValidityState {
 	validity := r.iterator.SeekGEWithLimit(start, budget.getLimit())
 	for remaining := getPageSize(l.query.Limit); ; remaining-- {
+		if r.slots.unreadable != nil {
+			validity = l.skipUnreadableRows(r, validity, budget)
+		}
 		value := r.getValue(validity == pebble.IterValid)
 		if result.IsTruncated = value != nil && remaining == 0; value == nil || result.IsTruncated {
 			return validity
@@ -88,6 +91,20 @@ func (l *listing) addEntries(
 			validity = r.iterator.NextWithLimit(budget.getLimit())
 		}
 	}
+}
+
+// skipUnreadableRows passes the rows of other cells' slots, which end a page early as deleted keys do.
+func (l *listing) skipUnreadableRows(
+	r *reader, validity pebble.IterValidityState, budget *keyBudget,
+) pebble.IterValidityState {
+	for validity == pebble.IterValid && !r.slots.isReadable(l.query.Bucket, l.parseName(r.iterator.Key())) {
+		if budget.remainingCount <= 0 {
+			budget.lastKey = append(budget.lastKey[:0], r.iterator.Key()...)
+			return pebble.IterAtLimit
+		}
+		validity = r.iterator.NextWithLimit(budget.getLimit())
+	}
+	return validity
 }
 
 // findCommonPrefix returns name up to and including the first delimiter after the query's prefix, or "".

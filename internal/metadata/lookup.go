@@ -71,7 +71,11 @@ func (s *Store) TryLookup(request *protocol.LookupRequest) *protocol.LookupRespo
 }
 
 func (s *Store) lookUpFrom(request *protocol.LookupRequest, source lookupSource) (*protocol.LookupResponse, error) {
+	initialSlots := s.current.Load().slots.Load()
 	response, err := s.lookUpVersion(request, source)
+	if slotErr := s.checkReadableSince(initialSlots, request.Bucket, request.Key); slotErr != nil {
+		return nil, slotErr
+	}
 	// A current row that precedes its bucket's versioning does not tell that it has become the null version.
 	if object := response.GetObject(); object != nil && object.VersionId == "" {
 		if request.VersionId != "" || s.HasVersioning(request.Bucket) {

@@ -15,7 +15,15 @@ import (
 // Query answers query at one applied index. A limit of 0 or above MaxListEntries means MaxListEntries.
 func (s *Store) Query(query *protocol.Query) (*protocol.QueryResult, error) {
 	pendingID := s.findFirstPendingPut(query.GetGetBucket())
-	return readStore(s, func(d *database, r *reader) (*protocol.QueryResult, error) {
+	return readStore(s, func(d *database, r *reader) (result *protocol.QueryResult, _ error) {
+		if query.GetListAccessKeys() == nil {
+			r.slots = r.readSlotFilter()
+			defer func() {
+				if result != nil {
+					result.UnreadableSlots = r.slots.encodeUnreadable()
+				}
+			}()
+		}
 		switch operation := query.GetOperation().(type) {
 		case *protocol.Query_GetBucket:
 			result, err := r.queryBucket(operation.GetBucket)
@@ -157,6 +165,9 @@ func (d *database) queryUploads(r *reader, query *protocol.ListUploads) (*protoc
 }
 
 func (r *reader) queryParts(query *protocol.ListParts) (*protocol.QueryResult, error) {
+	if err := r.slots.checkReadable(query.GetUpload().GetBucket(), query.GetUpload().GetKey()); err != nil {
+		return nil, err
+	}
 	upload, refusal := state.FindUpload(r, query.GetUpload())
 	if refusal != nil {
 		return nil, toError(refusal)

@@ -23,6 +23,8 @@ type reader struct {
 	skipsMemtables bool
 	// visitKey, if it is set, sees the deleted keys of a scan too. It returns false.
 	visitKey func(key []byte) bool
+	// slots restricts listings.
+	slots slotFilter
 	// isUnbounded is true while the iterator is ready for point lookups.
 	isUnbounded bool
 	err         error

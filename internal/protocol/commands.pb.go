@@ -739,7 +739,10 @@ type Commit struct {
 	Request *Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	// Set by a slow write that began at this log time, with no transaction. An outcome that has expired since then counts
 	// as stored, and every such outcome is held for OutcomeHoldDuration past its expiry.
-	StartLogTime  int64 `protobuf:"varint,4,opt,name=start_log_time,json=startLogTime,proto3" json:"start_log_time,omitempty"`
+	StartLogTime int64 `protobuf:"varint,4,opt,name=start_log_time,json=startLogTime,proto3" json:"start_log_time,omitempty"`
+	// With transaction_id 0, as in RefuseRequest.
+	Bucket        string `protobuf:"bytes,100,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key           string `protobuf:"bytes,101,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +803,20 @@ func (x *Commit) GetStartLogTime() int64 {
 		return x.StartLogTime
 	}
 	return 0
+}
+
+func (x *Commit) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Commit) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type Abort struct {
@@ -1970,12 +1987,14 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x05write\x18\x02 \x01(\v2\x17.zalstore.v1.ChunkWriteR\x05write\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x03 \x03(\rR\tvolumeIds\x120\n" +
-	"\breplaces\x18\x04 \x01(\v2\x14.zalstore.v1.ReplicaR\breplaces\"\xae\x01\n" +
+	"\breplaces\x18\x04 \x01(\v2\x14.zalstore.v1.ReplicaR\breplaces\"\xd8\x01\n" +
 	"\x06Commit\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\x12'\n" +
 	"\x05votes\x18\x02 \x03(\v2\x11.zalstore.v1.VoteR\x05votes\x12.\n" +
 	"\arequest\x18\x03 \x01(\v2\x14.zalstore.v1.RequestR\arequest\x12$\n" +
-	"\x0estart_log_time\x18\x04 \x01(\x03R\fstartLogTime\".\n" +
+	"\x0estart_log_time\x18\x04 \x01(\x03R\fstartLogTime\x12\x16\n" +
+	"\x06bucket\x18d \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18e \x01(\tR\x03key\".\n" +
 	"\x05Abort\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x06R\rtransactionId\"\x9b\x04\n" +
 	"\x0eRegisterVolume\x12\x1d\n" +

@@ -466,8 +466,11 @@ type Outcome struct {
 	IsDeleteMarker bool `protobuf:"varint,10,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
 	// That of the Mutation or ChunkWrite, if it has succeeded.
 	SourceVersionId string `protobuf:"bytes,11,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The slot of the request's key plus 1, in a stored outcome of a cell that has a slot table. An outcome with 0 is
+	// copied by every move.
+	SlotPlusOne   uint32 `protobuf:"varint,100,opt,name=slot_plus_one,json=slotPlusOne,proto3" json:"slot_plus_one,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -575,6 +578,13 @@ func (x *Outcome) GetSourceVersionId() string {
 		return x.SourceVersionId
 	}
 	return ""
+}
+
+func (x *Outcome) GetSlotPlusOne() uint32 {
+	if x != nil {
+		return x.SlotPlusOne
+	}
+	return 0
 }
 
 type CreateBucket struct {
@@ -1676,7 +1686,8 @@ type RefuseRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=zalstore.v1.Code" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// The request's key, whose slot stores the outcome. Both need cluster version 3, at which several cells require them.
+	// The request's key, whose slot stores the outcome. Both need cluster version 3. A cell that does not own every
+	// slot requires the bucket, and an empty key then means that the request is about the bucket.
 	Bucket        string `protobuf:"bytes,3,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1777,7 +1788,7 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"\fdisable_feed\x18) \x01(\v2\x18.zalstore.v1.DisableFeedH\x00R\vdisableFeed\x12@\n" +
 	"\rset_lifecycle\x18< \x01(\v2\x19.zalstore.v1.SetLifecycleH\x00R\fsetLifecycle\x12*\n" +
 	"\x11source_version_id\x18d \x01(\tR\x0fsourceVersionIdB\v\n" +
-	"\toperation\"\x93\x03\n" +
+	"\toperation\"\xb7\x03\n" +
 	"\aOutcome\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.zalstore.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12(\n" +
@@ -1791,7 +1802,8 @@ const file_internal_protocol_mutations_proto_rawDesc = "" +
 	"version_id\x18\t \x01(\tR\tversionId\x12(\n" +
 	"\x10is_delete_marker\x18\n" +
 	" \x01(\bR\x0eisDeleteMarker\x12*\n" +
-	"\x11source_version_id\x18\v \x01(\tR\x0fsourceVersionId\"&\n" +
+	"\x11source_version_id\x18\v \x01(\tR\x0fsourceVersionId\x12\"\n" +
+	"\rslot_plus_one\x18d \x01(\rR\vslotPlusOne\"&\n" +
 	"\fCreateBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"M\n" +
 	"\fDeleteBucket\x12\x16\n" +

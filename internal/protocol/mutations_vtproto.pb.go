@@ -255,6 +255,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.VersionId = m.VersionId
 	r.IsDeleteMarker = m.IsDeleteMarker
 	r.SourceVersionId = m.SourceVersionId
+	r.SlotPlusOne = m.SlotPlusOne
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1273,6 +1274,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 		return false
 	}
 	if this.SourceVersionId != that.SourceVersionId {
+		return false
+	}
+	if this.SlotPlusOne != that.SlotPlusOne {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2305,6 +2309,13 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SlotPlusOne != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotPlusOne))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.SourceVersionId) > 0 {
 		i -= len(m.SourceVersionId)
@@ -3793,6 +3804,9 @@ func (m *Outcome) SizeVT() (n int) {
 	l = len(m.SourceVersionId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SlotPlusOne != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlotPlusOne))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5524,6 +5538,25 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SourceVersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotPlusOne", wireType)
+			}
+			m.SlotPlusOne = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlotPlusOne |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,8 @@ const (
 	TableDelta = 'D'
 	// (bucket name) -> protocol.Feed
 	TableFeed = 'F'
+	// () -> protocol.SlotTable
+	TableSlots = 'H'
 	// (bucket name) -> protocol.Lifecycle
 	TableLifecycle = 'L'
 	// (hash of a key of TableObject) -> uvarint Unix milliseconds, the date of a removed version while it is recent

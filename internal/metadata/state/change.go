@@ -17,6 +17,8 @@ type Change struct {
 	Counters []ChangedCounters
 	// Cells is never nil, and must not be modified.
 	Cells *protocol.CellState
+	// SlotTable may be nil. It is the same pointer until the table changes.
+	SlotTable *protocol.SlotTable
 	// EndedTerms is complete.
 	EndedTerms EndedTerms
 	// Version0Terms holds the latest terms that have ended at cluster version 0 since Load. They have no IDs, so the
@@ -51,6 +53,7 @@ func (m *Machine) describeChange(effects *Effects, changedVolumes []*volume) *Ch
 		State:         m.state.CloneVT(),
 		Effects:       effects,
 		Cells:         m.cells,
+		SlotTable:     m.slots.row,
 		EndedTerms:    m.endedTerms,
 		Version0Terms: m.version0Terms,
 		Counters:      make([]ChangedCounters, len(changedVolumes)),

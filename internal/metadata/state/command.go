@@ -73,7 +73,14 @@ func (m *Machine) applyMutation(c *Command, request *protocol.Request) *protocol
 	if err != nil {
 		return toRefusal(err)
 	}
-	outcome := m.outcomes.findFinal(request, m.logTime)
+	var name ObjectName
+	var outcome *protocol.Outcome
+	if c.operation != nil && c.operation.getKey != nil {
+		name = c.operation.getKey(&c.message)
+		outcome = m.findFinalOutcome(request, name, m.logTime)
+	} else {
+		outcome = m.outcomes.findFinal(request, m.logTime)
+	}
 	if outcome != nil {
 		return outcome
 	}
@@ -85,15 +92,18 @@ func (m *Machine) applyMutation(c *Command, request *protocol.Request) *protocol
 	} else {
 		outcome = c.operation.apply(m, &c.message)
 	}
-	m.storeFirstOutcome(request, c.message.GetMutation().SourceVersionId, outcome)
+	m.storeFirstOutcome(request, name, c.message.GetMutation().SourceVersionId, outcome)
 	return outcome
 }
 
 // storeFirstOutcome completes the outcome of a request that has just been executed, and stores it.
-func (m *Machine) storeFirstOutcome(request *protocol.Request, sourceVersionID string, outcome *protocol.Outcome) {
+func (m *Machine) storeFirstOutcome(
+	request *protocol.Request, name ObjectName, sourceVersionID string, outcome *protocol.Outcome,
+) {
 	if sourceVersionID != "" && outcome.Code == protocol.Code_OK {
 		outcome.SourceVersionId = sourceVersionID
 	}
+	outcome.SlotPlusOne = m.getStoredSlot(name)
 	m.outcomes.store(request, outcome, m.logTime)
 }
 

@@ -18,6 +18,9 @@ func (m *Machine) recordEarliestDate() {
 
 // expireByRule evaluates the rule again, so every change that was logged since the leader's scan takes precedence.
 func (m *Machine) expireByRule(expiry *protocol.ExpireByRule) *protocol.Outcome {
+	if refusal := m.checkWritable(ObjectName{expiry.Bucket, expiry.Key}); refusal != nil {
+		return refusal
+	}
 	rules := m.findLifecycleInForce(expiry.Bucket, expiry.Revision).GetRules()
 	if int(expiry.RuleIndex) >= len(rules) {
 		return newLifecycleChanged(expiry.Bucket)

@@ -52,6 +52,7 @@ type Machine struct {
 	transactions   transactionTable
 	outcomes       outcomeTable
 	deltaLog       deltaLog
+	slots          slotTable
 	endedTerms     EndedTerms
 	removedDates   removedDateTable
 	// cells is shared with readers, so only changeCells modifies it.
@@ -84,6 +85,7 @@ func Load(r schema.Reader, limits Limits) *Machine {
 		transactions:   newTransactionTable(replayed.ListInDoubt()),
 		cells:          schema.GetCellState(r),
 		endedTerms:     LoadEndedTerms(r),
+		slots:          newSlotTable(schema.GetSlotTable(r)),
 		removedDates:   loadRemovedDates(r, batch),
 		outcomes:       outcomeTable{batch: batch, state: state, generationSize: limits.OutcomesPerGeneration},
 	}

@@ -46,6 +46,8 @@ type operation struct {
 	validate      func(*protocol.Command) error
 	apply         func(*Machine, *protocol.Command) *protocol.Outcome
 	describeWrite func(*protocol.Command) Write
+	// getKey is set exactly for the mutations with scopeKey.
+	getKey func(*protocol.Command) ObjectName
 }
 
 func defineCommand[T proto.Message](get func(*protocol.Command) T, r rule[T]) *operation {
@@ -57,7 +59,33 @@ func defineCommand[T proto.Message](get func(*protocol.Command) T, r rule[T]) *o
 func defineMutation[T proto.Message](get func(*protocol.Mutation) T, r rule[T]) *operation {
 	field, example := findOneofCase(new(protocol.Mutation), get)
 	getFromCommand := func(command *protocol.Command) T { return get(command.GetMutation()) }
-	return newOperation(field, reflect.TypeOf(example.Operation), getFromCommand, r)
+	defined := newOperation(field, reflect.TypeOf(example.Operation), getFromCommand, r)
+	if r.scope == scopeKey {
+		getMutationKey(get(example)) // Panics at the start of the program if T names no key.
+		defined.getKey = func(command *protocol.Command) ObjectName { return getMutationKey(getFromCommand(command)) }
+	}
+	return defined
+}
+
+// getMutationKey returns the key that the message of a mutation with scopeKey names.
+func getMutationKey(message proto.Message) ObjectName {
+	switch message := message.(type) {
+	case keyedMessage:
+		return ObjectName{message.GetBucket(), message.GetKey()}
+	case interface {
+		GetUpload() *protocol.UploadReference
+	}:
+		return getMutationKey(message.GetUpload())
+	case *protocol.CreateUpload:
+		return getMutationKey(message.GetUpload())
+	default:
+		panic(fmt.Sprintf("state: %T has scopeKey, but names no key", message))
+	}
+}
+
+type keyedMessage interface {
+	GetBucket() string
+	GetKey() string
 }
 
 // findOneofCase returns the field that get reads, and parent with that field set.

@@ -166,7 +166,7 @@ func (m *Machine) checkPartExpiry(uploadID, partID uint64) {
 		return
 	}
 	// If the upload is gone, the sweep of its rows removes the part.
-	if upload := schema.GetUpload(m.batch, uploadID); upload != nil {
+	if upload := schema.GetUpload(m.batch, uploadID); upload != nil && !m.postponeExpiryCheck(upload, partID) {
 		m.removePart(upload, part)
 		m.writeUpload(upload)
 	}

@@ -43,14 +43,25 @@ func (m *Machine) prepareTransaction(prepare *protocol.Prepare) *protocol.Outcom
 			protocol.FormatTransactionID(id), protocol.FormatTransactionID(watermark))
 	}
 	m.state.Watermark = id
-	if err := m.validatePrepare(prepare); err != nil {
-		refusal := toRefusal(err)
+	if refusal := m.checkPrepare(prepare); refusal != nil {
 		m.effects.Decided = append(m.effects.Decided, Decision{Prepare: prepare, Outcome: refusal})
 		return refusal
 	}
 	m.transactions.add(prepare)
 	m.effects.Prepared = append(m.effects.Prepared, prepare)
 	return preparedOutcome
+}
+
+// checkPrepare refuses a write in a slot that is not writable. It could otherwise commit once the slot is, with an ID
+// below those of imported versions.
+func (m *Machine) checkPrepare(prepare *protocol.Prepare) *protocol.Outcome {
+	if err := m.validatePrepare(prepare); err != nil {
+		return toRefusal(err)
+	}
+	if prepare.IsClientWrite() {
+		return m.checkWritable(getOwnerName(prepare.Write.Owner))
+	}
+	return nil
 }
 
 // abortTransaction succeeds on a decided transaction too. Only Effects tells what the decision was.
@@ -70,7 +81,14 @@ func (m *Machine) commitTransaction(commit *protocol.Commit) *protocol.Outcome {
 				startLogTime = min(commit.StartLogTime, m.logTime)
 				m.outcomes.holdGenerations(startLogTime)
 			}
-			if outcome := m.outcomes.findFinalSince(commit.Request, startLogTime, m.logTime); outcome != nil {
+			var outcome *protocol.Outcome
+			if commit.TransactionId == 0 {
+				// The caller takes ABORTED as proof that there is no outcome, which only the slot's owner knows.
+				outcome = m.findFinalOutcome(commit.Request, ObjectName{commit.Bucket, commit.Key}, startLogTime)
+			} else {
+				outcome = m.outcomes.findFinalSince(commit.Request, startLogTime, m.logTime)
+			}
+			if outcome != nil {
 				return outcome
 			}
 		}
@@ -101,8 +119,8 @@ func (m *Machine) decideTransaction(
 func (m *Machine) decideWrite(
 	prepare *protocol.Prepare, votes []*protocol.Vote,
 ) (outcome *protocol.Outcome, isCommitted bool) {
-	write := prepare.Write
-	if outcome = m.outcomes.findFinal(write.Request, m.logTime); outcome != nil {
+	write, name := prepare.Write, getOwnerName(prepare.Write.Owner)
+	if outcome = m.findFinalOutcome(write.Request, name, m.logTime); outcome != nil {
 		return outcome, false
 	}
 	if refusal := m.checkSenderVersion("gateway or client", write.Request.SupportedVersion); refusal != nil {
@@ -122,7 +140,7 @@ func (m *Machine) decideWrite(
 	} else {
 		outcome = m.putUploadChunk(prepare)
 	}
-	m.storeFirstOutcome(write.Request, write.SourceVersionId, outcome)
+	m.storeFirstOutcome(write.Request, name, write.SourceVersionId, outcome)
 	if isCommitted = outcome.Code == protocol.Code_OK; isCommitted {
 		m.countAddedChunk(protocol.NewPerShard(write.GetLayout(), prepare.VolumeIds...))
 	}

@@ -54,7 +54,7 @@ func (m *Machine) createUpload(creation *protocol.CreateUpload) *protocol.Outcom
 	if b == nil {
 		return NewBucketNotFound(description.Bucket)
 	}
-	id := m.allocateID()
+	id := schema.MakeUploadID(m.cells.Cell, m.allocateID())
 	description.UploadId, description.CreatedUnixMs = id, m.unixMillis
 	upload := &metadatapb.Upload{Description: description, BucketId: b.Id}
 	m.renewUpload(upload)
@@ -108,9 +108,23 @@ func (m *Machine) checkUploadExpiry(uploadID uint64) {
 	case upload == nil || upload.Phase == metadatapb.UploadPhase_COMPLETED:
 	case m.logTime < upload.ExpiryLogTime:
 		m.scheduleExpiryCheck(upload.ExpiryLogTime, uploadID, 0)
-	default:
+	case !m.postponeExpiryCheck(upload, 0):
 		m.removeUpload(upload)
 	}
+}
+
+// postponeExpiryCheck schedules the check again, and returns true, if the slot of upload is not writable.
+func (m *Machine) postponeExpiryCheck(upload *metadatapb.Upload, partID uint64) bool {
+	const delay = 10 * protocol.LeaseDuration
+	if m.checkWritable(getUploadName(upload)) == nil {
+		return false
+	}
+	m.scheduleExpiryCheck(m.logTime+delay.Milliseconds(), upload.Description.UploadId, partID)
+	return true
+}
+
+func getUploadName(upload *metadatapb.Upload) ObjectName {
+	return ObjectName{upload.Description.Bucket, upload.Description.Key}
 }
 
 func validateUploadCreation(creation *protocol.CreateUpload) error {

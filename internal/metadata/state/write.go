@@ -43,10 +43,7 @@ func writeNoObject[T any](T) Write {
 	return Write{Kind: WritesNoObject}
 }
 
-func writeNamedObject[T interface {
-	GetBucket() string
-	GetKey() string
-}](message T) Write {
+func writeNamedObject[T keyedMessage](message T) Write {
 	return Write{Kind: WritesObject, Name: ObjectName{message.GetBucket(), message.GetKey()}}
 }
 
