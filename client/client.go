@@ -56,6 +56,7 @@ func New(config Config) (*Client, error) {
 	router := routing.New(rpcClient, config.Coordinators)
 	router.PinCluster(clusterID)
 	home := newCellClient(rpcClient, router, cmp.Or(config.Logger, slog.New(slog.DiscardHandler)))
+	home.reader.PreferFailureDomain(config.FailureDomain)
 	client := &Client{
 		rpcClient:       rpcClient,
 		cells:           routing.NewCells(home),

@@ -36,6 +36,9 @@ type Config struct {
 	ClusterID string
 	// Secret is the content of the cluster's secret file, from [NewSecret] or [ReadConfig].
 	Secret Secret
+	// FailureDomain, unless empty, is the --failure-domain of the volumes in this process's zone. Gets read a replica
+	// there while it is healthy, which saves latency and traffic between zones.
+	FailureDomain string
 	// CacheBytes bounds the cache of object content, which never affects consistency. 0 selects DefaultCacheBytes,
 	// and CacheDisabled no cache.
 	CacheBytes int64
@@ -93,6 +96,11 @@ func (c *Config) validate() error {
 	for _, address := range c.Coordinators {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("coordinator is %q, expected host:port: %w", address, err)
+		}
+	}
+	if c.FailureDomain != "" {
+		if err := protocol.ValidateFailureDomain(c.FailureDomain); err != nil {
+			return err
 		}
 	}
 	if c.SpoolBytes < 0 {

@@ -42,6 +42,8 @@ leadership first. The status page is at / on --metrics-listen.`,
 		"time that a download has to finish after its object is deleted or overwritten")
 	flags.Var(setting.NewBoundedDuration(&config.VolumeLostTimeout, protocol.HeartbeatTimeout), "volume-lost-timeout",
 		"time that a volume may be down before its replicas are copied elsewhere")
+	flags.Var((*setting.FailureDomain)(&config.FailureDomain), "failure-domain",
+		"`name` of the zone or rack; status warns if the loss of one would stop the cluster")
 	rootKeyPath := flags.String("root-key-file", "",
 		"`file` with the root key of a new cluster, which otherwise gets a random one")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -38,6 +38,8 @@ that 'zalstore bucket policy' allows.`,
 	flags.StringVar(&config.Region, "region", gateway.DefaultRegion, "S3 `region` to report")
 	flags.StringVar(&config.Domain, "domain", gateway.DefaultDomain,
 		"`domain` for virtual-host addressing, as in BUCKET.domain")
+	flags.Var((*setting.FailureDomain)(&clientConfig.FailureDomain), "failure-domain",
+		"`name` of this gateway's zone, as on its volumes; gets read a healthy replica there")
 	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM `file` with the certificate chain; enables HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -93,7 +95,7 @@ that 'zalstore bucket policy' allows.`,
 			config.Registerer, config.SetReadiness = environment.monitor.Registry, environment.monitor.SetReadiness
 			config.IsDraining = environment.monitor.IsStopping
 			config.RequestLogger, config.WriteThroughLog = requestLogger, logWriter.WriteThrough
-			defer startGatewayReports(ctx, &config, environment)()
+			defer startGatewayReports(ctx, &config, clientConfig.FailureDomain, environment)()
 			return gateway.Run(environment.monitor.DelayShutdown(ctx, shutdownDelay), config)
 		})
 	}

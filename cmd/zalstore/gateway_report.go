@@ -15,7 +15,9 @@ import (
 )
 
 // startGatewayReports makes the gateway of config appear in 'zalstore status' until stop is called.
-func startGatewayReports(ctx context.Context, config *gateway.Config, environment nodeEnvironment) (stop func()) {
+func startGatewayReports(
+	ctx context.Context, config *gateway.Config, failureDomain string, environment nodeEnvironment,
+) (stop func()) {
 	var expiryUnixSeconds, clockOffset atomic.Int64
 	config.GetClockOffset = func() time.Duration { return time.Duration(clockOffset.Load()) }
 	config.SetCertificateExpiry = func(expiry time.Time) { expiryUnixSeconds.Store(expiry.Unix()) }
@@ -31,7 +33,7 @@ func startGatewayReports(ctx context.Context, config *gateway.Config, environmen
 		metricsAddress := operator.FindRoutableAddress(ctx, environment.metricsAddress, environment.coordinators)
 		admin.ReportGateway(ctx, func() *protocol.GatewayReport {
 			return &protocol.GatewayReport{
-				Name: name, MetricsAddress: metricsAddress, Release: getVersion(),
+				Name: name, MetricsAddress: metricsAddress, Release: getVersion(), FailureDomain: failureDomain,
 				UnreadyReason:                fmt.Sprintf("%.128s", environment.monitor.GetUnreadyReason()),
 				CertificateExpiryUnixSeconds: expiryUnixSeconds.Load(),
 			}

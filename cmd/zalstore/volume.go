@@ -33,7 +33,7 @@ free space, and volumes that are over 80% full move replicas to it.`,
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "`name` shown to operators (default the advertised address)")
 	flags.StringVar(&config.FailureDomain, "failure-domain", "",
-		"`name` of the rack or machine; an object's replicas are in distinct domains (default the advertised host)")
+		"`name` of the zone, rack or machine; an object's replicas are in distinct domains (default the advertised host)")
 	flags.Var((*setting.ByteSize)(&config.CapacityBytes), "capacity",
 		"disk space to use at most (default the whole file system)")
 	flags.Var(setting.NewMemorySize(&config.WriteCacheBytes), "write-cache-size",

@@ -96,6 +96,13 @@ groups:
         annotations:
           summary: Fewer than 3 failure domains have a writable volume, so replicas of a new object share one.
           action: Restart or add volumes in a third domain, or correct their --failure-domain.
+      - alert: ZalstoreCoordinatorsShareDomain
+        expr: 2 * max(sum by (failure_domain) (zalstore_coordinator_is_voter{failure_domain!=""})) >= max(zalstore_raft_voters)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: One failure domain has at least half of the voting coordinators, so its loss stops the cluster.
+          action: Replace a coordinator with one in another domain, or correct its --failure-domain.
       - alert: ZalstoreTooFewCoordinators
         expr: max(zalstore_raft_voters) < 3
         for: 15m

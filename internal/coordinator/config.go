@@ -27,6 +27,8 @@ type Config struct {
 	AdvertiseAddress string
 	// Peers are the advertised addresses of the initial coordinators, this one included.
 	Peers []string
+	// FailureDomain, which may be empty, is only reported in the status and the metrics.
+	FailureDomain string
 	// RootKey becomes the root key of a new cluster. It defaults to a random one.
 	RootKey *chunkcipher.RootKey
 	// CacheBytes is the size of the metadata cache.

@@ -152,6 +152,7 @@ func (c *coordinator) countInheritedTransactions() (count uint64) {
 func (c *coordinator) getActivity(context.Context, *protocol.Empty) (*protocol.Activity, error) {
 	activity := &protocol.Activity{IsReady: true, RestoredFileCount: c.config.getRestoredFileCount()}
 	activity.FilterCacheRatio, activity.Release = c.store.GetFilterCacheRatio(), c.config.Release
+	activity.FailureDomain = c.config.FailureDomain
 	if reason := c.unreadyReason.Load(); reason != nil {
 		activity.IsReady, activity.UnreadyReason = false, *reason
 	}

@@ -1,8 +1,12 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 func toGauge(isSet bool) uint64 {
@@ -31,6 +35,12 @@ func (c *coordinator) registerRiskMetrics(factory promauto.Factory) {
 			}
 			return count
 		})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "zalstore_coordinator_is_voter", Help: "1 on a voting coordinator.",
+		ConstLabels: prometheus.Labels{"failure_domain": protocol.NormalizeFailureDomain(c.config.FailureDomain)},
+	}, func() float64 {
+		return float64(toGauge(slices.Contains(c.node.GetStatus().ListVoters(), c.config.AdvertiseAddress)))
+	})
 	addGauge("zalstore_clocks_disagree", "1 on a leader that refuses writes, because no majority of clocks agrees.",
 		func() uint64 { return toGauge(c.node.GetStatus().IsDateUncertain) })
 	addGauge("zalstore_volumes_accept_puts", "1 if the writable volumes and their failure domains suffice for a put.",

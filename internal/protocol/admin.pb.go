@@ -238,8 +238,10 @@ type GatewayReport struct {
 	// 0 without a certificate.
 	CertificateExpiryUnixSeconds int64 `protobuf:"varint,5,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
 	HasStopped                   bool  `protobuf:"varint,6,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// Empty without --failure-domain.
+	FailureDomain string `protobuf:"bytes,7,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
@@ -312,6 +314,13 @@ func (x *GatewayReport) GetHasStopped() bool {
 		return x.HasStopped
 	}
 	return false
+}
+
+func (x *GatewayReport) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
 }
 
 type GatewayStatus struct {
@@ -1538,6 +1547,8 @@ type Activity struct {
 	FileSystem       *FileSystemUsage `protobuf:"bytes,30,opt,name=file_system,json=fileSystem,proto3" json:"file_system,omitempty"`
 	// As in View.
 	IsDiskFull bool `protobuf:"varint,31,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// Empty without --failure-domain.
+	FailureDomain string `protobuf:"bytes,81,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	// Why is_ready is false.
 	UnreadyReason string `protobuf:"bytes,40,opt,name=unready_reason,json=unreadyReason,proto3" json:"unready_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1621,6 +1632,13 @@ func (x *Activity) GetIsDiskFull() bool {
 		return x.IsDiskFull
 	}
 	return false
+}
+
+func (x *Activity) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
 }
 
 func (x *Activity) GetUnreadyReason() string {
@@ -1732,7 +1750,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"encryption\x126\n" +
 	"\bgateways\x18P \x03(\v2\x1a.zalstore.v1.GatewayStatusR\bgateways\x121\n" +
 	"\x14suspended_lifecycles\x18Z \x03(\tR\x13suspendedLifecycles\x12+\n" +
-	"\x11unchecked_volumes\x18_ \x03(\tR\x10uncheckedVolumes\"\xf5\x01\n" +
+	"\x11unchecked_volumes\x18_ \x03(\tR\x10uncheckedVolumes\"\x9c\x02\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fmetrics_address\x18\x02 \x01(\tR\x0emetricsAddress\x12\x18\n" +
@@ -1740,7 +1758,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x0eunready_reason\x18\x04 \x01(\tR\runreadyReason\x12E\n" +
 	"\x1fcertificate_expiry_unix_seconds\x18\x05 \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12\x1f\n" +
 	"\vhas_stopped\x18\x06 \x01(\bR\n" +
-	"hasStopped\"b\n" +
+	"hasStopped\x12%\n" +
+	"\x0efailure_domain\x18\a \x01(\tR\rfailureDomain\"b\n" +
 	"\rGatewayStatus\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.zalstore.v1.GatewayReportR\x06report\x12\x1d\n" +
 	"\n" +
@@ -1847,7 +1866,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12+\n" +
 	"\x11supported_version\x18\x02 \x01(\rR\x10supportedVersion\x12\x1d\n" +
 	"\n" +
-	"is_gateway\x18\x03 \x01(\bR\tisGateway\"\xe5\x02\n" +
+	"is_gateway\x18\x03 \x01(\bR\tisGateway\"\x8c\x03\n" +
 	"\bActivity\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12>\n" +
@@ -1860,6 +1879,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"fileSystem\x12 \n" +
 	"\fis_disk_full\x18\x1f \x01(\bR\n" +
 	"isDiskFull\x12%\n" +
+	"\x0efailure_domain\x18Q \x01(\tR\rfailureDomain\x12%\n" +
 	"\x0eunready_reason\x18( \x01(\tR\runreadyReason\"\xa6\x01\n" +
 	"\x11OperationActivity\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\tR\toperation\x120\n" +

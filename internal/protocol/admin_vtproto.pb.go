@@ -98,6 +98,7 @@ func (m *GatewayReport) CloneVT() *GatewayReport {
 	r.UnreadyReason = m.UnreadyReason
 	r.CertificateExpiryUnixSeconds = m.CertificateExpiryUnixSeconds
 	r.HasStopped = m.HasStopped
+	r.FailureDomain = m.FailureDomain
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -455,6 +456,7 @@ func (m *Activity) CloneVT() *Activity {
 	r.FilterCacheRatio = m.FilterCacheRatio
 	r.FileSystem = m.FileSystem.CloneVT()
 	r.IsDiskFull = m.IsDiskFull
+	r.FailureDomain = m.FailureDomain
 	r.UnreadyReason = m.UnreadyReason
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*OperationActivity, len(rhs))
@@ -660,6 +662,9 @@ func (this *GatewayReport) EqualVT(that *GatewayReport) bool {
 		return false
 	}
 	if this.HasStopped != that.HasStopped {
+		return false
+	}
+	if this.FailureDomain != that.FailureDomain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1205,6 +1210,9 @@ func (this *Activity) EqualVT(that *Activity) bool {
 	if this.Release != that.Release {
 		return false
 	}
+	if this.FailureDomain != that.FailureDomain {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1498,6 +1506,13 @@ func (m *GatewayReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FailureDomain) > 0 {
+		i -= len(m.FailureDomain)
+		copy(dAtA[i:], m.FailureDomain)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailureDomain)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.HasStopped {
 		i--
@@ -2651,6 +2666,15 @@ func (m *Activity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FailureDomain) > 0 {
+		i -= len(m.FailureDomain)
+		copy(dAtA[i:], m.FailureDomain)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailureDomain)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	}
 	if len(m.Release) > 0 {
 		i -= len(m.Release)
 		copy(dAtA[i:], m.Release)
@@ -2926,6 +2950,10 @@ func (m *GatewayReport) SizeVT() (n int) {
 	}
 	if m.HasStopped {
 		n += 2
+	}
+	l = len(m.FailureDomain)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3361,6 +3389,10 @@ func (m *Activity) SizeVT() (n int) {
 		n += 10
 	}
 	l = len(m.Release)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FailureDomain)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4176,6 +4208,38 @@ func (m *GatewayReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasStopped = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureDomain", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailureDomain = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6897,6 +6961,38 @@ func (m *Activity) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Release = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureDomain", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailureDomain = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -489,9 +489,11 @@ type VolumeRoute struct {
 	// HashDiskID of the volume's disk, or 0 from an earlier release.
 	DiskHash uint64 `protobuf:"fixed64,50,opt,name=disk_hash,json=diskHash,proto3" json:"disk_hash,omitempty"`
 	// The volume is not down, but is_live is false until its audit has finished. After a restore it serves reads.
-	IsAuditing    bool `protobuf:"varint,4,opt,name=is_auditing,json=isAuditing,proto3" json:"is_auditing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAuditing bool `protobuf:"varint,4,opt,name=is_auditing,json=isAuditing,proto3" json:"is_auditing,omitempty"`
+	// HashFailureDomain of the volume's domain, or 0 from an earlier release. A name would cost each put 3 allocations.
+	FailureDomainHash uint32 `protobuf:"fixed32,5,opt,name=failure_domain_hash,json=failureDomainHash,proto3" json:"failure_domain_hash,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VolumeRoute) Reset() {
@@ -557,6 +559,13 @@ func (x *VolumeRoute) GetIsAuditing() bool {
 		return x.IsAuditing
 	}
 	return false
+}
+
+func (x *VolumeRoute) GetFailureDomainHash() uint32 {
+	if x != nil {
+		return x.FailureDomainHash
+	}
+	return 0
 }
 
 type BeginRequest struct {
@@ -1659,14 +1668,15 @@ const file_internal_protocol_coordinator_proto_rawDesc = "" +
 	"\fapply_micros\x18\x02 \x01(\x03R\vapplyMicros\x12*\n" +
 	"\x11round_trip_micros\x18\x03 \x01(\x03R\x0froundTripMicros\x12&\n" +
 	"\x0fwas_slow_leader\x18\x04 \x01(\bR\rwasSlowLeader\x12-\n" +
-	"\x12unreachable_voters\x18\x05 \x03(\tR\x11unreachableVoters\"\x9b\x01\n" +
+	"\x12unreachable_voters\x18\x05 \x03(\tR\x11unreachableVoters\"\xcb\x01\n" +
 	"\vVolumeRoute\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\ais_live\x18\x03 \x01(\bR\x06isLive\x12\x1b\n" +
 	"\tdisk_hash\x182 \x01(\x06R\bdiskHash\x12\x1f\n" +
 	"\vis_auditing\x18\x04 \x01(\bR\n" +
-	"isAuditing\"\xe6\x01\n" +
+	"isAuditing\x12.\n" +
+	"\x13failure_domain_hash\x18\x05 \x01(\aR\x11failureDomainHash\"\xe6\x01\n" +
 	"\fBeginRequest\x12-\n" +
 	"\x05write\x18\x01 \x01(\v2\x17.zalstore.v1.ChunkWriteR\x05write\x12,\n" +
 	"\x12avoided_volume_ids\x18\x02 \x03(\rR\x10avoidedVolumeIds\x12&\n" +

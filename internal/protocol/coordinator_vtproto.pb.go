@@ -159,6 +159,7 @@ func (m *VolumeRoute) CloneVT() *VolumeRoute {
 	r.IsLive = m.IsLive
 	r.DiskHash = m.DiskHash
 	r.IsAuditing = m.IsAuditing
+	r.FailureDomainHash = m.FailureDomainHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -712,6 +713,9 @@ func (this *VolumeRoute) EqualVT(that *VolumeRoute) bool {
 		return false
 	}
 	if this.IsAuditing != that.IsAuditing {
+		return false
+	}
+	if this.FailureDomainHash != that.FailureDomainHash {
 		return false
 	}
 	if this.DiskHash != that.DiskHash {
@@ -1664,6 +1668,12 @@ func (m *VolumeRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x91
+	}
+	if m.FailureDomainHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.FailureDomainHash))
+		i--
+		dAtA[i] = 0x2d
 	}
 	if m.IsAuditing {
 		i--
@@ -2950,6 +2960,9 @@ func (m *VolumeRoute) SizeVT() (n int) {
 	}
 	if m.IsAuditing {
 		n += 2
+	}
+	if m.FailureDomainHash != 0 {
+		n += 5
 	}
 	if m.DiskHash != 0 {
 		n += 10
@@ -4445,6 +4458,16 @@ func (m *VolumeRoute) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAuditing = bool(v != 0)
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureDomainHash", wireType)
+			}
+			m.FailureDomainHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailureDomainHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskHash", wireType)

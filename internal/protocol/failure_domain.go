@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // failureDomainPattern admits host names and IP addresses, which are the defaults.
@@ -28,4 +30,12 @@ func NormalizeFailureDomain(name string) string {
 		}
 		return character
 	}, name)
+}
+
+// HashFailureDomain returns 0 only for the empty name. A collision makes some reads cross domains, and nothing else.
+func HashFailureDomain(name string) uint32 {
+	if name == "" {
+		return 0
+	}
+	return uint32(xxh3.HashString(NormalizeFailureDomain(name))) | 1
 }

@@ -66,6 +66,12 @@ func NewReader(rpcClient *rpc.Client, router *routing.Router, logger *slog.Logge
 	}
 }
 
+// PreferFailureDomain makes reads try a healthy replica in that domain first. It precedes the first read, and has no
+// effect if name is empty.
+func (r *Reader) PreferFailureDomain(name string) {
+	r.volumes.localDomainHash = protocol.HashFailureDomain(name)
+}
+
 // CountHedges returns the number of reads that were started because another replica was slow.
 func (r *Reader) CountHedges() uint64 {
 	return r.hedger.CountHedges()

@@ -18,6 +18,8 @@ type volumeSet struct {
 	rpcClient         *rpc.Client
 	router            *routing.Router
 	suspicionDuration time.Duration
+	// localDomainHash is the protocol.HashFailureDomain of the volumes that reads try first, or 0.
+	localDomainHash uint32
 	// healths maps a protocol.VolumeID to its *retry.Health.
 	healths sync.Map
 }
@@ -38,6 +40,12 @@ func (s *volumeSet) getHealth(volumeID protocol.VolumeID) *retry.Health {
 		probe := func(done func(error)) { s.startProbe(volumeID, done) }
 		created := retry.NewHealth(s.suspicionDuration, probe)
 		created.EnableRanking(func() bool { return s.router.IsVolumeSlow(volumeID) })
+		if s.localDomainHash != 0 {
+			created.PreferWhileLocal(func() bool {
+				route := s.router.GetVolumes().Routes[volumeID]
+				return route.GetIsLive() && route.FailureDomainHash == s.localDomainHash
+			})
+		}
 		health, _ = s.healths.LoadOrStore(volumeID, created)
 	}
 	return health.(*retry.Health)

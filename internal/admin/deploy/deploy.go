@@ -23,6 +23,8 @@ ZALSTORE_SECRET_FILE=/etc/zalstore/coordinator.secret
 ZALSTORE_ROOT_KEY_FILE=/etc/zalstore/root.key
 ZALSTORE_LISTEN=%s
 ZALSTORE_DATA_DIR=/var/lib/zalstore/coordinator-%[1]d
+# This machine's zone or rack, as on its volumes:
+#ZALSTORE_FAILURE_DOMAIN=zone-a
 `
 
 const volumeEnvironment = `# 'zalstore volume setup' writes such a file, volume-NAME.env, for each disk, and
@@ -42,6 +44,8 @@ ZALSTORE_SECRET_FILE=/etc/zalstore/client.secret
 ZALSTORE_LISTEN=127.0.0.1:9000
 # Longer than the load balancer takes to notice that /readyz fails. Above 25s, raise the unit's TimeoutStopSec too.
 ZALSTORE_SHUTDOWN_DELAY=10s
+# In a cluster that spans zones, the one from whose volumes this gateway reads:
+#ZALSTORE_FAILURE_DOMAIN=zone-a
 
 # To serve other machines, over HTTPS:
 #ZALSTORE_LISTEN=0.0.0.0:443

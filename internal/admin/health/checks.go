@@ -82,6 +82,9 @@ var Checks = []Check{
 	{SeverityWarning, describeLowInodes, "ZalstoreInodesAlmostUsedUp", "Disks fill up"},
 
 	{SeverityWarning, describeTooFewDomains, "ZalstoreTooFewFailureDomains", "Failure domains"},
+	{SeverityWarning, describeVoterDomains, "ZalstoreCoordinatorsShareDomain", "Failure domains"},
+	{SeverityWarning, describeWitnessDomains, "ZalstoreTooFewFailureDomains", "Failure domains"},
+	{SeverityWarning, describeGatewaysOutsideDomains, "ZalstoreTooFewFailureDomains", "Failure domains"},
 	{SeverityWarning, describeVoterCount(1), "ZalstoreTooFewCoordinators", "Change coordinators"},
 	{SeverityWarning, describeRestoredFiles, "ZalstoreCoordinatorFilesDeleted", "A coordinator fails"},
 	{SeverityWarning, describeSmallCaches, "ZalstoreMetadataCacheTooSmall", "Restart or upgrade"},

@@ -29,6 +29,7 @@ type GatewayReport struct {
 	Release        string `json:"release"`
 	State          State  `json:"state"`
 	UnreadyReason  string `json:"unready_reason,omitempty"`
+	FailureDomain  string `json:"failure_domain,omitempty"`
 	// CertificateExpiry is zero for a gateway that serves HTTP.
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 }
@@ -38,6 +39,7 @@ func newGatewayReport(status *protocol.GatewayStatus) GatewayReport {
 	gateway := GatewayReport{
 		Name: quoteLineBreaks(sent.GetName()), MetricsAddress: sent.GetMetricsAddress(), State: StateReady,
 		Release: quoteLineBreaks(sent.GetRelease()), UnreadyReason: quoteLineBreaks(sent.GetUnreadyReason()),
+		FailureDomain: formatFailureDomain(sent.GetFailureDomain()),
 	}
 	if status.AgeMillis > gatewaySilenceTimeout.Milliseconds() {
 		gateway.State = StateDown

@@ -63,6 +63,8 @@ type CoordinatorReport struct {
 	State         State  `json:"state"`
 	IsVoter       bool   `json:"voter"`
 	IsNonVoting   bool   `json:"non_voting,omitempty"`
+	// FailureDomain is empty if the coordinator is down, or has no --failure-domain.
+	FailureDomain string `json:"failure_domain,omitempty"`
 	// LagEntries is nil if the coordinator has acknowledged nothing to this leader.
 	LagEntries *uint64 `json:"lag_entries"`
 	// StateCheck is nil if the leader has not compared its metadata with this coordinator's.
@@ -226,6 +228,7 @@ func NewReport(status *protocol.ClusterStatus, activities []*protocol.Activity) 
 			UnreadyReason: quoteLineBreaks(activities[index].GetUnreadyReason()),
 			IsNonVoting:   coordinator.IsNonVoting,
 			Release:       quoteLineBreaks(activities[index].GetRelease()),
+			FailureDomain: formatFailureDomain(activities[index].GetFailureDomain()),
 			IsVoter:       !coordinator.IsLearner,
 			LagEntries:    getLagEntries(coordinator),
 			StateCheck:    coordinator.StateCheck,
@@ -263,6 +266,10 @@ func quoteLineBreaks(name string) string {
 	return name
 }
 
+func formatFailureDomain(name string) string {
+	return quoteLineBreaks(protocol.NormalizeFailureDomain(name))
+}
+
 // NewVolumeReport interprets status.
 func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 	volume := status.Volume
@@ -270,7 +277,7 @@ func NewVolumeReport(status *protocol.VolumeStatus) VolumeReport {
 		ID:                 volume.VolumeId,
 		Name:               quoteLineBreaks(volume.Name),
 		Address:            volume.Address,
-		FailureDomain:      quoteLineBreaks(protocol.NormalizeFailureDomain(volume.FailureDomain)),
+		FailureDomain:      formatFailureDomain(volume.FailureDomain),
 		State:              getVolumeState(status),
 		IsWitness:          status.IsWitness,
 		IsRetaining:        status.IsRetaining,

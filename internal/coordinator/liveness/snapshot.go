@@ -79,8 +79,11 @@ func NewSnapshot(volumes []*Volume) *Snapshot {
 			DiskHash:   protocol.HashDiskID(volume.DiskId),
 			IsLive:     volume.IsServing,
 			IsAuditing: volume.IsLive && !volume.IsServing,
+
+			FailureDomainHash: protocol.HashFailureDomain(volume.FailureDomain),
 		}
-		_, _ = fmt.Fprintln(routesHash, volume.VolumeId, volume.Address, volume.IsServing, volume.Route.DiskHash)
+		_, _ = fmt.Fprintln(routesHash, volume.VolumeId, volume.Address, volume.IsServing, volume.Route.DiskHash,
+			volume.Route.FailureDomainHash)
 		snapshot.volumeByID[volume.VolumeId] = volume
 		snapshot.Routes = append(snapshot.Routes, volume.Route)
 		if volume.IsServing {

@@ -27,6 +27,8 @@ type Health struct {
 	// isListedSlow is nil unless the node takes part in ranking.
 	isListedSlow func() bool
 	roundTrips   atomic.Pointer[roundTripSamples]
+	// isLocal is the argument of PreferWhileLocal, or nil.
+	isLocal func() bool
 }
 
 // NewHealth returns the health of a trusted node whose suspicions last at least suspicionDuration.

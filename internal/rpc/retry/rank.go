@@ -40,6 +40,12 @@ func (h *Health) EnableRanking(isListedSlow func() bool) {
 	h.roundTrips.Store(&roundTripSamples{nextTime: time.Now().Add(roundTripInterval)})
 }
 
+// PreferWhileLocal makes the other targets of a read RankDistant while isLocal holds and the node is neither suspected
+// nor slow. It follows EnableRanking.
+func (h *Health) PreferWhileLocal(isLocal func() bool) {
+	h.isLocal = isLocal
+}
+
 // recordRoundTrip is serialized by the single outstanding probe.
 func (h *Health) recordRoundTrip(startTime time.Time, err error) {
 	if h.isListedSlow == nil {
@@ -57,9 +63,11 @@ func (h *Health) recordRoundTrip(startTime time.Time, err error) {
 	h.roundTrips.Store(&next)
 }
 
-// Ranking compares the targets of one read. Sites need no configuration, because their round trips show them.
+// Ranking compares the targets of one read. Round trips show distant sites. Zones can be closer than distanceMargin,
+// so they need PreferWhileLocal.
 type Ranking struct {
 	nearestRoundTrip time.Duration
+	hasLocalTarget   bool
 }
 
 // NewRanking returns the ranking of targets, and starts the probes that are due.
@@ -77,6 +85,9 @@ func NewRanking(targets []*Health) (ranking Ranking) {
 		if roundTrips.minimum > 0 && isNearer && target.suspicionEnd.Load() == nil && !target.isListedSlow() {
 			ranking.nearestRoundTrip = roundTrips.minimum
 		}
+		if target.isLocal != nil && !ranking.hasLocalTarget {
+			ranking.hasLocalTarget = target.suspicionEnd.Load() == nil && target.isLocal() && !target.isListedSlow()
+		}
 	}
 	return ranking
 }
@@ -90,7 +101,9 @@ func (r Ranking) GetRank(target *Health) Rank {
 		return RankNear
 	case target.isListedSlow():
 		return RankSlow
-	case roundTrips.minimum > 2*r.nearestRoundTrip+distanceMargin:
+	case r.hasLocalTarget && target.isLocal != nil && target.isLocal():
+		return RankNear
+	case r.hasLocalTarget, roundTrips.minimum > 2*r.nearestRoundTrip+distanceMargin:
 		return RankDistant
 	default:
 		return RankNear

@@ -34,3 +34,32 @@ func TestReadsPreferNearTargetsAndTrySlowOnesLast(t *testing.T) {
 		require.Equal(t, [3]int{0, 2, 2}, listFirstChoices(time.Second))
 	})
 }
+
+func TestReadsPreferOnlyAHealthyLocalTarget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const localIndex = 1
+		isSlow := false
+		var targets []*Health
+		for index := range 3 {
+			target := NewHealth(time.Second, func(done func(error)) { done(nil) })
+			target.EnableRanking(func() bool { return isSlow && index == localIndex })
+			target.PreferWhileLocal(func() bool { return index == localIndex })
+			targets = append(targets, target)
+		}
+		listFirstChoices := func() (indexes [3]int) {
+			for affinity := range indexes {
+				indexes[affinity] = newAttemptSet(targets, uint64(affinity), make([]attempt, 3)).findUncalled()
+			}
+			return indexes
+		}
+		require.Equal(t, [3]int{1, 1, 1}, listFirstChoices())
+		isSlow = true
+		require.Equal(t, [3]int{0, 2, 2}, listFirstChoices())
+		isSlow = false
+		targets[localIndex].MarkSuspected()
+		require.Equal(t, [3]int{0, 2, 2}, listFirstChoices())
+		time.Sleep(time.Second)
+		listFirstChoices() // This starts the probe that ends the suspicion.
+		require.Equal(t, [3]int{1, 1, 1}, listFirstChoices())
+	})
+}

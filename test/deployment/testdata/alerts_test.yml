@@ -144,6 +144,7 @@ tests:
       - {series: zalstore_volume_written_bytes_total, values: 9000+0x150}
       - {series: 'zalstore_gateway_errors_total{code="SlowDown"}', values: 0+2x150}
       - {series: zalstore_gateway_request_duration_seconds_count, values: 0+1000x150}
+      - {series: 'zalstore_coordinator_is_voter{failure_domain="zone-a"}', values: 1x150}
       - {series: 'zalstore_coordinator_request_duration_seconds_bucket{operation="put",le="0.1"}', values: 0+900x150}
       - {series: 'zalstore_coordinator_request_duration_seconds_bucket{operation="put",le="1"}', values: 0+1000x150}
       - {series: 'zalstore_coordinator_request_duration_seconds_bucket{operation="put",le="+Inf"}', values: 0+1000x150}
@@ -155,6 +156,7 @@ tests:
           - {labels: '{alertname="ZalstoreRootKeyMissing"}', value: 1}
           - {labels: '{alertname="ZalstoreRootKeyNotBackedUp"}', value: 1}
           - {labels: '{alertname="ZalstoreTooFewCoordinators"}', value: 1}
+          - {labels: '{alertname="ZalstoreCoordinatorsShareDomain"}', value: 1}
           - {labels: '{alertname="ZalstoreTooFewFailureDomains"}', value: 1}
           - {labels: '{alertname="ZalstoreReplicasRetained"}', value: 1}
           - {labels: '{alertname="ZalstoreLifecyclesSuspended"}', value: 1}
