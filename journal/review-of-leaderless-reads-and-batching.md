@@ -31,11 +31,7 @@ Just before that, the other follower was cut off from the leader and 12 keys wer
 | The followers elect a leader. | **It lacks the deletes.** The keys were found for about 0.2 s, until the volumes' marks stopped the cluster. | The same, for about 0.3 s. |
 
 So the previous release did not tolerate this fault either, but needed an election to give a wrong answer. Since d0f0c28e, a late leader suffices, and nothing reports it.
-The fault bounds allowed a minority with old copies, and now exclude a revert with memory. The bug is **open**:
-`TestGetWithoutTheLeaderFindsNoDeletedKeyAfterOneFollowerWasReverted` is expected to fail. It covers the first row, with a forged acknowledgment in place of the revert.
-
-A fix may exist. An entry that a voter lacks is final only once the witnesses have its position (R17), so a candidate and a round without the leader could both compare
-their logs with that position. That was neither modelled nor built.
+The fault bounds allowed a minority with old copies, and now exclude a revert with memory. All three rows were [fixed later](bugs/reverted-follower.md).
 
 Two earlier runs of the election case showed no wrong answer, and both were misleading. In one, the deletes reached the other follower after all, probably as retransmissions
 from the killed leader's socket. In the other, the first get came 2 s after the revert, when the marks had already stopped the cluster.

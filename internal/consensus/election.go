@@ -5,10 +5,12 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zalvora/zalstore/internal/consensus/witness"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/protocol/consensuspb"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 	preVoteRetryTicks = 6
 	// Each term without a leader doubles the election timeout, up to maxElectionBackoff times, to suit slow disks.
 	maxElectionBackoff = 2
+	// A candidate that lacks a final entry pauses its campaigns for abstentionTicks, in which each other voter has a turn.
+	abstentionTicks = 5 * (electionTicks << maxElectionBackoff)
 )
 
 // electionTimer decides when a member that is not the leader campaigns.
@@ -34,6 +38,8 @@ type electionTimer struct {
 	remainingTicks      int
 	leaderlessTermCount int
 	hasYielded          bool
+	// abstainingTicks is the remaining time without campaigns.
+	abstainingTicks int
 	// connectionDone is closed when the connection of the leader's last message ends. It may be nil.
 	connectionDone  <-chan struct{}
 	hasLeaderExited bool
@@ -77,10 +83,11 @@ func (r *raftLoop) tickElection() {
 	timer := &r.election
 	timer.silentTicks++
 	timer.remainingTicks--
+	timer.abstainingTicks--
 	if timer.silentTicks == leaderSilenceTicks {
 		_ = r.raft.ForgetLeader()
 	}
-	if timer.remainingTicks > 0 {
+	if timer.remainingTicks > 0 || timer.abstainingTicks > 0 {
 		return
 	}
 	candidates := r.configurations.getApplied().Voters
@@ -112,11 +119,20 @@ func (r *raftLoop) requestVotes() {
 		return
 	}
 	term := requests[len(requests)-1].GetTerm()
+	last := &consensuspb.LogPosition{Term: r.state.lastTerm, Index: r.state.lastIndex}
 	startTask(r, func() witness.Outcome {
-		return r.node.recordTerm(r.ctx, active, term)
+		return r.node.recordTerm(r.ctx, active, term, last)
 	}, func(outcome witness.Outcome) error {
 		r.raiseTerm(outcome.Term)
-		if outcome.IsAccepted(term) {
+		switch {
+		case last.IsBehind(outcome.Position):
+			// Only the vote of a member that was reverted with its memory could elect this one.
+			if r.leaderID == raft.None {
+				r.node.config.Logger.Warn("not campaigning, because the log lacks an entry that may be committed",
+					"last", last.Describe(), "required", outcome.Position.Describe())
+				r.election.abstainingTicks = abstentionTicks
+			}
+		case outcome.IsAccepted(term):
 			for _, request := range requests {
 				r.sendMessage(request)
 			}
@@ -125,30 +141,48 @@ func (r *raftLoop) requestVotes() {
 	})
 }
 
-// recordTerm stores term on the witnesses or on every voter, whichever succeeds first.
-func (n *Node) recordTerm(ctx context.Context, active configurations, term uint64) witness.Outcome {
-	accepted := witness.Outcome{HasMajority: true, Term: term}
+// recordTerm stores term on the witnesses or on every voter, whichever succeeds first. Either knows every final entry,
+// and counts only if the candidate's log, which ends at last, is not behind the position that it reports.
+func (n *Node) recordTerm(
+	ctx context.Context, active configurations, term uint64, last *consensuspb.LogPosition,
+) witness.Outcome {
 	if !active.hasWitnesses() {
-		return accepted
+		return witness.Outcome{HasMajority: true, Term: term}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	isOnAllVoters := make(chan bool)
+	isSufficient := func(outcome witness.Outcome) bool { return outcome.HasMajority && !last.IsBehind(outcome.Position) }
+	votersDone := make(chan witness.Outcome)
 	go func() {
-		_, ok := n.raiseMemberTerms(ctx, active.listMembers(), term, func(hasTerm func(address string) bool) bool {
-			return active.holdsForAllVoters(n.getWaiver().extendPredicate(hasTerm))
-		})
-		if ok {
+		outcome := n.recordTermOnVoters(ctx, active, term, last)
+		if isSufficient(outcome) {
 			cancel()
 		}
-		isOnAllVoters <- ok
+		votersDone <- outcome
 	}()
 	outcome := n.writeWitnesses(ctx, active, term, nil)
-	if outcome.HasMajority || outcome.Term > term {
+	if isSufficient(outcome) || outcome.Term > term {
 		cancel()
 	}
-	if <-isOnAllVoters {
-		return accepted
+	if voters := <-votersDone; isSufficient(voters) || voters.HasMajority && !outcome.HasMajority && outcome.Term <= term {
+		return voters
+	}
+	return outcome
+}
+
+// recordTermOnVoters returns an outcome in which all voters stand for the witnesses. Its position is beyond last if the
+// candidate lacks an entry that one of them may have committed.
+func (n *Node) recordTermOnVoters(
+	ctx context.Context, active configurations, term uint64, last *consensuspb.LogPosition,
+) witness.Outcome {
+	received, ok := n.raiseMemberTerms(ctx, active.listMembers(), term, func(hasTerm func(address string) bool) bool {
+		return active.holdsForAllVoters(n.getWaiver().extendPredicate(hasTerm))
+	})
+	outcome := witness.Outcome{HasMajority: ok, Term: term}
+	for _, address := range active.getApplied().Voters {
+		report := received[address]
+		bound := &consensuspb.LogPosition{Term: min(report.GetLast().GetTerm(), last.Term), Index: report.GetCommitBound()}
+		outcome.Position = consensuspb.GetLaterPosition(outcome.Position, bound)
 	}
 	return outcome
 }

@@ -29,6 +29,8 @@ type Node struct {
 	reads     *readindex.Service
 	witnesses *witness.Client
 	source    *catchUpSource
+	// witnessReads holds the requests for the next read of the witnesses.
+	witnessReads chan witnessedReply
 
 	// startID tells this start of the process from others that have the same address.
 	startID uint64
@@ -74,7 +76,7 @@ func Open(config Config) (node *Node, err error) {
 		storage: stored, source: &catchUpSource{storage: stored},
 		witnesses: stored.newWitnessClient(),
 		inbox:     make(chan incomingMessage, maxQueuedMessages), wakeup: async.NewSignal(),
-		actions: make(chan func(*raftLoop)),
+		actions: make(chan func(*raftLoop)), witnessReads: make(chan witnessedReply, maxQueuedWitnessReads),
 	}
 	if node.wasEmptyAtStart, err = stored.markIfEmpty(); err != nil {
 		return nil, err
@@ -97,6 +99,7 @@ func Open(config Config) (node *Node, err error) {
 	consensuspb.MethodDiagnose.Handle(config.Server, node.handleDiagnose)
 	consensuspb.MethodWaive.Handle(config.Server, node.handleWaive)
 	consensuspb.MethodWriteWitnesses.Handle(config.Server, node.handleWitnessWrite)
+	consensuspb.MethodReadWitnesses.HandleInline(config.Server, node.handleWitnessRead)
 	return node, nil
 }
 
@@ -139,6 +142,10 @@ func (n *Node) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.joinAndReplicate(groupContext) })
 	group.Go(func() error { return n.source.runCompaction(groupContext) })
+	group.Go(func() error {
+		n.serveWitnessReads(groupContext)
+		return nil
+	})
 	group.Go(func() error {
 		select {
 		case err := <-n.failures:

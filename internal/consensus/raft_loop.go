@@ -119,7 +119,9 @@ func (r *raftLoop) loadState() (err error) {
 	}
 	r.setConfigurations(active)
 	logState := r.node.log.GetState()
-	r.state = raftState{term: logState.Term, lastIndex: logState.LastIndex, lastTerm: logState.LastTerm}
+	r.state = raftState{
+		term: logState.Term, lastIndex: logState.LastIndex, lastTerm: logState.LastTerm, commitBound: logState.LastIndex,
+	}
 	r.appliedIndex = r.node.applier.getState().index
 	r.reads = r.node.reads.NewRounds(r.appliedIndex, r.listUncommittedScopes)
 	r.reads.AddReceivedWrite(logState.LastIndex, WholeState)
@@ -256,6 +258,7 @@ func (r *raftLoop) updateState(ready raft.Ready) {
 	if count := len(ready.Entries); count > 0 {
 		r.state.lastIndex, r.state.lastTerm = ready.Entries[count-1].GetIndex(), ready.Entries[count-1].GetTerm()
 	}
+	r.state.commitBound = max(min(r.state.commitBound, r.state.lastIndex), r.commitIndex)
 	if r.state == previous {
 		return
 	}

@@ -43,9 +43,10 @@ func (n *Node) newReport() *consensuspb.Report {
 	if state := n.raftState.Load(); state != nil {
 		report.Term, report.Last = state.term, &consensuspb.LogPosition{Term: state.lastTerm, Index: state.lastIndex}
 		report.IsLeader, report.IsFollowing = state.isLeader, !state.isLeader && state.leaderAddress != ""
+		report.CommitBound = state.commitBound
 	} else {
 		state := n.log.GetState()
-		report.Term, report.Last = state.Term, getLastPosition(state)
+		report.Term, report.Last, report.CommitBound = state.Term, getLastPosition(state), state.LastIndex
 	}
 	return report
 }

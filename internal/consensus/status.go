@@ -12,6 +12,8 @@ type raftState struct {
 	lastIndex, lastTerm uint64
 	leaderAddress       string
 	isLeader            bool
+	// commitBound is the commit index, or the end of the log at the start of the Raft loop if that is higher.
+	commitBound uint64
 }
 
 // membership is the published view of the active configurations.

@@ -43,7 +43,10 @@ func (n *Node) writeWitnesses(
 	}
 	outcome := <-relayed
 	n.needsWitnessRelay.Store(outcome.HasMajority && !direct.HasMajority)
-	return witness.Outcome{HasMajority: direct.HasMajority || outcome.HasMajority, Term: max(direct.Term, outcome.Term)}
+	return witness.Outcome{
+		HasMajority: direct.HasMajority || outcome.HasMajority, Term: max(direct.Term, outcome.Term),
+		Position: consensuspb.GetLaterPosition(direct.Position, outcome.Position),
+	}
 }
 
 func (n *Node) relayWitnessWrite(ctx context.Context, write *consensuspb.WitnessWrite) (outcome witness.Outcome) {
@@ -54,7 +57,7 @@ func (n *Node) relayWitnessWrite(ctx context.Context, write *consensuspb.Witness
 	others := removeAddress(write.Configurations[0].Voters, n.config.Address)
 	received, _ := quorum.Gather(ctx, quorum.SyncTimeout, others, start, func(r results) bool { return len(r) > 0 })
 	for _, result := range received {
-		outcome = witness.Outcome{HasMajority: true, Term: max(outcome.Term, result.Term)}
+		outcome = witness.Outcome{HasMajority: true, Term: result.Term, Position: result.Position}
 	}
 	return outcome
 }
@@ -71,7 +74,7 @@ func (n *Node) handleWitnessWrite(
 	if !outcome.HasMajority {
 		return nil, errors.New("most witnesses are unreachable")
 	}
-	return &consensuspb.WitnessWriteResult{Term: outcome.Term}, nil
+	return &consensuspb.WitnessWriteResult{Term: outcome.Term, Position: outcome.Position}, nil
 }
 
 func (s *storage) newWitnessClient() *witness.Client {

@@ -44,6 +44,18 @@ func (r *roundResult) continueWithLogs(states []*consensuspb.MemberState) *round
 	}
 	continued := *r
 	continued.readIndex, continued.isLeaderless = lastIndex, true
+	return &continued
+}
+
+// continueWithWitnesses raises the result of continueWithLogs to the witnesses' position, which covers what a follower
+// has lost in a revert of its memory. It returns nil if witnessed is nil or has a later term.
+func (r *roundResult) continueWithWitnesses(witnessed *consensuspb.WitnessedPosition) *roundResult {
+	position := witnessed.GetPosition()
+	if witnessed == nil || position.GetTerm() > r.leader.Term {
+		return nil
+	}
+	continued := *r
+	continued.readIndex = max(r.readIndex, position.GetIndex())
 	if faulthook.IsPlanted(faulthook.GetFromShortLog) {
 		continued.readIndex = 0
 	}

@@ -50,6 +50,8 @@ type Round struct {
 	knownLeader *roundResult
 	// isLeaderLate means that the round no longer waits for the leader's reply.
 	isLeaderLate bool
+	// hasLongestLog means that the round has a majority's logs, and has begun to read the witnesses.
+	hasLongestLog bool
 }
 
 // roundQueue batches the lookups of a router into rounds.
@@ -71,11 +73,6 @@ type roundQueue struct {
 	// lastResult is that of the last round to end, or nil if it failed. It is read without the mutex.
 	lastResult      atomic.Pointer[roundResult]
 	leaderlessCount atomic.Uint64
-}
-
-// CountLeaderlessRounds returns the number of rounds that have ended with the longest log of a majority.
-func (r *Router) CountLeaderlessRounds() uint64 {
-	return r.rounds.leaderlessCount.Load()
 }
 
 // JoinRound returns a round whose requests are all sent after the call has begun. It returns nil if the coordinators
@@ -178,39 +175,36 @@ func (r *Router) addRoundReply(round *Round, state *consensuspb.MemberState, err
 	// A leader's reply still renews q.knownLeader after the round has ended without it.
 	if err == nil && (!round.hasEnded || round.isLeaderLate) {
 		round.states = append(round.states, state)
-		result = q.findResult(round)
+		result = q.findLeaderResult(round)
 	}
+	if result == nil && (round.isLeaderLate || round.pendingCount == 1) {
+		r.continueWithoutLeader(round)
+	}
+	r.finishRoundCall(round, result)
+}
+
+// finishRoundCall ends round if one of its calls has given result, or was the last. It unlocks r.rounds.mutex.
+func (r *Router) finishRoundCall(round *Round, result *roundResult) {
 	round.pendingCount--
-	isLastReply := round.pendingCount == 0
-	if isLastReply {
+	isLastCall := round.pendingCount == 0
+	if isLastCall {
 		round.timeout.Stop()
-		if !round.hasEnded && result == nil {
-			round.isLeaderLate = true
-			result = q.findResult(round)
-		}
 	}
-	q.mutex.Unlock()
-	if result != nil || isLastReply {
+	r.rounds.mutex.Unlock()
+	if result != nil || isLastCall {
 		r.endRound(round, result)
 	}
 }
 
-// findResult returns nil if the replies of round do not suffice. It requires q.mutex.
-func (q *roundQueue) findResult(round *Round) *roundResult {
-	if leader := quorum.FindConfirmedLeader(round.states); leader != nil {
-		result := newLeaderResult(round, leader)
-		if q.isLeaderLate = false; q.knownLeader == nil || !result.startTime.Before(q.knownLeader.startTime) {
-			q.knownLeader = result
-		}
-		return result
-	}
-	if round.hasEnded || !round.isLeaderLate {
+// findLeaderResult returns nil if the replies of round confirm no leader. It requires q.mutex.
+func (q *roundQueue) findLeaderResult(round *Round) *roundResult {
+	leader := quorum.FindConfirmedLeader(round.states)
+	if leader == nil {
 		return nil
 	}
-	result := round.knownLeader.continueWithLogs(round.states)
-	if result != nil {
-		q.isLeaderLate = true
-		q.leaderlessCount.Add(1)
+	result := newLeaderResult(round, leader)
+	if q.isLeaderLate = false; q.knownLeader == nil || !result.startTime.Before(q.knownLeader.startTime) {
+		q.knownLeader = result
 	}
 	return result
 }
@@ -221,15 +215,8 @@ func (r *Router) stopWaitingForLeader(round *Round) {
 	if round.pendingCount > 0 {
 		round.timeout = time.AfterFunc(roundTimeout-lateLeaderDelay, func() { r.abandonRound(round) })
 	}
-	var result *roundResult
-	if !round.hasEnded {
-		round.isLeaderLate = true
-		result = q.findResult(round)
-	}
+	r.continueWithoutLeader(round)
 	q.mutex.Unlock()
-	if result != nil {
-		r.endRound(round, result)
-	}
 }
 
 func (r *Router) abandonRound(round *Round) {

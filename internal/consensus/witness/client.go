@@ -108,6 +108,11 @@ func (c *Client) Read(ctx context.Context, active []*consensuspb.Configuration) 
 	return c.update(ctx, active, 0, nil, quorum.QueryTimeout, nil)
 }
 
+// ReadQuorum is a Read that returns as soon as a read quorum has replied.
+func (c *Client) ReadQuorum(ctx context.Context, active []*consensuspb.Configuration) Outcome {
+	return c.update(ctx, active, 0, nil, quorum.QueryTimeout, GetReadQuorum)
+}
+
 // RaiseTerm is a Read that also raises the witnesses' term to at least term. It waits for required as long as a write
 // would, and reports whether that quorum has replied.
 func (c *Client) RaiseTerm(

@@ -826,7 +826,9 @@ type Report struct {
 	// The request had the mark or an entry of another history.
 	HasDiverged bool `protobuf:"varint,15,opt,name=has_diverged,json=hasDiverged,proto3" json:"has_diverged,omitempty"`
 	// The last applied entry, if the member takes no part in Raft.
-	LastEntry     *EntryDigest `protobuf:"bytes,16,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	LastEntry *EntryDigest `protobuf:"bytes,16,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	// The member has treated no later entry as committed, also before its start.
+	CommitBound   uint64 `protobuf:"varint,17,opt,name=commit_bound,json=commitBound,proto3" json:"commit_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +973,13 @@ func (x *Report) GetLastEntry() *EntryDigest {
 		return x.LastEntry
 	}
 	return nil
+}
+
+func (x *Report) GetCommitBound() uint64 {
+	if x != nil {
+		return x.CommitBound
+	}
+	return 0
 }
 
 // Diagnosis is what an operator needs to know of a member whose cluster elects no leader or commits nothing.
@@ -2046,7 +2055,7 @@ const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06sender\x18\x03 \x01(\tR\x06sender\x126\n" +
 	"\x04mark\x18\x04 \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04mark\x12A\n" +
 	"\n" +
-	"last_entry\x18\x05 \x01(\v2\".zalstore.consensus.v1.EntryDigestR\tlastEntry\"\xc0\x05\n" +
+	"last_entry\x18\x05 \x01(\v2\".zalstore.consensus.v1.EntryDigestR\tlastEntry\"\xe3\x05\n" +
 	"\x06Report\x128\n" +
 	"\acluster\x18\x01 \x01(\v2\x1e.zalstore.consensus.v1.ClusterR\acluster\x12*\n" +
 	"\x11volume_cluster_id\x18\x02 \x01(\x06R\x0fvolumeClusterId\x12\x12\n" +
@@ -2066,7 +2075,8 @@ const file_internal_protocol_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04mark\x18\x0e \x01(\v2\".zalstore.consensus.v1.AppliedMarkR\x04mark\x12!\n" +
 	"\fhas_diverged\x18\x0f \x01(\bR\vhasDiverged\x12A\n" +
 	"\n" +
-	"last_entry\x18\x10 \x01(\v2\".zalstore.consensus.v1.EntryDigestR\tlastEntry\"\xf0\x02\n" +
+	"last_entry\x18\x10 \x01(\v2\".zalstore.consensus.v1.EntryDigestR\tlastEntry\x12!\n" +
+	"\fcommit_bound\x18\x11 \x01(\x04R\vcommitBound\"\xf0\x02\n" +
 	"\tDiagnosis\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.zalstore.consensus.v1.ReportR\x06report\x12L\n" +
 	"\x0econfigurations\x18\x02 \x03(\v2$.zalstore.consensus.v1.ConfigurationR\x0econfigurations\x12K\n" +

@@ -294,6 +294,7 @@ func (m *Report) CloneVT() *Report {
 	r.Mark = m.Mark.CloneVT()
 	r.HasDiverged = m.HasDiverged
 	r.LastEntry = m.LastEntry.CloneVT()
+	r.CommitBound = m.CommitBound
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1028,6 +1029,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if !this.LastEntry.EqualVT(that.LastEntry) {
+		return false
+	}
+	if this.CommitBound != that.CommitBound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2189,6 +2193,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitBound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitBound))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.LastEntry != nil {
 		size, err := m.LastEntry.MarshalToSizedBufferVT(dAtA[:i])
@@ -3552,6 +3563,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.LastEntry != nil {
 		l = m.LastEntry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommitBound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitBound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5926,6 +5940,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitBound", wireType)
+			}
+			m.CommitBound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitBound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,6 +23,9 @@ var (
 	MethodDiagnose = rpc.NewMethod[Empty, Diagnosis](110, "Diagnose", rpc.Control, rpc.TrustedToCoordinator)
 	// MethodGetMemberState returns the member's share of a round that a gateway or client runs (R8).
 	MethodGetMemberState = rpc.NewMethod[Empty, MemberState](120, "GetMemberState", rpc.Control, rpc.ClientToCoordinator)
+	// MethodReadWitnesses reads the witnesses for a round that ends without the leader (R8).
+	MethodReadWitnesses = rpc.NewMethod[Empty, WitnessedPosition](
+		121, "ReadWitnesses", rpc.Control, rpc.ClientToCoordinator)
 	// MethodWaive replaces the member's waiver, which it keeps in memory for WaiverDuration.
 	MethodWaive = rpc.NewMethod[Waiver, Empty](111, "Waive", rpc.Control, rpc.TrustedToCoordinator)
 	// MethodWriteWitnesses writes to the witnesses for the caller.

@@ -96,7 +96,9 @@ func (x *WitnessWrite) GetPosition() *LogPosition {
 type WitnessWriteResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest term in those replies.
-	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The highest position in those replies.
+	Position      *LogPosition `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,68 @@ func (x *WitnessWriteResult) GetTerm() uint64 {
 	return 0
 }
 
+func (x *WitnessWriteResult) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+// WitnessedPosition is the result of a read of the witnesses that began after the request had arrived.
+type WitnessedPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The configuration whose witnesses were read.
+	ConfigurationIndex uint64 `protobuf:"varint,1,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
+	// The highest position in a read quorum of them.
+	Position      *LogPosition `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessedPosition) Reset() {
+	*x = WitnessedPosition{}
+	mi := &file_internal_protocol_consensuspb_witness_relay_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessedPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessedPosition) ProtoMessage() {}
+
+func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_consensuspb_witness_relay_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
+func (*WitnessedPosition) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_consensuspb_witness_relay_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WitnessedPosition) GetConfigurationIndex() uint64 {
+	if x != nil {
+		return x.ConfigurationIndex
+	}
+	return 0
+}
+
+func (x *WitnessedPosition) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 var File_internal_protocol_consensuspb_witness_relay_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_consensuspb_witness_relay_proto_rawDesc = "" +
@@ -148,9 +212,13 @@ const file_internal_protocol_consensuspb_witness_relay_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12L\n" +
 	"\x0econfigurations\x18\x02 \x03(\v2$.zalstore.consensus.v1.ConfigurationR\x0econfigurations\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12>\n" +
-	"\bposition\x18\x04 \x01(\v2\".zalstore.consensus.v1.LogPositionR\bposition\"(\n" +
+	"\bposition\x18\x04 \x01(\v2\".zalstore.consensus.v1.LogPositionR\bposition\"h\n" +
 	"\x12WitnessWriteResult\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04termB;Z9github.com/zalvora/zalstore/internal/protocol/consensuspbb\x06proto3"
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12>\n" +
+	"\bposition\x18\x02 \x01(\v2\".zalstore.consensus.v1.LogPositionR\bposition\"\x84\x01\n" +
+	"\x11WitnessedPosition\x12/\n" +
+	"\x13configuration_index\x18\x01 \x01(\x04R\x12configurationIndex\x12>\n" +
+	"\bposition\x18\x02 \x01(\v2\".zalstore.consensus.v1.LogPositionR\bpositionB;Z9github.com/zalvora/zalstore/internal/protocol/consensuspbb\x06proto3"
 
 var (
 	file_internal_protocol_consensuspb_witness_relay_proto_rawDescOnce sync.Once
@@ -164,21 +232,24 @@ func file_internal_protocol_consensuspb_witness_relay_proto_rawDescGZIP() []byte
 	return file_internal_protocol_consensuspb_witness_relay_proto_rawDescData
 }
 
-var file_internal_protocol_consensuspb_witness_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_protocol_consensuspb_witness_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_protocol_consensuspb_witness_relay_proto_goTypes = []any{
 	(*WitnessWrite)(nil),       // 0: zalstore.consensus.v1.WitnessWrite
 	(*WitnessWriteResult)(nil), // 1: zalstore.consensus.v1.WitnessWriteResult
-	(*Configuration)(nil),      // 2: zalstore.consensus.v1.Configuration
-	(*LogPosition)(nil),        // 3: zalstore.consensus.v1.LogPosition
+	(*WitnessedPosition)(nil),  // 2: zalstore.consensus.v1.WitnessedPosition
+	(*Configuration)(nil),      // 3: zalstore.consensus.v1.Configuration
+	(*LogPosition)(nil),        // 4: zalstore.consensus.v1.LogPosition
 }
 var file_internal_protocol_consensuspb_witness_relay_proto_depIdxs = []int32{
-	2, // 0: zalstore.consensus.v1.WitnessWrite.configurations:type_name -> zalstore.consensus.v1.Configuration
-	3, // 1: zalstore.consensus.v1.WitnessWrite.position:type_name -> zalstore.consensus.v1.LogPosition
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: zalstore.consensus.v1.WitnessWrite.configurations:type_name -> zalstore.consensus.v1.Configuration
+	4, // 1: zalstore.consensus.v1.WitnessWrite.position:type_name -> zalstore.consensus.v1.LogPosition
+	4, // 2: zalstore.consensus.v1.WitnessWriteResult.position:type_name -> zalstore.consensus.v1.LogPosition
+	4, // 3: zalstore.consensus.v1.WitnessedPosition.position:type_name -> zalstore.consensus.v1.LogPosition
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_consensuspb_witness_relay_proto_init() }
@@ -193,7 +264,7 @@ func file_internal_protocol_consensuspb_witness_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_consensuspb_witness_relay_proto_rawDesc), len(file_internal_protocol_consensuspb_witness_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,7 +85,8 @@ func TestGetWithoutTheLeaderDeniesNoOverdueEntry(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		keys := f.PutKeys("photo/", 2, 1000)
 		leader, followers := f.SplitCoordinators()
-		harness.KillNodes(f.ListWitnessMajority())
+		witnesses := f.ListWitnessMajority()
+		harness.KillNodes(witnesses)
 		f.Cluster.Fabric.Block(leader.Name, followers[0].Name)
 		done := make(chan error)
 		go func() { done <- f.Store.Delete(t.Context(), harness.Bucket, keys[0], nil) }()
@@ -95,9 +96,11 @@ func TestGetWithoutTheLeaderDeniesNoOverdueEntry(t *testing.T) {
 
 		f.Cluster.Fabric.Isolate(leader.Name)
 		isolateCoordinators(f)
+		harness.StartNodes(witnesses) // A round without the leader reads them.
+		time.Sleep(time.Second / 2)
 		_, err = f.Store.Head(t.Context(), harness.Bucket, keys[1])
 		require.NoError(t, err)
-		time.Sleep(time.Second + protocol.RaftHeartbeatInterval)
+		time.Sleep(time.Second/2 + protocol.RaftHeartbeatInterval)
 		_, err = f.Store.Head(t.Context(), harness.Bucket, keys[1])
 		require.ErrorIs(t, err, client.ErrUnavailable)
 		require.Error(t, <-done)
