@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -12,12 +13,18 @@ import (
 // AccessKeyMirror lists the access keys repeatedly, and downloads them only when they have changed. It is not safe for
 // concurrent use.
 type AccessKeyMirror struct {
-	query func(context.Context, *protocol.Query) (*protocol.QueryResult, error)
+	client *Client
+	// query calls source, which is the cell that has sent the last index.
+	query       func(context.Context, *protocol.Query) (*protocol.QueryResult, error)
+	source      *cellClient
+	revocations *revocationWatcher
 	// downloads is keyed by ID. It outlasts a failed List, so that the next one continues the download.
 	downloads map[string]downloadedKey
-	// keys is the last result, and indexDigest is computed from it, so it never describes other keys.
+	// keys is the last download, and indexDigest never describes other keys.
 	keys        []AccessKey
 	indexDigest []byte
+	// validKeys is the last result, which omits the keys that another cell has revoked.
+	validKeys []AccessKey
 }
 
 type downloadedKey struct {
@@ -27,36 +34,73 @@ type downloadedKey struct {
 
 // NewAccessKeyMirror returns a mirror that has downloaded nothing yet.
 func (c *Client) NewAccessKeyMirror() *AccessKeyMirror {
-	query := func(ctx context.Context, request *protocol.Query) (*protocol.QueryResult, error) {
-		return c.query(ctx, c.getSoleCell(), request) // Any cell may know of a revocation.
+	m := &AccessKeyMirror{
+		client: c, downloads: map[string]downloadedKey{},
+		revocations: &revocationWatcher{revokedIDs: map[string]bool{}, latestPolls: map[*cellClient]*keyPoll{}},
 	}
-	return &AccessKeyMirror{query: query, downloads: map[string]downloadedKey{}}
+	m.query = func(ctx context.Context, request *protocol.Query) (*protocol.QueryResult, error) {
+		return m.source.sendQuery(ctx, request)
+	}
+	return m
 }
 
-// List returns what [Client.ListAccessKeys] does. Results share memory, and must not be modified.
+// GuardCells makes the client send no request to one of several cells unless List has reported that cell's revocations
+// within maxAge. It is for a server that authorizes requests with the results of List, and must precede the first List.
+func (m *AccessKeyMirror) GuardCells(maxAge time.Duration) {
+	m.revocations.maxAge = maxAge
+	m.client.keyListGuard.Store(m.revocations)
+}
+
+// List returns what [Client.ListAccessKeys] does, without the keys that any cell has reported as revoked. It needs only
+// one cell. Results share memory, and must not be modified.
 //
 // If only the download of new keys fails, List returns the error together with the other current keys.
 func (m *AccessKeyMirror) List(ctx context.Context) ([]AccessKey, error) {
-	result, err := m.queryKeys(ctx,
-		&protocol.ListAccessKeys{Page: &protocol.Page{}, PrefersIndex: true, KnownIndexDigest: m.indexDigest})
-	var ids []string
-	switch index := result.GetAccessKeyIndex(); {
-	case err != nil:
-	case index == nil:
-		ids, err = m.downloadAll(ctx, result)
-	case bytes.Equal(index.Digest, m.indexDigest):
-		return m.keys, nil
-	default:
-		if ids, err = m.downloadMissing(ctx, index.Entries); err != nil {
-			m.retainKeys(m.listDownloaded(index.Entries))
-			return m.keys, exportError(err)
-		}
-	}
+	result, err := m.readIndex(ctx)
 	if err != nil {
 		return nil, exportError(err)
 	}
-	m.retainKeys(ids)
-	return m.keys, nil
+	index, haveKeysChanged := result.AccessKeyIndex, true
+	switch {
+	case index == nil:
+		ids, err := m.downloadAll(ctx, result)
+		if err != nil {
+			return nil, exportError(err)
+		}
+		m.retainKeys(ids)
+	case bytes.Equal(index.Digest, m.indexDigest):
+		haveKeysChanged = false
+	default:
+		var ids []string
+		if ids, err = m.downloadMissing(ctx, index.Entries); err != nil {
+			ids = m.listDownloaded(index.Entries)
+		}
+		// The digest of an index also covers its revocations.
+		if m.retainKeys(ids); len(m.listDownloaded(index.Entries)) == len(index.Entries) {
+			m.indexDigest = index.Digest
+		}
+	}
+	m.validKeys = m.revocations.removeRevoked(m.keys, m.validKeys, haveKeysChanged)
+	return m.validKeys, exportError(err)
+}
+
+// readIndex sets m.source, and returns its index or, from the first release, its first page.
+func (m *AccessKeyMirror) readIndex(ctx context.Context) (*protocol.QueryResult, error) {
+	cells := m.client.cells.GetMap()
+	if len(cells.Cells) > 1 {
+		poll, err := m.revocations.pollCells(ctx, cells, m.indexDigest)
+		if err != nil {
+			return nil, err
+		}
+		m.source = poll.cell
+		return poll.result, nil
+	}
+	m.source = cells.Cells[0].State
+	poll := &keyPoll{cell: m.source, startTime: time.Now()}
+	if poll.result, poll.err = m.queryKeys(ctx, newKeyIndexQuery(m.indexDigest).GetListAccessKeys()); poll.err == nil {
+		m.revocations.recordPoll(poll)
+	}
+	return poll.result, poll.err
 }
 
 // queryKeys adds the keys of the result to m.downloads.

@@ -7,6 +7,7 @@ import (
 	"encoding/base32"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -49,8 +50,7 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 		key.Grants = append(key.Grants,
 			&protocol.Grant{Bucket: grant.Bucket, CanWrite: grant.CanWrite, Actions: uint32(grant.Actions)})
 	}
-	cell := c.cells.GetHomeCell()
-	outcome, err := c.mutate(ctx, cell, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateAccessKey{
+	outcome, err := c.mutate(ctx, homeTarget, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateAccessKey{
 		CreateAccessKey: &protocol.CreateAccessKey{AccessKey: key},
 	}})
 	if err != nil {
@@ -67,7 +67,7 @@ func (c *Client) CreateAccessKey(ctx context.Context, name string, grants []Gran
 func (c *Client) readCreatedKey(ctx context.Context, id string) (AccessKey, error) {
 	// The page after a prefix of id normally begins with id.
 	for startAfter := id[:len(id)-1]; startAfter < id; {
-		page, err := c.query(ctx, c.cells.GetHomeCell(), newAccessKeyQuery(startAfter))
+		page, err := c.query(ctx, homeTarget, newAccessKeyQuery(startAfter))
 		if err != nil {
 			return AccessKey{}, classifyError(ErrOutcomeUnknown, cmp.Or(ctx.Err(), errors.New(exportError(err).Error())))
 		}
@@ -91,18 +91,40 @@ func newAccessKeyQuery(startAfter string) *protocol.Query {
 
 // ListAccessKeys returns all access keys, with their secrets.
 func (c *Client) ListAccessKeys(ctx context.Context) ([]AccessKey, error) {
-	newQuery := func(last *protocol.AccessKey) *protocol.Query { return newAccessKeyQuery(last.GetId()) }
-	keys, err := queryAllPages(ctx, c, c.cells.GetHomeCell(), newQuery, (*protocol.QueryResult).GetAccessKeys)
+	queryPage := func(last *protocol.AccessKey) (*protocol.QueryResult, error) {
+		return c.querySetting(ctx, newAccessKeyQuery(last.GetId()))
+	}
+	keys, err := queryAllPages(queryPage, (*protocol.QueryResult).GetAccessKeys)
 	return convertSlice(keys, decodeAccessKey), exportError(err)
 }
 
-// RevokeAccessKey removes an access key, or fails with [ErrAccessKeyNotFound].
+// RevokeAccessKey removes an access key, or fails with [ErrAccessKeyNotFound]. If only some of several cells answer, it
+// fails with [ErrOutcomeUnknown] and names the others. Every gateway that reaches one of the former refuses the key.
 func (c *Client) RevokeAccessKey(ctx context.Context, id string) error {
-	_, err := c.mutate(ctx, c.cells.GetHomeCell(), identity{"RevokeAccessKey", id},
-		&protocol.Mutation{Operation: &protocol.Mutation_RevokeAccessKey{
-			RevokeAccessKey: &protocol.RevokeAccessKey{Id: id},
-		}})
-	return exportError(err)
+	errs, err := c.callAllCells(ctx, func(cell *cellClient) error {
+		_, err := c.mutate(ctx, pinTarget(homeTarget, cell), identity{"RevokeAccessKey", id},
+			&protocol.Mutation{Operation: &protocol.Mutation_RevokeAccessKey{
+				RevokeAccessKey: &protocol.RevokeAccessKey{Id: id},
+			}})
+		return exportError(err)
+	})
+	// A cell that lacks the key stores its revocation too.
+	failures := slices.DeleteFunc(slices.Clone(errs), func(err error) bool {
+		return err == nil || errors.Is(err, ErrAccessKeyNotFound)
+	})
+	switch {
+	case err != nil:
+		return exportError(err)
+	case len(failures) == 0 && slices.Contains(errs, nil):
+		return nil
+	case len(failures) == 0 || len(errs) == 1:
+		return errs[0]
+	case len(failures) == len(errs):
+		return errors.Join(failures...)
+	default:
+		return newErrorf(ErrOutcomeUnknown, "access key %q is revoked in %d of %d cells; repeat this for the others: %s",
+			id, len(errs)-len(failures), len(errs), errors.Join(failures...).Error())
+	}
 }
 
 func decodeAccessKey(key *protocol.AccessKey) AccessKey {

@@ -42,31 +42,37 @@ func (o *objectWriteCounts) getCounter(owner *protocol.Owner) *atomic.Int32 {
 	return &o[maphash.Comparable(objectHashSeed, [2]string{owner.Bucket, owner.Key})%objectCounterCount]
 }
 
-func (c *Client) areWriteBuffersFull() bool {
-	return float64(c.writingBytes.Load()+c.uploadBudget.GetWaitingBytes()) >
-		maxWritingUtilization*float64(c.uploadBudget.GetCapacity())
+// areWriteBuffersFull counts the writes of one of several cells twice. A cell that is down then takes at most half of
+// what the others leave.
+func (c *Client) areWriteBuffersFull(cell *cellClient) bool {
+	usedBytes := c.writingBytes.Load() + c.uploadBudget.GetWaitingBytes()
+	if c.cellCount.Load() > 1 {
+		usedBytes += cell.writingBytes.Load()
+	}
+	return float64(usedBytes) > maxWritingUtilization*float64(c.uploadBudget.GetCapacity())
 }
 
 // checkAdmission runs before a body is read, so that excess load costs neither memory nor hashing.
-func (c *Client) checkAdmission(ctx context.Context, kind admission.Kind) error {
+func (c *Client) checkAdmission(ctx context.Context, cell *cellClient, kind admission.Kind) error {
 	defer requesttrace.End(ctx, requesttrace.Admission)
-	if c.admission.Admit(ctx, kind) {
+	if cell.admission.Admit(ctx, kind) {
 		return nil
 	}
 	return cmp.Or(exportError(protocol.WithoutEffect(async.GetContextError(ctx))), errTooManyRequests)
 }
 
 // checkWriteAdmission is checkAdmission for a write of owner, which may be nil.
-func (c *Client) checkWriteAdmission(ctx context.Context, owner *protocol.Owner) error {
+func (c *Client) checkWriteAdmission(ctx context.Context, target cellTarget, owner *protocol.Owner) error {
 	if counter := c.objectWriteCounts.getCounter(owner); counter != nil && counter.Load() >= maxWritesPerObject {
 		return errObjectIsBusy
 	}
-	return c.checkAdmission(ctx, admission.Write)
+	return c.checkAdmission(ctx, c.cells.FindCell(target), admission.Write)
 }
 
 // activeWrite is a chunk write or a mutation that waits for the cluster.
 type activeWrite struct {
 	client        *Client
+	cell          *cellClient
 	activity      admission.Activity
 	objectCounter *atomic.Int32
 	payloadBytes  int64
@@ -75,19 +81,24 @@ type activeWrite struct {
 }
 
 // startWrite counts a write of owner, which may be nil, until the result's end.
-func (c *Client) startWrite(ctx context.Context, owner *protocol.Owner, payloadBytes int) activeWrite {
+func (c *Client) startWrite(
+	ctx context.Context, target cellTarget, owner *protocol.Owner, payloadBytes int,
+) activeWrite {
 	write := activeWrite{
-		client: c, objectCounter: c.objectWriteCounts.getCounter(owner), payloadBytes: int64(payloadBytes),
+		client: c, cell: c.cells.FindCell(target), objectCounter: c.objectWriteCounts.getCounter(owner),
+		payloadBytes: int64(payloadBytes),
 	}
 	c.writingBytes.Add(write.payloadBytes)
+	write.cell.writingBytes.Add(write.payloadBytes)
 	if write.objectCounter != nil && write.objectCounter.Add(1) > busyObjectTurnCount {
 		write.releaseTurn = c.busyObjectTurns.Take(ctx)
 	}
-	write.activity = c.admission.StartActivity(ctx, admission.Write)
+	write.activity = write.cell.admission.StartActivity(ctx, admission.Write)
 	return write
 }
 
 func (w activeWrite) end(outcome *protocol.Outcome, err error) {
+	w.cell.writingBytes.Add(-w.payloadBytes)
 	if w.client.writingBytes.Add(-w.payloadBytes); w.objectCounter != nil {
 		w.objectCounter.Add(-1)
 	}
@@ -95,7 +106,7 @@ func (w activeWrite) end(outcome *protocol.Outcome, err error) {
 		w.releaseTurn()
 	}
 	if protocol.GetCode(err) == protocol.Code_OVERLOADED {
-		w.client.admission.RecordWriteOverload()
+		w.cell.admission.RecordWriteOverload()
 	}
 	w.activity.End(outcome != nil)
 }

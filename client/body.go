@@ -39,8 +39,8 @@ type bodyRequest struct {
 }
 
 // startContentRequest returns the request of a put or a part. The caller stops its renewer.
-func (c *Client) startContentRequest(ctx context.Context, cell *cellClient, fields ...string) bodyRequest {
-	return bodyRequest{fields: fields, renewer: c.startRenewals(ctx, cell, fields)}
+func (c *Client) startContentRequest(ctx context.Context, target cellTarget, fields ...string) bodyRequest {
+	return bodyRequest{fields: fields, renewer: c.startRenewals(ctx, target, fields)}
 }
 
 // putBody is the content of an object or a part, together with the caller's checks of it.
@@ -86,7 +86,7 @@ func (c *Client) openBody(
 	if err := body.admitTransfer(ctx, options.Size, options.Size); err != nil {
 		return nil, err
 	}
-	if err := c.checkWriteAdmission(ctx, body.owner); err != nil {
+	if err := c.checkWriteAdmission(ctx, body.getTarget(), body.owner); err != nil {
 		body.transfer.Close()
 		return nil, err
 	}
@@ -104,12 +104,20 @@ func (c *Client) openBody(
 	return body, nil
 }
 
+// getTarget selects the cell of the write.
+func (b *putBody) getTarget() cellTarget {
+	if b.request.renewer != nil {
+		return b.request.renewer.getTarget()
+	}
+	return newKeyTarget(b.destination.Bucket, b.destination.Key)
+}
+
 // admitTransfer waits for the link once, if a body of minBytes is large enough. totalBytes is 0 if the size is unknown.
 func (b *putBody) admitTransfer(ctx context.Context, minBytes, totalBytes int64) (err error) {
 	if b.transfer != nil || minBytes <= memory.ExemptBytes || b.owner != nil && minBytes <= maxUnqueuedPutBytes {
 		return nil
 	}
-	cell := b.client.cells.GetCellForKey(b.destination.Bucket, b.destination.Key)
+	cell := b.client.cells.FindCell(b.getTarget())
 	b.transfer, err = cell.writer.AdmitTransfer(ctx, chunkio.TransferRequest{
 		Name: strings.Join(b.request.fields, "/"), UploadID: b.destination.UploadId, BodyBytes: totalBytes,
 		MustNotWait: b.splitter != nil && !b.client.uploadBudget.HasRoom(0, maxWaitingUtilization),
@@ -171,7 +179,7 @@ func (b *putBody) recheckAdmission(ctx context.Context) error {
 		!admission.ResetStaleTicket(ctx) {
 		return nil
 	}
-	return b.client.checkWriteAdmission(ctx, b.owner)
+	return b.client.checkWriteAdmission(ctx, b.getTarget(), b.owner)
 }
 
 // getIdentity does not depend on how the body was divided into chunks, which may differ in a repetition.

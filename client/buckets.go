@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,7 +32,7 @@ type BucketInfo struct {
 func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
 	if strings.Contains(bucket, ".-") || strings.Contains(bucket, "-.") {
 		// The first release accepted such names, so only their creation is refused.
-		if _, err := c.GetBucket(ctx, bucket); errors.Is(err, ErrBucketNotFound) {
+		if _, err := c.GetBucket(bucketlisting.WithoutUsage(ctx), bucket); errors.Is(err, ErrBucketNotFound) {
 			return newErrorf(ErrInvalidBucketName, "bucket name %q has a hyphen next to a period", bucket)
 		} else if err != nil {
 			return err
@@ -72,22 +73,22 @@ func (c *Client) mutateBucket(ctx context.Context, bucket string, fields identit
 	if err := validateBucketName(bucket); err != nil {
 		return err
 	}
-	if err := c.checkWriteAdmission(ctx, nil); err != nil {
+	owner, target := &protocol.Owner{Bucket: bucket}, newKeyTarget(bucket, "")
+	if err := c.checkWriteAdmission(ctx, target, nil); err != nil {
 		return err
 	}
-	owner := &protocol.Owner{Bucket: bucket}
-	_, err := c.mutateOnce(ctx, c.cells.GetHomeCell(), owner, mutation, finalStep{fields: append(fields, bucket)})
+	_, err := c.mutateOnce(ctx, target, owner, mutation, finalStep{fields: append(fields, bucket)})
 	return exportError(err)
 }
 
-// GetBucket describes a bucket, or fails with [ErrBucketNotFound].
+// GetBucket describes a bucket, or fails with [ErrBucketNotFound]. Its counts need every cell that owns slots.
 func (c *Client) GetBucket(ctx context.Context, bucket string) (BucketInfo, error) {
 	if err := validateBucketName(bucket); err != nil {
 		return BucketInfo{}, err
 	}
-	result, err := c.query(ctx, c.getSoleCell(), &protocol.Query{
-		Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: bucket, IncludeUsage: true}},
-	})
+	result, err := c.queryBuckets(ctx, &protocol.Query{Operation: &protocol.Query_GetBucket{
+		GetBucket: &protocol.GetBucket{Bucket: bucket, IncludeUsage: !bucketlisting.OmitsUsage(ctx)},
+	}})
 	if err != nil {
 		return BucketInfo{}, exportError(err)
 	}
@@ -96,15 +97,55 @@ func (c *Client) GetBucket(ctx context.Context, bucket string) (BucketInfo, erro
 
 // ListBuckets returns all buckets in order of name.
 func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
-	newQuery := func(last *protocol.Bucket) *protocol.Query {
+	queryPage := func(last *protocol.Bucket) (*protocol.QueryResult, error) {
 		request := &protocol.ListBuckets{
-			Page: &protocol.Page{StartAfter: last.GetName()}, IncludeUsage: true,
+			Page: &protocol.Page{StartAfter: last.GetName()}, IncludeUsage: !bucketlisting.OmitsUsage(ctx),
 			OmitCors: bucketlisting.OmitsConfiguration(ctx),
 		}
-		return &protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: request}}
+		return c.queryBuckets(ctx, &protocol.Query{Operation: &protocol.Query_ListBuckets{ListBuckets: request}})
 	}
-	buckets, err := queryAllPages(ctx, c, c.getSoleCell(), newQuery, (*protocol.QueryResult).GetBuckets)
+	buckets, err := queryAllPages(queryPage, (*protocol.QueryResult).GetBuckets)
 	return convertSlice(buckets, decodeBucket), exportError(err)
+}
+
+// queryBuckets adds up the usage in all cells, unless ctx omits it. Any cell can then answer.
+func (c *Client) queryBuckets(ctx context.Context, query *protocol.Query) (*protocol.QueryResult, error) {
+	if bucketlisting.OmitsUsage(ctx) {
+		return c.querySetting(ctx, query)
+	}
+	results, err := c.broadcastQuery(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	total := results[0]
+	for _, result := range results[1:] {
+		if result.IsTruncated {
+			total.IsTruncated = true
+			total.Buckets = slices.DeleteFunc(total.Buckets, func(bucket *protocol.Bucket) bool {
+				return bucket.Name > getLast(result.Buckets).Name
+			})
+		}
+		for _, bucket := range result.Buckets {
+			index, isFound := slices.BinarySearchFunc(total.Buckets, bucket.Name,
+				func(other *protocol.Bucket, name string) int { return strings.Compare(other.Name, name) })
+			if isFound {
+				addUsage(total.Buckets[index].Usage, bucket.Usage)
+			}
+		}
+	}
+	return total, nil
+}
+
+func addUsage(total, part *protocol.BucketUsage) {
+	if total == nil || part == nil {
+		return
+	}
+	total.ObjectCount += part.ObjectCount
+	total.Bytes += part.Bytes
+	total.HasBytes = total.HasBytes && part.HasBytes
+	total.NoncurrentCount += part.NoncurrentCount
+	total.NoncurrentBytes += part.NoncurrentBytes
+	total.DeleteMarkerCount += part.DeleteMarkerCount
 }
 
 func decodeBucket(bucket *protocol.Bucket) BucketInfo {

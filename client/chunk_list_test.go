@@ -17,7 +17,7 @@ func TestChunkListsOfOpenDownloadsStayWithinTheirBudget(t *testing.T) {
 	}
 	store := &Client{chunkListBudget: memory.NewBudget(int64(response.SizeVT()))}
 	for _, maxCount := range []int{chunkCount, memory.ExemptBytes / 80} {
-		object := Object{download: newDownload(t.Context(), store, &protocol.LookupRequest{}, response)}
+		object := Object{download: newDownload(t.Context(), store, nil, &protocol.LookupRequest{}, response)}
 		defer object.Close()
 		count := 0
 		for list := object.download.chunks; !list.isEmpty(); list.removeFirst() {

@@ -19,14 +19,17 @@ import (
 type Client struct {
 	rpcClient *rpc.Client
 	cells     *routing.Cells[*cellClient]
-	cache     *chunkcache.Cache
+	// cellCount is the number of cellClients that have been created.
+	cellCount atomic.Uint32
+	// keyListGuard is nil unless AccessKeyMirror.GuardCells has been called.
+	keyListGuard atomic.Pointer[revocationWatcher]
+	cache        *chunkcache.Cache
 	// The budgets are separate, so that a copy cannot deadlock and neither direction can starve the other.
 	uploadBudget    *memory.Budget
 	downloadBudget  *memory.Budget
 	chunkListBudget *memory.Budget
 	allocator       *splitter.Allocator
 	spool           *spool.Spool
-	admission       *admission.Controller
 
 	observer          callObserver
 	objectWriteCounts objectWriteCounts
@@ -43,7 +46,7 @@ func New(config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, classifyError(ErrInvalidArgument, err)
 	}
-	clusterID, err := config.parseClusterID()
+	seeds, err := config.listSeeds()
 	if err != nil {
 		return nil, classifyError(ErrInvalidArgument, err)
 	}
@@ -52,14 +55,9 @@ func New(config Config) (*Client, error) {
 		return nil, classifyError(ErrInvalidArgument, err)
 	}
 	bufferBytes := cmp.Or(config.BufferBytes, DefaultBufferBytes)
-	rpcClient := rpc.NewClient(network)
-	router := routing.New(rpcClient, config.Coordinators)
-	router.PinCluster(clusterID)
-	home := newCellClient(rpcClient, router, cmp.Or(config.Logger, slog.New(slog.DiscardHandler)))
-	home.reader.PreferFailureDomain(config.FailureDomain)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	client := &Client{
-		rpcClient:       rpcClient,
-		cells:           routing.NewCells(home),
+		rpcClient:       rpc.NewClient(network),
 		cache:           chunkcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
 		uploadBudget:    memory.NewBudget(bufferBytes),
 		downloadBudget:  memory.NewBudget(bufferBytes),
@@ -70,23 +68,21 @@ func New(config Config) (*Client, error) {
 	client.spool = spool.New(config.SpoolDirectory, cmp.Or(config.SpoolBytes, DefaultSpoolBytes))
 	client.allocator = splitter.NewAllocator(client.uploadBudget, client.spool)
 	client.busyObjectTurns = admission.NewTurns(busyObjectTurnCount)
-	client.admission = admission.NewController(admission.Signals{
-		AreWriteBuffersFull: client.areWriteBuffersFull, GetSchedulingDelay: config.GetSchedulingDelay,
-		HasNewLeader: client.hasNewLeader, IsLeaderSilent: client.isLeaderSilent,
+	client.cells = routing.NewCells(client.rpcClient, seeds, func(router *routing.Router) *cellClient {
+		return client.newCellClient(router, &config)
 	})
 	if err := client.registerMetrics(config.Registerer); err != nil {
 		_ = client.Close()
 		return nil, fmt.Errorf("register client metrics: %w", err)
 	}
-	router.RequestViews()
 	return client, nil
 }
 
 // Close fails the requests in progress and closes all connections. It always returns nil.
 func (c *Client) Close() error {
 	defer c.cache.Clear()
-	for _, cell := range c.cells.ListCells() {
-		cell.close()
+	for _, cell := range c.cells.Close() {
+		cell.writer.Close()
 	}
 	c.rpcClient.Close()
 	if c.unregisterMetrics != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,11 +18,11 @@ const (
 	clusterTimePollInterval = 50 * time.Millisecond
 )
 
-// fetchClusterTime returns a time that the wall clocks of a majority of the coordinators have reached (R27).
-func (c *Client) fetchClusterTime(ctx context.Context) (time.Time, error) {
+// fetchTime returns a time that the wall clocks of a majority of the cell's coordinators have reached (R27).
+func (c *cellClient) fetchTime(ctx context.Context) (time.Time, error) {
 	for startTime := time.Now(); time.Since(startTime) < clusterTimeTimeout; {
 		// The leader records nothing for a stopped gateway, and returns its time in every release.
-		response, err := routing.CallLeader(ctx, c.getSoleCell().router, protocol.MethodReportGateway,
+		response, err := routing.CallLeader(ctx, c.router, protocol.MethodReportGateway,
 			&protocol.GatewayReport{HasStopped: true})
 		if err != nil {
 			return time.Time{}, exportError(protocol.WithoutEffect(err))
@@ -40,8 +41,13 @@ func (c *Client) fetchClusterTime(ctx context.Context) (time.Time, error) {
 // waitUntilDatesExceed returns once every later write gets a date after limit. It refuses a limit in the cluster's
 // future, because writes that follow the call could then precede limit.
 func (c *Client) waitUntilDatesExceed(ctx context.Context, limit time.Time) error {
+	errs, err := c.callAllCells(ctx, func(cell *cellClient) error { return cell.waitUntilDatesExceed(ctx, limit) })
+	return cmp.Or(exportError(err), cmp.Or(errs...))
+}
+
+func (c *cellClient) waitUntilDatesExceed(ctx context.Context, limit time.Time) error {
 	for {
-		clusterTime, err := c.fetchClusterTime(ctx)
+		clusterTime, err := c.fetchTime(ctx)
 		if err != nil {
 			return err
 		}

@@ -9,7 +9,9 @@ import (
 
 // writeCompletionRecord stores on the volumes which parts a completion is about to publish, so that the object can be
 // recovered after a restore of older metadata. It makes nothing visible.
-func (c *Client) writeCompletionRecord(ctx context.Context, upload *protocol.Upload, parts []*protocol.Part) error {
+func (c *Client) writeCompletionRecord(
+	ctx context.Context, cell *cellClient, upload *protocol.Upload, parts []*protocol.Part,
+) error {
 	record := &protocol.CompletionRecord{
 		FormatVersion: protocol.CompletionRecordFormatVersion, IsMultipart: upload.IsMultipart, Headers: upload.Headers,
 	}
@@ -26,10 +28,10 @@ func (c *Client) writeCompletionRecord(ctx context.Context, upload *protocol.Upl
 	if _, err := record.MarshalToSizedBufferVT(payload.Bytes()); err != nil {
 		return err
 	}
-	outcome, _, err := c.writeChunk(ctx, nil, &protocol.ChunkWrite{Owner: &protocol.Owner{
+	outcome, err := c.writeUploadChunk(ctx, cell, &protocol.Owner{
 		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId,
 		ChunkIndex: protocol.ComputeCompletionRecordIndex(partIDs),
-	}}, payload.Retain())
+	}, payload.Retain())
 	if code := outcome.GetCode(); code == protocol.Code_UPLOAD_NOT_FOUND || code == protocol.Code_BUCKET_NOT_FOUND {
 		return nil // The upload is not open. Only the completion can tell whether an earlier attempt has completed it.
 	}

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zalvora/zalstore/internal/base/manifest"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
 	"github.com/zalvora/zalstore/internal/rpc"
 )
 
@@ -34,6 +36,8 @@ type Config struct {
 	// ClusterID, unless empty, is an ID as 'zalstore status' prints it. The client then uses only that cluster or a
 	// restore of it, even if Coordinators leads to another one with the same secret.
 	ClusterID string
+	// OtherCells lets the client start while the cell of Coordinators is down. It otherwise discovers all cells.
+	OtherCells []CellConfig
 	// Secret is the content of the cluster's secret file, from [NewSecret] or [ReadConfig].
 	Secret Secret
 	// FailureDomain, unless empty, is the --failure-domain of the volumes in this process's zone. Gets read a replica
@@ -54,7 +58,8 @@ type Config struct {
 	// a node that listens with TLS sends ciphertext beside the TLS session.
 	Dialer Dialer
 	// GetSchedulingDelay, if not nil, reports how long the process's incoming requests wait for a CPU. The client admits
-	// fewer calls at a time while that is high. It is called up to 10 times a second, and must not block.
+	// fewer calls at a time while that is high. It is called up to 10 times a second per cell, also concurrently, and must
+	// not block.
 	GetSchedulingDelay func() time.Duration `json:"-" toml:"-" xml:"-" yaml:"-"`
 	// Logger receives warnings about damaged replicas. nil discards them.
 	Logger *slog.Logger
@@ -63,6 +68,14 @@ type Config struct {
 	// OnCall, if not nil, runs at the end of each call for objects or uploads, on its goroutine and with its context. It
 	// has what a log line or a span needs.
 	OnCall func(context.Context, Call) `json:"-" toml:"-" xml:"-" yaml:"-"`
+}
+
+// CellConfig tells how to reach one cell of a cluster that has several.
+type CellConfig struct {
+	Number int
+	// Coordinators and ClusterID are those of the cell, as in [Config].
+	Coordinators []string
+	ClusterID    string
 }
 
 // Dialer opens authenticated connections to nodes.
@@ -84,20 +97,14 @@ func ReadConfig(manifestPath string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	return Config{
-		Coordinators: cluster.Coordinators, ClusterID: cluster.ClusterID, Secret: NewSecret(secret.Encode()),
-	}, nil
+	config := Config{Coordinators: cluster.Coordinators, ClusterID: cluster.ClusterID, Secret: NewSecret(secret.Encode())}
+	for _, cell := range cluster.ListOtherCells() {
+		config.OtherCells = append(config.OtherCells, CellConfig(cell))
+	}
+	return config, nil
 }
 
 func (c *Config) validate() error {
-	if len(c.Coordinators) == 0 {
-		return errors.New("no coordinator address is configured, expected at least 1 host:port")
-	}
-	for _, address := range c.Coordinators {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("coordinator is %q, expected host:port: %w", address, err)
-		}
-	}
 	if c.FailureDomain != "" {
 		if err := protocol.ValidateFailureDomain(c.FailureDomain); err != nil {
 			return err
@@ -112,16 +119,41 @@ func (c *Config) validate() error {
 	return nil
 }
 
-// parseClusterID returns 0 if c.ClusterID is empty.
-func (c *Config) parseClusterID() (protocol.ClusterID, error) {
-	if c.ClusterID == "" {
-		return 0, nil
+// listSeeds returns the cell of c.Coordinators, followed by c.OtherCells.
+func (c *Config) listSeeds() ([]routing.Seed, error) {
+	first, err := CellConfig{Coordinators: c.Coordinators, ClusterID: c.ClusterID}.parseSeed()
+	seeds := []routing.Seed{first}
+	for _, cell := range c.OtherCells {
+		seed, cellErr := cell.parseSeed()
+		if slices.ContainsFunc(seeds[1:], func(other routing.Seed) bool { return other.Number == seed.Number }) {
+			cellErr = errors.New("the cell is listed twice")
+		}
+		if seeds = append(seeds, seed); cellErr != nil {
+			return nil, fmt.Errorf("cell %d: %w", cell.Number, cellErr)
+		}
 	}
-	id, err := protocol.ParseClusterID(c.ClusterID)
-	if err != nil {
-		return 0, fmt.Errorf("cluster ID is %q, %w", c.ClusterID, err)
+	return seeds, err
+}
+
+func (c CellConfig) parseSeed() (seed routing.Seed, err error) {
+	seed = routing.Seed{Number: uint32(c.Number), Addresses: c.Coordinators}
+	if c.Number < 0 || c.Number > protocol.MaxCellNumber {
+		return seed, fmt.Errorf("expected a number from 0 to %d", protocol.MaxCellNumber)
 	}
-	return id, nil
+	if len(c.Coordinators) == 0 {
+		return seed, errors.New("no coordinator address is configured, expected at least 1 host:port")
+	}
+	for _, address := range c.Coordinators {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return seed, fmt.Errorf("coordinator is %q, expected host:port: %w", address, err)
+		}
+	}
+	if c.ClusterID != "" {
+		if seed.ClusterID, err = protocol.ParseClusterID(c.ClusterID); err != nil {
+			return seed, fmt.Errorf("cluster ID is %q, %w", c.ClusterID, err)
+		}
+	}
+	return seed, nil
 }
 
 func (c *Config) newNetwork() (rpc.Network, error) {

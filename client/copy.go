@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"strconv"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -30,7 +29,7 @@ func (c *Client) Copy(
 	if err != nil {
 		return ObjectInfo{}, exportError(err)
 	}
-	renewer := c.startRenewals(ctx, job.getCell(), attempts...)
+	renewer := c.startRenewals(ctx, job.getTarget(), attempts...)
 	defer renewer.stop()
 	for _, fields := range attempts[firstIndex:] {
 		info, err := job.runAttempt(ctx, bodyRequest{fields: fields, isCopy: true, renewer: renewer})
@@ -54,9 +53,9 @@ type objectCopy struct {
 	replacesSource bool
 }
 
-// getCell returns the cell of the destination.
-func (j *objectCopy) getCell() *cellClient {
-	return j.client.cells.GetCellForKey(j.bucket, j.key)
+// getTarget selects the cell of the destination.
+func (j *objectCopy) getTarget() cellTarget {
+	return newKeyTarget(j.bucket, j.key)
 }
 
 func (j *objectCopy) isInPlace() bool {
@@ -77,7 +76,7 @@ func (j *objectCopy) listAttempts(ctx context.Context) (attempts []identity, fir
 		if token == "" {
 			return attempts, 0, nil
 		}
-		outcome, err := j.getCell().renewOutcome(ctx, getLast(attempts).deriveRequestID(token), time.Time{})
+		outcome, err := j.client.renewOutcome(ctx, j.getTarget(), getLast(attempts).deriveRequestID(token))
 		if outcome == nil || !j.isConflict(getOutcomeError(outcome)) {
 			return attempts, firstIndex, err
 		}
@@ -121,7 +120,7 @@ func (j *objectCopy) runAttempt(ctx context.Context, request bodyRequest) (Objec
 	}
 	object, err := j.client.Get(ctx, j.source.Bucket, j.source.Key, j.source.getOptions())
 	if err != nil {
-		outcome, err := j.client.refuseCopy(ctx, j.getCell(), request.fields, err)
+		outcome, err := j.client.refuseCopy(ctx, j.getTarget(), request.fields, err)
 		if err != nil {
 			return ObjectInfo{}, err
 		}
@@ -159,7 +158,7 @@ func (j *objectCopy) prepareTee(ctx context.Context, fields identity) error {
 			j.options.Tee)
 	case !canReset && token != "":
 		// Every repetition would otherwise use up its Tee on the attempt that had the first conflict.
-		outcome, err := j.getCell().renewOutcome(ctx, fields.deriveRequestID(token), time.Time{})
+		outcome, err := j.client.renewOutcome(ctx, j.getTarget(), fields.deriveRequestID(token))
 		if outcome != nil && j.isConflict(getOutcomeError(outcome)) {
 			return getOutcomeError(outcome)
 		}
@@ -195,12 +194,11 @@ func (c *Client) CopyPart(
 	ctx, call := c.startCall(ctx, "CopyPart", upload.Bucket, upload.Key)
 	defer call.end(&err)
 	fields := source.getIdentity("CopyPart", upload.ID, strconv.Itoa(number))
-	cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
-	request := bodyRequest{fields: fields, isCopy: true, renewer: c.startRenewals(ctx, cell, fields)}
+	request := bodyRequest{fields: fields, isCopy: true, renewer: c.startRenewals(ctx, upload.getTarget(), fields)}
 	defer request.renewer.stop()
 	object, err := c.Get(ctx, source.Bucket, source.Key, source.getOptions())
 	if err != nil {
-		outcome, err := c.refuseCopy(ctx, cell, fields, err)
+		outcome, err := c.refuseCopy(ctx, upload.getTarget(), fields, err)
 		if err != nil {
 			return Part{}, err
 		}

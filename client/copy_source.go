@@ -11,15 +11,15 @@ import (
 
 // refuseCopy ends a copy whose source could not be opened because of sourceError. Under an idempotency token, another
 // attempt may have applied or still be under way, so the log decides: the result is the outcome of that attempt, or an
-// error. cell is that of the destination.
+// error. target is the destination.
 func (c *Client) refuseCopy(
-	ctx context.Context, cell *cellClient, fields identity, sourceError error,
+	ctx context.Context, target cellTarget, fields identity, sourceError error,
 ) (*protocol.Outcome, error) {
 	code := getSourceRefusalCode(sourceError)
 	if code == protocol.Code_OK || getIdempotencyToken(ctx) == "" {
 		return nil, sourceError
 	}
-	outcome, err := c.mutate(ctx, cell, fields, protocol.NewSourceRefusal(code))
+	outcome, err := c.mutate(ctx, target, fields, protocol.NewSourceRefusal(code))
 	if outcome.IsSourceRefusal() {
 		return nil, sourceError
 	}

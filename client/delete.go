@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"strconv"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/base/replay"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -49,16 +48,15 @@ func (c *Client) DeleteObject(
 	if err := cmp.Or(validateObjectName(bucket, key), settings.VersionID.validateIfSet()); err != nil {
 		return DeleteResult{}, err
 	}
-	owner := &protocol.Owner{Bucket: bucket, Key: key}
-	if err := c.checkWriteAdmission(ctx, owner); err != nil {
+	owner, target := &protocol.Owner{Bucket: bucket, Key: key}, newKeyTarget(bucket, key)
+	if err := c.checkWriteAdmission(ctx, target, owner); err != nil {
 		return DeleteResult{}, err
 	}
 	fields := settings.getIdentity(bucket, key)
 	if replay.GetSignature(ctx) != nil {
 		fields = append(fields, string(settings.VersionID)) // One request may delete both a key and its null version.
 	}
-	cell := c.cells.GetCellForKey(bucket, key)
-	outcome, err := c.mutateOnce(ctx, cell, owner, newDeleteMutation(bucket, key, settings), finalStep{
+	outcome, err := c.mutateOnce(ctx, target, owner, newDeleteMutation(bucket, key, settings), finalStep{
 		fields: fields,
 		confirm: func(ctx context.Context, _ string) (*protocol.Outcome, error) {
 			return c.confirmDeletion(ctx, owner, settings)
@@ -79,7 +77,7 @@ func (c *Client) HasDeleteResult(ctx context.Context, bucket, key string, option
 		return false, nil
 	}
 	requestID := getOptions(options).getIdentity(bucket, key).deriveRequestID(token)
-	outcome, err := c.cells.GetCellForKey(bucket, key).renewOutcome(ctx, requestID, time.Time{})
+	outcome, err := c.renewOutcome(ctx, newKeyTarget(bucket, key), requestID)
 	return outcome != nil, exportError(err)
 }
 

@@ -50,6 +50,8 @@ type position struct {
 	// requested range if that has more chunks than one lookup returns or memory allows.
 	chunks                  chunkList
 	chunkOffset, nextOffset int64
+	// cell stores chunks.
+	cell *cellClient
 }
 
 type segmentResult struct {
@@ -85,7 +87,8 @@ type download struct {
 }
 
 func newDownload(
-	ctx context.Context, client *Client, request *protocol.LookupRequest, response *protocol.LookupResponse,
+	ctx context.Context, client *Client, cell *cellClient, request *protocol.LookupRequest,
+	response *protocol.LookupResponse,
 ) download {
 	chunks, reservation := newChunkList(response.Chunks, client.chunkListBudget)
 	return download{
@@ -97,6 +100,7 @@ func newDownload(
 		budget: client.downloadBudget,
 		position: position{
 			chunks: chunks, chunkOffset: int64(response.FirstChunkOffset), nextOffset: int64(response.RangeOffset),
+			cell: cell,
 		},
 		endOffset: int64(response.RangeOffset + response.RangeLength), chunkListReservation: reservation,
 	}
@@ -132,14 +136,23 @@ func (d *download) readNext() (next segment, _ error) {
 // readInline may wait for memory, which cannot deadlock because the download holds none.
 func (d *download) readInline() (segment, error) {
 	if d.chunks.isEmpty() {
-		chunks, err := d.source.findChunks(d.ctx, d.chunkOffset, d.endOffset-d.chunkOffset)
+		chunks, cell, err := d.source.findChunks(d.ctx, d.chunkOffset, d.endOffset-d.chunkOffset)
 		if err != nil {
 			return segment{}, err
 		}
 		d.chunkListReservation.Release()
+		d.cell = cell
 		d.chunks, d.chunkListReservation = newChunkList(chunks, d.source.client.chunkListBudget)
 	}
 	next := d.planRange(d.getSegmentBytes())
+	if d.lastReturnTime.IsZero() && d.source.client.hasSeveralCells() {
+		// Reads of a cell whose volumes do not answer would otherwise fill the budget of all.
+		share, err := d.cell.readBudget.Reserve(d.ctx, min(next.countBlockBytes(), int(d.cell.readBudget.GetCapacity())))
+		if err != nil {
+			return segment{}, protocol.WithoutEffect(err)
+		}
+		defer share.Release()
+	}
 	reservation, ok := d.budget.TryReserve(next.countBlockBytes(), segmentUtilization)
 	if !ok {
 		next = d.planRange(protocol.BlockBytes)
@@ -151,7 +164,7 @@ func (d *download) readInline() (segment, error) {
 	}
 	if !d.lastReturnTime.IsZero() {
 		// Get has returned, so nothing else shows the limiter that this request waits for the cluster again.
-		defer d.source.client.admission.StartActivity(d.ctx, admission.Read).End(false)
+		defer d.cell.admission.StartActivity(d.ctx, admission.Read).End(false)
 	}
 	next.isFirst = d.lastReturnTime.IsZero()
 	end := d.markRequested(next)
@@ -195,7 +208,7 @@ func (d *download) getSegmentBytes() int {
 func (d *download) planRange(segmentBytes int) chunkRange {
 	chunk, start := d.chunks.getFirst(), int(d.nextOffset-d.chunkOffset)
 	end := min(int64(start-start%segmentBytes+segmentBytes), int64(chunk.Size), d.endOffset-d.chunkOffset)
-	return chunkRange{chunk: chunk, chunkOffset: d.chunkOffset, start: start, end: int(end)}
+	return chunkRange{cell: d.cell, chunk: chunk, chunkOffset: d.chunkOffset, start: start, end: int(end)}
 }
 
 func (d *download) markRequested(requested chunkRange) (end position) {

@@ -8,6 +8,9 @@ import (
 // cluster has no root key, and refuses puts with [ErrRaiseRequired].
 func (c *Client) IsEncrypting(ctx context.Context) (bool, error) {
 	// The known key proves nothing, because the cluster may since have been restored without it.
-	key, err := c.getSoleCell().keys.FetchWriteKey(ctx)
-	return key != nil, exportError(err)
+	isEncrypting, err := callAnyCell(ctx, c, func(ctx context.Context, cell *cellClient) (bool, error) {
+		key, err := cell.keys.FetchWriteKey(ctx)
+		return key != nil, err
+	})
+	return isEncrypting, exportError(err)
 }

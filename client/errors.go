@@ -163,14 +163,14 @@ func exportError(err error) error {
 		return classifyError(ErrSizeMismatch, err)
 	}
 	class := cmp.Or(errorsByCode[protocol.GetCode(err)], ErrUnavailable)
-	isClusterFailure := errors.Is(class, ErrUnavailable) || errors.Is(class, ErrOutcomeUnknown)
+	describesCluster := errors.Is(class, ErrUnavailable) || errors.Is(class, ErrOutcomeUnknown)
 	_, isSourceRefusal := errors.AsType[sourceRefusalError](err)
 	switch refusal, hasCode := errors.AsType[*rpc.Error](err); {
 	case errors.Is(err, rpc.ErrWrongSecret) && !protocol.IsOutcomeUnknown(err):
 		err = classifyError(ErrWrongSecret, err)
 	case errors.Is(err, routing.ErrClosed):
 		err = classifyError(ErrClosed, err)
-	case !isClusterFailure && hasCode && refusal.Message != "" && !isSourceRefusal:
+	case !describesCluster && hasCode && refusal.Message != "" && !isSourceRefusal:
 		err = refusal // Every coordinator would refuse the request, so the message names none.
 	}
 	return classifyError(class, err)

@@ -101,6 +101,10 @@ func (c *Client) GetFeed(ctx context.Context, bucket string) (FeedInfo, error) {
 // readFeed needs no admission, because a consumer has one read in progress.
 func (c *Client) readFeed(ctx context.Context, request *protocol.ReadFeedRequest) (*protocol.ReadFeedResponse, error) {
 	request.SupportedVersion = protocol.SupportedClusterVersion
-	response, err := routing.CallAny(ctx, c.getSoleCell().router, protocol.MethodReadFeed, request)
+	cell, err := c.getSoleCell("a change feed")
+	if err != nil {
+		return nil, err
+	}
+	response, err := routing.CallAny(ctx, cell.router, protocol.MethodReadFeed, request)
 	return response, exportError(protocol.WithoutEffect(err))
 }

@@ -61,8 +61,12 @@ func (c *Client) AdvanceFeedCheckpoint(
 func (c *Client) verifyExpiredCheckpoint(
 	ctx context.Context, request *protocol.ReadFeedRequest,
 ) (*protocol.ReadFeedResponse, error) {
+	cell, err := c.getSoleCell("a change feed")
+	if err != nil {
+		return nil, err
+	}
 	failure := newErrorf(ErrCursorExpired, "no coordinator remembers the checkpoint of bucket %q", request.Bucket)
-	for response, err := range routing.CallEach(ctx, c.getSoleCell().router, protocol.MethodReadFeed, request) {
+	for response, err := range routing.CallEach(ctx, cell.router, protocol.MethodReadFeed, request) {
 		switch code := protocol.GetCode(err); {
 		case err == nil || code == protocol.Code_FEED_REPLACED:
 			return response, exportError(err)

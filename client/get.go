@@ -39,16 +39,20 @@ func (c *Client) Get(ctx context.Context, bucket, key string, options *GetOption
 		return nil, err
 	}
 	defer request.ReturnToVTPool()
-	if err := c.checkAdmission(ctx, admission.Read); err != nil {
+	target := newKeyTarget(bucket, key)
+	expectedOwner := c.cells.FindCell(target)
+	if err := c.checkAdmission(ctx, expectedOwner, admission.Read); err != nil {
 		return nil, err
 	}
-	activity := c.admission.StartActivity(ctx, admission.Read)
+	activity := expectedOwner.admission.StartActivity(ctx, admission.Read)
 	var object *Object
 	defer func() {
 		activity.End(!errors.Is(err, ErrUnavailable) && (object == nil || !object.download.isServedLater))
 	}()
 	for {
-		object, err = c.openObject(ctx, request, selection)
+		object, err = callOwner(ctx, c, target, func(cell *cellClient) (*Object, error) {
+			return c.openObject(ctx, cell, request, selection)
+		})
 		if err = exportError(err); isFromCaller(err) || !errors.Is(err, errVersionReclaimed) {
 			return object, err
 		}
@@ -77,40 +81,55 @@ func newLookupRequest(bucket, key string, options GetOptions) (*protocol.LookupR
 	return request, nil
 }
 
-// lookUpObject makes a lookup, which is linearizable (R8) unless request.AcceptsUnconfirmed is set. The response omits
-// the chunks that do not fit in one message.
-func (c *Client) lookUpObject(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-	response, err := c.prepareLookup(request).LookUp(ctx, request)
+// lookUpObject makes a linearizable lookup (R8), and also returns the cell that has the chunks. The response omits
+// those that do not fit in one message.
+func (c *Client) lookUpObject(
+	ctx context.Context, request *protocol.LookupRequest,
+) (response *protocol.LookupResponse, owner *cellClient, err error) {
+	c.prepareLookup(request)
+	response, err = callOwner(ctx, c, newKeyTarget(request.Bucket, request.Key),
+		func(cell *cellClient) (*protocol.LookupResponse, error) {
+			owner = cell
+			return cell.lookUp(ctx, request)
+		})
+	return response, owner, err
+}
+
+// lookUp is linearizable unless request.AcceptsUnconfirmed is set.
+func (c *cellClient) lookUp(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	response, err := c.router.LookUp(ctx, request)
 	requesttrace.End(ctx, requesttrace.Lookup)
 	return response, protocol.WithoutEffect(err)
 }
 
-// lookUpInRound is lookUpObject beside a round, which is nil if the coordinator confirms the row.
-func (c *Client) lookUpInRound(
+// lookUpInRound is lookUp beside a round, which is nil if the coordinator confirms the row.
+func (c *cellClient) lookUpInRound(
 	ctx context.Context, request *protocol.LookupRequest,
 ) (*protocol.LookupResponse, *routing.Round, error) {
-	response, round, err := c.prepareLookup(request).LookUpInRound(ctx, request)
+	response, round, err := c.router.LookUpInRound(ctx, request)
 	requesttrace.End(ctx, requesttrace.Lookup)
 	return response, round, protocol.WithoutEffect(err)
 }
 
-// prepareLookup sets the limits of request, and returns the router for its key.
-func (c *Client) prepareLookup(request *protocol.LookupRequest) *routing.Router {
+// prepareLookup sets the limits of request.
+func (c *Client) prepareLookup(request *protocol.LookupRequest) {
 	request.MaxResponseBytes, request.SupportedVersion = c.maxLookupBytes, protocol.SupportedClusterVersion
 	if !c.chunkListBudget.HasRoom(0, wholeLookupUtilization) {
 		request.MaxResponseBytes = min(request.MaxResponseBytes, memory.ExemptBytes)
 	}
-	return c.cells.GetCellForKey(request.Bucket, request.Key).router
 }
 
 // openObject runs the lookup and the first read beside the round that confirms them (R8). A row that the round shows to
 // be too old is looked up once more, and then left to a coordinator's own round.
-func (c *Client) openObject(ctx context.Context, request *protocol.LookupRequest, options GetOptions) (*Object, error) {
-	response, round, err := c.lookUpInRound(ctx, request)
+func (c *Client) openObject(
+	ctx context.Context, cell *cellClient, request *protocol.LookupRequest, options GetOptions,
+) (*Object, error) {
+	c.prepareLookup(request)
+	response, round, err := cell.lookUpInRound(ctx, request)
 	for attemptCount := 0; ; attemptCount++ {
 		if attemptCount > 0 {
 			request.AcceptsUnconfirmed = round != nil && attemptCount == 1 && round.HasSucceeded()
-			response, err = c.lookUpObject(ctx, request)
+			response, err = cell.lookUp(ctx, request)
 		}
 		if err != nil {
 			return nil, err
@@ -120,7 +139,7 @@ func (c *Client) openObject(ctx context.Context, request *protocol.LookupRequest
 		if confirmsFirst && !confirmLookup(ctx, round, response) {
 			continue
 		}
-		object, err := c.openVersion(ctx, request, response, options)
+		object, err := c.openVersion(ctx, cell, request, response, options)
 		if confirmsFirst || confirmLookup(ctx, round, response) {
 			// A pooled message keeps the capacity of its lists, so a long one is left to the garbage collector.
 			if err == nil && len(response.Chunks)+len(response.Parts) <= 1 {
@@ -142,7 +161,8 @@ func confirmLookup(ctx context.Context, round *routing.Round, response *protocol
 
 // openVersion reads the first bytes of the version in response.
 func (c *Client) openVersion(
-	ctx context.Context, request *protocol.LookupRequest, response *protocol.LookupResponse, options GetOptions,
+	ctx context.Context, cell *cellClient, request *protocol.LookupRequest, response *protocol.LookupResponse,
+	options GetOptions,
 ) (*Object, error) {
 	if err := checkFoundVersion(request, response); err != nil {
 		return nil, err
@@ -170,7 +190,7 @@ func (c *Client) openVersion(
 	if options.OmitContent || object.Length == 0 {
 		return object, nil
 	}
-	object.download = newDownload(ctx, c, request, response)
+	object.download = newDownload(ctx, c, cell, request, response)
 	if err := object.advance(); err != nil {
 		_ = object.Close()
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"strconv"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -36,7 +35,7 @@ func (c *Client) UpdateLifecycle(ctx context.Context, bucket string, update func
 		if token := getIdempotencyToken(ctx); token != "" {
 			// update might refuse the rules that an earlier repetition has left.
 			requestID := append(fields, bucket).deriveRequestID(token)
-			switch outcome, err := c.cells.GetHomeCell().renewOutcome(ctx, requestID, time.Time{}); {
+			switch outcome, err := c.renewOutcome(ctx, newKeyTarget(bucket, ""), requestID); {
 			case err != nil:
 				return exportError(err)
 			case outcome == nil:
@@ -79,11 +78,12 @@ func (c *Client) readLifecycle(ctx context.Context, bucket string) (*protocol.Li
 	if err := validateBucketName(bucket); err != nil {
 		return nil, err
 	}
-	if err := c.checkAdmission(ctx, admission.Read); err != nil {
+	home := c.cells.FindCell(homeTarget)
+	if err := c.checkAdmission(ctx, home, admission.Read); err != nil {
 		return nil, err
 	}
 	request := &protocol.GetLifecycleRequest{Bucket: bucket}
-	stored, err := routing.CallAny(ctx, c.cells.GetHomeCell().router, protocol.MethodGetLifecycle, request)
+	stored, err := routing.CallAny(ctx, home.router, protocol.MethodGetLifecycle, request)
 	return stored, exportError(protocol.WithoutEffect(err))
 }
 

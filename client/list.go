@@ -5,7 +5,10 @@ import (
 	"context"
 	"iter"
 
+	"github.com/zalvora/zalstore/client/internal/pagemerge"
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/slot"
 )
 
 // List returns one page of a bucket's keys. The page reflects every mutation acknowledged before the call.
@@ -15,9 +18,9 @@ func (c *Client) List(ctx context.Context, bucket string, options *ListOptions) 
 	if err := validateBucketName(bucket); err != nil {
 		return ListPage{}, err
 	}
-	result, err := c.query(ctx, c.getSoleCell(), &protocol.Query{Operation: &protocol.Query_ListObjects{
-		ListObjects: encodeListOptions(bucket, getOptions(options)),
-	}})
+	result, err := c.queryListing(ctx, bucket, getOptions(options), func(keys *protocol.ListObjects) *protocol.Query {
+		return &protocol.Query{Operation: &protocol.Query_ListObjects{ListObjects: keys}}
+	})
 	if err != nil {
 		return ListPage{}, exportError(err)
 	}
@@ -55,15 +58,43 @@ func (c *Client) ListAll(ctx context.Context, bucket, prefix string) iter.Seq2[O
 	}
 }
 
-// queryAllPages concatenates the rows of every page. newQuery gets the last row so far, which is nil for the first
+// queryListing returns one page of the keys of all cells. newQuery returns the query for a range of one cell's keys.
+func (c *Client) queryListing(
+	ctx context.Context, bucket string, options ListOptions, newQuery func(*protocol.ListObjects) *protocol.Query,
+) (*protocol.QueryResult, error) {
+	limit := int(encodeLimit(options.Limit))
+	// A common prefix can occur in every cell.
+	for asksForShares := options.Delimiter == ""; ; asksForShares = false {
+		var query *protocol.Query
+		results, err := c.queryOwners(ctx, func(cells []routing.Cell[*cellClient]) (queries []*protocol.Query) {
+			for _, cell := range cells {
+				keys := encodeListOptions(bucket, options)
+				if asksForShares && cell.HasView && len(cells) > 1 {
+					keys.Limit = uint32(pagemerge.ComputeCellLimit(limit, float64(cell.SlotCount)/slot.Count))
+				}
+				query = newQuery(keys)
+				queries = append(queries, query)
+			}
+			return queries
+		})
+		if err != nil || len(results) == 1 {
+			return getLast(results), err
+		}
+		page := pagemerge.MergePages(query, results, limit)
+		if !asksForShares || !page.IsTruncated || pagemerge.CountEntries(page) == limit {
+			return page, nil
+		}
+	}
+}
+
+// queryAllPages concatenates the rows of every page. queryPage gets the last row so far, which is nil for the first
 // page.
 func queryAllPages[Row any](
-	ctx context.Context, c *Client, cell *cellClient, newQuery func(last *Row) *protocol.Query,
-	getRows func(*protocol.QueryResult) []*Row,
+	queryPage func(last *Row) (*protocol.QueryResult, error), getRows func(*protocol.QueryResult) []*Row,
 ) ([]*Row, error) {
 	var rows []*Row
 	for {
-		result, err := c.query(ctx, cell, newQuery(getLast(rows)))
+		result, err := queryPage(getLast(rows))
 		if err != nil {
 			return nil, err
 		}

@@ -57,12 +57,11 @@ func (c *Client) ListVersions(
 	if err := selection.validate(); err != nil {
 		return VersionsPage{}, err
 	}
-	result, err := c.query(ctx, c.getSoleCell(), &protocol.Query{Operation: &protocol.Query_ListVersions{
-		ListVersions: &protocol.ListVersions{
-			Range:               encodeListOptions(bucket, selection.ListOptions),
-			StartAfterVersionId: string(selection.StartAfterVersionID),
-		},
-	}})
+	result, err := c.queryListing(ctx, bucket, selection.ListOptions, func(keys *protocol.ListObjects) *protocol.Query {
+		return &protocol.Query{Operation: &protocol.Query_ListVersions{
+			ListVersions: &protocol.ListVersions{Range: keys, StartAfterVersionId: string(selection.StartAfterVersionID)},
+		}}
+	})
 	if err != nil {
 		return VersionsPage{}, exportError(err)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"strconv"
-	"time"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 )
@@ -19,10 +18,11 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options *
 	if err = cmp.Or(validateObjectName(bucket, key), err); err != nil {
 		return Upload{}, err
 	}
-	if err := c.checkWriteAdmission(ctx, nil); err != nil {
+	target := newKeyTarget(bucket, key)
+	if err := c.checkWriteAdmission(ctx, target, nil); err != nil {
 		return Upload{}, err
 	}
-	reference, err := c.createUpload(ctx, identity{"CreateUpload", bucket, key}, &protocol.Upload{
+	reference, err := c.createUpload(ctx, target, identity{"CreateUpload", bucket, key}, &protocol.Upload{
 		Bucket: bucket, Key: key, IsMultipart: true, Headers: headers, Condition: encodeCondition(settings.Condition),
 		ChecksumAlgorithm: settings.ChecksumAlgorithm, ChecksumIsComposite: settings.ChecksumIsComposite,
 	})
@@ -33,10 +33,9 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options *
 }
 
 func (c *Client) createUpload(
-	ctx context.Context, fields identity, upload *protocol.Upload,
+	ctx context.Context, target cellTarget, fields identity, upload *protocol.Upload,
 ) (*protocol.UploadReference, error) {
-	cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
-	outcome, err := c.mutate(ctx, cell, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateUpload{
+	outcome, err := c.mutate(ctx, target, fields, &protocol.Mutation{Operation: &protocol.Mutation_CreateUpload{
 		CreateUpload: &protocol.CreateUpload{Upload: upload},
 	}})
 	if err != nil {
@@ -52,8 +51,7 @@ func (c *Client) PutPart(
 ) (_ Part, err error) {
 	ctx, call := c.startCall(ctx, "PutPart", upload.Bucket, upload.Key)
 	defer call.end(&err)
-	cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
-	request := c.startContentRequest(ctx, cell, "PutPart", upload.ID, strconv.Itoa(number))
+	request := c.startContentRequest(ctx, upload.getTarget(), "PutPart", upload.ID, strconv.Itoa(number))
 	defer request.renewer.stop()
 	part, err := c.putPart(ctx, request, upload, number, body, getOptions(options))
 	return part, exportError(err)
@@ -87,7 +85,7 @@ func (c *Client) putPart(
 			return part.finish(ctx, fields, getUploadOwner(reference))
 		}
 		step := finalStep{fields: fields, send: finish, callID: part.formatCallID(part.partID), confirm: part.confirmPart}
-		outcome, err = c.runFinalStep(ctx, part.getCell(), step)
+		outcome, err = c.runFinalStep(ctx, part.getTarget(), step)
 	}
 	if err != nil {
 		part.abort(ctx, err)
@@ -115,7 +113,7 @@ func (b *putBody) findFinishedPart(ctx context.Context, failure error) (*protoco
 		}
 		chunk.Release()
 	}
-	outcome, err := b.request.renewer.cell.renewOutcome(ctx, b.getIdentity().deriveRequestID(token), time.Time{})
+	outcome, err := b.client.renewOutcome(ctx, b.getTarget(), b.getIdentity().deriveRequestID(token))
 	if outcome == nil {
 		return nil, cmp.Or(err, failure)
 	}
@@ -137,14 +135,19 @@ func (c *Client) AbortUpload(ctx context.Context, upload Upload) (err error) {
 	defer call.end(&err)
 	reference, err := encodeUpload(upload)
 	if err == nil {
-		err = c.checkWriteAdmission(ctx, nil)
+		err = c.checkWriteAdmission(ctx, upload.getTarget(), nil)
 	}
 	if err == nil {
 		fields := identity{"AbortUpload", upload.Bucket, upload.Key, upload.ID}
-		cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
-		_, err = c.mutateInOrder(ctx, cell, fields, getUploadOwner(reference), newAbortUploadMutation(reference))
+		_, err = c.mutateInOrder(ctx, upload.getTarget(), fields, getUploadOwner(reference),
+			newAbortUploadMutation(reference))
 	}
 	return exportError(err)
+}
+
+// getTarget selects the cell of the upload, which moves with its key.
+func (u Upload) getTarget() cellTarget {
+	return newKeyTarget(u.Bucket, u.Key)
 }
 
 // getUploadOwner names the queue of the mutations that change an upload's parts.

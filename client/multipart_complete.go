@@ -17,14 +17,17 @@ func (c *Client) CompleteUpload(
 ) (_ ObjectInfo, err error) {
 	ctx, call := c.startCall(ctx, "CompleteUpload", upload.Bucket, upload.Key)
 	defer call.end(&err)
-	command, err := c.newCompleteCommand(ctx, upload, parts, getOptions(options))
-	if err != nil {
-		return ObjectInfo{}, exportError(err)
-	}
-	fields := identity{"CompleteUpload", upload.ID, string(command.Digests.Md5)}
-	cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
-	outcome, err := c.mutateInOrder(ctx, cell, fields, &protocol.Owner{Bucket: upload.Bucket, Key: upload.Key},
-		&protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{CompleteUpload: command}})
+	// After a move of the slot, all steps are repeated, so that the new cell has the completion record.
+	outcome, err := callOwner(ctx, c, upload.getTarget(), func(cell *cellClient) (*protocol.Outcome, error) {
+		command, err := c.newCompleteCommand(ctx, cell, upload, parts, getOptions(options))
+		if err != nil {
+			return nil, err
+		}
+		fields := identity{"CompleteUpload", upload.ID, string(command.Digests.Md5)}
+		return c.mutateInOrder(ctx, pinTarget(upload.getTarget(), cell), fields,
+			&protocol.Owner{Bucket: upload.Bucket, Key: upload.Key},
+			&protocol.Mutation{Operation: &protocol.Mutation_CompleteUpload{CompleteUpload: command}})
+	})
 	if err != nil {
 		return ObjectInfo{}, exportError(err)
 	}
@@ -34,7 +37,7 @@ func (c *Client) CompleteUpload(
 // newCompleteCommand names the parts by ID, so the command fails if one is replaced after its digests were read. It
 // stores their completion record.
 func (c *Client) newCompleteCommand(
-	ctx context.Context, upload Upload, parts []Part, options CompleteOptions,
+	ctx context.Context, cell *cellClient, upload Upload, parts []Part, options CompleteOptions,
 ) (*protocol.CompleteUpload, error) {
 	reference, err := encodeUpload(upload)
 	if err != nil {
@@ -43,7 +46,7 @@ func (c *Client) newCompleteCommand(
 	if err := validatePartOrder(parts); err != nil {
 		return nil, err
 	}
-	description, storedParts, err := c.readAllParts(ctx, reference)
+	description, storedParts, err := c.readAllParts(ctx, pinTarget(upload.getTarget(), cell), reference)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +74,7 @@ func (c *Client) newCompleteCommand(
 		}
 	}
 	command.Digests = encodeDigests(digest.Sum(nil), checksum)
-	return command, c.writeCompletionRecord(ctx, description, recordedParts)
+	return command, c.writeCompletionRecord(ctx, cell, description, recordedParts)
 }
 
 // combineConditions returns the condition that holds only if those of an upload's creation and completion both do.
@@ -113,14 +116,14 @@ func validatePartOrder(parts []Part) error {
 
 // readAllParts returns an open or recently completed upload and its parts by number.
 func (c *Client) readAllParts(
-	ctx context.Context, upload *protocol.UploadReference,
+	ctx context.Context, target cellTarget, upload *protocol.UploadReference,
 ) (*protocol.Upload, map[int]*protocol.Part, error) {
 	parts := map[int]*protocol.Part{}
 	request := &protocol.ListParts{Upload: upload, Limit: MaxListEntries, IncludeCompleted: true}
 	for {
 		// Refusing a completion would waste all of its parts.
 		query := &protocol.Query{Operation: &protocol.Query_ListParts{ListParts: request}}
-		result, err := c.runAdmittedQuery(ctx, c.cells.GetCellForKey(upload.Bucket, upload.Key), query)
+		result, err := c.runAdmittedQuery(ctx, target, query)
 		if err != nil {
 			return nil, nil, err
 		} else if !result.Uploads[0].IsMultipart {

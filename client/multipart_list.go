@@ -25,11 +25,11 @@ func (c *Client) ListParts(ctx context.Context, upload Upload, options *ListPart
 		return PartsPage{}, err
 	}
 	selection := getOptions(options)
-	cell := c.cells.GetCellForKey(upload.Bucket, upload.Key)
-	result, err := c.query(ctx, cell, &protocol.Query{Operation: &protocol.Query_ListParts{ListParts: &protocol.ListParts{
+	query := &protocol.Query{Operation: &protocol.Query_ListParts{ListParts: &protocol.ListParts{
 		Upload: reference, StartAfterNumber: uint32(min(max(selection.StartAfterNumber, 0), MaxPartCount)),
 		Limit: encodeLimit(selection.Limit),
-	}}})
+	}}}
+	result, err := c.query(ctx, upload.getTarget(), query)
 	if err != nil {
 		return PartsPage{}, exportError(err)
 	} else if !result.Uploads[0].IsMultipart {
@@ -55,11 +55,11 @@ func (c *Client) ListUploads(
 	if !ok && selection.StartAfterID != "" {
 		return UploadsPage{}, newErrorf(ErrInvalidArgument, "%q is not an upload ID", selection.StartAfterID)
 	}
-	result, err := c.query(ctx, c.getSoleCell(), &protocol.Query{Operation: &protocol.Query_ListUploads{
-		ListUploads: &protocol.ListUploads{
-			Range: encodeListOptions(bucket, selection.ListOptions), StartAfterUploadId: startAfterID,
-		},
-	}})
+	result, err := c.queryListing(ctx, bucket, selection.ListOptions, func(keys *protocol.ListObjects) *protocol.Query {
+		return &protocol.Query{Operation: &protocol.Query_ListUploads{
+			ListUploads: &protocol.ListUploads{Range: keys, StartAfterUploadId: startAfterID},
+		}}
+	})
 	if err != nil {
 		return UploadsPage{}, exportError(err)
 	}

@@ -88,7 +88,7 @@ func (o *Object) advance() error {
 func (o *Object) stop(err error) {
 	o.current.release()
 	if o.download.close(); o.download.isServedLater {
-		o.download.source.client.admission.StartActivity(o.download.ctx, admission.Read).End(true)
+		o.download.cell.admission.StartActivity(o.download.ctx, admission.Read).End(true)
 	}
 	o.download.chunkListReservation.Release()
 	o.lookup.ReturnToVTPool()

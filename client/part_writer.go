@@ -26,14 +26,18 @@ type partWriter struct {
 	upload *protocol.UploadReference
 	number uint32
 	body   *putBody
-	// partID is 0 until the part has begun.
+	// cell and partID are set once the part has begun. An unfinished part does not move with its slot.
+	cell   *cellClient
 	partID uint64
 	// lastRenewal is the request of the last BeginPart or RenewLease that succeeded.
 	lastRenewal *protocol.Request
 }
 
-func (w *partWriter) getCell() *cellClient {
-	return w.client.cells.GetCellForKey(w.upload.Bucket, w.upload.Key)
+func (w *partWriter) getTarget() cellTarget {
+	if w.cell == nil {
+		return w.body.getTarget()
+	}
+	return pinTarget(newKeyTarget(w.upload.Bucket, w.upload.Key), w.cell)
 }
 
 // write begins the part and commits first, which it releases, and the rest of the body. Nothing becomes visible.
@@ -41,7 +45,10 @@ func (w *partWriter) write(ctx context.Context, first *splitter.Chunk) error {
 	begin := &protocol.Mutation{
 		Operation: &protocol.Mutation_BeginPart{BeginPart: &protocol.BeginPart{Upload: w.upload, Number: w.number}},
 	}
-	outcome, err := w.client.mutate(ctx, w.getCell(), nil, begin)
+	outcome, err := callOwner(ctx, w.client, w.body.getTarget(), func(cell *cellClient) (*protocol.Outcome, error) {
+		w.cell, begin.Request = cell, nil
+		return w.client.mutate(ctx, w.getTarget(), nil, begin)
+	})
 	if err != nil {
 		first.Release()
 		return protocol.WithoutEffect(err)
@@ -105,9 +112,9 @@ func (w *partWriter) writeChunk(ctx context.Context, index uint32, chunk *splitt
 	defer chunk.Release()
 	payload := chunk.Payload
 	chunk.Payload = nil // The reservation now covers the ciphertext.
-	_, _, err := w.client.writeChunk(ctx, nil, &protocol.ChunkWrite{Owner: &protocol.Owner{
+	_, err := w.client.writeUploadChunk(ctx, w.cell, &protocol.Owner{
 		Bucket: w.upload.Bucket, Key: w.upload.Key, UploadId: w.upload.UploadId, PartId: w.partID, ChunkIndex: index,
-	}}, payload)
+	}, payload)
 	return err
 }
 
@@ -115,7 +122,7 @@ func (w *partWriter) renewLease(ctx context.Context) error {
 	renewal := &protocol.Mutation{
 		Operation: &protocol.Mutation_RenewLease{RenewLease: &protocol.RenewLease{Upload: w.upload, PartId: w.partID}},
 	}
-	if _, err := w.client.mutate(ctx, w.getCell(), nil, renewal); err != nil {
+	if _, err := w.client.mutate(ctx, w.getTarget(), nil, renewal); err != nil {
 		return protocol.WithoutEffect(err)
 	}
 	w.lastRenewal = renewal.Request
@@ -127,7 +134,7 @@ func (w *partWriter) renewLease(ctx context.Context) error {
 func (w *partWriter) mutateUnderLease(
 	ctx context.Context, fields identity, owner *protocol.Owner, mutation *protocol.Mutation,
 ) (_ *protocol.Outcome, err error) {
-	if mutation.Request, err = w.getCell().newRequest(ctx, fields, 0); err != nil {
+	if mutation.Request, err = w.cell.newRequest(ctx, fields, 0); err != nil {
 		return nil, err
 	}
 	if mutation.Request.DeadlineLogTime-w.lastRenewal.DeadlineLogTime > protocol.MaxLeaseAge.Milliseconds() {
@@ -135,7 +142,7 @@ func (w *partWriter) mutateUnderLease(
 			return nil, err
 		}
 	}
-	return w.client.mutateInOrder(ctx, w.getCell(), fields, owner, mutation)
+	return w.client.mutateInOrder(ctx, w.getTarget(), fields, owner, mutation)
 }
 
 // finish makes the written chunks the upload's current part of this number. owner is nil for a large put, whose
@@ -151,19 +158,19 @@ func (w *partWriter) finish(ctx context.Context, fields identity, owner *protoco
 // abort frees the part's chunks unless it has been finished.
 func (w *partWriter) abort(ctx context.Context, failure error) {
 	if w.partID != 0 {
-		w.client.cleanUp(ctx, w.getCell(), failure, &protocol.Mutation{Operation: &protocol.Mutation_AbortPart{
+		w.client.cleanUp(ctx, w.getTarget(), failure, &protocol.Mutation{Operation: &protocol.Mutation_AbortPart{
 			AbortPart: &protocol.AbortPart{Upload: w.upload, PartId: w.partID},
 		}})
 	}
 }
 
 // cleanUp tries to free the chunks of a write that ended with failure before its lease expires, also if ctx is done.
-func (c *Client) cleanUp(ctx context.Context, cell *cellClient, failure error, abort *protocol.Mutation) {
+func (c *Client) cleanUp(ctx context.Context, target cellTarget, failure error, abort *protocol.Mutation) {
 	if protocol.IsOutcomeUnknown(failure) {
 		// abort could overtake the write's last mutation, whose refusal would be the outcome of every retry (R5).
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	_, _ = c.mutate(ctx, cell, nil, abort)
+	_, _ = c.mutate(ctx, target, nil, abort)
 }

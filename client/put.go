@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/zalvora/zalstore/client/internal/chunkcache"
 	"github.com/zalvora/zalstore/client/internal/splitter"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -18,8 +19,7 @@ func (c *Client) Put(
 ) (_ ObjectInfo, err error) {
 	ctx, call := c.startCall(ctx, "Put", bucket, key)
 	defer call.end(&err)
-	cell := c.cells.GetCellForKey(bucket, key)
-	request, settings := c.startContentRequest(ctx, cell, "Put", bucket, key), getOptions(options)
+	request, settings := c.startContentRequest(ctx, newKeyTarget(bucket, key), "Put", bucket, key), getOptions(options)
 	defer request.renewer.stop()
 	info, err := c.put(ctx, request, bucket, key, body, settings, encodeCondition(settings.Condition))
 	return info, exportError(err)
@@ -72,7 +72,7 @@ func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
 	case !first.IsLast:
 		return p.writeUpload(ctx, first)
 	case first.Payload == nil:
-		return p.client.mutateOnce(ctx, p.getCell(), p.getOwner(),
+		return p.client.mutateOnce(ctx, p.body.getTarget(), p.getOwner(),
 			&protocol.Mutation{Operation: &protocol.Mutation_PutEmptyObject{
 				PutEmptyObject: &protocol.PutEmptyObject{
 					Bucket: p.bucket, Key: p.key, Digests: p.body.digests, Headers: p.headers, Condition: p.condition,
@@ -89,7 +89,7 @@ func (p *objectPut) run(ctx context.Context) (*protocol.Outcome, error) {
 func (p *objectPut) runFinalStep(
 	ctx context.Context, send func(context.Context) (*protocol.Outcome, error),
 ) (*protocol.Outcome, error) {
-	return p.client.runFinalStep(ctx, p.getCell(), p.newFinalStep(send))
+	return p.client.runFinalStep(ctx, p.body.getTarget(), p.newFinalStep(send))
 }
 
 func (p *objectPut) newFinalStep(send func(context.Context) (*protocol.Outcome, error)) finalStep {
@@ -101,29 +101,38 @@ func (p *objectPut) newFinalStep(send func(context.Context) (*protocol.Outcome, 
 	}
 }
 
-func (p *objectPut) getCell() *cellClient {
-	return p.client.cells.GetCellForKey(p.bucket, p.key)
-}
-
 func (p *objectPut) getOwner() *protocol.Owner {
 	return &protocol.Owner{Bucket: p.bucket, Key: p.key}
 }
 
 func (p *objectPut) writeSingleChunk(ctx context.Context, payload *buffer.Buffer) (*protocol.Outcome, error) {
-	outcome, chunk, err := p.client.writeChunk(p.body.transfer.Attach(ctx), p.body.getIdentity(), &protocol.ChunkWrite{
-		Owner: p.getOwner(), Headers: p.headers, Condition: p.condition,
-		Digests:         p.body.digests,
+	ctx, target := p.body.transfer.Attach(ctx), p.body.getTarget()
+	description := &protocol.ChunkWrite{
+		Owner: p.getOwner(), Headers: p.headers, Condition: p.condition, Digests: p.body.digests,
 		DescribesObject: p.body.request.isCopy,
-	}, payload.Retain())
-	if err == nil {
-		p.client.cache.Add(chunk, payload) // New photos are the likeliest to be read.
+	}
+	write := p.client.startWrite(ctx, target, description.Owner, payload.Len())
+	var clock requestClock
+	var stored chunkcache.Segment
+	outcome, err := callOwner(ctx, p.client, target, func(cell *cellClient) (outcome *protocol.Outcome, err error) {
+		description.Request, err = clock.prepareRequest(ctx, cell, description.Request, p.body.getIdentity(), payload.Len())
+		if err != nil {
+			return nil, err
+		}
+		stored = chunkcache.Segment{CellID: cell.cacheID, End: payload.Len()}
+		outcome, stored.Chunk, err = cell.writeChunk(ctx, description, payload.Retain())
+		return outcome, err
+	})
+	if write.end(outcome, err); err == nil {
+		p.client.cache.Add(stored, payload) // New photos are the likeliest to be read.
 	}
 	return outcome, err
 }
 
 // writeUpload stores a body of several chunks as an upload with one part. It releases first.
 func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*protocol.Outcome, error) {
-	upload, err := p.client.createUpload(ctx, nil, &protocol.Upload{Bucket: p.bucket, Key: p.key, Headers: p.headers})
+	upload, err := p.client.createUpload(ctx, p.body.getTarget(), nil,
+		&protocol.Upload{Bucket: p.bucket, Key: p.key, Headers: p.headers})
 	if err != nil {
 		first.Release()
 		return nil, protocol.WithoutEffect(err)
@@ -135,7 +144,7 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 	}
 	if err == nil {
 		description := &protocol.Upload{Bucket: p.bucket, Key: p.key, UploadId: upload.UploadId, Headers: p.headers}
-		err = p.client.writeCompletionRecord(ctx, description, []*protocol.Part{
+		err = p.client.writeCompletionRecord(ctx, part.cell, description, []*protocol.Part{
 			{Number: part.number, PartId: part.partID, Size: uint64(p.body.size), Digests: p.body.digests},
 		})
 	}
@@ -150,7 +159,7 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 		})
 	}
 	if err != nil {
-		p.client.cleanUp(ctx, p.getCell(), err, newAbortUploadMutation(upload))
+		p.client.cleanUp(ctx, part.getTarget(), err, newAbortUploadMutation(upload))
 	}
 	if protocol.GetCode(err) == protocol.Code_UPLOAD_NOT_FOUND && !isFromCaller(err) {
 		// The lease expired or the bucket was deleted. The caller knows of no upload.
@@ -159,20 +168,28 @@ func (p *objectPut) writeUpload(ctx context.Context, first *splitter.Chunk) (*pr
 	return outcome, err
 }
 
+// writeUploadChunk commits payload in the cell that has the upload of owner. It takes over the reference to payload.
+func (c *Client) writeUploadChunk(
+	ctx context.Context, cell *cellClient, owner *protocol.Owner, payload *buffer.Buffer,
+) (outcome *protocol.Outcome, err error) {
+	write := c.startWrite(ctx, cellTarget{Pinned: cell}, owner, payload.Len())
+	defer func() { write.end(outcome, err) }()
+	description := &protocol.ChunkWrite{Owner: owner}
+	if description.Request, err = cell.newRequest(ctx, nil, payload.Len()); err != nil {
+		payload.Release()
+		return nil, err
+	}
+	outcome, _, err = cell.writeChunk(ctx, description, payload)
+	return outcome, err
+}
+
 // writeChunk completes description and commits payload. An outcome other than Code_OK is returned as an error.
 // It takes over the reference to payload.
-func (c *Client) writeChunk(
-	ctx context.Context, fields identity, description *protocol.ChunkWrite, payload *buffer.Buffer,
-) (outcome *protocol.Outcome, chunk *protocol.Chunk, err error) {
-	write := c.startWrite(ctx, description.Owner, payload.Len())
-	defer func() { write.end(outcome, err) }()
-
-	cell := c.cells.GetCellForKey(description.Owner.Bucket, description.Owner.Key)
-	if description.Request, err = cell.newRequest(ctx, fields, payload.Len()); err != nil {
-		return nil, nil, err
-	}
+func (c *cellClient) writeChunk(
+	ctx context.Context, description *protocol.ChunkWrite, payload *buffer.Buffer,
+) (*protocol.Outcome, *protocol.Chunk, error) {
 	description.SourceVersionId = getStoredSourceVersion(ctx, description.Request)
-	outcome, chunk, err = cell.writer.Write(ctx, description, payload)
+	outcome, chunk, err := c.writer.Write(ctx, description, payload)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
@@ -12,22 +14,31 @@ import (
 // sampledVolumeCount makes it unlikely that all probed volumes are in one unreachable failure domain.
 const sampledVolumeCount = 12
 
+// sampledCellCount cells share the sample.
+const sampledCellCount = 2
+
 // CheckVolumes returns an error if this process reaches none of a sample of the volumes that the coordinators find
 // live, which points to a fault of its own host or network. It takes up to 3 s, and suits a readiness check.
 func (c *Client) CheckVolumes(ctx context.Context) error {
-	for _, cell := range c.cells.ListCells() {
-		if err := c.checkCellVolumes(ctx, cell); err != nil {
-			return err
-		}
+	c.cells.GetMap().RequestViews()
+	// One answer suffices, because the outage of a cell is no fault of this process.
+	cells := c.listCellsByPreference()
+	cells = cells[:min(len(cells), sampledCellCount)]
+	errs := make([]error, len(cells))
+	var probes sync.WaitGroup
+	for index, cell := range cells {
+		probes.Go(func() { errs[index] = c.probeVolumes(ctx, cell, sampledVolumeCount/len(cells)) })
 	}
-	return nil
+	if probes.Wait(); slices.Contains(errs, nil) {
+		return nil
+	}
+	return errs[0]
 }
 
-func (c *Client) checkCellVolumes(ctx context.Context, cell *cellClient) error {
-	cell.router.RequestViews()
+func (c *Client) probeVolumes(ctx context.Context, cell *cellClient, volumeCount int) error {
 	table, addresses := cell.router.GetVolumes(), map[protocol.VolumeID]string{}
 	for id, route := range table.Routes {
-		if route.IsLive && len(addresses) < sampledVolumeCount {
+		if route.IsLive && len(addresses) < volumeCount {
 			addresses[id] = route.Address
 		}
 	}

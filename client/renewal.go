@@ -30,9 +30,11 @@ const (
 // ends within outcomeRenewalInterval. A nil *outcomeRenewer belongs to a write without an idempotency token.
 type outcomeRenewer struct {
 	client     *Client
-	cell       *cellClient
+	target     cellTarget
 	identities []identity
 	startTime  time.Time
+	// renewedCell is nil until a renewal has succeeded. The write must end there, because holds do not move with a slot.
+	renewedCell atomic.Pointer[cellClient]
 	// needsHold is set while the body may be one chunk. An earlier repetition of such a write may have stored no link,
 	// so the cluster has to hold all outcomes until the MD5 is known.
 	needsHold atomic.Bool
@@ -45,13 +47,13 @@ type outcomeRenewer struct {
 }
 
 // startRenewals renews the outcomes of identities, and those to which they are links, until the caller stops it.
-func (c *Client) startRenewals(ctx context.Context, cell *cellClient, identities ...identity) *outcomeRenewer {
+func (c *Client) startRenewals(ctx context.Context, target cellTarget, identities ...identity) *outcomeRenewer {
 	if getIdempotencyToken(ctx) == "" {
 		return nil
 	}
 	now := time.Now()
 	r := &outcomeRenewer{
-		client: c, cell: cell, identities: identities, startTime: now, deadline: now.Add(maxFirstRenewalDelay),
+		client: c, target: target, identities: identities, startTime: now, deadline: now.Add(maxFirstRenewalDelay),
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -67,6 +69,23 @@ func (r *outcomeRenewer) stop() {
 	defer r.mutex.Unlock()
 	r.timer.Stop()
 	r.timer = nil
+}
+
+func (r *outcomeRenewer) getTarget() cellTarget {
+	return pinTarget(r.target, r.renewedCell.Load())
+}
+
+// renewOutcome is Client.renewOutcome in the cell of the earlier renewals.
+func (r *outcomeRenewer) renewOutcome(
+	ctx context.Context, requestID []byte, holdStart time.Time,
+) (*protocol.Outcome, error) {
+	return callOwner(ctx, r.client, r.getTarget(), func(cell *cellClient) (*protocol.Outcome, error) {
+		outcome, err := r.client.renewOutcomeFor(ctx, pinTarget(r.target, cell), requestID, holdStart, outcomeRenewalDuration)
+		if err == nil {
+			r.renewedCell.CompareAndSwap(nil, cell)
+		}
+		return outcome, err
+	})
 }
 
 func (r *outcomeRenewer) runRenewal(ctx context.Context) {
@@ -87,9 +106,9 @@ func (r *outcomeRenewer) runRenewal(ctx context.Context) {
 
 func (r *outcomeRenewer) renewOutcomes(ctx context.Context) error {
 	for _, fields := range r.identities {
-		outcome, err := r.cell.renewOutcome(ctx, fields.deriveRequestID(getIdempotencyToken(ctx)), r.getHoldStart())
+		outcome, err := r.renewOutcome(ctx, fields.deriveRequestID(getIdempotencyToken(ctx)), r.getHoldStart())
 		if targetID := outcome.GetLinkedRequestID(); targetID != nil {
-			_, err = r.cell.renewOutcome(ctx, targetID, time.Time{})
+			_, err = r.renewOutcome(ctx, targetID, time.Time{})
 		}
 		if err != nil {
 			return err
@@ -111,7 +130,7 @@ func (r *outcomeRenewer) renewHeldOutcome(ctx context.Context, content identity)
 	if !r.needsHold.Load() || time.Since(r.startTime) < outcomeRenewalInterval {
 		return nil
 	}
-	outcome, err := r.cell.renewOutcome(ctx, content.deriveRequestID(getIdempotencyToken(ctx)), r.startTime)
+	outcome, err := r.renewOutcome(ctx, content.deriveRequestID(getIdempotencyToken(ctx)), r.startTime)
 	if duration := time.Since(r.startTime); err == nil && outcome == nil && duration >= protocol.OutcomeHoldDuration {
 		return newErrorf(ErrUnavailable, "this body of at most %d bytes took %v, and after %v the cluster may have "+
 			"forgotten an earlier write under the same idempotency token", protocol.MaxChunkBytes,
@@ -131,48 +150,55 @@ func (r *outcomeRenewer) checkRenewals() error {
 	return nil
 }
 
-// renewOutcome is renewOutcomeFor with outcomeRenewalDuration.
-func (c *cellClient) renewOutcome(
-	ctx context.Context, requestID []byte, holdStart time.Time,
-) (*protocol.Outcome, error) {
-	return c.renewOutcomeFor(ctx, requestID, holdStart, outcomeRenewalDuration)
+// renewOutcome is renewOutcomeFor with outcomeRenewalDuration and without a hold.
+func (c *Client) renewOutcome(ctx context.Context, target cellTarget, requestID []byte) (*protocol.Outcome, error) {
+	return c.renewOutcomeFor(ctx, target, requestID, time.Time{}, outcomeRenewalDuration)
 }
 
 // renewOutcomeFor returns the stored outcome of requestID, or nil, and keeps it for duration. The commit of
 // no transaction does both, and stores nothing for a request that has no outcome. Unless holdStart is zero, it
 // also finds and holds the outcomes that were stored at that time.
-func (c *cellClient) renewOutcomeFor(
-	ctx context.Context, requestID []byte, holdStart time.Time, duration time.Duration,
+func (c *Client) renewOutcomeFor(
+	ctx context.Context, target cellTarget, requestID []byte, holdStart time.Time, duration time.Duration,
 ) (*protocol.Outcome, error) {
-	request, err := c.newTokenRequest(ctx, requestID, duration)
-	if err != nil {
-		return nil, err
-	}
-	commit := &protocol.Commit{Request: request}
-	if !holdStart.IsZero() {
-		// Log time runs no faster than this clock, so the estimate is not too late.
-		commit.StartLogTime = max(1, request.DeadlineLogTime-(duration+time.Since(holdStart)).Milliseconds())
-	}
-	outcome, err := routing.CallLeaderWithTimeout(ctx, c.router, protocol.MethodCommit,
-		commit, chunkio.ComputeRequestTimeout(0))
-	switch {
-	case err != nil || outcome.Code == protocol.Code_ABORTED:
-		return nil, protocol.WithoutEffect(err)
-	case outcome.Code == protocol.Code_DEADLINE_EXCEEDED:
-		return nil, protocol.WithoutEffect(getOutcomeError(outcome))
-	default:
-		return outcome, nil
-	}
+	return callOwner(ctx, c, target, func(cell *cellClient) (*protocol.Outcome, error) {
+		request, err := cell.newTokenRequest(ctx, requestID, duration)
+		if err != nil {
+			return nil, err
+		}
+		commit := &protocol.Commit{Request: request}
+		// Cluster version 2 refuses these fields, and has only one cell.
+		if c.cells.GetMap().List != nil {
+			commit.Bucket, commit.Key = target.Bucket, target.Key
+		}
+		if !holdStart.IsZero() {
+			// Log time runs no faster than this clock, so the estimate is not too late.
+			commit.StartLogTime = max(1, request.DeadlineLogTime-(duration+time.Since(holdStart)).Milliseconds())
+		}
+		outcome, err := routing.CallLeaderWithTimeout(ctx, cell.router, protocol.MethodCommit,
+			commit, chunkio.ComputeRequestTimeout(0))
+		switch outcome.GetCode() {
+		case protocol.Code_ABORTED:
+			return nil, nil
+		case protocol.Code_DEADLINE_EXCEEDED, protocol.Code_WRONG_CELL, protocol.Code_SLOT_MOVING:
+			return nil, protocol.WithoutEffect(getOutcomeError(outcome))
+		default:
+			return outcome, protocol.WithoutEffect(err)
+		}
+	})
 }
 
 // storeLink makes the outcome of link name the request of target, unless it already names one.
-func (r *outcomeRenewer) storeLink(ctx context.Context, link, target identity) (err error) {
+func (r *outcomeRenewer) storeLink(ctx context.Context, link, target identity) error {
 	token := getIdempotencyToken(ctx)
 	mutation := protocol.NewRequestLink(target.deriveRequestID(token))
-	if mutation.Request, err = r.cell.newTokenRequest(ctx, link.deriveRequestID(token), linkDuration); err != nil {
-		return err
-	}
-	if outcome, err := r.client.mutate(ctx, r.cell, nil, mutation); outcome.GetLinkedRequestID() == nil {
+	outcome, err := callOwner(ctx, r.client, r.getTarget(), func(cell *cellClient) (_ *protocol.Outcome, err error) {
+		if mutation.Request, err = cell.newTokenRequest(ctx, link.deriveRequestID(token), linkDuration); err != nil {
+			return nil, err
+		}
+		return r.client.mutate(ctx, pinTarget(r.target, cell), nil, mutation)
+	})
+	if outcome.GetLinkedRequestID() == nil {
 		return protocol.WithoutEffect(err)
 	}
 	return nil

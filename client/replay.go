@@ -40,7 +40,7 @@ type finalStep struct {
 
 // runFinalStep sends step. Under a replay.Signature with which an equal write has applied, the caller may be a delayed
 // attempt of that write or a new request, so the step neither applies nor returns the stored outcome (R28).
-func (c *Client) runFinalStep(ctx context.Context, cell *cellClient, step finalStep) (*protocol.Outcome, error) {
+func (c *Client) runFinalStep(ctx context.Context, target cellTarget, step finalStep) (*protocol.Outcome, error) {
 	signature := replay.GetSignature(ctx)
 	if signature == nil {
 		return step.send(ctx)
@@ -50,7 +50,7 @@ func (c *Client) runFinalStep(ctx context.Context, cell *cellClient, step finalS
 	if signature.IsPostdated() {
 		call += postdatedSuffix
 	}
-	outcome, err := step.sendUnlessApplied(context.WithValue(ctx, sourceVersionKey{}, call), cell, signature)
+	outcome, err := step.sendUnlessApplied(context.WithValue(ctx, sourceVersionKey{}, call), c, target, signature)
 	if err != nil {
 		return outcome, err
 	} else if outcome.GetSourceVersionId() == call {
@@ -76,7 +76,7 @@ func (c *Client) runFinalStep(ctx context.Context, cell *cellClient, step finalS
 // if maxStoredRefusalCount were refused. A stored refusal may be outdated, so the step is then sent as the first of the
 // signature's further requests that has no outcome.
 func (s finalStep) sendUnlessApplied(
-	ctx context.Context, cell *cellClient, signature *replay.Signature,
+	ctx context.Context, c *Client, target cellTarget, signature *replay.Signature,
 ) (*protocol.Outcome, error) {
 	getToken := func(index int) string { return signature.Token + "/" + strconv.Itoa(index) }
 	outcome, err := s.send(WithIdempotencyToken(ctx, getToken(0)))
@@ -92,7 +92,7 @@ func (s finalStep) sendUnlessApplied(
 	}
 	for index := range maxStoredRefusalCount {
 		// A success is found only while all refusals before it are stored, so those must outlast it.
-		outcome, err := cell.renewOutcomeFor(ctx, s.fields.deriveRequestID(getToken(index)), time.Time{}, linkDuration)
+		outcome, err := c.renewOutcomeFor(ctx, target, s.fields.deriveRequestID(getToken(index)), time.Time{}, linkDuration)
 		if err != nil || outcome != nil && outcome.Code == protocol.Code_OK {
 			return outcome, err
 		} else if outcome == nil {
@@ -123,10 +123,10 @@ func (s finalStep) sendIfRecent(ctx context.Context, signature *replay.Signature
 
 // mutateOnce is mutateInOrder as the send of step.
 func (c *Client) mutateOnce(
-	ctx context.Context, cell *cellClient, owner *protocol.Owner, mutation *protocol.Mutation, step finalStep,
+	ctx context.Context, target cellTarget, owner *protocol.Owner, mutation *protocol.Mutation, step finalStep,
 ) (*protocol.Outcome, error) {
 	step.send = func(ctx context.Context) (*protocol.Outcome, error) {
-		return c.mutateInOrder(ctx, cell, step.fields, owner, &protocol.Mutation{Operation: mutation.Operation})
+		return c.mutateInOrder(ctx, target, step.fields, owner, &protocol.Mutation{Operation: mutation.Operation})
 	}
-	return c.runFinalStep(ctx, cell, step)
+	return c.runFinalStep(ctx, target, step)
 }

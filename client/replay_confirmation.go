@@ -23,8 +23,8 @@ var unusedVersionID = strings.Repeat("f", protocol.VersionIDLength)
 func (c *Client) readSettledVersion(
 	ctx context.Context, owner *protocol.Owner, id VersionID,
 ) (*protocol.Object, error) {
-	cell := c.cells.GetCellForKey(owner.Bucket, owner.Key)
-	_, err := c.mutateInOrder(ctx, cell, nil, owner, &protocol.Mutation{Operation: &protocol.Mutation_DeleteVersion{
+	target := newKeyTarget(owner.Bucket, owner.Key)
+	_, err := c.mutateInOrder(ctx, target, nil, owner, &protocol.Mutation{Operation: &protocol.Mutation_DeleteVersion{
 		DeleteVersion: &protocol.DeleteVersion{Bucket: owner.Bucket, Key: owner.Key, VersionId: unusedVersionID},
 	}})
 	if err != nil {
@@ -35,7 +35,7 @@ func (c *Client) readSettledVersion(
 
 // readVersion returns the version of owner with id, which may be a delete marker, or nil if there is none.
 func (c *Client) readVersion(ctx context.Context, owner *protocol.Owner, id VersionID) (*protocol.Object, error) {
-	response, err := c.lookUpObject(ctx, &protocol.LookupRequest{
+	response, _, err := c.lookUpObject(ctx, &protocol.LookupRequest{
 		Bucket: owner.Bucket, Key: owner.Key, VersionId: string(id), OmitChunks: true, AcceptsDeleteMarker: true,
 	})
 	if code := protocol.GetCode(err); code == protocol.Code_KEY_NOT_FOUND || code == protocol.Code_VERSION_NOT_FOUND {
@@ -124,7 +124,7 @@ func (w *partWriter) formatCallID(partID uint64) string {
 
 // confirmPart is the finalStep.confirm of a part.
 func (w *partWriter) confirmPart(ctx context.Context, appliedCallID string) (*protocol.Outcome, error) {
-	result, err := w.client.runAdmittedQuery(ctx, w.getCell(), &protocol.Query{Operation: &protocol.Query_ListParts{
+	result, err := w.client.runAdmittedQuery(ctx, w.getTarget(), &protocol.Query{Operation: &protocol.Query_ListParts{
 		ListParts: &protocol.ListParts{Upload: w.upload, StartAfterNumber: w.number - 1, Limit: 1},
 	}})
 	if err != nil || len(result.Parts) == 0 || w.formatCallID(result.Parts[0].PartId) != appliedCallID ||

@@ -79,35 +79,77 @@ func (c *cellClient) newTokenRequest(ctx context.Context, id []byte, timeout tim
 	}, nil
 }
 
-// mutate is mutateInOrder for a mutation that cannot undo a later one.
-func (c *Client) mutate(
-	ctx context.Context, cell *cellClient, fields identity, mutation *protocol.Mutation,
-) (*protocol.Outcome, error) {
-	return c.mutateInOrder(ctx, cell, fields, nil, mutation)
+// requestClock converts the deadline of one request to the log time of each cell that it is sent to.
+type requestClock struct {
+	// cell is the one whose log time the deadline is in, or nil before the first attempt.
+	cell *cellClient
+	// startTime is when the first deadline was computed.
+	startTime time.Time
 }
 
-// mutateInOrder applies mutation at most once, and first derives its Request from fields unless it has one. Once
-// abandoned, it overtakes no later write of owner (R23). An outcome other than Code_OK is returned as an error.
+// prepareRequest returns the request for an attempt in cell. previous is that of the last attempt, or nil. All attempts
+// have the same ID and, on this process's clock, the same deadline.
+func (r *requestClock) prepareRequest(
+	ctx context.Context, cell *cellClient, previous *protocol.Request, fields identity, payloadBytes int,
+) (request *protocol.Request, err error) {
+	if previous != nil && (r.cell == nil || r.cell == cell) {
+		return previous, nil
+	}
+	if request, err = cell.newRequest(ctx, fields, payloadBytes); err != nil {
+		return nil, err
+	}
+	if previous == nil {
+		r.startTime = time.Now()
+	} else {
+		request.Id = previous.Id
+		request.DeadlineLogTime -= time.Since(r.startTime).Milliseconds()
+	}
+	r.cell = cell
+	return request, nil
+}
+
+// mutate is mutateInOrder for a mutation that cannot undo a later one.
+func (c *Client) mutate(
+	ctx context.Context, target cellTarget, fields identity, mutation *protocol.Mutation,
+) (*protocol.Outcome, error) {
+	return c.mutateInOrder(ctx, target, fields, nil, mutation)
+}
+
+// mutateInOrder applies mutation at most once, and first derives its Request from fields unless it has one, which
+// needs a pinned target. Once abandoned, it overtakes no later write of owner (R23). An outcome other than Code_OK is
+// returned as an error.
 func (c *Client) mutateInOrder(
-	ctx context.Context, cell *cellClient, fields identity, owner *protocol.Owner, mutation *protocol.Mutation,
+	ctx context.Context, target cellTarget, fields identity, owner *protocol.Owner, mutation *protocol.Mutation,
 ) (outcome *protocol.Outcome, err error) {
 	defer requesttrace.End(ctx, requesttrace.Commit)
-	write := c.startWrite(ctx, owner, 0)
+	write := c.startWrite(ctx, target, owner, 0)
 	defer func() { write.end(outcome, err) }()
-	startTime := time.Now()
-	if mutation.Request == nil {
-		if mutation.Request, err = cell.newRequest(ctx, fields, 0); err != nil {
+	var clock requestClock
+	return callOwner(ctx, c, target, func(cell *cellClient) (_ *protocol.Outcome, err error) {
+		startTime := time.Now()
+		if mutation.Request, err = clock.prepareRequest(ctx, cell, mutation.Request, fields, 0); err != nil {
 			return nil, err
 		}
-	}
-	mutation.SourceVersionId = getStoredSourceVersion(ctx, mutation.Request)
+		mutation.SourceVersionId = getStoredSourceVersion(ctx, mutation.Request)
+		// Cluster version 2 refuses these fields, and has only one cell.
+		if refusal := mutation.GetRefuseRequest(); refusal != nil && c.cells.GetMap().List != nil {
+			refusal.Bucket, refusal.Key = target.Bucket, target.Key
+		}
+		return cell.sendMutation(ctx, owner, mutation, startTime)
+	})
+}
+
+// sendMutation waits for missing volumes until protocol.UnavailableTimeout after startTime.
+func (c *cellClient) sendMutation(
+	ctx context.Context, owner *protocol.Owner, mutation *protocol.Mutation, startTime time.Time,
+) (outcome *protocol.Outcome, err error) {
 	var backoff retry.Backoff
 	for {
 		if owner != nil {
-			outcome, err = routing.MutateInOrder(ctx, cell.router, owner, mutation, protocol.BaseRequestTimeout)
+			outcome, err = routing.MutateInOrder(ctx, c.router, owner, mutation, protocol.BaseRequestTimeout)
 		} else {
 			outcome, err = routing.CallLeaderWithTimeout(
-				ctx, cell.router, protocol.MethodMutate, mutation, protocol.BaseRequestTimeout)
+				ctx, c.router, protocol.MethodMutate, mutation, protocol.BaseRequestTimeout)
 		}
 		if err == nil {
 			return outcome, getOutcomeError(outcome)
@@ -124,29 +166,32 @@ func (c *Client) mutateInOrder(
 
 // query admits and makes a linearizable read of the metadata. Access keys are control traffic, which never waits
 // behind other requests (R24).
-func (c *Client) query(ctx context.Context, cell *cellClient, query *protocol.Query) (*protocol.QueryResult, error) {
+func (c *Client) query(ctx context.Context, target cellTarget, query *protocol.Query) (*protocol.QueryResult, error) {
 	if query.GetListAccessKeys() != nil {
-		return cell.sendQuery(ctx, query)
+		return c.cells.FindCell(target).sendQuery(ctx, query)
 	}
-	if err := c.checkAdmission(ctx, admission.Read); err != nil {
+	if err := c.checkAdmission(ctx, c.cells.FindCell(target), admission.Read); err != nil {
 		return nil, err
 	}
-	return c.runAdmittedQuery(ctx, cell, query)
+	return c.runAdmittedQuery(ctx, target, query)
 }
 
 // runAdmittedQuery is query for a step that finishes admitted work.
 func (c *Client) runAdmittedQuery(
-	ctx context.Context, cell *cellClient, query *protocol.Query,
+	ctx context.Context, target cellTarget, query *protocol.Query,
 ) (*protocol.QueryResult, error) {
-	activity := c.admission.StartActivity(ctx, admission.Read)
-	result, err := cell.sendQuery(ctx, query)
+	activity := c.cells.FindCell(target).admission.StartActivity(ctx, admission.Read)
+	result, err := callOwner(ctx, c, target, func(cell *cellClient) (*protocol.QueryResult, error) {
+		return cell.sendQuery(ctx, query)
+	})
 	activity.End(!errors.Is(exportError(err), ErrUnavailable))
 	return result, err
 }
 
+// sendQuery sends a copy of query, which concurrent calls may share.
 func (c *cellClient) sendQuery(ctx context.Context, query *protocol.Query) (*protocol.QueryResult, error) {
-	query.SupportedVersion = protocol.SupportedClusterVersion
-	result, err := routing.CallAny(ctx, c.router, protocol.MethodQuery, query)
+	result, err := routing.CallAny(ctx, c.router, protocol.MethodQuery,
+		&protocol.Query{Operation: query.Operation, SupportedVersion: protocol.SupportedClusterVersion})
 	requesttrace.End(ctx, requesttrace.Lookup)
 	return result, protocol.WithoutEffect(err)
 }

@@ -30,6 +30,7 @@ var errVersionReclaimed = newErrorf(ErrUnreadable, "the version was replaced or 
 
 // chunkRange selects the bytes from start to end of a chunk that begins at the object offset chunkOffset.
 type chunkRange struct {
+	cell        *cellClient
 	chunk       *protocol.Chunk
 	chunkOffset int64
 	start, end  int
@@ -76,7 +77,8 @@ func (s *versionSource) readSegment(
 
 func (s *versionSource) readBlocks(ctx context.Context, selection chunkRange) (cached *buffer.Buffer, err error) {
 	start, end := selection.alignToBlocks()
-	cache, unit := s.client.cache, chunkcache.Segment{Chunk: selection.chunk, End: int(selection.chunk.Size)}
+	cache := s.client.cache
+	unit := chunkcache.Segment{CellID: selection.cell.cacheID, Chunk: selection.chunk, End: int(selection.chunk.Size)}
 	if !s.isCacheable {
 		unit.Start = start - start%streamSegmentBytes
 		if unit.End = min(unit.End, unit.Start+streamSegmentBytes); !cache.RecordRead(unit, end-start) {
@@ -94,7 +96,7 @@ func (s *versionSource) readBlocks(ctx context.Context, selection chunkRange) (c
 		cached, err = cache.GetOrLoad(ctx, unit, func() (*buffer.Buffer, error) {
 			return s.readFromVolumes(ctx, chunkRange{
 				chunk: unit.Chunk, chunkOffset: selection.chunkOffset, start: unit.Start, end: unit.End,
-				isFirst: selection.isFirst,
+				cell: selection.cell, isFirst: selection.isFirst,
 			})
 		})
 	} else if cached = cache.Get(unit); cached == nil {
@@ -114,7 +116,7 @@ func (s *versionSource) readBlocks(ctx context.Context, selection chunkRange) (c
 func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRange) (*buffer.Buffer, error) {
 	blocks := chunkio.BlockRange{Bucket: s.bucket, Key: s.key, Chunk: selection.chunk}
 	blocks.Start, blocks.End = selection.alignToBlocks()
-	cell := s.client.cells.GetCellForKey(s.bucket, s.key)
+	cell := selection.cell
 	var err error
 	if blocks.DataKey, err = cell.keys.FindKey(ctx, blocks.Chunk.Encryption); err != nil {
 		return nil, err
@@ -134,7 +136,7 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 		}
 		lookupContext, cancel := context.WithTimeout(ctx,
 			max(protocol.RefusalDeadline-time.Since(startTime), minRepeatedLookupTimeout))
-		current, err := s.findChunks(lookupContext, selection.chunkOffset, 1)
+		current, owner, err := s.findChunks(lookupContext, selection.chunkOffset, 1)
 		cancel()
 		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 			return nil, newErrorf(ErrUnavailable, "no coordinator answered after a read of key %q failed: %v", s.key, readError)
@@ -146,27 +148,29 @@ func (s *versionSource) readFromVolumes(ctx context.Context, selection chunkRang
 		} else if err != nil {
 			return nil, err
 		}
-		if needsOtherReplicas && hasSameReplicas(current[0], blocks.Chunk) {
+		if needsOtherReplicas && owner == cell && hasSameReplicas(current[0], blocks.Chunk) {
 			return nil, newErrorf(ErrUnreadable, "chunk at offset %d of key %q is unreadable: %v",
 				selection.chunkOffset, s.key, readError)
 		}
-		blocks.Chunk = current[0]
+		blocks.Chunk, cell = current[0], owner
 	}
 }
 
-// findChunks returns at least the first of the chunks that hold length bytes from chunkOffset on.
-func (s *versionSource) findChunks(ctx context.Context, chunkOffset, length int64) ([]*protocol.Chunk, error) {
-	response, err := s.client.lookUpObject(ctx, &protocol.LookupRequest{
+// findChunks returns at least the first of the chunks that hold length bytes from chunkOffset on, and their cell.
+func (s *versionSource) findChunks(
+	ctx context.Context, chunkOffset, length int64,
+) ([]*protocol.Chunk, *cellClient, error) {
+	response, cell, err := s.client.lookUpObject(ctx, &protocol.LookupRequest{
 		Bucket: s.bucket, Key: s.key, Offset: chunkOffset, Length: uint64(length), VersionId: s.versionID,
 	})
 	switch code := protocol.GetCode(err); {
 	case err == nil && response.Object.Version == s.version:
-		return response.Chunks, nil
+		return response.Chunks, cell, nil
 	case err == nil || code == protocol.Code_KEY_NOT_FOUND || code == protocol.Code_BUCKET_NOT_FOUND,
 		code == protocol.Code_VERSION_NOT_FOUND || code == protocol.Code_VERSION_IS_DELETE_MARKER:
-		return nil, fmt.Errorf("key %q, offset %d: %w", s.key, chunkOffset, errVersionReclaimed)
+		return nil, nil, fmt.Errorf("key %q, offset %d: %w", s.key, chunkOffset, errVersionReclaimed)
 	default:
-		return nil, err
+		return nil, nil, err
 	}
 }
 

@@ -50,13 +50,12 @@ func (c *Client) SetVersionTags(
 	if err := cmp.Or(validateObjectName(bucket, key), id.validateIfSet(), err); err != nil {
 		return "", err
 	}
-	owner := &protocol.Owner{Bucket: bucket, Key: key}
-	if err := c.checkWriteAdmission(ctx, owner); err != nil {
+	owner, target := &protocol.Owner{Bucket: bucket, Key: key}, newKeyTarget(bucket, key)
+	if err := c.checkWriteAdmission(ctx, target, owner); err != nil {
 		return "", err
 	}
 	change := &protocol.SetObjectTags{Bucket: bucket, Key: key, Tags: encoded, VersionId: string(id)}
-	cell := c.cells.GetCellForKey(bucket, key)
-	outcome, err := c.mutateOnce(ctx, cell, owner,
+	outcome, err := c.mutateOnce(ctx, target, owner,
 		&protocol.Mutation{Operation: &protocol.Mutation_SetObjectTags{SetObjectTags: change}}, finalStep{
 			fields:  identity{"SetTags", bucket, key, string(id), encoded},
 			confirm: func(ctx context.Context, _ string) (*protocol.Outcome, error) { return c.confirmTags(ctx, change) },

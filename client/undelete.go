@@ -122,7 +122,7 @@ func (u *undeletion) start(ctx context.Context) error {
 			return err
 		}
 	}
-	result, err := u.client.query(ctx, u.client.cells.GetHomeCell(), &protocol.Query{
+	result, err := u.client.querySetting(ctx, &protocol.Query{
 		Operation: &protocol.Query_GetBucket{GetBucket: &protocol.GetBucket{Bucket: u.bucket}},
 	})
 	if err != nil {

@@ -75,8 +75,7 @@ func (u *undeletion) copyParts(ctx context.Context, source CopySource, condition
 	}
 	defer func() {
 		if reference, _ := encodeUpload(upload); err != nil {
-			cell := u.client.cells.GetCellForKey(upload.Bucket, upload.Key)
-			u.client.cleanUp(ctx, cell, err, newAbortUploadMutation(reference))
+			u.client.cleanUp(ctx, upload.getTarget(), err, newAbortUploadMutation(reference))
 		}
 	}()
 	parts := make([]Part, len(object.Parts))

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/zalvora/zalstore/client"
+	"github.com/zalvora/zalstore/internal/protocol"
 )
 
 // hostPattern matches a DNS name or an IP address, which may have a zone.
@@ -35,4 +38,26 @@ func parseCoordinatorAddresses(texts []string) ([]string, error) {
 		addresses = append(addresses, address)
 	}
 	return addresses, nil
+}
+
+// parseCellAddresses groups elements of the form CELL=host:port by cell.
+func parseCellAddresses(texts []string) (cells []client.CellConfig, _ error) {
+	for _, text := range texts {
+		numberText, addressText, _ := strings.Cut(text, "=")
+		number, err := strconv.Atoi(strings.TrimSpace(numberText))
+		if err != nil || number < 0 || number > protocol.MaxCellNumber {
+			return nil, newUsageError("--cell-addresses has %q, expected CELL=host:port with a cell from 0 to %d",
+				text, protocol.MaxCellNumber)
+		}
+		address, err := parseAddress(addressText)
+		if err != nil {
+			return nil, fmt.Errorf("--cell-addresses: %w", err)
+		}
+		index := slices.IndexFunc(cells, func(cell client.CellConfig) bool { return cell.Number == number })
+		if index < 0 {
+			index, cells = len(cells), append(cells, client.CellConfig{Number: number})
+		}
+		cells[index].Coordinators = append(cells[index].Coordinators, address)
+	}
+	return cells, nil
 }

@@ -80,6 +80,8 @@ type clusterAccess struct {
 	secret       rpc.Secret
 	// clusterID is 0 unless the manifest has one.
 	clusterID protocol.ClusterID
+	// otherCells holds the further cells that the manifest names.
+	otherCells []manifest.Cell
 }
 
 // configureClient makes config connect to the cluster.
@@ -87,6 +89,11 @@ func (a clusterAccess) configureClient(config client.Config) client.Config {
 	config.Coordinators, config.Secret = a.coordinators, client.NewSecret(a.secret.Encode())
 	if a.clusterID != 0 {
 		config.ClusterID = protocol.FormatClusterID(a.clusterID)
+	}
+	if len(config.OtherCells) == 0 {
+		for _, cell := range a.otherCells {
+			config.OtherCells = append(config.OtherCells, client.CellConfig(cell))
+		}
 	}
 	return config
 }
@@ -114,7 +121,7 @@ func (f *clusterFlags) loadAccess() (clusterAccess, error) {
 	if err != nil {
 		return clusterAccess{}, err
 	}
-	access := clusterAccess{coordinators: coordinators}
+	access := clusterAccess{coordinators: coordinators, otherCells: cluster.ListOtherCells()}
 	if cluster.ClusterID != "" {
 		if access.clusterID, err = protocol.ParseClusterID(cluster.ClusterID); err != nil {
 			return clusterAccess{}, newUsageError(`"cluster_id" of the --cluster file is %q, %w`, cluster.ClusterID, err)

@@ -63,12 +63,20 @@ that 'zalstore bucket policy' allows.`,
 	config.SlowRequestThreshold = gateway.DefaultSlowRequestThreshold
 	flags.Var(setting.NewBoundedDuration(&config.SlowRequestThreshold, time.Millisecond), "slow-request-threshold",
 		"duration from which a read is logged")
+	var cellAddresses []string
+	flags.StringSliceVar(&cellAddresses, "cell-addresses", nil,
+		"comma-separated `CELL=host:port` list of other cells' coordinators, to start while the first cell is down; "+
+			"overrides the manifest")
 	var shutdownDelay time.Duration
 	flags.Var(setting.NewBoundedDuration(&shutdownDelay, 0), "shutdown-delay",
 		"time to keep serving after SIGTERM while /readyz fails, for a load balancer to notice")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if strings.ContainsAny(config.Domain, "/* ") {
 			return newUsageError("--domain is %q, expected a name such as s3.example.com", config.Domain)
+		}
+		var err error
+		if clientConfig.OtherCells, err = parseCellAddresses(cellAddresses); err != nil {
+			return err
 		}
 		return node.runNode(command.Context(), func(ctx context.Context, environment nodeEnvironment) (err error) {
 			requestLogger, logWriter := node.log.startRequestLogger(environment)

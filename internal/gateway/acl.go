@@ -42,7 +42,7 @@ type aclGrantee struct {
 // checkTargetExists looks up the object of r, or its bucket if it names no key.
 func (h *handler) checkTargetExists(r *request) (err error) {
 	if r.key == "" {
-		_, err = h.client.GetBucket(r.ctx, r.bucket)
+		_, err = h.getBucket(r.ctx, r.bucket)
 	} else {
 		_, err = h.headObject(r)
 	}

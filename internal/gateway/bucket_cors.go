@@ -30,7 +30,7 @@ func newCORSCache() *otter.Cache[string, *cors.Configuration] {
 
 // readCORS returns a configuration without rules if the bucket has none.
 func (h *handler) readCORS(ctx context.Context, bucket string) (*cors.Configuration, error) {
-	info, err := h.client.GetBucket(ctx, bucket)
+	info, err := h.getBucket(ctx, bucket)
 	if err != nil {
 		return nil, err
 	}

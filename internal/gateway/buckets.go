@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"encoding/xml"
 	"errors"
 	"math"
@@ -66,14 +67,19 @@ func (h *handler) deleteBucket(r *request) error {
 	return r.sendNoContent(err)
 }
 
+// getBucket reads the settings of a bucket, which any one cell can answer.
+func (h *handler) getBucket(ctx context.Context, bucket string) (client.BucketInfo, error) {
+	return h.client.GetBucket(bucketlisting.WithoutUsage(ctx), bucket)
+}
+
 func (h *handler) headBucket(r *request) error {
 	r.setHeader("X-Amz-Bucket-Region", h.region)
-	_, err := h.client.GetBucket(r.ctx, r.bucket)
+	_, err := h.getBucket(r.ctx, r.bucket)
 	return err
 }
 
 func (h *handler) getBucketLocation(r *request) error {
-	if _, err := h.client.GetBucket(r.ctx, r.bucket); err != nil {
+	if _, err := h.getBucket(r.ctx, r.bucket); err != nil {
 		return err
 	}
 	location := h.region
@@ -106,7 +112,7 @@ func (h *handler) listBuckets(r *request) error {
 	} else if limit == 0 {
 		return s3error.InvalidArgument.Errorf("max-buckets is 0, expected at least 1")
 	}
-	buckets, err := h.client.ListBuckets(bucketlisting.WithoutConfiguration(r.ctx))
+	buckets, err := h.client.ListBuckets(bucketlisting.WithoutUsage(bucketlisting.WithoutConfiguration(r.ctx)))
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func (h *handler) checkBucketBeforeContinue(r *request) error {
 	if _, isSeen := h.seenBuckets.GetIfPresent(r.bucket); isSeen {
 		return nil
 	}
-	switch _, err := h.client.GetBucket(r.ctx, r.bucket); {
+	switch _, err := h.getBucket(r.ctx, r.bucket); {
 	case err == nil:
 		h.seenBuckets.Set(strings.Clone(r.bucket), struct{}{})
 	case !errors.Is(err, client.ErrOverloaded):

@@ -36,7 +36,9 @@ type handler struct {
 }
 
 func newHandler(config *Config) *handler {
-	accessKeys := newAccessKeyCache(config.Client.NewAccessKeyMirror().List, config.SpoolDirectory)
+	keyMirror := config.Client.NewAccessKeyMirror()
+	keyMirror.GuardCells(maxKeyAge)
+	accessKeys := newAccessKeyCache(keyMirror.List, config.SpoolDirectory)
 	return &handler{
 		client:          config.Client,
 		region:          config.Region,

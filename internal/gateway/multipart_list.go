@@ -45,7 +45,7 @@ func (h *handler) listUploads(r *request) error {
 	}
 	var page client.UploadsPage
 	if parsed.options.Limit == 0 {
-		_, err = h.client.GetBucket(r.ctx, r.bucket)
+		_, err = h.getBucket(r.ctx, r.bucket)
 	} else {
 		page, err = h.client.ListUploads(r.ctx, r.bucket,
 			&client.ListUploadsOptions{ListOptions: parsed.options, StartAfterID: uploadIDMarker})

@@ -85,7 +85,7 @@ func (h *handler) deleteObjects(r *request) error {
 	if keyCount := len(document.Entries); keyCount == 0 || keyCount > maxDeleteKeyCount {
 		return s3error.MalformedXML.Errorf("the request lists %d keys, expected 1 to %d", keyCount, maxDeleteKeyCount)
 	}
-	if _, err := h.client.GetBucket(r.ctx, r.bucket); err != nil {
+	if _, err := h.getBucket(r.ctx, r.bucket); err != nil {
 		return err
 	}
 	results, entryErrors, err := h.deleteEntries(r, document.Entries)

@@ -39,7 +39,7 @@ func (h *handler) readObjectPage(r *request, startAfter string, objectOwner *own
 	}
 	var stored client.ListPage
 	if parsed.options.Limit == 0 {
-		_, err = h.client.GetBucket(r.ctx, r.bucket)
+		_, err = h.getBucket(r.ctx, r.bucket)
 	} else {
 		stored, err = h.client.List(r.ctx, r.bucket, &parsed.options)
 	}

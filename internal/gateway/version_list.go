@@ -47,7 +47,7 @@ func (h *handler) listObjectVersions(r *request) error {
 	}
 	var page client.VersionsPage
 	if options.Limit == 0 {
-		_, err = h.client.GetBucket(r.ctx, r.bucket)
+		_, err = h.getBucket(r.ctx, r.bucket)
 	} else {
 		page, err = h.client.ListVersions(r.ctx, r.bucket, &options)
 	}

@@ -48,7 +48,7 @@ func (d *database) listPage(r *reader, result *protocol.QueryResult, l *listing)
 		lastDeletedKey, bounds.end = budget.lastKey, append(bytes.Clone(budget.lastKey), 0)
 		result.IsTruncated, result.NextStartAfter = true, l.parseName(lastDeletedKey)
 		if findCommonPrefix(result.NextStartAfter, l.query) != "" {
-			result.NextStartAfter = formatListCursor(result.NextStartAfter)
+			result.NextStartAfter = protocol.FormatListCursor(result.NextStartAfter)
 		}
 	}
 	d.compactIfSparse(r, bounds)
@@ -57,7 +57,7 @@ func (d *database) listPage(r *reader, result *protocol.QueryResult, l *listing)
 
 // findStartKey returns the lowest row key that the page may contain.
 func (l *listing) findStartKey(prefix schema.Key) schema.Key {
-	name, isCursor := parseStartAfter(l.query.StartAfter)
+	name, isCursor := protocol.ParseStartAfter(l.query.StartAfter)
 	if name < l.query.Prefix {
 		return prefix
 	}

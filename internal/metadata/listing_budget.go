@@ -1,21 +1,9 @@
 package metadata
 
-import (
-	"strings"
-
-	"github.com/zalvora/zalstore/internal/protocol"
-)
-
 const (
 	// maxPageKeyCount is the number of keys, deleted ones included, after which a page ends: a few milliseconds' work.
 	// It exceeds maxSkippedEntries, so such a page also has its range compacted.
 	maxPageKeyCount = 2 * maxSkippedEntries
-
-	// A listing omits the common prefix in which it starts, so a page that ends within a common prefix that it has not
-	// listed continues with a cursor: the last name and cursorSeparator, padded to a length that no key has.
-	cursorBytes     = protocol.MaxKeyBytes + 1
-	cursorSeparator = "."
-	cursorPadding   = "-"
 )
 
 // keyBudget pauses an iterator at a deleted key once it has visited remainingCount keys. Pebble limits a seek only by
@@ -39,17 +27,4 @@ func (b *keyBudget) visitKey(key []byte) bool {
 		b.limit[0], b.lastKey = 0, append(b.lastKey[:0], key...)
 	}
 	return false
-}
-
-func formatListCursor(name string) string {
-	return name + cursorSeparator + strings.Repeat(cursorPadding, cursorBytes-len(cursorSeparator)-len(name))
-}
-
-// parseStartAfter returns the name after which a page starts.
-func parseStartAfter(startAfter string) (name string, isCursor bool) {
-	name, hasSeparator := strings.CutSuffix(strings.TrimRight(startAfter, cursorPadding), cursorSeparator)
-	if len(startAfter) != cursorBytes || !hasSeparator {
-		return startAfter, false
-	}
-	return name, true
 }

@@ -203,7 +203,7 @@ func TestPageOverDeletedKeysEndsEarly(t *testing.T) {
 	require.True(t, result.IsTruncated)
 	require.Empty(t, result.CommonPrefixes)
 	slices.Sort(keys)
-	require.Equal(t, formatListCursor(keys[maxPageKeyCount-1]), result.NextStartAfter)
+	require.Equal(t, protocol.FormatListCursor(keys[maxPageKeyCount-1]), result.NextStartAfter)
 	query.StartAfter = result.NextStartAfter
 	require.Equal(t, []listEntry{{name: "queue/", isCommonPrefix: true}},
 		f.readAllPages(query, func(page *protocol.ListObjects, _ uint64) *protocol.Query { return wrapListObjects(page) }))

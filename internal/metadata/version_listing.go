@@ -56,7 +56,7 @@ func (d *database) queryVersions(r *reader, query *protocol.ListVersions) (*prot
 	l.hasRevisions = schema.GetState(r).ClusterVersion >= protocol.ClusterVersion2
 	if bucket.Description.Versioning == protocol.Versioning_VERSIONING_UNSET {
 		// The marker's key has been listed. Its only version may since have been replaced by one with a lower ID.
-		name, _ := parseStartAfter(query.Range.StartAfter)
+		name, _ := protocol.ParseStartAfter(query.Range.StartAfter)
 		l.readTable(schema.MakeObjectKey(query.Range.Bucket, name).AddByte(0), schema.MakeObjectKey)
 	} else {
 		objectStart, versionStart := l.findStartKeys()
@@ -69,7 +69,7 @@ func (d *database) queryVersions(r *reader, query *protocol.ListVersions) (*prot
 // findStartKeys returns, for each table, the lowest key that follows the markers of the query.
 func (l *versionListing) findStartKeys() (objectStart, versionStart schema.Key) {
 	bucket, name, versionID := l.query.Range.Bucket, l.query.Range.StartAfter, l.query.StartAfterVersionId
-	name, _ = parseStartAfter(name)
+	name, _ = protocol.ParseStartAfter(name)
 	versions := schema.ReadKeyVersions(l.reader, bucket, name)
 	objectStart = schema.MakeObjectKey(bucket, name)
 	afterID, _ := schema.ParseVersionID(versionID)
@@ -184,6 +184,6 @@ func (l *versionListing) formatNextMarkers(last versionEntry) (startAfter, versi
 	case last.name:
 		return last.name, ""
 	default:
-		return formatListCursor(l.end.name), l.end.id.String()
+		return protocol.FormatListCursor(l.end.name), l.end.id.String()
 	}
 }

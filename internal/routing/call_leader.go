@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,6 +85,9 @@ func callLeader[Response any](
 		if err == nil {
 			reply := runAttempt(ctx, &call, leader, start)
 			if !call.isRetryable(reply.Err) {
+				if call.mayHaveExecuted {
+					reply.Err = cmp.Or(findUncertainRefusal(reply.Response, reply.Err), reply.Err)
+				}
 				return reply.Response, reply.Err
 			}
 			err = call.prepareRetry(ctx, leader, reply.Err)

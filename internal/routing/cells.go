@@ -1,28 +1,171 @@
 package routing
 
-// Cells selects the cells that a call goes to. A cell is one Raft group with its volumes, and a cluster has exactly
-// one. T is what the caller keeps for each cell, which includes a Router.
-type Cells[T any] struct {
-	// cells is in ascending cell number.
-	cells []T
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/rpc"
+)
+
+// Seed is the configured way to reach one cell.
+type Seed struct {
+	// Number is only assumed for the first seed, whose views can correct it.
+	Number    uint32
+	Addresses []string
+	// ClusterID is the argument of Router.PinCluster.
+	ClusterID protocol.ClusterID
 }
 
-// NewCells returns the cells of a cluster whose only cell is home.
-func NewCells[T any](home T) *Cells[T] {
-	return &Cells[T]{cells: []T{home}}
+// Cells discovers the cells of a cluster and their slots from the views of its routers, one for each cell. A cell is
+// one Raft group with its volumes. T is what the caller keeps for each. Cells is safe for concurrent use.
+type Cells[T comparable] struct {
+	rpcClient *rpc.Client
+	newState  func(*Router) T
+	// current is outdated once its change is not nextChange.
+	current atomic.Pointer[Map[T]]
+	// nextChange is closed and replaced whenever a router's cellView changes.
+	nextChange atomic.Pointer[chan struct{}]
+	closed     chan struct{}
+
+	mutex sync.Mutex
+	// entries holds every cell that has had a router, the seeds first.
+	entries []*cellEntry[T]
+	// list is the newest of the members' lists, or nil.
+	list *protocol.CellList
 }
 
-// GetCellForKey returns the cell that stores the versions and uploads of a key, and the outcomes of its requests.
-func (c *Cells[T]) GetCellForKey(bucket, key string) T {
-	return c.cells[0]
+// cellEntry belongs to one router. Cells.mutex guards its mutable fields.
+type cellEntry[T comparable] struct {
+	router *Router
+	state  T
+	number uint32
+	// isVerified means that the router's cluster is a cell of the caller's cluster, so its views are used.
+	isVerified bool
+	// isRetired means that the router's cluster is not, or no longer, such a cell.
+	isRetired bool
+	// list is that of the last view that has been used.
+	list *protocol.CellList
 }
 
-// GetHomeCell returns the cell that orders the changes of settings, such as buckets and access keys.
-func (c *Cells[T]) GetHomeCell() T {
-	return c.cells[0]
+// NewCells creates a router for each of seeds, of which there must be at least one, and later for each cell that it
+// discovers. It calls newState with each router, and does not wait for the cluster.
+func NewCells[T comparable](rpcClient *rpc.Client, seeds []Seed, newState func(*Router) T) *Cells[T] {
+	c := &Cells[T]{rpcClient: rpcClient, newState: newState, closed: make(chan struct{})}
+	c.nextChange.Store(new(make(chan struct{})))
+	for _, seed := range seeds {
+		c.addEntry(seed)
+	}
+	c.current.Store(&Map[T]{})
+	return c
 }
 
-// ListCells returns every cell, for a call that spans keys. The caller must not change the slice.
-func (c *Cells[T]) ListCells() []T {
-	return c.cells
+// Close closes the routers, and returns the state of each. Later calls return none.
+func (c *Cells[T]) Close() (states []T) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed() {
+		return nil
+	}
+	close(c.closed)
+	for _, entry := range c.entries {
+		entry.router.Close()
+		states = append(states, entry.state)
+	}
+	return states
+}
+
+func (c *Cells[T]) isClosed() bool {
+	select {
+	case <-c.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+// GetMap returns a map that reflects every view received before the call.
+func (c *Cells[T]) GetMap() *Map[T] {
+	if current := c.current.Load(); current.change == c.nextChange.Load() {
+		return current
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if change := c.nextChange.Load(); c.current.Load().change != change {
+		c.updateList()
+		c.current.Store(newMap(c.selectMembers(), c.list, change))
+	}
+	return c.current.Load()
+}
+
+// addEntry requires c.mutex, once c is shared.
+func (c *Cells[T]) addEntry(seed Seed) *cellEntry[T] {
+	router := New(c.rpcClient, seed.Addresses)
+	router.PinCluster(seed.ClusterID)
+	if len(c.entries) > 0 {
+		router.expectedCell = &seed.Number
+	}
+	router.onCellViewChange = func() { close(*c.nextChange.Swap(new(make(chan struct{})))) }
+	entry := &cellEntry[T]{router: router, state: c.newState(router), number: seed.Number}
+	c.entries = append(c.entries, entry)
+	router.RequestViews()
+	return entry
+}
+
+// updateList verifies entries, and takes the newest list from their views. The first list is trusted, and every other
+// cell must match its record, because a configured address may lead to a cell of another cluster. It requires c.mutex.
+func (c *Cells[T]) updateList() {
+	for _, entry := range c.entries {
+		view := entry.router.cellView.Load()
+		if view == nil || entry.isRetired {
+			continue
+		}
+		switch record := c.list.FindCell(view.number); {
+		case entry.isVerified:
+		case c.list == nil && view.list == nil:
+			return // The first seed is the only cell.
+		case c.list == nil || slices.Contains(view.clusterIDs, record.GetClusterId()):
+			entry.number, entry.isVerified = view.number, true
+		default:
+			entry.isRetired = record != nil
+		}
+		// Lists of one revision differ in their addresses, which the latest change has refreshed.
+		if entry.isVerified && view.list != nil && !view.list.EqualVT(entry.list) {
+			if entry.list = view.list; view.list.Revision >= c.list.GetRevision() {
+				c.list = view.list
+				c.updateList() // Earlier entries may match the new list.
+				return
+			}
+		}
+	}
+}
+
+// selectMembers returns an entry for each known cell, in ascending number. It requires c.mutex.
+func (c *Cells[T]) selectMembers() (members []*cellEntry[T]) {
+	if c.list == nil && c.entries[0].router.cellView.Load() != nil {
+		return c.entries[:1]
+	} else if c.list == nil {
+		return slices.SortedStableFunc(slices.Values(c.entries), func(left, right *cellEntry[T]) int {
+			return cmp.Compare(left.number, right.number)
+		})
+	}
+	for _, record := range c.list.Cells {
+		index := slices.IndexFunc(c.entries, func(entry *cellEntry[T]) bool {
+			return entry.number == record.Cell && !entry.isRetired
+		})
+		switch {
+		case index >= 0:
+			c.entries[index].router.addAddresses(record.CoordinatorAddresses)
+			members = append(members, c.entries[index])
+		case !c.isClosed():
+			members = append(members,
+				c.addEntry(Seed{Number: record.Cell, Addresses: record.CoordinatorAddresses, ClusterID: record.ClusterId}))
+		}
+	}
+	if len(members) == 0 {
+		return c.entries[:1] // Its router is closed, and fails every call.
+	}
+	return members
 }

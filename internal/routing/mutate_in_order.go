@@ -28,7 +28,9 @@ func MutateInOrder(
 		leader, err := call.waitForLeader(ctx)
 		if err == nil {
 			var outcome *protocol.Outcome
-			if outcome, err = call.runSteps(ctx, leader); err == nil {
+			if outcome, err = call.runSteps(ctx, leader); err == nil && call.mayHaveExecuted {
+				return outcome, findUncertainRefusal(outcome, nil)
+			} else if err == nil {
 				return outcome, nil
 			}
 			if !call.mayHaveExecuted && !call.isRetryable(err) && protocol.GetCode(err) != protocol.Code_ABORTED {

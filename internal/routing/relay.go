@@ -66,6 +66,7 @@ func (r *Router) observeRelayedView(
 		return
 	}
 	r.volumes.Store(volumes)
+	r.observeCellView(view)
 	if relay := r.leader.Load().relay; relay == nil || relay.isRelaySilentSince(requestTime) {
 		r.setLeader(&leaderState{
 			term: view.Term, address: view.LeaderAddress, peer: r.getMemberPeer(follower.address), relay: follower,

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -52,6 +53,12 @@ type Router struct {
 	leader  atomic.Pointer[leaderState]
 	clock   atomic.Pointer[clockSample]
 	volumes atomic.Pointer[VolumeTable]
+	// cellView comes from the same view as volumes, and is nil before the first.
+	cellView atomic.Pointer[cellView]
+	// expectedCell, if not nil, is the only cell whose views the router accepts. Its calls name that cell's cluster ID.
+	expectedCell *uint32
+	// onCellViewChange, if not nil, must not block or call the router.
+	onCellViewChange func()
 	// lastLeader is the leader of the latest known term, even after calls have given up on it.
 	lastLeader atomic.Pointer[coordinator]
 	// electionTime is when the router last saw one term succeed another, or nil.
@@ -204,7 +211,7 @@ func (r *Router) startViewRequest(address string, callback func(*protocol.View, 
 		func(view *protocol.View, _ *buffer.Buffer, err error) {
 			if err != nil {
 				callback(view, err)
-			} else if err := r.CheckPin(address, view); err != nil {
+			} else if err := cmp.Or(r.CheckPin(address, view), r.checkCell(address, view)); err != nil {
 				// Without its volumes, the cluster is no rival of the pinned one.
 				callback(&protocol.View{ClusterId: view.ClusterId}, err)
 			} else {

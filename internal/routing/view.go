@@ -112,6 +112,7 @@ func (r *Router) observeReply(address string, view *protocol.View, volumes *Volu
 	isFromLeader := view.LeaderAddress == address
 	if isFromLeader || !r.clock.Load().isFresh() {
 		r.volumes.Store(volumes)
+		r.observeCellView(view)
 	}
 	r.observeGroup(view, isFromLeader)
 	if isFromLeader && r.leader.Load().relay != nil {

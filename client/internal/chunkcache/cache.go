@@ -14,12 +14,14 @@ import (
 
 // key includes size and checksum because transaction IDs repeat in a cluster that replaces another at its addresses.
 type key struct {
-	transactionID          protocol.TransactionID
-	offset, size, checksum uint32
+	transactionID                  protocol.TransactionID
+	cellID, offset, size, checksum uint32
 }
 
 // Segment is the unit of caching: the bytes of Chunk from Start to End.
 type Segment struct {
+	// CellID differs between cells, each of which numbers its own transactions.
+	CellID     uint32
 	Chunk      *protocol.Chunk
 	Start, End int
 }
@@ -27,7 +29,7 @@ type Segment struct {
 func newKey(segment Segment) key {
 	return key{
 		transactionID: segment.Chunk.Replicas[0].TransactionId, checksum: segment.Chunk.Checksum,
-		offset: uint32(segment.Start), size: uint32(segment.End - segment.Start),
+		cellID: segment.CellID, offset: uint32(segment.Start), size: uint32(segment.End - segment.Start),
 	}
 }
 
@@ -81,12 +83,8 @@ func (c *Cache) findPayload(chunkKey key) *buffer.Buffer {
 	return payload
 }
 
-// Add copies or retains payload, which must be the whole of chunk.
-func (c *Cache) Add(chunk *protocol.Chunk, payload *buffer.Buffer) {
-	c.addSegment(Segment{Chunk: chunk, End: int(chunk.Size)}, payload)
-}
-
-func (c *Cache) addSegment(segment Segment, payload *buffer.Buffer) {
+// Add copies or retains payload, which must be the content of segment.
+func (c *Cache) Add(segment Segment, payload *buffer.Buffer) {
 	if c == nil {
 		return
 	}

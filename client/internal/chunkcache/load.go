@@ -45,7 +45,7 @@ func (c *Cache) GetOrLoad(
 	}
 	payload, err := load()
 	if err == nil {
-		c.addSegment(segment, payload)
+		c.Add(segment, payload)
 	} else if ctx.Err() == nil {
 		own.failure = err
 	}

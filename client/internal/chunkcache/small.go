@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	encodedKeyBytes    = 20
+	encodedKeyBytes    = 24
 	maxSmallChunkBytes = 32 << 10
 	// Small chunks get 1/smallShareDivisor of the capacity, if that reaches fastcache's minimum.
 	smallShareDivisor  = 4
@@ -27,7 +27,7 @@ func (c smallCache) acceptsChunk(chunkKey key) bool {
 }
 
 func (k key) appendEncoded(destination []byte) []byte {
-	destination = binary.LittleEndian.AppendUint32(destination, k.offset)
+	destination = binary.LittleEndian.AppendUint64(destination, uint64(k.cellID)<<32|uint64(k.offset))
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(destination, uint64(k.transactionID)),
 		uint64(k.size)<<32|uint64(k.checksum))
 }

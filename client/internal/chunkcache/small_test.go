@@ -21,7 +21,7 @@ func TestSmallChunksAreCopiedAndBounded(t *testing.T) {
 	}
 	for index := range chunkCount {
 		chunk, content := describeChunk(index)
-		cache.Add(chunk, buffer.Wrap(content))
+		cache.Add(Segment{Chunk: chunk, End: len(content)}, buffer.Wrap(content))
 		clear(content)
 	}
 	for index := range chunkCount {

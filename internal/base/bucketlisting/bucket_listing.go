@@ -1,4 +1,4 @@
-// Package bucketlisting passes an option to the client's ListBuckets that is not part of its public API.
+// Package bucketlisting passes options to the client's reads of buckets that are not part of its public API.
 package bucketlisting
 
 import "context"
@@ -14,4 +14,16 @@ func WithoutConfiguration(ctx context.Context) context.Context {
 // OmitsConfiguration reports whether ctx derives from WithoutConfiguration.
 func OmitsConfiguration(ctx context.Context) bool {
 	return ctx.Value(omitConfigurationKey{}) != nil
+}
+
+type omitUsageKey struct{}
+
+// WithoutUsage makes the client's GetBucket and ListBuckets omit the counts, so that any one cell can answer them.
+func WithoutUsage(ctx context.Context) context.Context {
+	return context.WithValue(ctx, omitUsageKey{}, true)
+}
+
+// OmitsUsage reports whether ctx derives from WithoutUsage.
+func OmitsUsage(ctx context.Context) bool {
+	return ctx.Value(omitUsageKey{}) != nil
 }

@@ -62,6 +62,13 @@ func (m *Manifest) ListCells() []Cell {
 	return []Cell{{Coordinators: m.Coordinators, ClusterID: m.ClusterID}}
 }
 
+// ListOtherCells returns the cells whose addresses differ from m.Coordinators.
+func (m *Manifest) ListOtherCells() []Cell {
+	return slices.DeleteFunc(slices.Clone(m.Cells), func(cell Cell) bool {
+		return slices.Equal(cell.Coordinators, m.Coordinators)
+	})
+}
+
 // FormatNodeName returns the generated name of a node whose number counts from 1 within its cell and role. Names are
 // unique across cells.
 func FormatNodeName(cell int, role Role, number int) string {

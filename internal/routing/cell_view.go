@@ -1,0 +1,75 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// suspectSilence is the age of an unanswered poll from which a call that any cell can serve prefers another one.
+const suspectSilence = 250 * time.Millisecond
+
+// cellView is the part of a view that describes the cells. It is immutable.
+type cellView struct {
+	number uint32
+	// clusterIDs holds the cluster's ID, followed by those of its predecessors.
+	clusterIDs []protocol.ClusterID
+	// list is nil in a cluster that has never had a second cell.
+	list  *protocol.CellList
+	slots *protocol.SlotTable
+}
+
+// observeCellView takes a view of the own cluster. It requires r.mutex.
+func (r *Router) observeCellView(view *protocol.View) {
+	known := r.cellView.Load()
+	if known != nil && known.number == view.Cell && known.clusterIDs[0] == view.ClusterId &&
+		known.list.EqualVT(view.CellList) && known.slots.EqualVT(view.SlotTable) {
+		return
+	}
+	r.cellView.Store(&cellView{
+		number: view.Cell, clusterIDs: slices.Concat([]protocol.ClusterID{view.ClusterId}, view.PredecessorClusterIds),
+		list: view.CellList, slots: view.SlotTable,
+	})
+	if r.onCellViewChange != nil {
+		r.onCellViewChange()
+	}
+}
+
+// checkCell returns an error if the coordinator at address, which has sent view, is not in r.expectedCell.
+func (r *Router) checkCell(address string, view *protocol.View) error {
+	switch {
+	case r.expectedCell == nil || view.LeaderAddress == "":
+		return nil
+	case view.CellList == nil:
+		return protocol.Errorf(protocol.Code_NOT_LEADER,
+			"coordinator %s belongs to a cluster without cells, expected cell %d", address, *r.expectedCell)
+	case view.Cell != *r.expectedCell:
+		return protocol.Errorf(protocol.Code_NOT_LEADER,
+			"coordinator %s belongs to cell %d, expected cell %d", address, view.Cell, *r.expectedCell)
+	default:
+		return nil
+	}
+}
+
+// addAddresses makes the router poll addresses too, until a view replaces its members.
+func (r *Router) addAddresses(addresses []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, address := range addresses {
+		if r.coordinators[address] == nil {
+			r.coordinators[address] = r.newCoordinator(address)
+			r.RequestViews()
+		}
+	}
+}
+
+// IsSuspected reports whether the router knows no leader, or one that does not answer its polls.
+func (r *Router) IsSuspected() bool {
+	leader, last := r.leader.Load(), r.lastLeader.Load()
+	if leader.address == "" || last == nil {
+		return true
+	}
+	silenceStart := last.silenceStart.Load()
+	return leader.relay == nil && silenceStart != nil && time.Since(*silenceStart) > suspectSilence
+}
