@@ -23,6 +23,7 @@ func (c *coordinator) registerLeaderMethods() {
 	handleCallerOnLeader(c, protocol.MethodMutateAtPosition, (*leadership).servePositionedMutation)
 	handleOnLeader(c, protocol.MethodRegister, (*leadership).serveRegistration)
 	handleCallerOnLeader(c, protocol.MethodReportDamage, (*leadership).serveDamageReport)
+	c.registerSettingsMethods()
 
 	handleAdmin(c, protocol.MethodDrainVolume, (*admin.Service).DrainVolume)
 	handleAdmin(c, protocol.MethodRemoveVolume, (*admin.Service).RemoveVolume)

@@ -18,6 +18,7 @@ import (
 	"github.com/zalvora/zalstore/internal/coordinator/registry"
 	"github.com/zalvora/zalstore/internal/coordinator/repair"
 	"github.com/zalvora/zalstore/internal/coordinator/rollback"
+	"github.com/zalvora/zalstore/internal/coordinator/settings"
 	"github.com/zalvora/zalstore/internal/coordinator/txn"
 	"github.com/zalvora/zalstore/internal/metadata"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -49,6 +50,7 @@ type leadership struct {
 	registry         *registry.Registry
 	admin            *admin.Service
 	peers            *peercells.Peers
+	settings         *settings.Service
 	mutationDuration prometheus.Observer
 	cancel           context.CancelFunc
 
@@ -65,14 +67,14 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	leader := c.newLeadership(term, cancel)
+	leader := c.newLeadership(ctx, term, cancel)
 	c.leadership.Store(leader)
 	c.lastLeaderTerm.Store(term)
 	for _, runTask := range []func(context.Context){
 		leader.transactions.Run, leader.repair.Run, leader.registry.MaintainWitnesses,
 		leader.markIssuer.LogTermID, leader.markIssuer.LimitSilentVolumes, leader.markIssuer.EnrollFencedVolumes,
 		leader.links.Run, leader.runExpiry, leader.runLifecycleRules, leader.watchFullVoters, leader.runByteCounts,
-		leader.peers.Run,
+		leader.peers.Run, leader.settings.Run,
 	} {
 		c.goroutines.Go(func() { runTask(ctx) })
 	}
@@ -98,7 +100,7 @@ func (c *coordinator) getLinkSupervisor() *links.Supervisor {
 	return nil
 }
 
-func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *leadership {
+func (c *coordinator) newLeadership(ctx context.Context, term uint64, cancel context.CancelFunc) *leadership {
 	leader := &leadership{
 		config: &c.config, client: c.client, store: c.store, node: c.node, liveness: c.liveness, marks: c.marks,
 		lease: c.lease, linkMonitor: c.linkMonitor, expiryMetrics: c.expiryMetrics, goroutines: &c.goroutines,
@@ -174,6 +176,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		Goroutines:     &c.goroutines,
 		Logger:         c.config.Logger,
 	})
+	leader.settings = leader.newSettingsService(ctx, logger)
 	leader.admin = &admin.Service{
 		Node: c.node, StateChecker: c.stateChecker, Store: c.store, Liveness: c.liveness, Proposer: leader.proposer,
 		Repair: leader.repair, Client: c.client, Transactions: leader.transactions,
@@ -182,6 +185,7 @@ func (c *coordinator) newLeadership(term uint64, cancel context.CancelFunc) *lea
 		GetSlowReason: leader.links.GetSlowReason, ListUncheckedVolumes: c.marks.ListUncheckedVolumes,
 		DeletionGrace: c.config.DeletionGrace, CheckCoordinatorSpace: leader.checkCoordinatorSpace,
 		WaitForLease: c.lease.WaitForOperator, CheckIsRaisedForPuts: leader.checkIsRaisedForPuts,
+		ChangeSetting: leader.settings.ApplyChange,
 	}
 	return leader
 }

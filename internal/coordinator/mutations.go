@@ -42,14 +42,18 @@ func (l *leadership) serveMutation(
 	ctx context.Context, mutation *protocol.Mutation, reply rpc.Reply[*protocol.Outcome],
 ) {
 	pending := l.newPendingMutation(ctx, mutation, false, reply)
-	l.runChecks(mutationChecks, pending, func() { l.transactions.Mutate(mutation, pending.callback) })
+	l.runChecks(mutationChecks, pending, func() {
+		l.proposeInOrder(pending, func(callback proposer.Callback) { l.transactions.Mutate(mutation, callback) })
+	})
 }
 
 func (l *leadership) servePositionedMutation(
 	ctx context.Context, request *protocol.PositionedMutation, reply rpc.Reply[*protocol.Outcome],
 ) {
 	pending := l.newPendingMutation(ctx, request.Mutation, request.IsLogged, reply)
-	l.runChecks(mutationChecks, pending, func() { l.transactions.MutateAtPosition(request, pending.callback) })
+	l.runChecks(mutationChecks, pending, func() {
+		l.proposeInOrder(pending, func(callback proposer.Callback) { l.transactions.MutateAtPosition(request, callback) })
+	})
 }
 
 func (l *leadership) newPendingMutation(

@@ -33,7 +33,7 @@ func startConfirmedRead[Request, Response rpc.Message](
 ) {
 	arrivalTime := time.Now()
 	c.selectReadPool(request).start(metadata.GetReadScope(request), func(err error) {
-		if err != nil {
+		if err = cmp.Or(err, c.checkNotSuspended(request)); err != nil {
 			reply.Fail(err)
 			return
 		}
@@ -53,7 +53,7 @@ func (c *coordinator) handleLookups(duration prometheus.Observer) {
 		payload.Release()
 		c.oldCallers.recordRequest(ctx, request)
 		position, arrivalTime := c.node.GetValidPosition(metadata.GetReadScope(request)), time.Now()
-		if !request.AcceptsUnconfirmed || position.GetIndex() == 0 {
+		if !request.AcceptsUnconfirmed || position.GetIndex() == 0 || c.store.GetCellState().IsSuspended {
 			startConfirmedRead(c, request, reply, duration, c.store.Lookup)
 			return
 		}

@@ -41,7 +41,7 @@ func (l *leadership) checkRequest(message rpc.Message) error {
 			request.DeadlineLogTime, limit)
 	}
 	return cmp.Or(l.checkIsRaisedFor(message), l.marks.CheckNotRolledBack(), l.checkLease(message),
-		l.checkSpaceFor(message))
+		l.store.GetCellState().CheckNotSuspended(), l.checkSpaceFor(message))
 }
 
 // checkLease exempts a commit, which needs the votes of unfenced volumes and ends a write that had the lease.

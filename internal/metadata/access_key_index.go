@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/zalvora/zalstore/internal/metadata/schema"
+	"github.com/zalvora/zalstore/internal/metadata/state"
 	"github.com/zalvora/zalstore/internal/protocol"
 )
 
@@ -52,9 +53,9 @@ func (c *accessKeyIndexCache) query(r *reader, knownDigest []byte) *protocol.Que
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if changedIDs := c.swapChangedIDs(map[string]bool{}); changedIDs == nil {
-		c.index = newAccessKeyIndex(r.scanAccessKeyDigests())
+		c.index = newAccessKeyIndex(r.scanAccessKeyDigests(), state.ListRevokedIDs(r))
 	} else if len(changedIDs) > 0 {
-		c.index = newAccessKeyIndex(r.updateAccessKeyDigests(c.index.Entries, changedIDs))
+		c.index = newAccessKeyIndex(r.updateAccessKeyDigests(c.index.Entries, changedIDs), state.ListRevokedIDs(r))
 	}
 	if r.err != nil {
 		c.swapChangedIDs(nil)
@@ -66,12 +67,17 @@ func (c *accessKeyIndexCache) query(r *reader, knownDigest []byte) *protocol.Que
 	return &protocol.QueryResult{AccessKeyIndex: c.index}
 }
 
-func newAccessKeyIndex(entries []*protocol.AccessKeyDigest) *protocol.AccessKeyIndex {
+func newAccessKeyIndex(entries []*protocol.AccessKeyDigest, revokedIDs []string) *protocol.AccessKeyIndex {
 	var digests []byte
 	for _, entry := range entries {
 		digests = append(digests, entry.Digest...)
 	}
-	return &protocol.AccessKeyIndex{Digest: protocol.ComputeAccessKeyDigest(digests), Entries: entries}
+	for _, id := range revokedIDs {
+		digests = append(digests, protocol.ComputeAccessKeyDigest([]byte(id))...)
+	}
+	return &protocol.AccessKeyIndex{
+		Digest: protocol.ComputeAccessKeyDigest(digests), Entries: entries, RevokedIds: revokedIDs,
+	}
 }
 
 func newAccessKeyDigest(id string, row []byte) *protocol.AccessKeyDigest {

@@ -51,7 +51,7 @@ func (s delayedSource) NewIter(options *pebble.IterOptions) (*pebble.Iterator, e
 
 // finishWrite makes the next read reset the iterator, which otherwise does not see later writes.
 func (b *batch) finishWrite(key []byte, err error) {
-	if key[0] == schema.TableAccessKey {
+	if key[0] == schema.TableAccessKey || key[0] == schema.TableRevokedKey {
 		b.changedAccessKeyIDs = append(b.changedAccessKeyIDs, string(key[1:]))
 	}
 	b.writesBuckets = b.writesBuckets || key[0] == schema.TableBucket

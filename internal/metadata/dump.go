@@ -93,6 +93,8 @@ func (r *reader) describeRow(key, value []byte) dumpedRow {
 		return dumpedRow{"cells", nil, decode(&protocol.CellState{})}
 	case schema.TableSlots:
 		return dumpedRow{"slots", nil, decode(&protocol.SlotTable{})}
+	case schema.TableRevokedKey:
+		return dumpedRow{"revoked_key", dumpedFields{"id": string(key[1:])}, nil}
 	case schema.TableChunk:
 		chunk, _ := schema.DecodeChunk(r, key, value)
 		return dumpedRow{"chunk", describeOwner(key), protocol.JSONMessage{Message: chunk.ToMessage()}}

@@ -12,6 +12,9 @@ import (
 // GetLifecycle serves protocol.MethodGetLifecycle.
 func (s *Store) GetLifecycle(request *protocol.GetLifecycleRequest) (*protocol.Lifecycle, error) {
 	return readStore(s, func(_ *database, r *reader) (*protocol.Lifecycle, error) {
+		if err := state.CheckBucketIsDelivered(r, request.Bucket); err != nil {
+			return nil, err
+		}
 		if r.Get(schema.MakeBucketKey(request.Bucket)) == nil {
 			return nil, toError(state.NewBucketNotFound(request.Bucket))
 		}

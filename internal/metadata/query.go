@@ -24,6 +24,9 @@ func (s *Store) Query(query *protocol.Query) (*protocol.QueryResult, error) {
 				}
 			}()
 		}
+		if err := checkQueryIsDelivered(r, query); err != nil {
+			return nil, err
+		}
 		switch operation := query.GetOperation().(type) {
 		case *protocol.Query_GetBucket:
 			result, err := r.queryBucket(operation.GetBucket)

@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/zalvora/zalstore/internal/rpc"
@@ -13,9 +15,16 @@ const MaxCellNumber = 63
 // maxCellAddressCount bounds the voting and non-voting coordinators of a CellRecord.
 const maxCellAddressCount = 64
 
-// MethodGetCellReport is served by the leader. IDs 200 to 219 belong to the cell list and the settings.
-var MethodGetCellReport = rpc.NewMethod[CellReportRequest, CellReport](
-	200, "GetCellReport", rpc.Control, rpc.TrustedToCoordinator)
+// Methods by which leaders and operators keep the cells consistent. Only the leader serves them, and each may be
+// repeated after an unknown outcome.
+var (
+	MethodGetCellReport = rpc.NewMethod[CellReportRequest, CellReport](
+		200, "GetCellReport", rpc.Control, rpc.TrustedToCoordinator)
+	// MethodReadSettings returns a page that begins at the start of the range, and may end earlier.
+	MethodReadSettings = rpc.NewMethod[SettingRange, SettingsPage](201, "ReadSettings", rpc.Bulk, rpc.TrustedToCoordinator)
+	// MethodApplyCellCommand logs one of the commands of cells.proto. A refusal is an error.
+	MethodApplyCellCommand = rpc.NewMethod[Command, Empty](202, "ApplyCellCommand", rpc.Bulk, rpc.TrustedToCoordinator)
+)
 
 // FindCell returns nil if l, which may be nil, does not have cell.
 func (l *CellList) FindCell(cell uint32) *CellRecord {
@@ -67,4 +76,50 @@ func (r *CellRecord) Validate() error {
 	default:
 		return nil
 	}
+}
+
+// ListCellNumbers returns the numbers of the cells of l, which may be nil.
+func (l *CellList) ListCellNumbers() (numbers []uint32) {
+	for _, record := range l.GetCells() {
+		numbers = append(numbers, record.Cell)
+	}
+	return numbers
+}
+
+// CheckNotSuspended returns an error if the cell with state s must serve no client (R33). s may be nil.
+func (s *CellState) CheckNotSuspended() error {
+	if !s.GetIsSuspended() {
+		return nil
+	}
+	return Errorf(Code_UNAVAILABLE, "cell %d is suspended until 'zalstore cell reconcile' has run", s.Cell)
+}
+
+// CheckNotReconciling returns an error if the cell with state s must change no setting and no slot (R33).
+func (s *CellState) CheckNotReconciling() error {
+	if s.GetIsFenced() && !s.IsSuspended {
+		return Errorf(Code_UNAVAILABLE,
+			"cell %d is fenced until 'zalstore cell add' or 'zalstore cell reconcile' has finished", s.Cell)
+	}
+	return s.CheckNotSuspended()
+}
+
+// NewSettingRange returns the range that has only key.
+func NewSettingRange(key []byte) *SettingRange {
+	return &SettingRange{Start: key, End: append(slices.Clip(key), 0)}
+}
+
+// ContainsKey reports whether r, which may be nil, selects key.
+func (r *SettingRange) ContainsKey(key []byte) bool {
+	return bytes.Compare(r.GetStart(), key) <= 0 && (len(r.GetEnd()) == 0 || bytes.Compare(key, r.End) < 0)
+}
+
+// GenerateReconcileToken returns a random value for CellState.ReconcileToken, which is never 0.
+func GenerateReconcileToken() uint64 {
+	return rand.Uint64() | 1
+}
+
+// NewSuspendCell returns the command that suspends a cell. dataKeyGeneration may be 0.
+func NewSuspendCell(dataKeyGeneration uint32) *Command {
+	suspension := &SuspendCell{NextToken: GenerateReconcileToken(), DataKeyGeneration: dataKeyGeneration}
+	return &Command{Operation: &Command_SuspendCell{SuspendCell: suspension}}
 }

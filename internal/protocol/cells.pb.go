@@ -156,10 +156,25 @@ type CellState struct {
 	List  *CellList              `protobuf:"bytes,2,opt,name=list,proto3" json:"list,omitempty"`
 	// The revision of the last change of a setting that this cell has applied.
 	SettingsRevision uint64 `protobuf:"varint,3,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	// The settings revision of the last reconciliation, or 0.
+	// The settings revision of the last reconciliation that followed a restore, a dismissal or the loss of a cell.
 	ResumeRevision uint64 `protobuf:"varint,4,opt,name=resume_revision,json=resumeRevision,proto3" json:"resume_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent unless another cell may lack a setting that this one has.
+	Undelivered *UndeliveredSettings `protobuf:"bytes,5,opt,name=undelivered,proto3" json:"undelivered,omitempty"`
+	// The bucket that takes no writes because the home cell is about to delete it, or empty.
+	ClosedBucket string `protobuf:"bytes,6,opt,name=closed_bucket,json=closedBucket,proto3" json:"closed_bucket,omitempty"`
+	// The number of revoked access key IDs, and the sum of their hashes.
+	RevokedCount  uint32 `protobuf:"varint,7,opt,name=revoked_count,json=revokedCount,proto3" json:"revoked_count,omitempty"`
+	RevokedDigest uint64 `protobuf:"fixed64,8,opt,name=revoked_digest,json=revokedDigest,proto3" json:"revoked_digest,omitempty"`
+	// The cell serves no client until ResumeSlots.
+	IsSuspended bool `protobuf:"varint,9,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// The cell changes no setting and no slot, except by Unseal, until ResumeSlots.
+	IsFenced bool `protobuf:"varint,10,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	// Random. SuspendCell, FenceMoves and ResumeSlots replace it.
+	ReconcileToken uint64 `protobuf:"fixed64,11,opt,name=reconcile_token,json=reconcileToken,proto3" json:"reconcile_token,omitempty"`
+	// The index of the entry in which the cell got the cell numbers of list.
+	ListIndex     uint64 `protobuf:"varint,12,opt,name=list_index,json=listIndex,proto3" json:"list_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellState) Reset() {
@@ -220,6 +235,465 @@ func (x *CellState) GetResumeRevision() uint64 {
 	return 0
 }
 
+func (x *CellState) GetUndelivered() *UndeliveredSettings {
+	if x != nil {
+		return x.Undelivered
+	}
+	return nil
+}
+
+func (x *CellState) GetClosedBucket() string {
+	if x != nil {
+		return x.ClosedBucket
+	}
+	return ""
+}
+
+func (x *CellState) GetRevokedCount() uint32 {
+	if x != nil {
+		return x.RevokedCount
+	}
+	return 0
+}
+
+func (x *CellState) GetRevokedDigest() uint64 {
+	if x != nil {
+		return x.RevokedDigest
+	}
+	return 0
+}
+
+func (x *CellState) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *CellState) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
+}
+
+func (x *CellState) GetReconcileToken() uint64 {
+	if x != nil {
+		return x.ReconcileToken
+	}
+	return 0
+}
+
+func (x *CellState) GetListIndex() uint64 {
+	if x != nil {
+		return x.ListIndex
+	}
+	return 0
+}
+
+// UndeliveredSettings describes the change that has CellState.settings_revision.
+type UndeliveredSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key of the changed SettingRecord, or empty if a reconciliation is replacing any of them.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The request that has made the change. Only the home cell has it.
+	RequestId     []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndeliveredSettings) Reset() {
+	*x = UndeliveredSettings{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeliveredSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeliveredSettings) ProtoMessage() {}
+
+func (x *UndeliveredSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeliveredSettings.ProtoReflect.Descriptor instead.
+func (*UndeliveredSettings) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UndeliveredSettings) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *UndeliveredSettings) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+// SettingRecord is the current value of one setting, without anything that is local to a cell.
+type SettingRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A byte that selects the kind of setting, followed by a name.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingRecord) Reset() {
+	*x = SettingRecord{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingRecord) ProtoMessage() {}
+
+func (x *SettingRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingRecord.ProtoReflect.Descriptor instead.
+func (*SettingRecord) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SettingRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SettingRecord) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+// SettingRange selects the keys from start, inclusive, to end. An empty end selects all remaining keys.
+type SettingRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingRange) Reset() {
+	*x = SettingRange{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingRange) ProtoMessage() {}
+
+func (x *SettingRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingRange.ProtoReflect.Descriptor instead.
+func (*SettingRange) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SettingRange) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *SettingRange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// SettingsPage holds all records of range, in ascending key. A setting without a record does not exist.
+type SettingsPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         *SettingRange          `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Records       []*SettingRecord       `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingsPage) Reset() {
+	*x = SettingsPage{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingsPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingsPage) ProtoMessage() {}
+
+func (x *SettingsPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingsPage.ProtoReflect.Descriptor instead.
+func (*SettingsPage) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SettingsPage) GetRange() *SettingRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *SettingsPage) GetRecords() []*SettingRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// DeliverSetting applies the change that the home cell has logged as revision. The page has the range of one key.
+type DeliverSetting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Page          *SettingsPage          `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliverSetting) Reset() {
+	*x = DeliverSetting{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliverSetting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliverSetting) ProtoMessage() {}
+
+func (x *DeliverSetting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliverSetting.ProtoReflect.Descriptor instead.
+func (*DeliverSetting) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeliverSetting) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *DeliverSetting) GetPage() *SettingsPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+// ConfirmSettings records that every cell has applied revision.
+type ConfirmSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSettings) Reset() {
+	*x = ConfirmSettings{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSettings) ProtoMessage() {}
+
+func (x *ConfirmSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSettings.ProtoReflect.Descriptor instead.
+func (*ConfirmSettings) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ConfirmSettings) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// SetClosedBucket replaces CellState.closed_bucket.
+type SetClosedBucket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetClosedBucket) Reset() {
+	*x = SetClosedBucket{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetClosedBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetClosedBucket) ProtoMessage() {}
+
+func (x *SetClosedBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetClosedBucket.ProtoReflect.Descriptor instead.
+func (*SetClosedBucket) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetClosedBucket) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+// AddRevocations revokes the access keys that another cell has revoked.
+type AddRevocations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AccessKeyIds  []string               `protobuf:"bytes,1,rep,name=access_key_ids,json=accessKeyIds,proto3" json:"access_key_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddRevocations) Reset() {
+	*x = AddRevocations{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddRevocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddRevocations) ProtoMessage() {}
+
+func (x *AddRevocations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddRevocations.ProtoReflect.Descriptor instead.
+func (*AddRevocations) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AddRevocations) GetAccessKeyIds() []string {
+	if x != nil {
+		return x.AccessKeyIds
+	}
+	return nil
+}
+
 // UpdateCellRecord replaces the record of a listed cell.
 type UpdateCellRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -230,7 +704,7 @@ type UpdateCellRecord struct {
 
 func (x *UpdateCellRecord) Reset() {
 	*x = UpdateCellRecord{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[3]
+	mi := &file_internal_protocol_cells_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +716,7 @@ func (x *UpdateCellRecord) String() string {
 func (*UpdateCellRecord) ProtoMessage() {}
 
 func (x *UpdateCellRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[3]
+	mi := &file_internal_protocol_cells_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +729,7 @@ func (x *UpdateCellRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCellRecord.ProtoReflect.Descriptor instead.
 func (*UpdateCellRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateCellRecord) GetRecord() *CellRecord {
@@ -265,15 +739,480 @@ func (x *UpdateCellRecord) GetRecord() *CellRecord {
 	return nil
 }
 
-type CellReportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+// JoinCells turns a cluster without buckets into a suspended cell without slots.
+type JoinCells struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's own record, with its new number.
+	Record *CellRecord `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// As in the home cell's CellReport.
+	RootKeyHash     uint64 `protobuf:"fixed64,2,opt,name=root_key_hash,json=rootKeyHash,proto3" json:"root_key_hash,omitempty"`
+	EarliestUnixMs  int64  `protobuf:"varint,3,opt,name=earliest_unix_ms,json=earliestUnixMs,proto3" json:"earliest_unix_ms,omitempty"`
+	LastPlaintextId uint64 `protobuf:"varint,4,opt,name=last_plaintext_id,json=lastPlaintextId,proto3" json:"last_plaintext_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *JoinCells) Reset() {
+	*x = JoinCells{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinCells) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinCells) ProtoMessage() {}
+
+func (x *JoinCells) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinCells.ProtoReflect.Descriptor instead.
+func (*JoinCells) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *JoinCells) GetRecord() *CellRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *JoinCells) GetRootKeyHash() uint64 {
+	if x != nil {
+		return x.RootKeyHash
+	}
+	return 0
+}
+
+func (x *JoinCells) GetEarliestUnixMs() int64 {
+	if x != nil {
+		return x.EarliestUnixMs
+	}
+	return 0
+}
+
+func (x *JoinCells) GetLastPlaintextId() uint64 {
+	if x != nil {
+		return x.LastPlaintextId
+	}
+	return 0
+}
+
+// SuspendCell follows a loss of log entries. It has no effect without a cell list.
+type SuspendCell struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NextToken uint64                 `protobuf:"fixed64,1,opt,name=next_token,json=nextToken,proto3" json:"next_token,omitempty"`
+	// If higher, replaces the generation of the data key.
+	DataKeyGeneration uint32 `protobuf:"varint,2,opt,name=data_key_generation,json=dataKeyGeneration,proto3" json:"data_key_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SuspendCell) Reset() {
+	*x = SuspendCell{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspendCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspendCell) ProtoMessage() {}
+
+func (x *SuspendCell) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspendCell.ProtoReflect.Descriptor instead.
+func (*SuspendCell) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SuspendCell) GetNextToken() uint64 {
+	if x != nil {
+		return x.NextToken
+	}
+	return 0
+}
+
+func (x *SuspendCell) GetDataKeyGeneration() uint32 {
+	if x != nil {
+		return x.DataKeyGeneration
+	}
+	return 0
+}
+
+// FenceMoves begins a reconciliation, if the cell still has token.
+type FenceMoves struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Token     uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	NextToken uint64                 `protobuf:"fixed64,2,opt,name=next_token,json=nextToken,proto3" json:"next_token,omitempty"`
+	// The cell's own record, which becomes its cell list if it has none.
+	Record        *CellRecord `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *FenceMoves) Reset() {
+	*x = FenceMoves{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceMoves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceMoves) ProtoMessage() {}
+
+func (x *FenceMoves) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceMoves.ProtoReflect.Descriptor instead.
+func (*FenceMoves) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FenceMoves) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *FenceMoves) GetNextToken() uint64 {
+	if x != nil {
+		return x.NextToken
+	}
+	return 0
+}
+
+func (x *FenceMoves) GetRecord() *CellRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+// ReplaceSettings installs a page of another cell's settings, if the cell is still fenced with token.
+type ReplaceSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Page          *SettingsPage          `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceSettings) Reset() {
+	*x = ReplaceSettings{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceSettings) ProtoMessage() {}
+
+func (x *ReplaceSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceSettings.ProtoReflect.Descriptor instead.
+func (*ReplaceSettings) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReplaceSettings) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *ReplaceSettings) GetPage() *SettingsPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+// PurgeBucket removes a bounded number of the versions of a bucket that was deleted after the backup of a suspended
+// cell.
+type PurgeBucket struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Token  uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Bucket string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// The leader selects them.
+	Keys          []string `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeBucket) Reset() {
+	*x = PurgeBucket{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeBucket) ProtoMessage() {}
+
+func (x *PurgeBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeBucket.ProtoReflect.Descriptor instead.
+func (*PurgeBucket) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PurgeBucket) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *PurgeBucket) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *PurgeBucket) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// ResumeSlots ends a reconciliation, if the cell is still fenced with token.
+type ResumeSlots struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Token            uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	NextToken        uint64                 `protobuf:"fixed64,2,opt,name=next_token,json=nextToken,proto3" json:"next_token,omitempty"`
+	List             *CellList              `protobuf:"bytes,3,opt,name=list,proto3" json:"list,omitempty"`
+	SettingsRevision uint64                 `protobuf:"varint,4,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	ResumeRevision   uint64                 `protobuf:"varint,5,opt,name=resume_revision,json=resumeRevision,proto3" json:"resume_revision,omitempty"`
+	// Every slot has exactly one owner.
+	Owners []*SlotOwner `protobuf:"bytes,6,rep,name=owners,proto3" json:"owners,omitempty"`
+	// The epoch of the owners, which exceeds that of every slot in every cell.
+	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Suspends the lifecycle rules in every cell, so that the home cell shows the suspension of a restored one.
+	SuspendsLifecycles bool `protobuf:"varint,8,opt,name=suspends_lifecycles,json=suspendsLifecycles,proto3" json:"suspends_lifecycles,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ResumeSlots) Reset() {
+	*x = ResumeSlots{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeSlots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeSlots) ProtoMessage() {}
+
+func (x *ResumeSlots) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeSlots.ProtoReflect.Descriptor instead.
+func (*ResumeSlots) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ResumeSlots) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *ResumeSlots) GetNextToken() uint64 {
+	if x != nil {
+		return x.NextToken
+	}
+	return 0
+}
+
+func (x *ResumeSlots) GetList() *CellList {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *ResumeSlots) GetSettingsRevision() uint64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
+func (x *ResumeSlots) GetResumeRevision() uint64 {
+	if x != nil {
+		return x.ResumeRevision
+	}
+	return 0
+}
+
+func (x *ResumeSlots) GetOwners() []*SlotOwner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *ResumeSlots) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ResumeSlots) GetSuspendsLifecycles() bool {
+	if x != nil {
+		return x.SuspendsLifecycles
+	}
+	return false
+}
+
+type SlotOwner struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// An encoded slot.Set.
+	Slots         []byte `protobuf:"bytes,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotOwner) Reset() {
+	*x = SlotOwner{}
+	mi := &file_internal_protocol_cells_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotOwner) ProtoMessage() {}
+
+func (x *SlotOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cells_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotOwner.ProtoReflect.Descriptor instead.
+func (*SlotOwner) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SlotOwner) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *SlotOwner) GetSlots() []byte {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+type CellReportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Requests CellReport.has_bucket_rows.
+	Bucket string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Requests CellReport.revoked_ids, unless the cell has the digest known_revoked_digest.
+	IncludesRevokedIds bool   `protobuf:"varint,2,opt,name=includes_revoked_ids,json=includesRevokedIds,proto3" json:"includes_revoked_ids,omitempty"`
+	KnownRevokedDigest uint64 `protobuf:"fixed64,3,opt,name=known_revoked_digest,json=knownRevokedDigest,proto3" json:"known_revoked_digest,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
 func (x *CellReportRequest) Reset() {
 	*x = CellReportRequest{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[4]
+	mi := &file_internal_protocol_cells_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +1224,7 @@ func (x *CellReportRequest) String() string {
 func (*CellReportRequest) ProtoMessage() {}
 
 func (x *CellReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[4]
+	mi := &file_internal_protocol_cells_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,22 +1237,54 @@ func (x *CellReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportRequest.ProtoReflect.Descriptor instead.
 func (*CellReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{19}
 }
 
-// CellReport is a leader's linearizable description of its cell.
+func (x *CellReportRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *CellReportRequest) GetIncludesRevokedIds() bool {
+	if x != nil {
+		return x.IncludesRevokedIds
+	}
+	return false
+}
+
+func (x *CellReportRequest) GetKnownRevokedDigest() uint64 {
+	if x != nil {
+		return x.KnownRevokedDigest
+	}
+	return 0
+}
+
+// CellReport is a leader's linearizable description of its cell. All but record are from one snapshot.
 type CellReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *CellState             `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The current cluster ID and members.
-	Record        *CellRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Record    *CellRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	SlotTable *SlotTable  `protobuf:"bytes,3,opt,name=slot_table,json=slotTable,proto3" json:"slot_table,omitempty"`
+	// The requested bucket has a version or a delete marker in this cell, in any slot.
+	HasBucketRows  bool           `protobuf:"varint,4,opt,name=has_bucket_rows,json=hasBucketRows,proto3" json:"has_bucket_rows,omitempty"`
+	RevokedIds     []string       `protobuf:"bytes,5,rep,name=revoked_ids,json=revokedIds,proto3" json:"revoked_ids,omitempty"`
+	ClusterVersion ClusterVersion `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// As in the state row.
+	RootKeyHash     uint64 `protobuf:"fixed64,7,opt,name=root_key_hash,json=rootKeyHash,proto3" json:"root_key_hash,omitempty"`
+	EarliestUnixMs  int64  `protobuf:"varint,8,opt,name=earliest_unix_ms,json=earliestUnixMs,proto3" json:"earliest_unix_ms,omitempty"`
+	LastPlaintextId uint64 `protobuf:"varint,9,opt,name=last_plaintext_id,json=lastPlaintextId,proto3" json:"last_plaintext_id,omitempty"`
+	// A recorded backup contains the entry CellState.list_index.
+	IsListBackedUp bool `protobuf:"varint,10,opt,name=is_list_backed_up,json=isListBackedUp,proto3" json:"is_list_backed_up,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_internal_protocol_cells_proto_msgTypes[5]
+	mi := &file_internal_protocol_cells_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +1296,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cells_proto_msgTypes[5]
+	mi := &file_internal_protocol_cells_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +1309,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_cells_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CellReport) GetState() *CellState {
@@ -355,11 +1326,67 @@ func (x *CellReport) GetRecord() *CellRecord {
 	return nil
 }
 
+func (x *CellReport) GetSlotTable() *SlotTable {
+	if x != nil {
+		return x.SlotTable
+	}
+	return nil
+}
+
+func (x *CellReport) GetHasBucketRows() bool {
+	if x != nil {
+		return x.HasBucketRows
+	}
+	return false
+}
+
+func (x *CellReport) GetRevokedIds() []string {
+	if x != nil {
+		return x.RevokedIds
+	}
+	return nil
+}
+
+func (x *CellReport) GetClusterVersion() ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *CellReport) GetRootKeyHash() uint64 {
+	if x != nil {
+		return x.RootKeyHash
+	}
+	return 0
+}
+
+func (x *CellReport) GetEarliestUnixMs() int64 {
+	if x != nil {
+		return x.EarliestUnixMs
+	}
+	return 0
+}
+
+func (x *CellReport) GetLastPlaintextId() uint64 {
+	if x != nil {
+		return x.LastPlaintextId
+	}
+	return 0
+}
+
+func (x *CellReport) GetIsListBackedUp() bool {
+	if x != nil {
+		return x.IsListBackedUp
+	}
+	return false
+}
+
 var File_internal_protocol_cells_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_cells_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/cells.proto\x12\vzalstore.v1\"t\n" +
+	"\x1dinternal/protocol/cells.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/slots.proto\"t\n" +
 	"\n" +
 	"CellRecord\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1d\n" +
@@ -370,19 +1397,100 @@ const file_internal_protocol_cells_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12-\n" +
 	"\x05cells\x18\x02 \x03(\v2\x17.zalstore.v1.CellRecordR\x05cells\x12\x1d\n" +
 	"\n" +
-	"lost_cells\x18\x03 \x03(\rR\tlostCells\"\xa0\x01\n" +
+	"lost_cells\x18\x03 \x03(\rR\tlostCells\"\xdd\x03\n" +
 	"\tCellState\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12)\n" +
 	"\x04list\x18\x02 \x01(\v2\x15.zalstore.v1.CellListR\x04list\x12+\n" +
 	"\x11settings_revision\x18\x03 \x01(\x04R\x10settingsRevision\x12'\n" +
-	"\x0fresume_revision\x18\x04 \x01(\x04R\x0eresumeRevision\"C\n" +
+	"\x0fresume_revision\x18\x04 \x01(\x04R\x0eresumeRevision\x12B\n" +
+	"\vundelivered\x18\x05 \x01(\v2 .zalstore.v1.UndeliveredSettingsR\vundelivered\x12#\n" +
+	"\rclosed_bucket\x18\x06 \x01(\tR\fclosedBucket\x12#\n" +
+	"\rrevoked_count\x18\a \x01(\rR\frevokedCount\x12%\n" +
+	"\x0erevoked_digest\x18\b \x01(\x06R\rrevokedDigest\x12!\n" +
+	"\fis_suspended\x18\t \x01(\bR\visSuspended\x12\x1b\n" +
+	"\tis_fenced\x18\n" +
+	" \x01(\bR\bisFenced\x12'\n" +
+	"\x0freconcile_token\x18\v \x01(\x06R\x0ereconcileToken\x12\x1d\n" +
+	"\n" +
+	"list_index\x18\f \x01(\x04R\tlistIndex\"F\n" +
+	"\x13UndeliveredSettings\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\fR\trequestId\"7\n" +
+	"\rSettingRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"6\n" +
+	"\fSettingRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"u\n" +
+	"\fSettingsPage\x12/\n" +
+	"\x05range\x18\x01 \x01(\v2\x19.zalstore.v1.SettingRangeR\x05range\x124\n" +
+	"\arecords\x18\x02 \x03(\v2\x1a.zalstore.v1.SettingRecordR\arecords\"[\n" +
+	"\x0eDeliverSetting\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12-\n" +
+	"\x04page\x18\x02 \x01(\v2\x19.zalstore.v1.SettingsPageR\x04page\"-\n" +
+	"\x0fConfirmSettings\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\")\n" +
+	"\x0fSetClosedBucket\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"6\n" +
+	"\x0eAddRevocations\x12$\n" +
+	"\x0eaccess_key_ids\x18\x01 \x03(\tR\faccessKeyIds\"C\n" +
 	"\x10UpdateCellRecord\x12/\n" +
-	"\x06record\x18\x01 \x01(\v2\x17.zalstore.v1.CellRecordR\x06record\"\x13\n" +
-	"\x11CellReportRequest\"k\n" +
+	"\x06record\x18\x01 \x01(\v2\x17.zalstore.v1.CellRecordR\x06record\"\xb6\x01\n" +
+	"\tJoinCells\x12/\n" +
+	"\x06record\x18\x01 \x01(\v2\x17.zalstore.v1.CellRecordR\x06record\x12\"\n" +
+	"\rroot_key_hash\x18\x02 \x01(\x06R\vrootKeyHash\x12(\n" +
+	"\x10earliest_unix_ms\x18\x03 \x01(\x03R\x0eearliestUnixMs\x12*\n" +
+	"\x11last_plaintext_id\x18\x04 \x01(\x04R\x0flastPlaintextId\"\\\n" +
+	"\vSuspendCell\x12\x1d\n" +
+	"\n" +
+	"next_token\x18\x01 \x01(\x06R\tnextToken\x12.\n" +
+	"\x13data_key_generation\x18\x02 \x01(\rR\x11dataKeyGeneration\"r\n" +
+	"\n" +
+	"FenceMoves\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x1d\n" +
+	"\n" +
+	"next_token\x18\x02 \x01(\x06R\tnextToken\x12/\n" +
+	"\x06record\x18\x03 \x01(\v2\x17.zalstore.v1.CellRecordR\x06record\"V\n" +
+	"\x0fReplaceSettings\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12-\n" +
+	"\x04page\x18\x02 \x01(\v2\x19.zalstore.v1.SettingsPageR\x04page\"O\n" +
+	"\vPurgeBucket\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\tR\x04keys\"\xba\x02\n" +
+	"\vResumeSlots\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x1d\n" +
+	"\n" +
+	"next_token\x18\x02 \x01(\x06R\tnextToken\x12)\n" +
+	"\x04list\x18\x03 \x01(\v2\x15.zalstore.v1.CellListR\x04list\x12+\n" +
+	"\x11settings_revision\x18\x04 \x01(\x04R\x10settingsRevision\x12'\n" +
+	"\x0fresume_revision\x18\x05 \x01(\x04R\x0eresumeRevision\x12.\n" +
+	"\x06owners\x18\x06 \x03(\v2\x16.zalstore.v1.SlotOwnerR\x06owners\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12/\n" +
+	"\x13suspends_lifecycles\x18\b \x01(\bR\x12suspendsLifecycles\"5\n" +
+	"\tSlotOwner\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\fR\x05slots\"\x8f\x01\n" +
+	"\x11CellReportRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x120\n" +
+	"\x14includes_revoked_ids\x18\x02 \x01(\bR\x12includesRevokedIds\x120\n" +
+	"\x14known_revoked_digest\x18\x03 \x01(\x06R\x12knownRevokedDigest\"\xb9\x03\n" +
 	"\n" +
 	"CellReport\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.zalstore.v1.CellStateR\x05state\x12/\n" +
-	"\x06record\x18\x02 \x01(\v2\x17.zalstore.v1.CellRecordR\x06recordB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
+	"\x06record\x18\x02 \x01(\v2\x17.zalstore.v1.CellRecordR\x06record\x125\n" +
+	"\n" +
+	"slot_table\x18\x03 \x01(\v2\x16.zalstore.v1.SlotTableR\tslotTable\x12&\n" +
+	"\x0fhas_bucket_rows\x18\x04 \x01(\bR\rhasBucketRows\x12\x1f\n" +
+	"\vrevoked_ids\x18\x05 \x03(\tR\n" +
+	"revokedIds\x12'\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\"\n" +
+	"\rroot_key_hash\x18\a \x01(\x06R\vrootKeyHash\x12(\n" +
+	"\x10earliest_unix_ms\x18\b \x01(\x03R\x0eearliestUnixMs\x12*\n" +
+	"\x11last_plaintext_id\x18\t \x01(\x04R\x0flastPlaintextId\x12)\n" +
+	"\x11is_list_backed_up\x18\n" +
+	" \x01(\bR\x0eisListBackedUpB/Z-github.com/zalvora/zalstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_cells_proto_rawDescOnce sync.Once
@@ -396,26 +1504,52 @@ func file_internal_protocol_cells_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_cells_proto_rawDescData
 }
 
-var file_internal_protocol_cells_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_protocol_cells_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_protocol_cells_proto_goTypes = []any{
-	(*CellRecord)(nil),        // 0: zalstore.v1.CellRecord
-	(*CellList)(nil),          // 1: zalstore.v1.CellList
-	(*CellState)(nil),         // 2: zalstore.v1.CellState
-	(*UpdateCellRecord)(nil),  // 3: zalstore.v1.UpdateCellRecord
-	(*CellReportRequest)(nil), // 4: zalstore.v1.CellReportRequest
-	(*CellReport)(nil),        // 5: zalstore.v1.CellReport
+	(*CellRecord)(nil),          // 0: zalstore.v1.CellRecord
+	(*CellList)(nil),            // 1: zalstore.v1.CellList
+	(*CellState)(nil),           // 2: zalstore.v1.CellState
+	(*UndeliveredSettings)(nil), // 3: zalstore.v1.UndeliveredSettings
+	(*SettingRecord)(nil),       // 4: zalstore.v1.SettingRecord
+	(*SettingRange)(nil),        // 5: zalstore.v1.SettingRange
+	(*SettingsPage)(nil),        // 6: zalstore.v1.SettingsPage
+	(*DeliverSetting)(nil),      // 7: zalstore.v1.DeliverSetting
+	(*ConfirmSettings)(nil),     // 8: zalstore.v1.ConfirmSettings
+	(*SetClosedBucket)(nil),     // 9: zalstore.v1.SetClosedBucket
+	(*AddRevocations)(nil),      // 10: zalstore.v1.AddRevocations
+	(*UpdateCellRecord)(nil),    // 11: zalstore.v1.UpdateCellRecord
+	(*JoinCells)(nil),           // 12: zalstore.v1.JoinCells
+	(*SuspendCell)(nil),         // 13: zalstore.v1.SuspendCell
+	(*FenceMoves)(nil),          // 14: zalstore.v1.FenceMoves
+	(*ReplaceSettings)(nil),     // 15: zalstore.v1.ReplaceSettings
+	(*PurgeBucket)(nil),         // 16: zalstore.v1.PurgeBucket
+	(*ResumeSlots)(nil),         // 17: zalstore.v1.ResumeSlots
+	(*SlotOwner)(nil),           // 18: zalstore.v1.SlotOwner
+	(*CellReportRequest)(nil),   // 19: zalstore.v1.CellReportRequest
+	(*CellReport)(nil),          // 20: zalstore.v1.CellReport
+	(*SlotTable)(nil),           // 21: zalstore.v1.SlotTable
 }
 var file_internal_protocol_cells_proto_depIdxs = []int32{
-	0, // 0: zalstore.v1.CellList.cells:type_name -> zalstore.v1.CellRecord
-	1, // 1: zalstore.v1.CellState.list:type_name -> zalstore.v1.CellList
-	0, // 2: zalstore.v1.UpdateCellRecord.record:type_name -> zalstore.v1.CellRecord
-	2, // 3: zalstore.v1.CellReport.state:type_name -> zalstore.v1.CellState
-	0, // 4: zalstore.v1.CellReport.record:type_name -> zalstore.v1.CellRecord
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: zalstore.v1.CellList.cells:type_name -> zalstore.v1.CellRecord
+	1,  // 1: zalstore.v1.CellState.list:type_name -> zalstore.v1.CellList
+	3,  // 2: zalstore.v1.CellState.undelivered:type_name -> zalstore.v1.UndeliveredSettings
+	5,  // 3: zalstore.v1.SettingsPage.range:type_name -> zalstore.v1.SettingRange
+	4,  // 4: zalstore.v1.SettingsPage.records:type_name -> zalstore.v1.SettingRecord
+	6,  // 5: zalstore.v1.DeliverSetting.page:type_name -> zalstore.v1.SettingsPage
+	0,  // 6: zalstore.v1.UpdateCellRecord.record:type_name -> zalstore.v1.CellRecord
+	0,  // 7: zalstore.v1.JoinCells.record:type_name -> zalstore.v1.CellRecord
+	0,  // 8: zalstore.v1.FenceMoves.record:type_name -> zalstore.v1.CellRecord
+	6,  // 9: zalstore.v1.ReplaceSettings.page:type_name -> zalstore.v1.SettingsPage
+	1,  // 10: zalstore.v1.ResumeSlots.list:type_name -> zalstore.v1.CellList
+	18, // 11: zalstore.v1.ResumeSlots.owners:type_name -> zalstore.v1.SlotOwner
+	2,  // 12: zalstore.v1.CellReport.state:type_name -> zalstore.v1.CellState
+	0,  // 13: zalstore.v1.CellReport.record:type_name -> zalstore.v1.CellRecord
+	21, // 14: zalstore.v1.CellReport.slot_table:type_name -> zalstore.v1.SlotTable
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_cells_proto_init() }
@@ -423,13 +1557,14 @@ func file_internal_protocol_cells_proto_init() {
 	if File_internal_protocol_cells_proto != nil {
 		return
 	}
+	file_internal_protocol_slots_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_cells_proto_rawDesc), len(file_internal_protocol_cells_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -100,6 +100,16 @@ type Command struct {
 	//	*Command_SetLifecycleProgress
 	//	*Command_SuspendLifecycles
 	//	*Command_UpdateCellRecord
+	//	*Command_DeliverSetting
+	//	*Command_ConfirmSettings
+	//	*Command_SetClosedBucket
+	//	*Command_AddRevocations
+	//	*Command_JoinCells
+	//	*Command_SuspendCell
+	//	*Command_FenceMoves
+	//	*Command_ReplaceSettings
+	//	*Command_PurgeBucket
+	//	*Command_ResumeSlots
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -376,6 +386,96 @@ func (x *Command) GetUpdateCellRecord() *UpdateCellRecord {
 	return nil
 }
 
+func (x *Command) GetDeliverSetting() *DeliverSetting {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DeliverSetting); ok {
+			return x.DeliverSetting
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetConfirmSettings() *ConfirmSettings {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ConfirmSettings); ok {
+			return x.ConfirmSettings
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetClosedBucket() *SetClosedBucket {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetClosedBucket); ok {
+			return x.SetClosedBucket
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAddRevocations() *AddRevocations {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AddRevocations); ok {
+			return x.AddRevocations
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetJoinCells() *JoinCells {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_JoinCells); ok {
+			return x.JoinCells
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSuspendCell() *SuspendCell {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SuspendCell); ok {
+			return x.SuspendCell
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFenceMoves() *FenceMoves {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FenceMoves); ok {
+			return x.FenceMoves
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReplaceSettings() *ReplaceSettings {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReplaceSettings); ok {
+			return x.ReplaceSettings
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPurgeBucket() *PurgeBucket {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_PurgeBucket); ok {
+			return x.PurgeBucket
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetResumeSlots() *ResumeSlots {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ResumeSlots); ok {
+			return x.ResumeSlots
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -484,6 +584,46 @@ type Command_UpdateCellRecord struct {
 	UpdateCellRecord *UpdateCellRecord `protobuf:"bytes,140,opt,name=update_cell_record,json=updateCellRecord,proto3,oneof"`
 }
 
+type Command_DeliverSetting struct {
+	DeliverSetting *DeliverSetting `protobuf:"bytes,141,opt,name=deliver_setting,json=deliverSetting,proto3,oneof"`
+}
+
+type Command_ConfirmSettings struct {
+	ConfirmSettings *ConfirmSettings `protobuf:"bytes,142,opt,name=confirm_settings,json=confirmSettings,proto3,oneof"`
+}
+
+type Command_SetClosedBucket struct {
+	SetClosedBucket *SetClosedBucket `protobuf:"bytes,143,opt,name=set_closed_bucket,json=setClosedBucket,proto3,oneof"`
+}
+
+type Command_AddRevocations struct {
+	AddRevocations *AddRevocations `protobuf:"bytes,144,opt,name=add_revocations,json=addRevocations,proto3,oneof"`
+}
+
+type Command_JoinCells struct {
+	JoinCells *JoinCells `protobuf:"bytes,145,opt,name=join_cells,json=joinCells,proto3,oneof"`
+}
+
+type Command_SuspendCell struct {
+	SuspendCell *SuspendCell `protobuf:"bytes,146,opt,name=suspend_cell,json=suspendCell,proto3,oneof"`
+}
+
+type Command_FenceMoves struct {
+	FenceMoves *FenceMoves `protobuf:"bytes,147,opt,name=fence_moves,json=fenceMoves,proto3,oneof"`
+}
+
+type Command_ReplaceSettings struct {
+	ReplaceSettings *ReplaceSettings `protobuf:"bytes,148,opt,name=replace_settings,json=replaceSettings,proto3,oneof"`
+}
+
+type Command_PurgeBucket struct {
+	PurgeBucket *PurgeBucket `protobuf:"bytes,149,opt,name=purge_bucket,json=purgeBucket,proto3,oneof"`
+}
+
+type Command_ResumeSlots struct {
+	ResumeSlots *ResumeSlots `protobuf:"bytes,150,opt,name=resume_slots,json=resumeSlots,proto3,oneof"`
+}
+
 func (*Command_Prepare) isCommand_Operation() {}
 
 func (*Command_Commit) isCommand_Operation() {}
@@ -535,6 +675,26 @@ func (*Command_SetLifecycleProgress) isCommand_Operation() {}
 func (*Command_SuspendLifecycles) isCommand_Operation() {}
 
 func (*Command_UpdateCellRecord) isCommand_Operation() {}
+
+func (*Command_DeliverSetting) isCommand_Operation() {}
+
+func (*Command_ConfirmSettings) isCommand_Operation() {}
+
+func (*Command_SetClosedBucket) isCommand_Operation() {}
+
+func (*Command_AddRevocations) isCommand_Operation() {}
+
+func (*Command_JoinCells) isCommand_Operation() {}
+
+func (*Command_SuspendCell) isCommand_Operation() {}
+
+func (*Command_FenceMoves) isCommand_Operation() {}
+
+func (*Command_ReplaceSettings) isCommand_Operation() {}
+
+func (*Command_PurgeBucket) isCommand_Operation() {}
+
+func (*Command_ResumeSlots) isCommand_Operation() {}
 
 // ChunkWrite describes a client's write of one chunk.
 type ChunkWrite struct {
@@ -1611,7 +1771,8 @@ type RecordBackup struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId    ClusterID              `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	// The last entry of the backup whose term has an ID. From cluster version 3 it is required, and replaces applied_index.
+	// The last entry of the backup whose term has an ID. From cluster version 3 it is required, and replaces
+	// applied_index.
 	Mark          *Mark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1935,7 +2096,7 @@ var File_internal_protocol_commands_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\xd5\r\n" +
+	" internal/protocol/commands.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/cells.proto\x1a\"internal/protocol/encryption.proto\x1a!internal/protocol/lifecycle.proto\x1a!internal/protocol/mutations.proto\x1a\x1dinternal/protocol/types.proto\"\x83\x13\n" +
 	"\aCommand\x120\n" +
 	"\aprepare\x18\x01 \x01(\v2\x14.zalstore.v1.PrepareH\x00R\aprepare\x12-\n" +
 	"\x06commit\x18\x02 \x01(\v2\x13.zalstore.v1.CommitH\x00R\x06commit\x12*\n" +
@@ -1966,7 +2127,19 @@ const file_internal_protocol_commands_proto_rawDesc = "" +
 	"\x0eexpire_by_rule\x18Z \x01(\v2\x19.zalstore.v1.ExpireByRuleH\x00R\fexpireByRule\x12Y\n" +
 	"\x16set_lifecycle_progress\x18[ \x01(\v2!.zalstore.v1.SetLifecycleProgressH\x00R\x14setLifecycleProgress\x12O\n" +
 	"\x12suspend_lifecycles\x18\\ \x01(\v2\x1e.zalstore.v1.SuspendLifecyclesH\x00R\x11suspendLifecycles\x12N\n" +
-	"\x12update_cell_record\x18\x8c\x01 \x01(\v2\x1d.zalstore.v1.UpdateCellRecordH\x00R\x10updateCellRecordB\v\n" +
+	"\x12update_cell_record\x18\x8c\x01 \x01(\v2\x1d.zalstore.v1.UpdateCellRecordH\x00R\x10updateCellRecord\x12G\n" +
+	"\x0fdeliver_setting\x18\x8d\x01 \x01(\v2\x1b.zalstore.v1.DeliverSettingH\x00R\x0edeliverSetting\x12J\n" +
+	"\x10confirm_settings\x18\x8e\x01 \x01(\v2\x1c.zalstore.v1.ConfirmSettingsH\x00R\x0fconfirmSettings\x12K\n" +
+	"\x11set_closed_bucket\x18\x8f\x01 \x01(\v2\x1c.zalstore.v1.SetClosedBucketH\x00R\x0fsetClosedBucket\x12G\n" +
+	"\x0fadd_revocations\x18\x90\x01 \x01(\v2\x1b.zalstore.v1.AddRevocationsH\x00R\x0eaddRevocations\x128\n" +
+	"\n" +
+	"join_cells\x18\x91\x01 \x01(\v2\x16.zalstore.v1.JoinCellsH\x00R\tjoinCells\x12>\n" +
+	"\fsuspend_cell\x18\x92\x01 \x01(\v2\x18.zalstore.v1.SuspendCellH\x00R\vsuspendCell\x12;\n" +
+	"\vfence_moves\x18\x93\x01 \x01(\v2\x17.zalstore.v1.FenceMovesH\x00R\n" +
+	"fenceMoves\x12J\n" +
+	"\x10replace_settings\x18\x94\x01 \x01(\v2\x1c.zalstore.v1.ReplaceSettingsH\x00R\x0freplaceSettings\x12>\n" +
+	"\fpurge_bucket\x18\x95\x01 \x01(\v2\x18.zalstore.v1.PurgeBucketH\x00R\vpurgeBucket\x12>\n" +
+	"\fresume_slots\x18\x96\x01 \x01(\v2\x18.zalstore.v1.ResumeSlotsH\x00R\vresumeSlotsB\v\n" +
 	"\toperation\"\xa2\x03\n" +
 	"\n" +
 	"ChunkWrite\x12.\n" +
@@ -2128,17 +2301,27 @@ var file_internal_protocol_commands_proto_goTypes = []any{
 	(*SetLifecycleProgress)(nil), // 28: zalstore.v1.SetLifecycleProgress
 	(*SuspendLifecycles)(nil),    // 29: zalstore.v1.SuspendLifecycles
 	(*UpdateCellRecord)(nil),     // 30: zalstore.v1.UpdateCellRecord
-	(*Request)(nil),              // 31: zalstore.v1.Request
-	(*Owner)(nil),                // 32: zalstore.v1.Owner
-	(*Header)(nil),               // 33: zalstore.v1.Header
-	(*Condition)(nil),            // 34: zalstore.v1.Condition
-	(*Digests)(nil),              // 35: zalstore.v1.Digests
-	(*Replica)(nil),              // 36: zalstore.v1.Replica
-	(*Vote)(nil),                 // 37: zalstore.v1.Vote
-	(*DirectoryLocation)(nil),    // 38: zalstore.v1.DirectoryLocation
-	(VolumeState)(0),             // 39: zalstore.v1.VolumeState
-	(*OwnedReplica)(nil),         // 40: zalstore.v1.OwnedReplica
-	(*Mark)(nil),                 // 41: zalstore.v1.Mark
+	(*DeliverSetting)(nil),       // 31: zalstore.v1.DeliverSetting
+	(*ConfirmSettings)(nil),      // 32: zalstore.v1.ConfirmSettings
+	(*SetClosedBucket)(nil),      // 33: zalstore.v1.SetClosedBucket
+	(*AddRevocations)(nil),       // 34: zalstore.v1.AddRevocations
+	(*JoinCells)(nil),            // 35: zalstore.v1.JoinCells
+	(*SuspendCell)(nil),          // 36: zalstore.v1.SuspendCell
+	(*FenceMoves)(nil),           // 37: zalstore.v1.FenceMoves
+	(*ReplaceSettings)(nil),      // 38: zalstore.v1.ReplaceSettings
+	(*PurgeBucket)(nil),          // 39: zalstore.v1.PurgeBucket
+	(*ResumeSlots)(nil),          // 40: zalstore.v1.ResumeSlots
+	(*Request)(nil),              // 41: zalstore.v1.Request
+	(*Owner)(nil),                // 42: zalstore.v1.Owner
+	(*Header)(nil),               // 43: zalstore.v1.Header
+	(*Condition)(nil),            // 44: zalstore.v1.Condition
+	(*Digests)(nil),              // 45: zalstore.v1.Digests
+	(*Replica)(nil),              // 46: zalstore.v1.Replica
+	(*Vote)(nil),                 // 47: zalstore.v1.Vote
+	(*DirectoryLocation)(nil),    // 48: zalstore.v1.DirectoryLocation
+	(VolumeState)(0),             // 49: zalstore.v1.VolumeState
+	(*OwnedReplica)(nil),         // 50: zalstore.v1.OwnedReplica
+	(*Mark)(nil),                 // 51: zalstore.v1.Mark
 }
 var file_internal_protocol_commands_proto_depIdxs = []int32{
 	3,  // 0: zalstore.v1.Command.prepare:type_name -> zalstore.v1.Prepare
@@ -2167,29 +2350,39 @@ var file_internal_protocol_commands_proto_depIdxs = []int32{
 	28, // 23: zalstore.v1.Command.set_lifecycle_progress:type_name -> zalstore.v1.SetLifecycleProgress
 	29, // 24: zalstore.v1.Command.suspend_lifecycles:type_name -> zalstore.v1.SuspendLifecycles
 	30, // 25: zalstore.v1.Command.update_cell_record:type_name -> zalstore.v1.UpdateCellRecord
-	31, // 26: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
-	32, // 27: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
-	33, // 28: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
-	34, // 29: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
-	35, // 30: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
-	2,  // 31: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
-	36, // 32: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
-	37, // 33: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
-	31, // 34: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
-	38, // 35: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
-	39, // 36: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
-	40, // 37: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
-	41, // 38: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
-	41, // 39: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
-	0,  // 40: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
-	20, // 41: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
-	21, // 42: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
-	20, // 43: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	31, // 26: zalstore.v1.Command.deliver_setting:type_name -> zalstore.v1.DeliverSetting
+	32, // 27: zalstore.v1.Command.confirm_settings:type_name -> zalstore.v1.ConfirmSettings
+	33, // 28: zalstore.v1.Command.set_closed_bucket:type_name -> zalstore.v1.SetClosedBucket
+	34, // 29: zalstore.v1.Command.add_revocations:type_name -> zalstore.v1.AddRevocations
+	35, // 30: zalstore.v1.Command.join_cells:type_name -> zalstore.v1.JoinCells
+	36, // 31: zalstore.v1.Command.suspend_cell:type_name -> zalstore.v1.SuspendCell
+	37, // 32: zalstore.v1.Command.fence_moves:type_name -> zalstore.v1.FenceMoves
+	38, // 33: zalstore.v1.Command.replace_settings:type_name -> zalstore.v1.ReplaceSettings
+	39, // 34: zalstore.v1.Command.purge_bucket:type_name -> zalstore.v1.PurgeBucket
+	40, // 35: zalstore.v1.Command.resume_slots:type_name -> zalstore.v1.ResumeSlots
+	41, // 36: zalstore.v1.ChunkWrite.request:type_name -> zalstore.v1.Request
+	42, // 37: zalstore.v1.ChunkWrite.owner:type_name -> zalstore.v1.Owner
+	43, // 38: zalstore.v1.ChunkWrite.headers:type_name -> zalstore.v1.Header
+	44, // 39: zalstore.v1.ChunkWrite.condition:type_name -> zalstore.v1.Condition
+	45, // 40: zalstore.v1.ChunkWrite.digests:type_name -> zalstore.v1.Digests
+	2,  // 41: zalstore.v1.Prepare.write:type_name -> zalstore.v1.ChunkWrite
+	46, // 42: zalstore.v1.Prepare.replaces:type_name -> zalstore.v1.Replica
+	47, // 43: zalstore.v1.Commit.votes:type_name -> zalstore.v1.Vote
+	41, // 44: zalstore.v1.Commit.request:type_name -> zalstore.v1.Request
+	48, // 45: zalstore.v1.RegisterVolume.location:type_name -> zalstore.v1.DirectoryLocation
+	49, // 46: zalstore.v1.SetVolumeState.state:type_name -> zalstore.v1.VolumeState
+	50, // 47: zalstore.v1.MarkDamaged.replicas:type_name -> zalstore.v1.OwnedReplica
+	51, // 48: zalstore.v1.CheckMark.mark:type_name -> zalstore.v1.Mark
+	51, // 49: zalstore.v1.RecordBackup.mark:type_name -> zalstore.v1.Mark
+	0,  // 50: zalstore.v1.ScanProgress.scan:type_name -> zalstore.v1.Scan
+	20, // 51: zalstore.v1.ScanProgress.cursor:type_name -> zalstore.v1.ScanPosition
+	21, // 52: zalstore.v1.ScanProgress.jobs:type_name -> zalstore.v1.ScanJobProgress
+	20, // 53: zalstore.v1.ScanJobProgress.end:type_name -> zalstore.v1.ScanPosition
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_commands_proto_init() }
@@ -2229,6 +2422,16 @@ func file_internal_protocol_commands_proto_init() {
 		(*Command_SetLifecycleProgress)(nil),
 		(*Command_SuspendLifecycles)(nil),
 		(*Command_UpdateCellRecord)(nil),
+		(*Command_DeliverSetting)(nil),
+		(*Command_ConfirmSettings)(nil),
+		(*Command_SetClosedBucket)(nil),
+		(*Command_AddRevocations)(nil),
+		(*Command_JoinCells)(nil),
+		(*Command_SuspendCell)(nil),
+		(*Command_FenceMoves)(nil),
+		(*Command_ReplaceSettings)(nil),
+		(*Command_PurgeBucket)(nil),
+		(*Command_ResumeSlots)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -88,7 +88,9 @@ type Membership struct {
 	// The logged volumes, including the removed ones.
 	Volumes []*RecordedVolume `protobuf:"bytes,6,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	// The last committed entry of each of the latest terms that have ended. A recovery omits the rest of such a term.
-	EndedTerms    []*Mark `protobuf:"bytes,7,rep,name=ended_terms,json=endedTerms,proto3" json:"ended_terms,omitempty"`
+	EndedTerms []*Mark `protobuf:"bytes,7,rep,name=ended_terms,json=endedTerms,proto3" json:"ended_terms,omitempty"`
+	// The cluster has had a cell list. A volume never clears it (R33).
+	HasCellList   bool `protobuf:"varint,8,opt,name=has_cell_list,json=hasCellList,proto3" json:"has_cell_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *Membership) GetEndedTerms() []*Mark {
 		return x.EndedTerms
 	}
 	return nil
+}
+
+func (x *Membership) GetHasCellList() bool {
+	if x != nil {
+		return x.HasCellList
+	}
+	return false
 }
 
 // GetMembershipRequest selects the content of a MembershipReport.
@@ -421,7 +430,7 @@ const file_internal_protocol_membership_proto_rawDesc = "" +
 	"\"internal/protocol/membership.proto\x12\vzalstore.v1\x1a\x1dinternal/protocol/types.proto\"a\n" +
 	"\tMemberSet\x12'\n" +
 	"\x0fvoter_addresses\x18\x01 \x03(\tR\x0evoterAddresses\x12+\n" +
-	"\x11witness_addresses\x18\x02 \x03(\tR\x10witnessAddresses\"\xa6\x02\n" +
+	"\x11witness_addresses\x18\x02 \x03(\tR\x10witnessAddresses\"\xca\x02\n" +
 	"\n" +
 	"Membership\x12\x1d\n" +
 	"\n" +
@@ -432,7 +441,8 @@ const file_internal_protocol_membership_proto_rawDesc = "" +
 	"\bproposed\x18\x05 \x03(\v2\x16.zalstore.v1.MemberSetR\bproposed\x125\n" +
 	"\avolumes\x18\x06 \x03(\v2\x1b.zalstore.v1.RecordedVolumeR\avolumes\x122\n" +
 	"\vended_terms\x18\a \x03(\v2\x11.zalstore.v1.MarkR\n" +
-	"endedTerms\"A\n" +
+	"endedTerms\x12\"\n" +
+	"\rhas_cell_list\x18\b \x01(\bR\vhasCellList\"A\n" +
 	"\x14GetMembershipRequest\x12)\n" +
 	"\x10includes_history\x18\x01 \x01(\bR\x0fincludesHistory\"\x87\x01\n" +
 	"\x0eRecordedVolume\x12\x1b\n" +

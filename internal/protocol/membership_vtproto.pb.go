@@ -55,6 +55,7 @@ func (m *Membership) CloneVT() *Membership {
 	r.Term = m.Term
 	r.Index = m.Index
 	r.Applied = m.Applied.CloneVT()
+	r.HasCellList = m.HasCellList
 	if rhs := m.Proposed; rhs != nil {
 		tmpContainer := make([]*MemberSet, len(rhs))
 		for k, v := range rhs {
@@ -265,6 +266,9 @@ func (this *Membership) EqualVT(that *Membership) bool {
 			}
 		}
 	}
+	if this.HasCellList != that.HasCellList {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -452,6 +456,16 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasCellList {
+		i--
+		if m.HasCellList {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.EndedTerms) > 0 {
 		for iNdEx := len(m.EndedTerms) - 1; iNdEx >= 0; iNdEx-- {
@@ -797,6 +811,9 @@ func (m *Membership) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasCellList {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1209,6 +1226,26 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCellList", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCellList = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1065,8 +1065,8 @@ type Object struct {
 	Revision uint64 `protobuf:"fixed64,23,opt,name=revision,proto3" json:"revision,omitempty"`
 	// With is_first_version, the key has had no earlier object since this date.
 	AbsentSinceUnixMs int64 `protobuf:"varint,26,opt,name=absent_since_unix_ms,json=absentSinceUnixMs,proto3" json:"absent_since_unix_ms,omitempty"`
-	// Alternately the dates at which the version became noncurrent and was promoted, ending with the last promotion. If the
-	// length is odd, the dates before the first one have been discarded.
+	// Alternately the dates at which the version became noncurrent and was promoted, ending with the last promotion. If
+	// the length is odd, the dates before the first one have been discarded.
 	HiddenUnixMs  []int64 `protobuf:"varint,27,rep,packed,name=hidden_unix_ms,json=hiddenUnixMs,proto3" json:"hidden_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1243,10 +1243,12 @@ type Bucket struct {
 	CorsConfiguration []byte        `protobuf:"bytes,3,opt,name=cors_configuration,json=corsConfiguration,proto3" json:"cors_configuration,omitempty"`
 	Policy            *BucketPolicy `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Only in the result of a query with include_usage, which the first release ignores.
-	Usage         *BucketUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
-	Versioning    Versioning   `protobuf:"varint,6,opt,name=versioning,proto3,enum=zalstore.v1.Versioning" json:"versioning,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Usage      *BucketUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
+	Versioning Versioning   `protobuf:"varint,6,opt,name=versioning,proto3,enum=zalstore.v1.Versioning" json:"versioning,omitempty"`
+	// The settings revision that created the bucket, or 0 if the cluster had no cell list (R32).
+	CreationRevision uint64 `protobuf:"varint,140,opt,name=creation_revision,json=creationRevision,proto3" json:"creation_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1319,6 +1321,13 @@ func (x *Bucket) GetVersioning() Versioning {
 		return x.Versioning
 	}
 	return Versioning_VERSIONING_UNSET
+}
+
+func (x *Bucket) GetCreationRevision() uint64 {
+	if x != nil {
+		return x.CreationRevision
+	}
+	return 0
 }
 
 // BucketUsage describes the objects of a bucket, without their replicas and without open uploads.
@@ -2365,7 +2374,7 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x0fchanged_unix_ms\x18\x16 \x01(\x03R\rchangedUnixMs\x12\x1a\n" +
 	"\brevision\x18\x17 \x01(\x06R\brevision\x12/\n" +
 	"\x14absent_since_unix_ms\x18\x1a \x01(\x03R\x11absentSinceUnixMs\x12$\n" +
-	"\x0ehidden_unix_ms\x18\x1b \x03(\x03R\fhiddenUnixMsJ\x04\b\x18\x10\x19J\x04\b\x19\x10\x1a\"\x8f\x02\n" +
+	"\x0ehidden_unix_ms\x18\x1b \x03(\x03R\fhiddenUnixMsJ\x04\b\x18\x10\x19J\x04\b\x19\x10\x1a\"\xbd\x02\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12-\n" +
@@ -2374,7 +2383,8 @@ const file_internal_protocol_types_proto_rawDesc = "" +
 	"\x05usage\x18\x05 \x01(\v2\x18.zalstore.v1.BucketUsageR\x05usage\x127\n" +
 	"\n" +
 	"versioning\x18\x06 \x01(\x0e2\x17.zalstore.v1.VersioningR\n" +
-	"versioning\"\xe9\x01\n" +
+	"versioning\x12,\n" +
+	"\x11creation_revision\x18\x8c\x01 \x01(\x04R\x10creationRevision\"\xe9\x01\n" +
 	"\vBucketUsage\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1b\n" +

@@ -280,6 +280,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.Policy = m.Policy.CloneVT()
 	r.Usage = m.Usage.CloneVT()
 	r.Versioning = m.Versioning
+	r.CreationRevision = m.CreationRevision
 	if rhs := m.CorsConfiguration; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -958,6 +959,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if this.Versioning != that.Versioning {
+		return false
+	}
+	if this.CreationRevision != that.CreationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2156,6 +2160,13 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationRevision))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Versioning != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Versioning))
@@ -3437,6 +3448,9 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.Versioning != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Versioning))
+	}
+	if m.CreationRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5809,6 +5823,25 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Versioning |= Versioning(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationRevision", wireType)
+			}
+			m.CreationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -31,6 +31,9 @@ type Plan struct {
 	// IsRolledBack means that the coordinator has run after a rollback, so AppliedTerm does not compare with that of
 	// another coordinator.
 	IsRolledBack bool `json:"rolled_back"`
+	// SuspendedCell is the number of the cell, which serves nothing until it is reconciled. It is nil without a cell
+	// list.
+	SuspendedCell *uint32 `json:"suspended_cell,omitempty"`
 
 	predecessor restore.PredecessorStatus
 	skipsFence  bool
@@ -39,6 +42,10 @@ type Plan struct {
 }
 
 func newPlan(config Config, source *origin, clusterID protocol.ClusterID, predecessor restore.PredecessorStatus) *Plan {
+	var suspendedCell *uint32
+	if cells := source.store.GetCellState(); cells.HasCellList() {
+		suspendedCell = new(cells.Cell)
+	}
 	return &Plan{
 		ClusterID: protocol.FormatClusterID(clusterID), OldClusterID: protocol.FormatClusterID(source.cluster.ClusterId),
 		Coordinators: config.Coordinators,
@@ -48,7 +55,7 @@ func newPlan(config Config, source *origin, clusterID protocol.ClusterID, predec
 		appliedTailCount: source.appliedTailCount, omittedTailCount: source.omittedTailCount,
 		MayLoseWrites: !slices.Contains(predecessor.Voters, source.address) || predecessor.IsAhead ||
 			!predecessor.IsWitnessed || !source.hasWholeLog || source.lacksMark,
-		IsRolledBack: source.isRolledBack,
+		IsRolledBack: source.isRolledBack, SuspendedCell: suspendedCell,
 		InDoubtCount: source.store.CountInDoubt(), IsFenced: !config.SkipsFence && !config.IsForced,
 		predecessor: predecessor, skipsFence: config.SkipsFence,
 	}
@@ -85,6 +92,10 @@ func (p *Plan) FormatPreview() string {
 		lines = append(lines, fmt.Sprintf("Writes that were in doubt and do not take effect: %d.", p.InDoubtCount))
 	}
 	lines = append(lines, "No replica is erased: the volumes keep all that they hold until 'zalstore retained release'.")
+	if p.SuspendedCell != nil {
+		lines = append(lines,
+			fmt.Sprintf("Cell %d serves nothing until 'zalstore cell reconcile' has run.", *p.SuspendedCell))
+	}
 	switch {
 	case p.IsFenced:
 		lines = append(lines, "The old coordinators will be fenced: they refuse to serve after a restart,",

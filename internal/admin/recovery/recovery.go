@@ -34,6 +34,8 @@ type Config struct {
 	Client       *rpc.Client
 	// PinnedClusterID, unless 0, must be a predecessor of the new cluster, so that the configured clients accept it.
 	PinnedClusterID protocol.ClusterID
+	// Cell is the number of the cell to restore, or nil if the configuration names no cells.
+	Cell *uint32
 	// SkipsFence leaves the old cluster's witnesses alone, so the operator must keep its coordinators from returning.
 	SkipsFence bool
 	// IsForced fences the known witnesses even if the old cluster may have others, which does not count as fenced.
@@ -93,6 +95,9 @@ func createCluster(
 
 // stageSuccessor has the plan confirmed, completes the staging directory and fences the old cluster.
 func stageSuccessor(ctx context.Context, config Config, stagingDirectory string, source *origin) (*Plan, error) {
+	if err := source.checkCell(ctx, config); err != nil {
+		return nil, err
+	}
 	successor, err := source.newSuccessor(config, config.FS.PathJoin(stagingDirectory, coordinator.ConsensusDirectoryName))
 	if err != nil {
 		return nil, err

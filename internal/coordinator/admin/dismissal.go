@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/quorum"
 )
 
 // DismissVolumes serves protocol.MethodDismissVolumes. It dismisses all other volumes too, running or not, so that
@@ -31,11 +32,8 @@ func (s *Service) DismissVolumes(
 	if len(aheadIDs) == 0 {
 		return &protocol.Empty{}, nil
 	}
-	// The lost changes may have retired the current data key and its successors.
-	if s.Store.GetClusterVersion() >= protocol.ClusterVersion2 && s.Store.GetCurrentKeyID().Generation != 0 {
-		if _, err := s.RotateDataKey(ctx, &protocol.RotateDataKey{Generation: s.Store.SelectUnusedGeneration()}); err != nil {
-			return nil, err
-		}
+	if err := s.prepareDismissal(ctx); err != nil {
+		return nil, err
 	}
 	// aheadIDs come last, so an interrupted request leaves the erasures stopped and can be repeated.
 	for _, id := range append(otherIDs, aheadIDs...) {
@@ -44,6 +42,20 @@ func (s *Service) DismissVolumes(
 		}
 	}
 	return &protocol.Empty{}, nil
+}
+
+// prepareDismissal suspends a cell that has a cell list (R33). It also rotates the data key, because the lost changes
+// may have retired the current one and its successors.
+func (s *Service) prepareDismissal(ctx context.Context) error {
+	if s.Store.GetCellState().HasCellList() {
+		_, err := s.Proposer.Apply(ctx, protocol.NewSuspendCell(s.Store.SelectUnusedGeneration()))
+		return err
+	}
+	err := quorum.CheckNoCellList(ctx, s.Client, s.Store.ListVolumes())
+	if err == nil && s.Store.GetClusterVersion() >= protocol.ClusterVersion2 && s.Store.GetCurrentKeyID().Generation != 0 {
+		_, err = s.RotateDataKey(ctx, &protocol.RotateDataKey{Generation: s.Store.SelectUnusedGeneration()})
+	}
+	return err
 }
 
 // dismissVolume first makes the volume ahead, with a mark that no state contains, because DismissMark affects no other.

@@ -50,6 +50,6 @@ func (s *Service) SetRootKey(ctx context.Context, request *protocol.SetRootKey) 
 
 // RotateDataKey serves protocol.MethodRotateDataKey.
 func (s *Service) RotateDataKey(ctx context.Context, request *protocol.RotateDataKey) (*protocol.Empty, error) {
-	_, err := s.Proposer.Apply(ctx, &protocol.Command{Operation: &protocol.Command_RotateDataKey{RotateDataKey: request}})
-	return &protocol.Empty{}, err
+	rotation := &protocol.Command_RotateDataKey{RotateDataKey: request}
+	return &protocol.Empty{}, s.ChangeSetting(ctx, &protocol.Command{Operation: rotation})
 }

@@ -44,6 +44,8 @@ type Service struct {
 	// CheckCoordinatorSpace returns the error that puts get while the coordinators are full.
 	CheckCoordinatorSpace func() error
 	// WaitForLease is lease.Lease.WaitForOperator, for a method that needs the lease only in some cases.
+	// ChangeSetting logs a command, and returns once every cell has its result (R32).
+	ChangeSetting func(context.Context, *protocol.Command) error
 	WaitForLease  func(context.Context) error
 	DeletionGrace time.Duration
 

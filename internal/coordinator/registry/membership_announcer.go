@@ -45,6 +45,7 @@ type membershipAnnouncer struct {
 func (r *Registry) newMembership(nextWitnesses []consensus.Witness) *protocol.Membership {
 	membership := r.config.Node.GetMembership(r.config.Proposer.GetTerm(), nextWitnesses)
 	membership.Volumes = newVolumeRecords(r.config.Store.ListVolumes())
+	membership.HasCellList = r.config.Store.GetCellState().HasCellList()
 	membership.EndedTerms = r.config.Store.ListEndedTerms(maxRecordedTermCount)
 	for _, term := range membership.EndedTerms {
 		term.ClusterId = membership.ClusterId

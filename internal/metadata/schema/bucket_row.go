@@ -47,6 +47,11 @@ func GetUsage(r Reader, bucketName string) UsageRow {
 	return DecodeUsage(r, key, r.Get(key))
 }
 
+// HasVersions reports whether the bucket has an object, a noncurrent version or a delete marker.
+func (u UsageRow) HasVersions() bool {
+	return u.ObjectCount > 0 || u.NoncurrentCount > 0 || u.DeleteMarkerCount > 0
+}
+
 // IsComplete reports whether CountedBytes covers all objects.
 func (u UsageRow) IsComplete() bool {
 	return string(u.CountedEnd) == AfterAllKeys

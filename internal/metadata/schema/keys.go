@@ -23,6 +23,8 @@ const (
 	TableFeed = 'F'
 	// () -> protocol.SlotTable
 	TableSlots = 'H'
+	// (access key ID) -> 1 if the cell has had the key, else 0
+	TableRevokedKey = 'K'
 	// (bucket name) -> protocol.Lifecycle
 	TableLifecycle = 'L'
 	// (hash of a key of TableObject) -> uvarint Unix milliseconds, the date of a removed version while it is recent

@@ -19,14 +19,18 @@ func (m *Machine) createBucket(creation *protocol.CreateBucket) *protocol.Outcom
 	if len(m.buckets.byName) >= maxBucketCount {
 		return newRefusal(protocol.Code_INVALID_ARGUMENT, "cluster has reached the limit of %d buckets", maxBucketCount)
 	}
-	m.buckets.add(&metadatapb.Bucket{
-		Id:          m.allocateID(),
-		Description: &protocol.Bucket{Name: name, CreatedUnixMs: m.unixMillis},
-	}, m.newByteCount())
+	description := &protocol.Bucket{Name: name, CreatedUnixMs: m.unixMillis}
+	if m.cells.HasCellList() {
+		description.CreationRevision = m.cells.SettingsRevision + 1
+	}
+	m.addBucket(description)
 	return &protocol.Outcome{}
 }
 
-// deleteBucket also aborts the bucket's writes and uploads, so that none can finish in a later bucket of the same name.
+func (m *Machine) addBucket(description *protocol.Bucket) {
+	m.buckets.add(&metadatapb.Bucket{Id: m.allocateID(), Description: description}, m.newByteCount())
+}
+
 func (m *Machine) deleteBucket(deletion *protocol.DeleteBucket) *protocol.Outcome {
 	name := deletion.Bucket
 	b := m.buckets.byName[name]
@@ -36,21 +40,39 @@ func (m *Machine) deleteBucket(deletion *protocol.DeleteBucket) *protocol.Outcom
 	if deletion.IfUnversioned && b.hasVersioning() {
 		return newRefusal(protocol.Code_BUCKET_VERSIONED, "bucket %q has versioning", name)
 	}
-	if b.usage.ObjectCount > 0 {
+	if refusal := cmp.Or(checkBucketIsEmpty(b), m.checkOtherCellsAreEmpty(name)); refusal != nil {
+		return refusal
+	}
+	m.removeBucket(name)
+	return &protocol.Outcome{}
+}
+
+func checkBucketIsEmpty(b *bucket) *protocol.Outcome {
+	switch name := b.Description.Name; {
+	case !b.usage.HasVersions():
+		return nil
+	case b.usage.ObjectCount > 0:
 		return newRefusal(protocol.Code_BUCKET_NOT_EMPTY, "bucket %q is not empty: its object count is %d",
 			name, b.usage.ObjectCount)
-	}
-	if b.usage.NoncurrentCount > 0 || b.usage.DeleteMarkerCount > 0 {
+	default:
 		return newRefusal(protocol.Code_BUCKET_NOT_EMPTY,
 			"bucket %q is not empty: it has %d noncurrent versions and %d delete markers",
 			name, b.usage.NoncurrentCount, b.usage.DeleteMarkerCount)
 	}
+}
+
+// removeBucket takes an empty bucket. It also aborts the bucket's writes and uploads, so that none can finish in a
+// later bucket of the same name.
+func (m *Machine) removeBucket(name string) {
+	b := m.buckets.byName[name]
 	m.removeFeed(b)
 	m.removeLifecycle(b)
 	m.buckets.remove(name)
 	m.abortWritesToBucket(name)
 	m.sweepRows(&metadatapb.Sweep{Prefix: schema.MakeUploadListingPrefix(b.Id, "")})
-	return &protocol.Outcome{}
+	if m.cells.ClosedBucket == name {
+		m.closeBucket("")
+	}
 }
 
 func (m *Machine) abortWritesToBucket(bucketName string) {

@@ -61,7 +61,10 @@ func (m *Machine) applyCommand(c *Command) *protocol.Outcome {
 	if err := c.operation.validate(&c.message); err != nil {
 		return toRefusal(err)
 	}
-	return c.operation.apply(m, &c.message)
+	if refusal := m.checkSettingChange(c); refusal != nil {
+		return refusal
+	}
+	return m.applyOperation(c)
 }
 
 // applyMutation executes the mutation in c at most once per request (R5).
@@ -82,7 +85,10 @@ func (m *Machine) applyMutation(c *Command, request *protocol.Request) *protocol
 		outcome = m.outcomes.findFinal(request, m.logTime)
 	}
 	if outcome != nil {
-		return outcome
+		return cmp.Or(m.checkIsDelivered(request), outcome)
+	}
+	if refusal := m.checkSettingChange(c); refusal != nil {
+		return refusal
 	}
 	if refusal := m.checkSenderVersion("gateway or client", request.SupportedVersion); refusal != nil {
 		return refusal
@@ -90,7 +96,7 @@ func (m *Machine) applyMutation(c *Command, request *protocol.Request) *protocol
 	if c.operation == nil {
 		outcome = newRefusal(protocol.Code_INVALID_ARGUMENT, "mutation has no known operation")
 	} else {
-		outcome = c.operation.apply(m, &c.message)
+		outcome = m.applyOperation(c)
 	}
 	m.storeFirstOutcome(request, name, c.message.GetMutation().SourceVersionId, outcome)
 	return outcome

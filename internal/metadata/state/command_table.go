@@ -49,11 +49,11 @@ var commandTable = []*operation{
 		apply: (*Machine).setRepairSettings,
 	}),
 	defineCommand((*protocol.Command).GetSetRootKey, rule[*protocol.SetRootKey]{
-		scope:      scopeSetting,
+		scope:      scopeCell, // A cell joins only with the same root key, which never changes.
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).setRootKey, validate: validateRootKey,
 	}),
 	defineCommand((*protocol.Command).GetRotateDataKey, rule[*protocol.RotateDataKey]{
-		scope:      scopeSetting,
+		scope: scopeSetting, settingKey: nameSingleSetting[*protocol.RotateDataKey](SettingDataKey),
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).rotateDataKey,
 	}),
 	defineCommand((*protocol.Command).GetSetTermId, rule[*protocol.SetTermID]{
@@ -115,37 +115,79 @@ var commandTable = []*operation{
 		apply: (*Machine).updateCellRecord, validate: validateCellRecordUpdate,
 		describeWrite: writeNoObject[*protocol.UpdateCellRecord], minVersion: protocol.ClusterVersion3,
 	}),
+	defineCommand((*protocol.Command).GetDeliverSetting, rule[*protocol.DeliverSetting]{
+		scope: scopeCell,
+		apply: (*Machine).deliverSetting, validate: validateDelivery, minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetConfirmSettings, rule[*protocol.ConfirmSettings]{
+		scope:         scopeCell,
+		apply:         (*Machine).confirmSettings,
+		describeWrite: writeNoObject[*protocol.ConfirmSettings], minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetSetClosedBucket, rule[*protocol.SetClosedBucket]{
+		scope: scopeSetting, settingKey: nameSingleSetting[*protocol.SetClosedBucket](settingClosedBucket),
+		apply: (*Machine).setClosedBucket, validate: validateClosing,
+		describeWrite: writeNoObject[*protocol.SetClosedBucket], minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetAddRevocations, rule[*protocol.AddRevocations]{
+		scope: scopeCell,
+		apply: (*Machine).addRevocations, validate: validateRevocations, minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetJoinCells, rule[*protocol.JoinCells]{
+		scope: scopeCell,
+		apply: (*Machine).joinCells, validate: validateJoin, minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetSuspendCell, rule[*protocol.SuspendCell]{
+		scope: scopeCell,
+		apply: (*Machine).suspendCell, validate: validateSuspension, minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetFenceMoves, rule[*protocol.FenceMoves]{
+		scope: scopeCell,
+		apply: (*Machine).fenceMoves, validate: validateFence, minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetReplaceSettings, rule[*protocol.ReplaceSettings]{
+		scope: scopeCell,
+		apply: (*Machine).replaceSettings, validate: validateReplacement, minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetPurgeBucket, rule[*protocol.PurgeBucket]{
+		scope: scopeCell,
+		apply: (*Machine).purgeBucket, validate: validatePurge, minVersion: protocol.ClusterVersion3,
+	}),
+	defineCommand((*protocol.Command).GetResumeSlots, rule[*protocol.ResumeSlots]{
+		scope: scopeCell,
+		apply: (*Machine).resumeSlots, validate: validateResumption, minVersion: protocol.ClusterVersion3,
+	}),
 
 	defineMutation((*protocol.Mutation).GetCreateBucket, rule[*protocol.CreateBucket]{
-		scope: scopeSetting,
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.CreateBucket](SettingBucket),
 		apply: (*Machine).createBucket, validate: validateBucketCreation,
 	}),
 	defineMutation((*protocol.Mutation).GetDeleteBucket, rule[*protocol.DeleteBucket]{
-		scope: scopeSetting,
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.DeleteBucket](SettingBucket),
 		apply: (*Machine).deleteBucket,
 	}),
 	defineMutation((*protocol.Mutation).GetSetBucketCors, rule[*protocol.SetBucketCORS]{
-		scope: scopeSetting,
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetBucketCORS](SettingBucket),
 		apply: (*Machine).setBucketCORS, validate: validateCORSChange,
 	}),
 	defineMutation((*protocol.Mutation).GetSetBucketPolicy, rule[*protocol.SetBucketPolicy]{
-		scope:      scopeSetting,
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetBucketPolicy](SettingBucket),
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).setBucketPolicy, validate: validatePolicyChange,
 	}),
 	defineMutation((*protocol.Mutation).GetSetBucketVersioning, rule[*protocol.SetBucketVersioning]{
-		scope:      scopeSetting,
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetBucketVersioning](SettingBucket),
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).setBucketVersioning, validate: validateVersioningChange,
 	}),
 	defineMutation((*protocol.Mutation).GetSetLifecycle, rule[*protocol.SetLifecycle]{
-		scope:      scopeSetting,
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.SetLifecycle](settingLifecycle),
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).setLifecycle, validate: validateLifecycleChange,
 	}),
 	defineMutation((*protocol.Mutation).GetEnableFeed, rule[*protocol.EnableFeed]{
-		scope:      scopeSetting,
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.EnableFeed](settingFeed),
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).enableFeed, validate: (*protocol.EnableFeed).Validate,
 	}),
 	defineMutation((*protocol.Mutation).GetDisableFeed, rule[*protocol.DisableFeed]{
-		scope:      scopeSetting,
+		scope: scopeSetting, settingKey: nameBucketSetting[*protocol.DisableFeed](settingFeed),
 		minVersion: protocol.ClusterVersion1, apply: (*Machine).disableFeed,
 	}),
 	defineMutation((*protocol.Mutation).GetPutEmptyObject, rule[*protocol.PutEmptyObject]{
@@ -198,11 +240,11 @@ var commandTable = []*operation{
 		apply: (*Machine).abortUpload, describeWrite: writeNoObject[*protocol.AbortUpload],
 	}),
 	defineMutation((*protocol.Mutation).GetCreateAccessKey, rule[*protocol.CreateAccessKey]{
-		scope: scopeSetting,
+		scope: scopeSetting, settingKey: nameAccessKeySetting,
 		apply: (*Machine).createAccessKey, validate: validateAccessKey,
 	}),
 	defineMutation((*protocol.Mutation).GetRevokeAccessKey, rule[*protocol.RevokeAccessKey]{
-		scope: scopeSetting,
+		scope: scopeEveryCell,
 		apply: (*Machine).revokeAccessKey,
 	}),
 	defineMutation((*protocol.Mutation).GetRefuseRequest, rule[*protocol.RefuseRequest]{

@@ -45,7 +45,8 @@ func (m *Machine) rotateDataKey(command *protocol.RotateDataKey) *protocol.Outco
 	}
 }
 
-// RaiseDataKeyGeneration rotates the data key, if there is one, of a store that belongs to no group.
+// RaiseDataKeyGeneration rotates the data key, if there is one. Outside a command, it is only for a store that belongs
+// to no group.
 func (m *Machine) RaiseDataKeyGeneration(generation uint32) {
 	if current := m.state.DataKeyGeneration; current != 0 {
 		m.state.DataKeyGeneration = max(current, generation)

@@ -29,6 +29,8 @@ var largeFieldBytes = map[[2]protoreflect.Name]int{
 	{"SetObjectTags", "tags"}:               protocol.MaxTagBytes,
 	{"LifecycleRule", "tags"}:               protocol.MaxTagBytes,
 	{"MarkDamaged", "replicas"}:             schema.MaxReplicasPerCommand * 2 * protocol.MaxKeyBytes,
+	{"SettingRecord", "value"}:              maxSettingBytes,
+	{"SettingsPage", "records"}:             maxSettingsPageBytes + 2*maxSettingBytes,
 	{"DeletionsDone", "cursor"}:             defaultMaxListBytes,
 }
 

@@ -20,6 +20,8 @@ const (
 	scopeKey
 	// scopeCell changes only the state of the cell that logs it, such as its volumes and background work.
 	scopeCell
+	// scopeEveryCell needs no order between cells, so its sender has each of them log it.
+	scopeEveryCell
 )
 
 // rule defines the operation whose message is T. Only scope and apply are required.
@@ -34,6 +36,9 @@ type rule[T any] struct {
 	apply    func(*Machine, T) *protocol.Outcome
 	// describeWrite may be nil, and then every lookup waits for the command.
 	describeWrite func(T) Write
+	// settingKey is required exactly with scopeSetting. It returns the key of the one record that apply changes; see
+	// settingKinds.
+	settingKey func(T) []byte
 }
 
 // operation is a rule without its type parameter.
@@ -46,6 +51,7 @@ type operation struct {
 	validate      func(*protocol.Command) error
 	apply         func(*Machine, *protocol.Command) *protocol.Outcome
 	describeWrite func(*protocol.Command) Write
+	settingKey    func(*protocol.Command) []byte
 	// getKey is set exactly for the mutations with scopeKey.
 	getKey func(*protocol.Command) ObjectName
 }
@@ -109,6 +115,9 @@ func newOperation[T any](
 	if r.describeWrite == nil {
 		r.describeWrite = func(T) Write { return Write{} }
 	}
+	if (r.scope == scopeSetting) != (r.settingKey != nil) {
+		panic(fmt.Sprintf("state: %s must have a settingKey exactly if it has scopeSetting", field.Name()))
+	}
 	return &operation{
 		field:      field,
 		caseType:   caseType,
@@ -119,6 +128,7 @@ func newOperation[T any](
 			return r.apply(m, get(command))
 		},
 		describeWrite: func(command *protocol.Command) Write { return r.describeWrite(get(command)) },
+		settingKey:    func(command *protocol.Command) []byte { return r.settingKey(get(command)) },
 	}
 }
 

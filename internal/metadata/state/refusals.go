@@ -24,6 +24,13 @@ func toRefusal(err error) *protocol.Outcome {
 	return &protocol.Outcome{Code: protocol.Code_INVALID_ARGUMENT, Message: message}
 }
 
+// toCodedRefusal is toRefusal for an error that has a code.
+func toCodedRefusal(err error) *protocol.Outcome {
+	refusal := toRefusal(err)
+	refusal.Code = protocol.GetCode(err)
+	return refusal
+}
+
 func NewBucketNotFound(name string) *protocol.Outcome {
 	return newRefusal(protocol.Code_BUCKET_NOT_FOUND, "bucket %.64q does not exist", name)
 }

@@ -9,7 +9,7 @@ import (
 func TestEveryOperationHasAScope(t *testing.T) {
 	for field, command := range listEmptyCommands() {
 		entry := findOperation(command)
-		require.Contains(t, []scope{scopeSetting, scopeKey, scopeCell}, entry.scope, field.FullName())
+		require.Contains(t, []scope{scopeSetting, scopeKey, scopeCell, scopeEveryCell}, entry.scope, field.FullName())
 		if command.GetMutation() != nil {
 			require.NotEqual(t, scopeCell, entry.scope, "clients send %s, and name no cell", field.FullName())
 		}

@@ -47,8 +47,11 @@ func getOwnerName(owner *protocol.Owner) ObjectName {
 // checkWritable returns a refusal unless Apply may change the versions and uploads of name (R29). That refusal is never
 // stored as an outcome. A name without a key stands for a request about its bucket, which has no slot.
 func (m *Machine) checkWritable(name ObjectName) *protocol.Outcome {
-	if m.slots.row == nil || name.Bucket != "" && name.Key == "" {
+	if name.Bucket != "" && name.Key == "" {
 		return nil
+	}
+	if refusal := m.checkCellTakesWrites(name.Bucket); refusal != nil || m.slots.row == nil {
+		return refusal
 	}
 	if name.Bucket == "" && !m.slots.unwritable.IsEmpty() {
 		return newRefusal(protocol.Code_WRONG_CELL, "request names no key, and this cell does not own every slot")
@@ -57,10 +60,7 @@ func (m *Machine) checkWritable(name ObjectName) *protocol.Outcome {
 	if !m.slots.unwritable.Contains(number) {
 		return nil
 	}
-	err := protocol.NewSlotError(number, m.slots.row.FindRange(number))
-	refusal := toRefusal(err)
-	refusal.Code = protocol.GetCode(err)
-	return refusal
+	return toCodedRefusal(protocol.NewSlotError(number, m.slots.row.FindRange(number)))
 }
 
 // findFinalOutcome is outcomeTable.findFinalSince for a request about name. If its slot is not writable, the result is

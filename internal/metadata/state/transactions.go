@@ -89,7 +89,7 @@ func (m *Machine) commitTransaction(commit *protocol.Commit) *protocol.Outcome {
 				outcome = m.outcomes.findFinalSince(commit.Request, startLogTime, m.logTime)
 			}
 			if outcome != nil {
-				return outcome
+				return cmp.Or(m.checkIsDelivered(commit.Request), outcome)
 			}
 		}
 		return newAborted(commit.TransactionId, "it is not in doubt")

@@ -57,6 +57,7 @@ func (r *membershipRecord) replace(ctx context.Context, next *protocol.Membershi
 			"membership has term %d and index %d, expected at least term %d and index %d",
 			next.Term, next.Index, stored.Term, stored.Index)
 	}
+	next.HasCellList = next.HasCellList || r.current.Load().GetHasCellList()
 	addUnlistedVolumes(next, r.current.Load().GetVolumes())
 	for _, term := range r.current.Load().GetEndedTerms() {
 		if term.ClusterId != next.ClusterId || lacksVersion0Term(next, term.TermId) {
