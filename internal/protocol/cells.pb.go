@@ -1056,8 +1056,10 @@ type ResumeSlots struct {
 	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Suspends the lifecycle rules in every cell, so that the home cell shows the suspension of a restored one.
 	SuspendsLifecycles bool `protobuf:"varint,8,opt,name=suspends_lifecycles,json=suspendsLifecycles,proto3" json:"suspends_lifecycles,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// No cell has a bucket, so the slots of other owners become absent.
+	HasNoRows     bool `protobuf:"varint,9,opt,name=has_no_rows,json=hasNoRows,proto3" json:"has_no_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResumeSlots) Reset() {
@@ -1142,6 +1144,13 @@ func (x *ResumeSlots) GetEpoch() uint64 {
 func (x *ResumeSlots) GetSuspendsLifecycles() bool {
 	if x != nil {
 		return x.SuspendsLifecycles
+	}
+	return false
+}
+
+func (x *ResumeSlots) GetHasNoRows() bool {
+	if x != nil {
+		return x.HasNoRows
 	}
 	return false
 }
@@ -1458,7 +1467,7 @@ const file_internal_protocol_cells_proto_rawDesc = "" +
 	"\vPurgeBucket\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\tR\x04keys\"\xba\x02\n" +
+	"\x04keys\x18\x03 \x03(\tR\x04keys\"\xda\x02\n" +
 	"\vResumeSlots\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x1d\n" +
 	"\n" +
@@ -1468,7 +1477,8 @@ const file_internal_protocol_cells_proto_rawDesc = "" +
 	"\x0fresume_revision\x18\x05 \x01(\x04R\x0eresumeRevision\x12.\n" +
 	"\x06owners\x18\x06 \x03(\v2\x16.zalstore.v1.SlotOwnerR\x06owners\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12/\n" +
-	"\x13suspends_lifecycles\x18\b \x01(\bR\x12suspendsLifecycles\"5\n" +
+	"\x13suspends_lifecycles\x18\b \x01(\bR\x12suspendsLifecycles\x12\x1e\n" +
+	"\vhas_no_rows\x18\t \x01(\bR\thasNoRows\"5\n" +
 	"\tSlotOwner\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\fR\x05slots\"\x8f\x01\n" +

@@ -402,6 +402,7 @@ func (m *ResumeSlots) CloneVT() *ResumeSlots {
 	r.ResumeRevision = m.ResumeRevision
 	r.Epoch = m.Epoch
 	r.SuspendsLifecycles = m.SuspendsLifecycles
+	r.HasNoRows = m.HasNoRows
 	if rhs := m.Owners; rhs != nil {
 		tmpContainer := make([]*SlotOwner, len(rhs))
 		for k, v := range rhs {
@@ -995,6 +996,9 @@ func (this *ResumeSlots) EqualVT(that *ResumeSlots) bool {
 		return false
 	}
 	if this.SuspendsLifecycles != that.SuspendsLifecycles {
+		return false
+	}
+	if this.HasNoRows != that.HasNoRows {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2045,6 +2049,16 @@ func (m *ResumeSlots) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasNoRows {
+		i--
+		if m.HasNoRows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.SuspendsLifecycles {
 		i--
 		if m.SuspendsLifecycles {
@@ -2697,6 +2711,9 @@ func (m *ResumeSlots) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	if m.SuspendsLifecycles {
+		n += 2
+	}
+	if m.HasNoRows {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5035,6 +5052,26 @@ func (m *ResumeSlots) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SuspendsLifecycles = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoRows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

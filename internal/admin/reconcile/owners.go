@@ -14,6 +14,8 @@ type assignment struct {
 	epoch uint64
 	// unreadable holds the slots that are readable in no cell, and incomplete those without any complete copy.
 	unreadable, incomplete slot.Set
+	// hasNoRows means that no cell has a bucket, so none keeps a copy.
+	hasNoRows bool
 }
 
 // claimRank orders the kinds of claims to a slot. The epoch orders those of one kind.

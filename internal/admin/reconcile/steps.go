@@ -151,6 +151,7 @@ func resumeCells(ctx context.Context, cells []*cell, lostCells []uint32, owners 
 	resumption := &protocol.ResumeSlots{
 		NextToken: protocol.GenerateReconcileToken(), SettingsRevision: uint64(max(time.Now().UnixMilli(), 0)),
 		List: &protocol.CellList{LostCells: lostCells}, Epoch: owners.epoch, SuspendsLifecycles: followsLoss,
+		HasNoRows: owners.hasNoRows,
 	}
 	for _, c := range cells {
 		resumption.SettingsRevision = max(resumption.SettingsRevision, c.report.State.SettingsRevision+1)

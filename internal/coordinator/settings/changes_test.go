@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zalvora/zalstore/internal/admin/reconcile"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/routing"
+	"github.com/zalvora/zalstore/internal/slot"
 )
 
 const createAccessKey = `create_access_key{access_key{id:"KEY" secret:"secret"}}`
@@ -141,5 +143,17 @@ func TestCellListFollowsTheMembers(t *testing.T) {
 			require.Len(t, addresses, 2)
 			require.NotContains(t, addresses, removed.Address)
 		}
+	})
+}
+
+func TestOnlyAClusterWithoutBucketsDividesItsSlots(t *testing.T) {
+	runWithCells(t, 3, func(t *testing.T, f *fixture) {
+		require.NoError(t, reconcile.DivideSlots(t.Context(), f.NewReconcileConfig(0)))
+		for cell := range 3 {
+			require.Equal(t, slot.DivideEqually(cell, 3),
+				f.getReport(cell).SlotTable.SelectSlots(protocol.SlotPhase.IsComplete))
+		}
+		require.NoError(t, f.mutate(0, `create_bucket{bucket:"photos"}`))
+		require.ErrorContains(t, reconcile.DivideSlots(t.Context(), f.NewReconcileConfig(0)), "has 1 buckets")
 	})
 }

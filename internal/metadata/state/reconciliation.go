@@ -169,7 +169,7 @@ func (m *Machine) resumeSlots(resumption *protocol.ResumeSlots) *protocol.Outcom
 		if owner.Cell == m.cells.Cell {
 			m.resumeOwnedSlots(slots, resumption.Epoch)
 		} else {
-			m.resumeCopies(slots, owner.Cell)
+			m.resumeCopies(slots, owner.Cell, resumption.HasNoRows && len(m.buckets.byName) == 0)
 		}
 	}
 	return &protocol.Outcome{}
@@ -189,11 +189,14 @@ func (m *Machine) resumeOwnedSlots(slots slot.Set, epoch uint64) {
 }
 
 // resumeCopies keeps a complete copy with its epoch, and begins to drop an incomplete one.
-func (m *Machine) resumeCopies(slots slot.Set, ownerCell uint32) {
+func (m *Machine) resumeCopies(slots slot.Set, ownerCell uint32, hasNoRows bool) {
 	m.setSlots(slots, func(r *protocol.SlotRange) {
-		if r.Phase.IsComplete() {
+		switch {
+		case hasNoRows || r.Phase == protocol.SlotPhase_SLOT_ABSENT:
+			r.Phase = protocol.SlotPhase_SLOT_ABSENT
+		case r.Phase.IsComplete():
 			r.Phase = protocol.SlotPhase_SLOT_RELEASED
-		} else if r.Phase != protocol.SlotPhase_SLOT_ABSENT {
+		default:
 			r.Phase = protocol.SlotPhase_SLOT_DROPPING
 		}
 		r.PeerCell, r.HasPeer, r.MoveId = ownerCell, true, 0

@@ -9,6 +9,14 @@ import (
 	"github.com/zalvora/zalstore/internal/base/manifest"
 )
 
+// StartCells starts a cluster of cellCount cells, which own equal ascending ranges of the slots.
+func StartCells(t testing.TB, cellCount int, config Config) *Cells {
+	t.Helper()
+	c := StartJoinedCells(t, cellCount, config)
+	require.NoError(t, reconcile.DivideSlots(t.Context(), c.NewReconcileConfig(0)))
+	return c
+}
+
 // StartJoinedCells starts a cluster of cellCount cells, in which cell 0 owns every slot.
 func StartJoinedCells(t testing.TB, cellCount int, config Config) *Cells {
 	t.Helper()
