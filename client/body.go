@@ -23,8 +23,10 @@ import (
 const (
 	// A put of up to maxUnqueuedPutBytes does not wait behind parts and larger puts.
 	maxUnqueuedPutBytes = 4 << 20
-	// Beyond maxWaitingUtilization of the upload budget, a body of unknown size does not wait with its first chunk.
-	maxWaitingUtilization = 0.5
+	// Beyond maxWaitingUtilization of the upload budget, a body of unknown size waits with its first chunk only if its
+	// caller has less than an equal share of the waiters. Beyond maxSharedWaitingUtilization, none waits.
+	maxWaitingUtilization       = 0.5
+	maxSharedWaitingUtilization = 0.75
 )
 
 // bodyRequest identifies the write of a body under an idempotency token.
@@ -120,7 +122,8 @@ func (b *putBody) admitTransfer(ctx context.Context, minBytes, totalBytes int64)
 	cell := b.client.cells.FindCell(b.getTarget())
 	b.transfer, err = cell.writer.AdmitTransfer(ctx, chunkio.TransferRequest{
 		Name: strings.Join(b.request.fields, "/"), UploadID: b.destination.UploadId, BodyBytes: totalBytes,
-		MustNotWait: b.splitter != nil && !b.client.uploadBudget.HasRoom(0, maxWaitingUtilization),
+		WaitsOnlyBelowShare: b.splitter != nil && !b.client.uploadBudget.HasRoom(0, maxWaitingUtilization),
+		MustNotWait:         b.splitter != nil && !b.client.uploadBudget.HasRoom(0, maxSharedWaitingUtilization),
 	})
 	return err
 }

@@ -32,6 +32,8 @@ type TransferRequest struct {
 	BodyBytes int64
 	// MustNotWait is set if the request holds memory that the admitted ones need.
 	MustNotWait bool
+	// WaitsOnlyBelowShare is MustNotWait for a caller that has an equal share of the waiters, or more (R24).
+	WaitsOnlyBelowShare bool
 }
 
 // Transfer is a request in an uploadQueue. It has a share of the backlog only while it waits for the link, as opposed

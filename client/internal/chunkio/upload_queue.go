@@ -104,8 +104,7 @@ func (w *Writer) waitForAdmission(ctx context.Context, transfer *Transfer) error
 func (q *uploadQueue) tryEnqueue(transfer *Transfer) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.callers[transfer.caller].waiterCount >= maxWaiterCount ||
-		transfer.request.MustNotWait && (len(q.waiters) > 0 || !q.hasRoom(transfer.caller)) {
+	if !q.canWait(transfer) && (len(q.waiters) > 0 || !q.hasRoom(transfer.caller)) {
 		return false
 	}
 	transfer.firstArrivalTime = q.arrivals.recordArrival(transfer.getArrivalKey(), q.getBurstTime(transfer))
@@ -119,6 +118,14 @@ func (q *uploadQueue) tryEnqueue(transfer *Transfer) bool {
 }
 
 // The remaining methods require q.mutex.
+
+func (q *uploadQueue) canWait(transfer *Transfer) bool {
+	waiterCount := q.callers[transfer.caller].waiterCount
+	if transfer.request.WaitsOnlyBelowShare && waiterCount*len(q.callers) >= len(q.waiters) {
+		return false
+	}
+	return !transfer.request.MustNotWait && waiterCount < maxWaiterCount
+}
 
 // getBurstTime returns the position of a new request. It keeps an upload's parts together, so that an overload fails
 // some uploads instead of some parts of each.

@@ -92,13 +92,19 @@ func (w *window) acquire(ctx context.Context, entry *windowEntry) (err error) {
 	if !entry.expiryTime.IsZero() {
 		expired = time.After(time.Until(entry.expiryTime))
 	}
-	select {
-	case <-entry.started:
-		return nil
-	case <-ctx.Done():
-		err = protocol.WithCode(protocol.Code_UNAVAILABLE, async.GetContextError(ctx))
-	case <-expired:
-		err = errWindowFull
+	for err == nil {
+		select {
+		case <-entry.started:
+			return nil
+		case <-ctx.Done():
+			err = protocol.WithCode(protocol.Code_UNAVAILABLE, async.GetContextError(ctx))
+		case <-expired:
+			err = errWindowFull
+		case <-time.After(senderCheckWait):
+			if err = disconnect.Check(ctx); err != nil {
+				err = protocol.WithoutEffect(err)
+			}
+		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

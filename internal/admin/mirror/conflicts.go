@@ -58,9 +58,9 @@ func (m *mirror) refuseConflicts(ctx context.Context) error {
 
 // prepareListing runs restartListing before the first visit and the first save, so that a refused resync leaves the
 // state file as it was. A resumed listing keeps its position while the destination still keeps versions.
-func (m *mirror) prepareListing(ctx context.Context, file *stateFile) error {
+func (m *mirror) prepareListing(ctx context.Context) error {
 	if m.Resyncs {
-		return m.prepareResync(ctx, file)
+		return m.restartListingWithoutSaves(ctx)
 	}
 	if !m.backlog.getPosition().ReliesOnVersions {
 		return nil
@@ -69,26 +69,6 @@ func (m *mirror) prepareListing(ctx context.Context, file *stateFile) error {
 		return err
 	}
 	return m.restartListingWithoutSaves(ctx)
-}
-
-// prepareResync marks the saved state during the comparison. After a stop or a crash, a run without Resyncs would
-// otherwise resume from it, and report a destination as caught up that the operator knows to differ.
-func (m *mirror) prepareResync(ctx context.Context, file *stateFile) error {
-	saved, err := file.load()
-	if err != nil {
-		return err
-	} else if saved == nil {
-		return m.restartListingWithoutSaves(ctx)
-	}
-	marked := *saved
-	marked.HasUnfinishedResync = true
-	if err := file.save(&marked); err != nil {
-		return err
-	}
-	if err = m.restartListingWithoutSaves(ctx); errors.Is(err, ErrConflicts) {
-		return errors.Join(err, file.save(saved))
-	}
-	return err
 }
 
 func (m *mirror) restartListingWithoutSaves(ctx context.Context) error {

@@ -79,11 +79,20 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer file.close()
+	unmarkResync := func() error { return nil }
+	if config.Resyncs {
+		if unmarkResync, err = file.markResync(); err != nil {
+			return err
+		}
+	}
 	initial, err := prepareState(ctx, config, file)
-	if errors.Is(err, context.Canceled) && !config.IsOnce {
+	switch {
+	case errors.Is(err, context.Canceled) && !config.IsOnce:
 		return nil
-	} else if err != nil {
+	case err != nil && (ctx.Err() != nil || isOutage(err)):
 		return err
+	case err != nil:
+		return errors.Join(err, unmarkResync())
 	}
 	m := &mirror{Config: config, transfers: newTransferLimits(), checkRequests: make(chan chan<- error)}
 	if m.backlog, err = newBacklog(initial); err != nil {
@@ -91,7 +100,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	m.registerMetrics()
 	stopStatus := async.StartPeriodic(ctx, config.StatusInterval, func(context.Context) { m.OnStatus(m.getStatus()) })
-	if err = m.prepareListing(ctx, file); err == nil {
+	if err = m.prepareListing(ctx); errors.Is(err, ErrConflicts) {
+		err = errors.Join(err, unmarkResync())
+	} else if err == nil {
 		err = file.save(m.backlog.getState())
 	}
 	hasStarted := err == nil

@@ -38,7 +38,7 @@ type state struct {
 	Checkpoint client.FeedCheckpoint `json:"checkpoint"`
 	// NeedsResync is set once the source is not known to contain Checkpoint and Cursor.
 	NeedsResync bool `json:"needs_resync,omitempty"`
-	// HasUnfinishedResync is set while a resync compares the buckets, before its own state replaces this one.
+	// HasUnfinishedResync is set from the start of a resync until its own state replaces this one.
 	HasUnfinishedResync bool `json:"unfinished_resync,omitempty"`
 	// Listing is the zero value unless the buckets are being compared.
 	Listing listingState `json:"listing,omitzero"`
@@ -124,7 +124,7 @@ func prepareState(ctx context.Context, config Config, file *stateFile) (*state, 
 		return nil, explainReplacedFeed(fmt.Errorf("%w in %s, as an earlier run has found", client.ErrCursorLost, file.path))
 	}
 	if saved != nil && saved.HasUnfinishedResync && !config.Resyncs {
-		return nil, fmt.Errorf("%s records a resync that ended during its comparison: %w", file.path, ErrNeedsResync)
+		return nil, fmt.Errorf("%s records a resync that did not finish its comparison: %w", file.path, ErrNeedsResync)
 	}
 	for startTime := time.Now(); ; {
 		selected, err := selectState(ctx, config, file, saved)
@@ -136,6 +136,19 @@ func prepareState(ctx context.Context, config Config, file *stateFile) (*state, 
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// markResync marks the saved state until a resync replaces it. After a stop or a crash, a run without Resyncs would
+// otherwise resume from it, and report a destination as caught up that the operator knows to differ. unmark is for a
+// resync that is refused.
+func (f *stateFile) markResync() (unmark func() error, err error) {
+	saved, err := f.load()
+	if err != nil || saved == nil {
+		return func() error { return nil }, err
+	}
+	marked := *saved
+	marked.HasUnfinishedResync = true
+	return func() error { return f.save(saved) }, f.save(&marked)
 }
 
 // selectState is one attempt of prepareState. saved may be nil.
