@@ -167,6 +167,7 @@ the code at the time of that decision. The [manual](../README.md#manual) describ
 - [Tags, and versions that never repeat](tags-and-versions.md)
 - [Undelete, and who may remove a version](undelete.md)
 - [Lifecycle expiry](lifecycle.md)
+- [Temporary credentials](temporary-credentials.md)
 - [The change feed](change-feed.md)
 - [The mirror](mirror.md)
 - [The photo-service features, tried as a user](photo-service.md)

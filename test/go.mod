@@ -79,6 +79,9 @@ require (
 	gopkg.in/ini.v1 v1.67.3 // indirect
 )
 
-require github.com/zalvora/zalstore v0.0.0
+require (
+	github.com/aws/aws-sdk-go-v2/service/sts v1.53.0
+	github.com/zalvora/zalstore v0.0.0
+)
 
 replace github.com/zalvora/zalstore => ../

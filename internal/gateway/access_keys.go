@@ -12,6 +12,7 @@ import (
 
 	"github.com/zalvora/zalstore/client"
 	"github.com/zalvora/zalstore/internal/base/async"
+	"github.com/zalvora/zalstore/internal/gateway/session"
 	"github.com/zalvora/zalstore/internal/protocol"
 	"github.com/zalvora/zalstore/internal/s3/s3error"
 	"github.com/zalvora/zalstore/internal/s3/sigv4"
@@ -29,6 +30,9 @@ type accessKey struct {
 	client.AccessKey
 	sigv4Secret *sigv4.Secret
 	share       *keyShare
+	// session is nil unless the caller has temporary credentials, whose parent the other fields describe.
+	session       *session.Token
+	sessionSecret string
 }
 
 // keyRefresh is one read of all access keys. Its fields are immutable once done is closed.

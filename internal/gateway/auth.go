@@ -35,7 +35,7 @@ func (h *handler) authorizeRequest(r *request) (err error) {
 		return err
 	}
 	r.isAuthenticated = r.accessKey != h.anonymousKey
-	if !r.isAuthenticated || !r.accessKey.hasAccess(r.bucket, r.operation.access) {
+	if !r.isAuthenticated || !r.accessKey.hasAccess(r.getResource(), r.operation.access) {
 		if !r.isPlainRead() || r.operation.subresource != "" {
 			return h.explainDenial(r)
 		}
@@ -53,7 +53,7 @@ func (h *handler) authenticateV4(r *request, isPresigned bool) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.accessKey, err = h.accessKeys.getKey(r.ctx, r.authorization.AccessKeyID); err != nil {
+	if err := h.resolveCredentials(r, r.authorization.AccessKeyID, r.getSessionToken()); err != nil {
 		return err
 	}
 	if err := r.authorization.VerifyRequest(r.accessKey.sigv4Secret, r.Request, r.query); err != nil {
@@ -66,7 +66,7 @@ func (h *handler) authenticateV4(r *request, isPresigned bool) (err error) {
 }
 
 func (h *handler) authenticateV2(r *request) (err error) {
-	if r.accessKey, err = h.accessKeys.getKey(r.ctx, r.query.Get("AWSAccessKeyId")); err != nil {
+	if err := h.resolveCredentials(r, r.query.Get("AWSAccessKeyId"), r.getSessionToken()); err != nil {
 		return err
 	}
 	resource := r.URL.EscapedPath()
@@ -79,7 +79,7 @@ func (h *handler) authenticateV2(r *request) (err error) {
 	if err := r.copyQueryToHeaders(); err != nil {
 		return err
 	}
-	err = sigv2.VerifyPresigned(r.accessKey.Secret, r.Request, r.query, resource, r.startTime)
+	err = sigv2.VerifyPresigned(r.accessKey.getSigningSecret(), r.Request, r.query, resource, r.startTime)
 	return cmp.Or(err, r.checkV2Coverage())
 }
 

@@ -55,7 +55,7 @@ func (h *handler) createBucket(r *request) error {
 
 func (h *handler) deleteBucket(r *request) error {
 	defer h.corsCache.Invalidate(r.bucket)
-	denial := r.accessKey.checkAccess(r.bucket, accessAdminister)
+	denial := r.accessKey.checkAccess(r.getResource(), accessAdminister)
 	if denial == nil {
 		return r.sendNoContent(h.client.DeleteBucket(r.ctx, r.bucket))
 	}
@@ -124,7 +124,7 @@ func (h *handler) listBuckets(r *request) error {
 	var entries []bucketEntry
 	for _, bucket := range buckets {
 		if bucket.Name <= startAfter || !strings.HasPrefix(bucket.Name, result.Prefix) ||
-			!r.accessKey.hasAccess(bucket.Name, accessRead) {
+			!r.accessKey.hasAccess(resource{bucket: bucket.Name}, accessLocate) {
 			continue
 		}
 		if len(entries) == limit {

@@ -124,6 +124,10 @@ func (h *handler) reportError(r *request, err error) {
 		// Only a broken connection can now tell the client that the content is incomplete (R10).
 		panic(http.ErrAbortHandler)
 	}
+	if r.operation.name == assumeRoleName {
+		_ = r.sendSTSError(s3Err)
+		return
+	}
 	r.setDeleteMarkerHeaders(err)
 	document := errorDocument{
 		Code: s3Err.Code.Name, Message: s3Err.Message, BucketName: r.bucket, Key: echoedKey(r.key), RequestID: r.id,

@@ -62,7 +62,7 @@ func (r *request) parseCopySource() (source client.CopySource, err error) {
 		}
 		return err
 	}
-	return source, r.accessKey.checkAccess(source.Bucket, accessGet)
+	return source, r.accessKey.checkAccess(resource{source.Bucket, source.Key, source.VersionID != ""}, accessGet)
 }
 
 // parseCopySourceName parses "[/]bucket/key[?versionId=ID]", which is percent-encoded. s5cmd encodes a space as '+'.

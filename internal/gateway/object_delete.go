@@ -30,13 +30,14 @@ func (h *handler) deleteObject(r *request) error {
 func (h *handler) deleteIfGranted(
 	ctx context.Context, r *request, key string, options client.DeleteOptions,
 ) (client.DeleteResult, error) {
+	subject := resource{bucket: r.bucket, key: key}
 	options.IfUnversioned = options.VersionID == client.NullVersionID &&
-		!r.accessKey.hasAccess(r.bucket, accessDeleteVersion)
+		!r.accessKey.hasAccess(subject, accessDeleteVersion)
 	required := accessDeleteVersion
 	if options.VersionID == "" || options.IfUnversioned {
 		required = accessDelete
 	}
-	if err := r.accessKey.checkAccess(r.bucket, required); err != nil {
+	if err := r.accessKey.checkAccess(subject, required); err != nil {
 		return client.DeleteResult{}, err
 	}
 	if err := h.requestLog.logDeleteAhead(r, loggedObject{key: key, requestedVersionID: options.VersionID}); err != nil {
@@ -44,7 +45,7 @@ func (h *handler) deleteIfGranted(
 	}
 	result, err := h.client.DeleteObject(ctx, r.bucket, key, &options)
 	if errors.Is(err, client.ErrBucketVersioned) {
-		err = r.accessKey.checkAccess(r.bucket, accessDeleteVersion)
+		err = r.accessKey.checkAccess(subject, accessDeleteVersion)
 	}
 	return result, err
 }

@@ -83,22 +83,22 @@ func (h *handler) authorizeForm(r *request, fields http.Header) (err error) {
 		}
 		accessKeyID = r.authorization.AccessKeyID
 	}
-	if r.accessKey, err = h.accessKeys.getKey(r.ctx, accessKeyID); err != nil {
+	if err := h.resolveCredentials(r, accessKeyID, fields.Get(sessionTokenHeader)); err != nil {
 		return err
 	}
 	if isV2 {
-		err = sigv2.VerifyPolicy(r.accessKey.Secret, policy, fields.Get("Signature"))
+		err = sigv2.VerifyPolicy(r.accessKey.getSigningSecret(), policy, fields.Get("Signature"))
 	} else {
 		err = r.authorization.VerifyPolicy(r.accessKey.sigv4Secret, policy)
 	}
 	r.isAuthenticated = err == nil
-	if err := cmp.Or(err, r.accessKey.checkAccess(r.bucket, accessPut)); err != nil {
+	if err := cmp.Or(err, r.accessKey.checkAccess(resource{bucket: r.bucket}, accessAnyPut)); err != nil {
 		return err
 	}
 	return h.admitRequest(r)
 }
 
-// enforcePolicy sets r.key, and checks everything in the form's policy except the size of the file.
+// enforcePolicy sets r.key, and checks the access to it and everything in the form's policy except the file's size.
 func (r *request) enforcePolicy(upload *form) (*postpolicy.Policy, error) {
 	policy, err := postpolicy.Parse(upload.fields.Get("Policy"))
 	if err != nil {
@@ -111,7 +111,9 @@ func (r *request) enforcePolicy(upload *form) (*postpolicy.Policy, error) {
 		return nil, s3error.InvalidArgument.Errorf("the form has no key before its file")
 	}
 	upload.fields.Set("Bucket", r.bucket)
-	return policy, cmp.Or(checkKeyLength(r.key), policy.CheckFields(upload.fields, time.Now()))
+	return policy, cmp.Or(checkKeyLength(r.key), policy.CheckFields(upload.fields, time.Now()),
+		r.accessKey.checkAccess(resource{bucket: r.bucket, key: r.key}, accessPut),
+		r.checkTagAccess(upload.fields.Get("Tagging")+joinHeader(upload.fields, taggingHeader) != ""))
 }
 
 type postResult struct {

@@ -159,13 +159,14 @@ func (h *handler) setTags(r *request, tags map[string]string) error {
 // checkTaggedVersion requires accessDeleteVersion for a noncurrent version, which a tag can make a lifecycle rule
 // delete.
 func (h *handler) checkTaggedVersion(r *request) error {
-	if r.versionID == "" || r.accessKey.hasAccess(r.bucket, accessDeleteVersion) {
+	subject := resource{bucket: r.bucket, key: r.key}
+	if r.versionID == "" || r.accessKey.hasAccess(subject, accessDeleteVersion) {
 		return nil
 	}
 	current, err := h.client.Head(r.ctx, r.bucket, r.key)
 	_, isDeleted := errors.AsType[*client.DeleteMarkerError](err)
 	if isDeleted || err == nil && cmp.Or(current.VersionID, client.NullVersionID) != r.versionID {
-		return r.accessKey.checkAccess(r.bucket, accessDeleteVersion)
+		return r.accessKey.checkAccess(subject, accessDeleteVersion)
 	}
 	return err
 }

@@ -50,7 +50,7 @@ func (h *handler) explainDenial(r *request) error {
 	if r.accessKey == h.anonymousKey {
 		return errNotSigned
 	}
-	return r.accessKey.checkAccess(r.bucket, r.operation.access)
+	return r.accessKey.checkAccess(r.getResource(), r.operation.access)
 }
 
 // confirmPublicACL refuses a write whose canned ACL is public-read, unless the bucket's policy has that effect already.

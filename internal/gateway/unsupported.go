@@ -29,7 +29,7 @@ var supportedHeaders = func() map[string][]string {
 		transitionSizeHeader:  {defaultTransitionSize},
 	}
 	for _, name := range []string{
-		"Algorithm", "Content-Sha256", "Credential", "Date", "Expires", "Signature", "Signedheaders",
+		"Algorithm", "Content-Sha256", "Credential", "Date", "Expires", "Security-Token", "Signature", "Signedheaders",
 		"Checksum-Algorithm", "Checksum-Type", "Decoded-Content-Length", "Mp-Object-Size", "Sdk-Checksum-Algorithm",
 		"Trailer",
 		"Copy-Source", "Copy-Source-Range", "Copy-Source-If-Match", "Copy-Source-If-None-Match",
@@ -87,5 +87,5 @@ func isSupportedInWrite(name, value string) bool {
 }
 
 func isSupportedInRead(name, _ string) bool {
-	return !strings.HasPrefix(name, "X-Amz-Server-Side-Encryption") && name != "X-Amz-Security-Token"
+	return !strings.HasPrefix(name, "X-Amz-Server-Side-Encryption")
 }

@@ -12,12 +12,12 @@ import (
 	"unicode/utf8"
 
 	"github.com/zalvora/zalstore/internal/protocol"
+	"github.com/zalvora/zalstore/internal/s3/policyjson"
 )
 
 const (
-	languageVersion = "2012-10-17"
-	getAction       = "s3:GetObject"
-	resourcePrefix  = "arn:aws:s3:::"
+	getAction      = "s3:GetObject"
+	resourcePrefix = policyjson.ResourcePrefix
 )
 
 // Format returns the policy that makes the keys of bucket with one of prefixes public.
@@ -36,7 +36,7 @@ func Format(bucket string, prefixes []string) ([]byte, error) {
 	return json.Marshal(struct {
 		Version   string
 		Statement []statement
-	}{languageVersion, []statement{allowance}})
+	}{policyjson.LanguageVersion, []statement{allowance}})
 }
 
 // Parse returns the policy of bucket in document, with sorted prefixes. The error for a valid policy that does anything
@@ -46,21 +46,7 @@ func Parse(bucket string, document []byte) (*protocol.BucketPolicy, error) {
 	if len(policy.Document) > protocol.MaxPolicyBytes {
 		return nil, fmt.Errorf("policy has %d bytes, and the limit is %d", len(policy.Document), protocol.MaxPolicyBytes)
 	}
-	if !utf8.Valid(policy.Document) {
-		return nil, errors.New("policy is not UTF-8")
-	}
-	var root json.RawMessage
-	if err := json.Unmarshal(policy.Document, &root); err != nil {
-		return nil, fmt.Errorf("policy is not JSON: %w", err)
-	}
-	members, err := decodeObject("the policy", root, []string{"Version", "Id", "Statement"}, nil)
-	if err != nil {
-		return nil, err
-	}
-	if version := members["Version"]; version != nil && !isString(version, languageVersion, "2008-10-17") {
-		return nil, fmt.Errorf(`"Version" is %s, expected %q`, version, languageVersion)
-	}
-	statements, err := decodeList[json.RawMessage]("Statement", members["Statement"])
+	statements, err := policyjson.DecodeStatements(policy.Document)
 	if err != nil {
 		return nil, err
 	}
@@ -77,13 +63,14 @@ func Parse(bucket string, document []byte) (*protocol.BucketPolicy, error) {
 }
 
 func parseStatement(bucket string, statement json.RawMessage) (prefixes []string, err error) {
-	members, err := decodeObject("a statement", statement, []string{"Sid", "Effect", "Principal", "Action", "Resource"},
+	members, err := policyjson.DecodeObject("a statement", statement,
+		[]string{"Sid", "Effect", "Principal", "Action", "Resource"},
 		[]string{"Condition", "NotPrincipal", "NotAction", "NotResource"})
 	if err != nil {
 		return nil, err
 	}
-	resources, err := decodeList[string]("Resource", members["Resource"])
-	err = cmp.Or(checkEffect(members["Effect"]), checkPrincipal(members["Principal"]),
+	resources, err := policyjson.DecodeList[string]("Resource", members["Resource"])
+	err = cmp.Or(policyjson.CheckEffect(members["Effect"]), checkPrincipal(members["Principal"]),
 		requireOnly("Action", members["Action"], getAction), err)
 	if err != nil {
 		return nil, err
@@ -98,29 +85,18 @@ func parseStatement(bucket string, statement json.RawMessage) (prefixes []string
 	return prefixes, nil
 }
 
-func checkEffect(effect json.RawMessage) error {
-	switch {
-	case isString(effect, "Allow"):
-		return nil
-	case isString(effect, "Deny"):
-		return fmt.Errorf(`%w: "Effect" is "Deny", expected "Allow"`, errors.ErrUnsupported)
-	default:
-		return fmt.Errorf(`"Effect" is %s, expected "Allow"`, cmp.Or(string(effect), "missing"))
-	}
-}
-
 func checkPrincipal(principal json.RawMessage) error {
 	if !bytes.HasPrefix(principal, []byte("{")) {
 		return requireOnly("Principal", principal, "*")
 	}
-	members, err := decodeObject(`"Principal"`, principal, []string{"AWS"},
+	members, err := policyjson.DecodeObject(`"Principal"`, principal, []string{"AWS"},
 		[]string{"CanonicalUser", "Federated", "Service"})
 	return cmp.Or(err, requireOnly("Principal", members["AWS"], "*"))
 }
 
 // requireOnly returns an error unless every string in the member called name equals expected, in any letter case.
 func requireOnly(name string, member json.RawMessage, expected string) error {
-	values, err := decodeList[string](name, member)
+	values, err := policyjson.DecodeList[string](name, member)
 	for _, value := range values {
 		if !strings.EqualFold(value, expected) {
 			return fmt.Errorf("%w: %q has %q, expected only %q", errors.ErrUnsupported, name, value, expected)

@@ -23,6 +23,7 @@ var (
 	BucketNotEmpty                    = Code{"BucketNotEmpty", http.StatusConflict}
 	EntityTooLarge                    = Code{"EntityTooLarge", http.StatusBadRequest}
 	EntityTooSmall                    = Code{"EntityTooSmall", http.StatusBadRequest}
+	ExpiredToken                      = Code{"ExpiredToken", http.StatusBadRequest}
 	IncompleteBody                    = Code{"IncompleteBody", http.StatusBadRequest}
 	InsufficientStorage               = Code{"InsufficientStorage", http.StatusInsufficientStorage}
 	InternalError                     = Code{"InternalError", http.StatusInternalServerError}
@@ -38,10 +39,12 @@ var (
 	InvalidRange                      = Code{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}
 	InvalidRequest                    = Code{"InvalidRequest", http.StatusBadRequest}
 	InvalidTag                        = Code{"InvalidTag", http.StatusBadRequest}
+	InvalidToken                      = Code{"InvalidToken", http.StatusBadRequest}
 	InvalidURI                        = Code{"InvalidURI", http.StatusBadRequest}
 	KeyTooLong                        = Code{"KeyTooLongError", http.StatusBadRequest}
 	MalformedPOSTRequest              = Code{"MalformedPOSTRequest", http.StatusBadRequest}
 	MalformedPolicy                   = Code{"MalformedPolicy", http.StatusBadRequest}
+	MalformedPolicyDocument           = Code{"MalformedPolicyDocument", http.StatusBadRequest}
 	MalformedTrailer                  = Code{"MalformedTrailerError", http.StatusBadRequest}
 	MalformedXML                      = Code{"MalformedXML", http.StatusBadRequest}
 	MaxMessageLengthExceeded          = Code{"MaxMessageLengthExceeded", http.StatusBadRequest}
@@ -58,12 +61,14 @@ var (
 	NoSuchUpload                      = Code{"NoSuchUpload", http.StatusNotFound}
 	NoSuchVersion                     = Code{"NoSuchVersion", http.StatusNotFound}
 	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
+	PackedPolicyTooLarge              = Code{"PackedPolicyTooLarge", http.StatusBadRequest}
 	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
 	RequestTimeout                    = Code{"RequestTimeout", http.StatusBadRequest}
 	RequestTimeTooSkewed              = Code{"RequestTimeTooSkewed", http.StatusForbidden}
 	ServiceUnavailable                = Code{"ServiceUnavailable", http.StatusServiceUnavailable}
 	SignatureDoesNotMatch             = Code{"SignatureDoesNotMatch", http.StatusForbidden}
 	SlowDown                          = Code{"SlowDown", http.StatusServiceUnavailable}
+	ValidationError                   = Code{"ValidationError", http.StatusBadRequest}
 	XAmzContentSHA256Mismatch         = Code{"XAmzContentSHA256Mismatch", http.StatusBadRequest}
 )
 

@@ -2,6 +2,8 @@ package sigv4
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"net/http"
 	"net/mail"
 	"net/url"
@@ -46,12 +48,22 @@ func (a *Authorization) GetSignature() string {
 
 // ParseHeader parses the Authorization header of request and checks the request's time against now.
 func ParseHeader(request *http.Request, now time.Time) (Authorization, error) {
+	return parseHeader(request, request.Header.Get(payloadHashHeader), scopeSuffix, now)
+}
+
+// ParseSTSHeader is ParseHeader for the service STS, whose signatures always cover body.
+func ParseSTSHeader(request *http.Request, body []byte, now time.Time) (Authorization, error) {
+	digest := sha256.Sum256(body)
+	return parseHeader(request, hex.EncodeToString(digest[:]), "/sts/aws4_request", now)
+}
+
+func parseHeader(request *http.Request, payloadHash, suffix string, now time.Time) (Authorization, error) {
 	code := s3error.AuthorizationHeaderMalformed
 	algorithm, fields, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if err := checkAlgorithm(algorithm, s3error.InvalidRequest); err != nil {
 		return Authorization{}, err
 	}
-	a := Authorization{PayloadHash: request.Header.Get(payloadHashHeader), timestamp: request.Header.Get(dateHeader)}
+	a := Authorization{PayloadHash: payloadHash, timestamp: request.Header.Get(dateHeader)}
 	var credential string
 	for field := range strings.SplitSeq(fields, ",") {
 		switch name, value, _ := strings.Cut(strings.TrimSpace(field), "="); name {
@@ -79,7 +91,7 @@ func ParseHeader(request *http.Request, now time.Time) (Authorization, error) {
 			a.timestamp = date.UTC().Format(timestampLayout)
 		}
 	}
-	signingTime, err := a.setCredential(credential, code)
+	signingTime, err := a.setCredential(credential, suffix, code)
 	if err != nil {
 		return Authorization{}, err
 	}
@@ -129,7 +141,7 @@ func parseFields(getField func(string) string, code s3error.Code) (Authorization
 		return Authorization{}, time.Time{}, err
 	}
 	a := Authorization{timestamp: getField(dateHeader), signature: getField(signatureParameter)}
-	signingTime, err := a.setCredential(getField("X-Amz-Credential"), code)
+	signingTime, err := a.setCredential(getField("X-Amz-Credential"), scopeSuffix, code)
 	return a, signingTime, err
 }
 
@@ -142,18 +154,18 @@ func checkAlgorithm(algorithm string, code s3error.Code) error {
 
 // setCredential stores the elements of credential and returns the time of a.timestamp. It accepts any region: a
 // cluster has only one, and its access keys are valid nowhere else.
-func (a *Authorization) setCredential(credential string, code s3error.Code) (time.Time, error) {
+func (a *Authorization) setCredential(credential, suffix string, code s3error.Code) (time.Time, error) {
 	signingTime, err := time.Parse(timestampLayout, a.timestamp)
 	if err != nil {
 		return time.Time{}, code.Errorf("X-Amz-Date is %q, expected the format YYYYMMDDTHHMMSSZ", a.timestamp)
 	}
 	a.AccessKeyID, a.scope, _ = strings.Cut(credential, "/")
-	dateAndRegion, hasSuffix := strings.CutSuffix(a.scope, scopeSuffix)
+	dateAndRegion, hasSuffix := strings.CutSuffix(a.scope, suffix)
 	date, region, hasRegion := strings.Cut(dateAndRegion, "/")
 	if expectedDate := a.timestamp[:dateLength]; !hasSuffix || !hasRegion || date != expectedDate ||
 		strings.Contains(region, "/") {
 		return time.Time{}, code.Errorf("the credential is %q, expected ACCESS_KEY_ID/%s/REGION%s",
-			credential, expectedDate, scopeSuffix)
+			credential, expectedDate, suffix)
 	}
 	a.SigningTime = signingTime
 	return signingTime, nil

@@ -2,6 +2,7 @@
 
 import datetime
 import io
+import json
 import os
 import unittest
 
@@ -149,6 +150,23 @@ class Boto3Test(unittest.TestCase):
                     response = urllib3.request("POST", form["url"], fields={**form["fields"], "file": (field, content)})
                     self.assertEqual(response.status, expected, response.data)
                 self.assertEqual(read_object(f"form/{field}"), b"content")
+
+    def test_temporary_credentials_presign_only_their_prefix(self):
+        statement = {"Effect": "Allow", "Action": "s3:*", "Resource": f"arn:aws:s3:::{BUCKET}/users/4/*"}
+        issued = boto3.client("sts", endpoint_url=ENDPOINT).assume_role(
+            RoleArn="arn:aws:iam::000000000000:role/any", RoleSessionName="test", Policy=json.dumps({"Statement": statement}),
+        )["Credentials"]
+        session = boto3.Session(issued["AccessKeyId"], issued["SecretAccessKey"], issued["SessionToken"])
+        for version in ("s3", "s3v4"):
+            presigner = session.client("s3", endpoint_url=ENDPOINT, config=Config(signature_version=version))
+            for prefix, expected in (("users/4/", (200, 204)), ("users/5/", (403, 403))):
+                with self.subTest(version=version, prefix=prefix):
+                    url = presigner.generate_presigned_url("put_object", {"Bucket": BUCKET, "Key": f"{prefix}url-{version}"})
+                    form = presigner.generate_presigned_post(BUCKET, f"{prefix}form-{version}")
+                    put = urllib3.request("PUT", url, body=b"content")
+                    post = urllib3.request("POST", form["url"], fields={**form["fields"], "file": ("name", b"content")})
+                    self.assertEqual((put.status, post.status), expected, (put.data, post.data))
+        self.assertEqual(len(list_keys("list_objects_v2", "users/")), 4)
 
 
 if __name__ == "__main__":
