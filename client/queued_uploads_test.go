@@ -17,7 +17,6 @@ import (
 	"github.com/zalvora/zalstore/internal/base/admission"
 	"github.com/zalvora/zalstore/internal/base/disconnect"
 	"github.com/zalvora/zalstore/internal/protocol"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 )
 
 // newSenderContext returns the context of a request that a gateway has received from caller.
@@ -27,9 +26,6 @@ func newSenderContext(ctx context.Context, caller *admission.Caller) context.Con
 
 func TestFormsOfOneAccessKeyDoNotLockOutThoseOfAnother(t *testing.T) {
 	const failure = "the only upload of the other access key was refused"
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "One access key's forms can lock out those of others", Failure: failure,
-	})
 	// The link carries the replicas of one form in 4 s.
 	const formBytes, formCount = 5 << 20, 30
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {
@@ -58,9 +54,6 @@ func TestFormsOfOneAccessKeyDoNotLockOutThoseOfAnother(t *testing.T) {
 
 func TestAdmittedPutOfARevokedAccessKeyIsRefusedWithinFiveSeconds(t *testing.T) {
 	const failure = "the put was still open 5 s after the revocation"
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "An admitted upload of a revoked access key is refused late", Failure: failure,
-	})
 	// The link carries the replicas of one put in 2 s.
 	const putBytes, putCount = 5 << 20, 8
 	runWithDefaultCluster(t, func(t *testing.T, store *fixture) {

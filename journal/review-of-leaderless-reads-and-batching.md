@@ -76,6 +76,7 @@ A coordinator of 33daf671 reports no end of its log, so the mixed cluster almost
 
 A mark's call to a volume that was not live had come to count as failed, whereas it used to reset the count. After 10 such calls, the first writes after the volume's
 return could be acknowledged without its mark. That was found by reading. The count is reset again, and `TestWritesWaitForAVolumeThatReturnsAfterItWasDown` checks it.
+A later test showed that this was not enough, because no write calls a volume that is down. The leader now probes each failing volume at every heartbeat interval.
 
 ## Not covered
 

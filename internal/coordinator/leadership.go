@@ -73,6 +73,7 @@ func (c *coordinator) changeLeadership(term uint64, isLeader bool) {
 	for _, runTask := range []func(context.Context){
 		leader.transactions.Run, leader.repair.Run, leader.registry.MaintainWitnesses,
 		leader.markIssuer.LogTermID, leader.markIssuer.LimitSilentVolumes, leader.markIssuer.EnrollFencedVolumes,
+		leader.markIssuer.ProbeFailingVolumes,
 		leader.links.Run, leader.runExpiry, leader.runLifecycleRules, leader.watchFullVoters, leader.runByteCounts,
 		leader.peers.Run, leader.settings.Run,
 	} {

@@ -16,3 +16,8 @@ the flag as the manual demands for a service, reported a lag of 0 s and left the
 **Cost.** One more save. The comparison starts from the first key again.
 
 **Test.** `mirror.TestResyncThatIsStoppedDuringItsComparisonMustBeRepeated` fails without the fix.
+
+## A stop before the comparison
+
+The first fix marked the state file only once both sides had answered. An independent test stopped a resync that was still waiting for its
+destination, and the next run again reported no lag. The mark is now written right after the file is locked, and is removed only if the resync is refused.

@@ -98,3 +98,9 @@ Without a limit on the link, on a new cluster with 4 cores, in 3 alternating run
 - A waiting request holds its connection, and whatever of its body the kernel has buffered.
 - A close that is stuck behind an unread body arrives only as that is read, so the first chunks of such a body may still be sent. They never become visible.
 - A burst of thousands of slow senders delays other large uploads of its access key for some seconds.
+
+## Two finds of an independent test
+
+- A form waits with its first chunk in memory, so none could wait once half of the upload buffers were in use. 110 forms of one access key thus made 14 of
+  16 forms of another key fail at once. Between half and three quarters of the buffers, a key with less than an equal share of the waiters may now wait.
+- An admitted put of a revoked key was refused only when its chunk left the window, after 15.7 s. A waiting chunk now checks its sender every second.

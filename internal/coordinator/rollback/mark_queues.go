@@ -95,6 +95,18 @@ func (q *markQueues) addWaiter(
 	return needsStarter
 }
 
+// listFailingVolumes returns the volumes for which no write waits.
+func (q *markQueues) listFailingVolumes() (volumeIDs []protocol.VolumeID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for id, queue := range q.queues {
+		if queue.failureCount >= maxMarkSyncFailures {
+			volumeIDs = append(volumeIDs, id)
+		}
+	}
+	return volumeIDs
+}
+
 // claimStarter reports whether the caller has to take the due volumes. It requires the mutex.
 func (q *markQueues) claimStarter() bool {
 	needsStarter := len(q.dueVolumeIDs) > 0 && !q.hasStarter

@@ -1,10 +1,12 @@
 package rollback
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/zalvora/zalstore/internal/base/async"
 	"github.com/zalvora/zalstore/internal/base/buffer"
 	"github.com/zalvora/zalstore/internal/consensus"
 	"github.com/zalvora/zalstore/internal/protocol"
@@ -67,6 +69,14 @@ func (i *Issuer) syncMarks(volumeIDs []protocol.VolumeID, requiredCount int, don
 		// The caller may be the goroutine that applies the log, which must not sign marks or write to sockets.
 		i.config.Goroutines.Go(i.startDueMarkCalls)
 	}
+}
+
+// ProbeFailingVolumes calls the volumes for which no write waits, until ctx is done. A volume that recovers or goes
+// down between two writes would otherwise keep its failures.
+func (i *Issuer) ProbeFailingVolumes(ctx context.Context) {
+	async.RunPeriodically(ctx, protocol.HeartbeatInterval, func() {
+		i.syncMarks(i.markQueues.listFailingVolumes(), 1, func() {})
+	})
 }
 
 func (i *Issuer) startDueMarkCalls() {

@@ -11,15 +11,11 @@ import (
 
 	"github.com/zalvora/zalstore/internal/admin/mirror"
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
 func TestResyncThatIsStoppedDuringAnOutageMustBeRepeated(t *testing.T) {
 	const failure = "the next run has resumed although the destination lacks a key"
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "A resync that is stopped during an outage is forgotten", Failure: failure,
-	})
 	statePath := filepath.Join(t.TempDir(), "state")
 	harness.RunWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *harness.Fixture) {
 		key := f.PutKeys("photo/", 1, 100)[0]

@@ -7,16 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zalvora/zalstore/internal/testutil/clustertest"
-	"github.com/zalvora/zalstore/internal/testutil/knownbug"
 	"github.com/zalvora/zalstore/test/regressions/harness"
 )
 
-// Only a call to a volume that is down resets its count of failures, and no write selects such a volume.
+// No write selects a volume that is down, so only a probe can reset its count of failures.
 func TestFirstPutWaitsForTheMarkOfAVolumeThatHasRestartedAfterFailedCalls(t *testing.T) {
 	const failure, delay = "the put was acknowledged before the volume had its mark", 50 * time.Millisecond
-	knownbug.ExpectFailure(t, knownbug.Bug{
-		Title: "The first writes after a volume's return can lack its mark", Failure: failure,
-	})
 	harness.RunWithCluster(t, clustertest.Config{VolumeCount: 3}, func(t *testing.T, f *harness.Fixture) {
 		leader, _ := f.SplitCoordinators()
 		volume := f.Cluster.Volumes[0]
