@@ -40,6 +40,8 @@ const (
 	UnavailableTimeout = 3500 * time.Millisecond
 	// PendingCallTimeout extends a call past the last time that a leader was heard.
 	PendingCallTimeout = 2500 * time.Millisecond
+	// FailoverBacklogDuration drains a backlog of 1.5 s with a tenth of spare capacity (R24).
+	FailoverBacklogDuration = 15 * time.Second
 	// AccessKeyRefreshTimeout bounds one download of the access keys. A request waits for at most two.
 	AccessKeyRefreshTimeout = 2 * time.Second
 )

@@ -20,8 +20,6 @@ const (
 	// pollInterval is the least time between two view requests to one coordinator.
 	pollInterval      = 20 * time.Millisecond
 	suspicionDuration = 250 * time.Millisecond
-	// newLeaderDuration drains a backlog of 1.5 s with a tenth of spare capacity.
-	newLeaderDuration = 15 * time.Second
 )
 
 // ErrClosed is wrapped by the error of a call through a closed Router.

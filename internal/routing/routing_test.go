@@ -239,7 +239,7 @@ func TestLeaderIsNewOnlyForAWhileAfterAnElection(t *testing.T) {
 		group.setLeader(2, "c:1", 0)
 		group.requireServedBy(t, "c:1")
 		require.True(t, group.router.HasNewLeader())
-		time.Sleep(newLeaderDuration)
+		time.Sleep(protocol.FailoverBacklogDuration)
 		require.False(t, group.router.HasNewLeader())
 	})
 }

@@ -165,7 +165,7 @@ func (r *Router) observeGroup(view *protocol.View, isFromLeader bool) {
 // HasNewLeader reports whether the requests that waited for an election may still be queued (R24).
 func (r *Router) HasNewLeader() bool {
 	electionTime := r.electionTime.Load()
-	return electionTime != nil && time.Since(*electionTime) < newLeaderDuration
+	return electionTime != nil && time.Since(*electionTime) < protocol.FailoverBacklogDuration
 }
 
 // IsLeaderSilent reports whether calls are waiting for a leader that has failed, or that leaves a poll unanswered.

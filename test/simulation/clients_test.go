@@ -53,7 +53,7 @@ func newWorkload(c *cluster, recorder *history.Recorder, random generator) *work
 	c.fabric.SetDelay(s3HostName, rpctest.AnyHost, c.MaxNetworkDelay/2)
 	for index := range c.ClientCount {
 		host := &clientHost{name: formatName("client", index+1)}
-		host.s3Store = w.newS3Store(host.name)
+		host.s3Store = w.newS3Store(host.name, w.s3Transport)
 		c.setBaseDelay(host.name, random)
 		w.hosts = append(w.hosts, host)
 	}

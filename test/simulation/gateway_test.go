@@ -45,13 +45,13 @@ func newS3Transport(fabric *rpctest.Fabric) *http.Transport {
 }
 
 // newS3Store returns a store that calls the gateway on the host name.
-func (w *workload) newS3Store(name string) history.Store {
+func (w *workload) newS3Store(name string, transport http.RoundTripper) history.Store {
 	return history.NewS3Store(s3.New(s3.Options{
 		BaseEndpoint: aws.String("http://" + formatAddress(name)),
 		UsePathStyle: true,
 		Region:       gateway.DefaultRegion,
 		Retryer:      aws.NopRetryer{},
-		HTTPClient:   &http.Client{Transport: w.s3Transport},
+		HTTPClient:   &http.Client{Transport: transport},
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return aws.Credentials{AccessKeyID: w.accessKey.ID, SecretAccessKey: w.accessKey.Secret}, nil
 		}),

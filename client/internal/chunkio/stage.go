@@ -43,6 +43,8 @@ type staging struct {
 	deliveryTimes []atomic.Pointer[time.Time]
 	// abandonedVolumeIDs did not vote in time.
 	abandonedVolumeIDs []protocol.VolumeID
+	// These divide the unresponsive volumes: another volume of the domain answers, or none has for a long time.
+	bypassableVolumeIDs, failedDomainVolumeIDs []protocol.VolumeID
 	// wasRefused means that some volume certainly has no replica, so the transaction cannot commit.
 	wasRefused bool
 }
@@ -145,12 +147,15 @@ func (s *staging) checkProgress() error {
 		}
 	}
 	// Without a vote there is nothing to compare with: the cause may be overload or this client's own link.
-	margin := protocol.SlowVoteMargin
-	if slices.ContainsFunc(s.pendingVolumeIDs, s.isIrreplaceable) {
-		margin = protocol.SlowDomainVoteMargin
-	}
 	if len(s.votes) == 0 {
 		return nil
+	}
+	if areAllPaused {
+		s.reviewPendingDomains()
+	}
+	margin := protocol.SlowVoteMargin
+	if slices.ContainsFunc(s.pendingVolumeIDs, s.needsLongMargin) {
+		margin = protocol.SlowDomainVoteMargin
 	}
 	// The payloads share this client's link, so each pending one can take as long again as the last vote.
 	reference := s.timedVotes[len(s.votes)-1].latency * time.Duration(len(s.pendingVolumeIDs))
@@ -170,6 +175,24 @@ func (s *staging) checkProgress() error {
 	return nil
 }
 
+// reviewPendingDomains probes the failure domains of the pending volumes, which are unresponsive.
+func (s *staging) reviewPendingDomains() {
+	domains := &s.write.writer.domains
+	s.bypassableVolumeIDs, s.failedDomainVolumeIDs = nil, nil
+	for _, volumeID := range s.pendingVolumeIDs {
+		switch {
+		case domains.hasPromptNeighbour(volumeID, s.write.failedVolumeIDs):
+			s.bypassableVolumeIDs = append(s.bypassableVolumeIDs, volumeID)
+		case s.isIrreplaceable(volumeID) && domains.checkDomainFailure(volumeID, s.startTime):
+			s.failedDomainVolumeIDs = append(s.failedDomainVolumeIDs, volumeID)
+		}
+	}
+}
+
+func (s *staging) needsLongMargin(volumeID protocol.VolumeID) bool {
+	return s.isIrreplaceable(volumeID) && !slices.Contains(s.failedDomainVolumeIDs, volumeID)
+}
+
 func (s *staging) hasWaitedForReconnection() bool {
 	timeout := protocol.UnavailableTimeout
 	if len(s.votes) == 0 {
@@ -182,7 +205,8 @@ func (s *staging) hasWaitedForReconnection() bool {
 
 // isIrreplaceable reports whether the write would lose a failure domain without the volume (R21).
 func (s *staging) isIrreplaceable(volumeID protocol.VolumeID) bool {
-	return slices.Contains(s.placement.IrreplaceableVolumeIds, volumeID)
+	return slices.Contains(s.placement.IrreplaceableVolumeIds, volumeID) &&
+		!slices.Contains(s.bypassableVolumeIDs, volumeID)
 }
 
 func (s *staging) newTimeoutError() error {
@@ -200,7 +224,8 @@ func (s *staging) tryAcquireRetry(volumeID protocol.VolumeID) bool {
 func (s *staging) hasAlternatives() bool {
 	slowVolumeIDs := s.write.writer.avoided.selectSlow(s.pendingVolumeIDs)
 	for _, volumeID := range s.pendingVolumeIDs {
-		isKeptForDomain := s.isIrreplaceable(volumeID) && slices.Contains(slowVolumeIDs, volumeID)
+		isKeptForDomain := s.isIrreplaceable(volumeID) && slices.Contains(slowVolumeIDs, volumeID) ||
+			slices.Contains(s.failedDomainVolumeIDs, volumeID)
 		if slices.Contains(s.write.failedVolumeIDs, volumeID) && !isKeptForDomain {
 			return false // The leader has already found no other.
 		}

@@ -37,6 +37,7 @@ type Writer struct {
 	router       *routing.Router
 	volumes      *volumeSet
 	avoided      *avoidanceList
+	domains      domainProbes
 	window       *window
 	uploads      uploadQueue
 	keepalives   keepaliveSet
@@ -57,6 +58,7 @@ func NewWriter(rpcClient *rpc.Client, router *routing.Router, keys *keyring.Keyr
 		router: router, keys: keys, volumes: volumes, avoided: newAvoidanceList(volumes), window: newWindow(),
 		keepalives: keepaliveSet{transactionIDs: map[protocol.TransactionID]struct{}{}},
 	}
+	writer.domains = domainProbes{volumes: volumes, avoided: writer.avoided, byDomainHash: map[uint32]*domainProbe{}}
 	writer.stopKeepalives = writer.keepalives.start(router)
 	return writer
 }
