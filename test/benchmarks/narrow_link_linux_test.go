@@ -23,11 +23,7 @@ const (
 // BenchmarkNarrowLink offers a gateway twice the load that its link carries. It changes the loopback interface, so it
 // runs only in a network namespace of its own: go test -exec 'unshare --net --map-root-user'.
 func BenchmarkNarrowLink(b *testing.B) {
-	ownNamespace, err := os.Readlink("/proc/self/ns/net")
-	require.NoError(b, err)
-	if interfaces, err := net.InterfaceAddrs(); err != nil || len(interfaces) > 0 {
-		b.Skipf("the network namespace %s has addresses, expected a new one", ownNamespace)
-	}
+	requireEmptyNetworkNamespace(b)
 	runCommand(b, "ip link set lo up mtu 9000")
 	for _, putPercent := range []float64{100, 12} {
 		b.Run(fmt.Sprintf("%g%%-puts", putPercent), func(b *testing.B) {
@@ -61,6 +57,15 @@ func (s *scenario) limitGatewayLink() {
 	classifyPort(s.Gateways[0], sentClass, receivedClass)
 	for _, volume := range s.Volumes {
 		classifyPort(volume, receivedClass, sentClass)
+	}
+}
+
+// requireEmptyNetworkNamespace skips a benchmark that would otherwise change the machine's network.
+func requireEmptyNetworkNamespace(b *testing.B) {
+	ownNamespace, err := os.Readlink("/proc/self/ns/net")
+	require.NoError(b, err)
+	if interfaces, err := net.InterfaceAddrs(); err != nil || len(interfaces) > 0 {
+		b.Skipf("the network namespace %s has addresses, expected a new one", ownNamespace)
 	}
 }
 

@@ -63,10 +63,7 @@ func startScenario(b *testing.B, options scenarioOptions) *scenario {
 	b.ReportMetric(0, "ns/op") // 0 omits the metric.
 	clusterOptions := testcluster.Options{
 		CoordinatorCount: options.coordinatorCount, GatewayCount: *gatewayCount + options.idleGatewayCount,
-		Executable: *executable, Environment: []string{fmt.Sprint("ZALSTORE_MAX_CORES=", *maxCoreCount)},
-	}
-	if options.disablesCache {
-		clusterOptions.Environment = append(clusterOptions.Environment, "ZALSTORE_CACHE_SIZE=0")
+		Executable: *executable, Environment: listNodeVariables(options.disablesCache),
 	}
 	cluster := testcluster.Start(b, clusterOptions)
 	s := &scenario{
@@ -74,15 +71,26 @@ func startScenario(b *testing.B, options scenarioOptions) *scenario {
 		failures: &failureTimer{},
 	}
 
-	size := cmp.Or(options.meanBytes, *meanBytes)
-	workload := bench.Workload{
-		MeanBytes: size, SizeSigma: 1, PutPercent: 12, KeyCount: min(preloadBytes/max(size, 1), maxPreloadKeyCount),
-	}
+	workload := newWorkload(cmp.Or(options.meanBytes, *meanBytes))
 	if options.adjustWorkload != nil {
 		options.adjustWorkload(&workload)
 	}
 	s.generator = s.preloadKeys(workload)
 	return s
+}
+
+func listNodeVariables(disablesCache bool) []string {
+	variables := []string{fmt.Sprint("ZALSTORE_MAX_CORES=", *maxCoreCount)}
+	if disablesCache {
+		variables = append(variables, "ZALSTORE_CACHE_SIZE=0")
+	}
+	return variables
+}
+
+func newWorkload(meanBytes int) bench.Workload {
+	return bench.Workload{
+		MeanBytes: meanBytes, SizeSigma: 1, PutPercent: 12, KeyCount: min(preloadBytes/max(meanBytes, 1), maxPreloadKeyCount),
+	}
 }
 
 func (s *scenario) preloadKeys(workload bench.Workload) *bench.Generator {
