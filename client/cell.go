@@ -65,7 +65,7 @@ func (c *Client) newCellClient(router *routing.Router, config *Config) *cellClie
 	cell.admission = admission.NewController(admission.Signals{
 		AreWriteBuffersFull: func() bool { return c.areWriteBuffersFull(cell) },
 		GetSchedulingDelay:  config.GetSchedulingDelay,
-		HasNewLeader:        router.HasNewLeader, IsLeaderSilent: router.IsLeaderSilent,
+		HasRecentFailover:   cell.writer.HasRecentFailover, AreWritesStalled: cell.writer.IsStalled,
 	})
 	return cell
 }

@@ -65,7 +65,7 @@ func startZoneScenario(b *testing.B) *zoneScenario {
 	}
 	s.moveNodesToZones()
 	s.admin = s.NewOperator()
-	s.waitUntil("all volumes are writable", func() bool { return s.admin.CheckWritable(b.Context(), len(s.Volumes)) == nil })
+	s.waitUntil("puts are accepted", func() bool { return s.admin.CheckWritable(b.Context(), len(s.Volumes)) == nil })
 	key, err := s.NewClient().CreateAccessKey(b.Context(), "zones",
 		[]client.Grant{{Bucket: bucket, Actions: client.AllActions}})
 	require.NoError(b, err)

@@ -93,7 +93,7 @@ func (d *domainProbes) hasPromptNeighbour(volumeID protocol.VolumeID, excludedID
 	})
 }
 
-// checkDomainFailure reports whether the whole domain of volumeID has been silent for protocol.SlowDomainVoteMargin, and
+// checkDomainFailure reports whether the domain of volumeID has been silent for protocol.SlowDomainVoteMargin, and
 // then makes all writes avoid it. The caller has a vote from another domain, for which it asked at stageTime.
 func (d *domainProbes) checkDomainFailure(volumeID protocol.VolumeID, stageTime time.Time) bool {
 	probe := d.probeDomain(volumeID)
@@ -119,7 +119,7 @@ func (d *domainProbes) hasStalledWithin(duration time.Duration) bool {
 	return stallTime != nil && time.Since(*stallTime) < duration
 }
 
-// probeAllDomains runs while the leader is silent, which may be with its zone. No put can show that before the election.
+// probeAllDomains runs while the leader is silent, perhaps with its zone. No put can show that before the election.
 func (d *domainProbes) probeAllDomains() {
 	last := d.fullProbeTime.Load()
 	isDue := last == nil || time.Since(*last) >= protocol.HeartbeatTimeout
@@ -131,7 +131,7 @@ func (d *domainProbes) probeAllDomains() {
 		volumeIDs[route.FailureDomainHash] = id
 	}
 	// With more domains, a put waits for none of them.
-	if len(volumeIDs) == protocol.PutShardCount {
+	if len(volumeIDs) == protocol.PutLayout.CountShards() {
 		for _, id := range volumeIDs {
 			d.probeDomain(id)
 		}

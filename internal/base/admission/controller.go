@@ -31,20 +31,20 @@ type Signals struct {
 	AreWriteBuffersFull func() bool
 	// GetSchedulingDelay lowers the limit when it shows a lack of CPU.
 	GetSchedulingDelay func() time.Duration
-	// HasNewLeader says that a backlog may be that of an election, which drains without refusals.
-	HasNewLeader func() bool
-	// IsLeaderSilent says that further writes would only wait for an election.
-	IsLeaderSilent func() bool
+	// HasRecentFailover says that a backlog may be that of a stall, which drains without refusals.
+	HasRecentFailover func() bool
+	// AreWritesStalled says that further writes would only wait for an election, or for a silent failure domain.
+	AreWritesStalled func() bool
 }
 
 // NewController returns a controller whose limits follow the throughput and signals.
 func NewController(signals Signals) *Controller {
 	c := &Controller{
 		all: limiter{
-			scope: allRequests, getSchedulingDelay: signals.GetSchedulingDelay, hasNewLeader: signals.HasNewLeader,
+			scope: allRequests, getSchedulingDelay: signals.GetSchedulingDelay, hasRecentFailover: signals.HasRecentFailover,
 		},
-		writes: limiter{scope: onlyWrites, isFull: signals.AreWriteBuffersFull, hasNewLeader: signals.HasNewLeader},
-		gate:   writeGate{isLeaderSilent: signals.IsLeaderSilent, hasNewLeader: signals.HasNewLeader},
+		writes: limiter{scope: onlyWrites, isFull: signals.AreWriteBuffersFull, hasRecentFailover: signals.HasRecentFailover},
+		gate:   writeGate{areWritesStalled: signals.AreWritesStalled, hasRecentFailover: signals.HasRecentFailover},
 	}
 	c.all.peer, c.writes.peer = &c.writes, &c.all
 	c.all.controller, c.writes.controller = c, c
@@ -77,7 +77,7 @@ type Activity struct {
 }
 
 // StartActivity counts a request against the limits until the result's End. It never refuses admitted work, but
-// may hold a write for maxHoldTime during an election.
+// may hold a write for maxHoldTime while writes are stalled.
 func (c *Controller) StartActivity(ctx context.Context, kind Kind) Activity {
 	caller := c.getCaller(ctx)
 	if c.all.recordStart(caller, kind); kind == Write {

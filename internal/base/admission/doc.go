@@ -30,6 +30,8 @@
 // While the leader is silent, at most twice the usual number of writes run, plus 16. The others wait in order for up to
 // 0.6 s. Under the new leader, that limit grows while reads are not delayed, and ends when no write waits.
 //
+// A silent failure domain that every put needs counts as a silent leader, and then as a new one.
+//
 // An access key that sends less than an equal share of the throughput, or holds less than an equal share of the limit,
 // is admitted regardless. While other keys are active, a key gets one core for XML, and about 32 writes of one object
 // run at a time. docs/s3.md has the fixed bounds.

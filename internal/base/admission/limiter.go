@@ -42,8 +42,8 @@ type limiter struct {
 	isFull func() bool
 	// getSchedulingDelay, if not nil, is the signal of cpu.
 	getSchedulingDelay func() time.Duration
-	// hasNewLeader, if not nil, is Signals.HasNewLeader.
-	hasNewLeader func() bool
+	// hasRecentFailover, if not nil, is Signals.HasRecentFailover.
+	hasRecentFailover func() bool
 	// peer is the controller's other limiter.
 	peer *limiter
 	// The remaining fields of this group are for the peer, and as of the last sample.
@@ -222,7 +222,7 @@ func (l *limiter) takeSamples(now time.Time) {
 		l.servedCount = 0
 	}
 	l.recentRate = l.history.getRecentRate()
-	if l.recoveryRate = max(l.recoveryRate, l.recentRate); l.hasNewLeader == nil || !l.hasNewLeader() {
+	if l.recoveryRate = max(l.recoveryRate, l.recentRate); l.hasRecentFailover == nil || !l.hasRecentFailover() {
 		l.recoveryRate = 0
 	}
 	l.shares.update(math.Pow(arrivalDecay, float64(sampleCount)), l.recentRate)

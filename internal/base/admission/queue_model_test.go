@@ -43,7 +43,7 @@ type queueModel struct {
 	connectionCount, pendingCount int
 	// poolSize, if not 0, bounds the connections of the open loop, which sends its unsentCount requests later.
 	poolSize, unsentCount int
-	hasNewLeader          atomic.Bool
+	hasRecentFailover     atomic.Bool
 	// otherCaller sends otherRate further requests per millisecond.
 	otherCaller            *Caller
 	otherRate, otherCredit float64
@@ -57,7 +57,7 @@ type loadResult struct {
 
 func newQueueModel(t *testing.T, capacity int) *queueModel {
 	model := &queueModel{ctx: t.Context(), random: rand.New(rand.NewPCG(1, 1)), capacity: capacity}
-	model.controller = NewController(Signals{HasNewLeader: model.hasNewLeader.Load})
+	model.controller = NewController(Signals{HasRecentFailover: model.hasRecentFailover.Load})
 	return model
 }
 

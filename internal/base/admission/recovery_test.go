@@ -19,7 +19,7 @@ func (m *queueModel) failOver(isElectionKnown bool) (refusedCount int) {
 	}
 	offerLoad(time.Second, fullCapacity)
 	offerLoad(time.Second, 0)
-	m.hasNewLeader.Store(isElectionKnown)
+	m.hasRecentFailover.Store(isElectionKnown)
 	offerLoad(3*time.Second, fullCapacity*6/10)
 	offerLoad(9*time.Second, fullCapacity)
 	return refusedCount
@@ -58,7 +58,7 @@ func TestOverloadUnderANewLeaderKeepsGoodputWithAShortQueue(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			model := newQueueModel(t, 2)
 			model.offerLoad(time.Second, 0.01)
-			model.hasNewLeader.Store(true)
+			model.hasRecentFailover.Store(true)
 			utilization := factor * float64(model.capacity) / capacityPerMillisecond
 			require.Less(t, model.offerLoad(7*time.Second, utilization).maxLatency,
 				recoveryHorizon+MaxWaitTime+sampleInterval)

@@ -20,11 +20,11 @@ const (
 	limitStep = 0.25
 )
 
-// writeGate holds writes while the leader is silent, and then releases them in order. If they all resumed at once, they
+// writeGate holds writes while they are stalled, and then releases them in order. If they all resumed at once, they
 // would take the CPU from the gets, whose backlog would lower the throughput of both (journal/resuming-writes.md).
 type writeGate struct {
-	// isLeaderSilent and hasNewLeader are those of Signals. If either is nil, the gate holds nothing.
-	isLeaderSilent, hasNewLeader func() bool
+	// areWritesStalled and hasRecentFailover are those of Signals. If either is nil, the gate holds nothing.
+	areWritesStalled, hasRecentFailover func() bool
 
 	mutex        sync.Mutex
 	runningCount int
@@ -32,7 +32,7 @@ type writeGate struct {
 	meanWriteCount, meanReadCount float64
 	// limit bounds runningCount, and is 0 while the gate is open.
 	limit float64
-	// silenceTime is when the leader was last seen to be silent.
+	// silenceTime is when writes were last seen to be stalled.
 	silenceTime time.Time
 	waiters     waiterQueue
 }
@@ -88,10 +88,11 @@ func (g *writeGate) endWrite(readCount int) {
 // review closes or opens the gate, and releases the waiters that the limit allows. It requires the mutex.
 func (g *writeGate) review() {
 	switch {
-	case g.isLeaderSilent == nil || g.hasNewLeader == nil:
-	case g.isLeaderSilent():
+	case g.areWritesStalled == nil || g.hasRecentFailover == nil:
+	case g.areWritesStalled():
 		g.limit, g.silenceTime = computeHighCount(g.meanWriteCount), time.Now()
-	case g.limit > 0 && (g.waiters.Len() == 0 || !g.hasNewLeader() || time.Since(g.silenceTime) > maxResumptionTime):
+	case g.limit > 0 &&
+		(g.waiters.Len() == 0 || !g.hasRecentFailover() || time.Since(g.silenceTime) > maxResumptionTime):
 		g.limit = 0
 	}
 	for ; g.waiters.Len() > 0 && (g.limit == 0 || float64(g.runningCount) < g.limit); g.runningCount++ {

@@ -12,8 +12,8 @@ import (
 
 // gateFixture is a controller with heldWriteCount writes that began while the leader was silent.
 type gateFixture struct {
-	controller                   *Controller
-	isLeaderSilent, hasNewLeader atomic.Bool
+	controller                          *Controller
+	areWritesStalled, hasRecentFailover atomic.Bool
 	// running receives each write that has passed the gate.
 	running chan Activity
 }
@@ -23,8 +23,10 @@ const heldWriteCount = 500
 func runWithSilentLeader(t *testing.T, test func(*testing.T, *gateFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &gateFixture{running: make(chan Activity, heldWriteCount)}
-		f.controller = NewController(Signals{IsLeaderSilent: f.isLeaderSilent.Load, HasNewLeader: f.hasNewLeader.Load})
-		f.isLeaderSilent.Store(true)
+		f.controller = NewController(Signals{
+			AreWritesStalled: f.areWritesStalled.Load, HasRecentFailover: f.hasRecentFailover.Load,
+		})
+		f.areWritesStalled.Store(true)
 		var writers sync.WaitGroup
 		defer writers.Wait()
 		for range heldWriteCount {
@@ -47,8 +49,8 @@ func (f *gateFixture) endWrites(count int) int {
 
 func TestWritesResumeFasterOnlyWhileReadsAreNotDelayed(t *testing.T) {
 	runWithSilentLeader(t, func(t *testing.T, f *gateFixture) {
-		f.isLeaderSilent.Store(false)
-		f.hasNewLeader.Store(true)
+		f.areWritesStalled.Store(false)
+		f.hasRecentFailover.Store(true)
 		require.Equal(t, countSlack+25, f.endWrites(100))
 		for range 2 * countSlack {
 			f.controller.StartActivity(t.Context(), Read)
@@ -61,7 +63,7 @@ func TestWritesResumeFasterOnlyWhileReadsAreNotDelayed(t *testing.T) {
 
 func TestWritesResumeAtOnceIfTheSameLeaderAnswers(t *testing.T) {
 	runWithSilentLeader(t, func(t *testing.T, f *gateFixture) {
-		f.isLeaderSilent.Store(false)
+		f.areWritesStalled.Store(false)
 		require.Equal(t, heldWriteCount-1, f.endWrites(1))
 	})
 }
