@@ -127,7 +127,7 @@ func createFromFirstSource(
 	}
 	defer file.Close()
 	// The checksums of the transfer and of the file have matched, so any damage is the source's.
-	summary, err := verifyMetadata(ctx, file, onProgress)
+	summary, err := verifyMetadata(ctx, file, path, onProgress)
 	if err != nil {
 		return source.address, nil, sourceError{fmt.Errorf("metadata of %s is damaged: %w", source.address, err)}
 	}

@@ -11,6 +11,9 @@ import (
 
 // Summary describes a verified backup. Its JSON form is the output of 'zalstore backup --json'.
 type Summary struct {
+	Path string `json:"path"`
+	// Cell is nil if the metadata has no cell list.
+	Cell         *uint32   `json:"cell,omitempty"`
 	ClusterID    string    `json:"cluster_id"`
 	Created      time.Time `json:"created"`
 	AppliedIndex uint64    `json:"applied_index"`
@@ -27,6 +30,8 @@ type Summary struct {
 	ReusedBytes int64 `json:"reused_bytes,omitempty"`
 	// RejectedSources holds the error of each coordinator whose copy failed or was damaged.
 	RejectedSources map[string]string `json:"rejected_sources,omitempty"`
+	// RemovedPaths are the older backups that CreateInDirectory has removed.
+	RemovedPaths []string `json:"removed_paths,omitempty"`
 
 	mark *protocol.Mark
 }
@@ -38,15 +43,22 @@ func VerifyFile(ctx context.Context, path string, onProgress func(message string
 		return nil, err
 	}
 	defer file.Close()
-	return verifyMetadata(ctx, file, onProgress)
+	return verifyMetadata(ctx, file, path, onProgress)
 }
 
-func verifyMetadata(ctx context.Context, file *backupfile.File, onProgress func(message string)) (*Summary, error) {
+func verifyMetadata(
+	ctx context.Context, file *backupfile.File, path string, onProgress func(message string),
+) (*Summary, error) {
 	rows, err := recovery.RehearseRestore(ctx, file, onProgress)
 	if err != nil {
 		return nil, err
 	}
+	var cell *uint32
+	if rows.Cells.HasCellList() {
+		cell = &rows.Cells.Cell
+	}
 	return &Summary{
+		Path: path, Cell: cell,
 		ClusterID: protocol.FormatClusterID(file.ClusterID), Created: file.Created, AppliedIndex: file.AppliedIndex,
 		ObjectCount: rows.ObjectCount, NoncurrentCount: rows.NoncurrentCount,
 		IsSumVerified: rows.IsSumVerified, Size: file.GetSize(), mark: rows.Mark,

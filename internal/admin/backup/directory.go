@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/zalvora/zalstore/internal/admin/operator"
+	"github.com/zalvora/zalstore/internal/base/disk"
+	"github.com/zalvora/zalstore/internal/protocol"
+)
+
+// fileTimeLayout sorts by time.
+const fileTimeLayout = "20060102T150405.000Z"
+
+// fileNamePattern matches the names that CreateInDirectory gives. Its groups are the cell and the cluster ID.
+var fileNamePattern = regexp.MustCompile(`^cell-(\d+)-\d{8}T\d{6}\.\d{3}Z-([0-9a-f]{16})\.zbak$`)
+
+// Directory holds the backups of all cells of a cluster.
+type Directory struct {
+	// Path is created if it does not exist.
+	Path string
+	// KeptCount is the number of backups that remain of each cell, or 0 for all.
+	KeptCount int
+}
+
+// CreateInDirectory is Create for a new file in directory. It then removes the cell's surplus backups.
+func CreateInDirectory(
+	ctx context.Context, admin *operator.Client, cell uint32, directory Directory, onProgress operator.ProgressFunc,
+) (*Summary, error) {
+	if err := disk.CreateDirectory(disk.OS, directory.Path); err != nil {
+		return nil, fmt.Errorf("create the backup directory: %w", err)
+	}
+	status, err := admin.GetLeaderStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("cell-%d-%s-%s.zbak",
+		cell, time.Now().UTC().Format(fileTimeLayout), protocol.FormatClusterID(status.ClusterId))
+	summary, err := Create(ctx, admin, filepath.Join(directory.Path, name), onProgress)
+	if err != nil {
+		return nil, err
+	}
+	summary.RemovedPaths, err = directory.removeSurplus(name)
+	return summary, err
+}
+
+// removeSurplus keeps the file with newName, any later one, and those of other cells and clusters. A restore needs the
+// latest recorded backup, and can be repeated from one of the cluster that it has replaced.
+func (d Directory) removeSurplus(newName string) (removedPaths []string, _ error) {
+	if d.KeptCount == 0 {
+		return nil, nil
+	}
+	entries, err := os.ReadDir(d.Path)
+	if err != nil {
+		return nil, err
+	}
+	var olderNames []string
+	owner := fileNamePattern.FindStringSubmatch(newName)[1:]
+	for _, entry := range entries {
+		match := fileNamePattern.FindStringSubmatch(entry.Name())
+		if match != nil && slices.Equal(match[1:], owner) && entry.Name() < newName {
+			olderNames = append(olderNames, entry.Name())
+		}
+	}
+	for _, name := range olderNames[:max(0, len(olderNames)+1-d.KeptCount)] {
+		path := filepath.Join(d.Path, name)
+		if err := os.Remove(path); err != nil && !os.IsNotExist(err) {
+			return removedPaths, fmt.Errorf("the backup is recorded, but an older one remains: %w", err)
+		}
+		removedPaths = append(removedPaths, path)
+	}
+	return removedPaths, nil
+}
